@@ -1,0 +1,193 @@
+//! Names for things, and the fixed-size hashes. Long ones are hexadecimal in JSON.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::fmt;
+use std::str::FromStr;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = std::num::ParseIntError;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                text.parse().map(Self)
+            }
+        }
+    };
+}
+
+macro_rules! bytes {
+    ($(#[$doc:meta])* $name:ident($len:literal)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $len]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $len];
+                hex::decode_to_slice(text, &mut bytes).map(|()| Self(bytes))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if from.is_human_readable() {
+                    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    Deserialize::deserialize(from).map(Self)
+                }
+            }
+        }
+    };
+}
+
+number! {
+    /// A host or gateway, unique in the cluster and never 0.
+    NodeId(u32)
+}
+number! {
+    /// The hosts and gateways that talk to each other.
+    CellId(u16)
+}
+number! {
+    /// A player's place in a match, from 0.
+    Seat(u8)
+}
+bytes! {
+    /// A set of rooms that share three replicas. Drawn at random, so none is ever founded twice.
+    GroupId(6)
+}
+bytes! {
+    /// Cell, group and a random part: the id alone leads to the room, with no directory of matches.
+    MatchId(16)
+}
+bytes! {
+    /// The BLAKE3 of a snapshot's canonical, uncompressed bytes.
+    Digest(32)
+}
+bytes! {
+    /// Ties a turn to every turn before it, and to the match's seed.
+    Link(8)
+}
+bytes! {
+    /// A game's own hash of its state. The server only compares these.
+    StateHash(8)
+}
+
+impl MatchId {
+    pub fn new(cell: CellId, group: GroupId, random: u64) -> MatchId {
+        let mut id = [0; 16];
+        id[..2].copy_from_slice(&cell.0.to_be_bytes());
+        id[2..8].copy_from_slice(&group.0);
+        id[8..].copy_from_slice(&random.to_be_bytes());
+        MatchId(id)
+    }
+
+    pub fn cell(self) -> CellId {
+        CellId(u16::from_be_bytes([self.0[0], self.0[1]]))
+    }
+
+    pub fn group(self) -> GroupId {
+        GroupId(std::array::from_fn(|i| self.0[2 + i]))
+    }
+}
+
+impl Digest {
+    pub fn of(bytes: &[u8]) -> Digest {
+        Digest(blake3::hash(bytes).into())
+    }
+}
+
+impl From<u64> for StateHash {
+    fn from(hash: u64) -> StateHash {
+        StateHash(hash.to_be_bytes())
+    }
+}
+
+impl From<StateHash> for u64 {
+    fn from(hash: StateHash) -> u64 {
+        u64::from_be_bytes(hash.0)
+    }
+}
+
+impl Seat {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+/// Some of a match's seats: bit `n` is seat `n`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SeatSet(pub u8);
+
+impl SeatSet {
+    pub const EMPTY: SeatSet = SeatSet(0);
+
+    /// Every seat of a match that has `seats` of them.
+    pub fn all(seats: u8) -> SeatSet {
+        (0..seats).map(Seat).collect()
+    }
+
+    fn bit(seat: Seat) -> u8 {
+        1u8.checked_shl(seat.0.into()).unwrap_or(0)
+    }
+
+    pub fn contains(self, seat: Seat) -> bool {
+        self.0 & Self::bit(seat) != 0
+    }
+
+    pub fn insert(&mut self, seat: Seat) {
+        self.0 |= Self::bit(seat);
+    }
+
+    pub fn remove(&mut self, seat: Seat) {
+        self.0 &= !Self::bit(seat);
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Seat> {
+        (0..8).map(Seat).filter(move |&seat| self.contains(seat))
+    }
+}
+
+impl FromIterator<Seat> for SeatSet {
+    fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> SeatSet {
+        SeatSet(seats.into_iter().fold(0, |set, seat| set | Self::bit(seat)))
+    }
+}

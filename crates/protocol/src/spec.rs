@@ -1,0 +1,88 @@
+use crate::limits::{SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A match's settings, fixed when it is created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MatchSpec {
+    pub seats: u8,
+    pub turn_hz: u8,
+    pub seed: u64,
+    /// The game's own description of the match. The server only passes it on.
+    pub setup: String,
+    pub spectator_delay_turns: u32,
+    /// Players report their state hash after each turn whose number is a multiple of this.
+    pub hash_every_turns: u32,
+    /// How often players are asked to vouch for a snapshot; 0 is never.
+    pub snapshot_every_turns: u32,
+    pub snapshot_bytes_max: u32,
+    /// How much of a seat's input goes into turns. What is over waits, in order.
+    pub seat_bytes_per_s: u32,
+    /// The match starts this long after it was created, even if someone is missing.
+    pub start_timeout_s: u32,
+    /// A seat that has been away this long is dropped. It may still rejoin.
+    pub drop_after_s: u32,
+    /// The match ends once every seat has been away this long.
+    pub abandon_after_s: u32,
+    /// The time that a match may spend paused, in all.
+    pub pause_limit_s: u32,
+}
+
+impl Default for MatchSpec {
+    fn default() -> MatchSpec {
+        MatchSpec {
+            seats: SEATS_MIN,
+            turn_hz: 10,
+            seed: 0,
+            setup: String::new(),
+            spectator_delay_turns: 0,
+            hash_every_turns: 10,
+            snapshot_every_turns: 600,
+            snapshot_bytes_max: 16 << 20,
+            seat_bytes_per_s: 16 << 10,
+            start_timeout_s: 60,
+            drop_after_s: 30,
+            abandon_after_s: 120,
+            pause_limit_s: 300,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{field}` is {value}, but must be from {min} to {max}")]
+pub struct SpecError {
+    field: &'static str,
+    value: u64,
+    min: u64,
+    max: u64,
+}
+
+impl MatchSpec {
+    /// The time between turns, rounded up so that a match is never fast.
+    pub fn period(&self) -> Duration {
+        Duration::from_nanos(1_000_000_000u64.div_ceil(self.turn_hz.max(1).into()))
+    }
+
+    pub fn check(&self) -> Result<(), SpecError> {
+        const DAY_S: u64 = 86_400;
+        let bounds = [
+            ("seats", self.seats.into(), SEATS_MIN.into(), SEATS_MAX.into()),
+            ("turn_hz", self.turn_hz.into(), 1, TURN_HZ_MAX.into()),
+            ("setup's length", self.setup.len() as u64, 0, SETUP_BYTES_MAX as u64),
+            ("spectator_delay_turns", self.spectator_delay_turns.into(), 0, 108_000),
+            // Any rarer, and a divergence could not be flagged within 40 turns of its start.
+            ("hash_every_turns", self.hash_every_turns.into(), 1, 20),
+            ("snapshot_bytes_max", self.snapshot_bytes_max.into(), 1, 64 << 20),
+            ("seat_bytes_per_s", self.seat_bytes_per_s.into(), 256, 256 << 10),
+            ("start_timeout_s", self.start_timeout_s.into(), 0, DAY_S),
+            ("drop_after_s", self.drop_after_s.into(), 1, DAY_S),
+            ("abandon_after_s", self.abandon_after_s.into(), 1, DAY_S),
+            ("pause_limit_s", self.pause_limit_s.into(), 0, DAY_S),
+        ];
+        match bounds.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
+            Some((field, value, min, max)) => Err(SpecError { field, value, min, max }),
+            None => Ok(()),
+        }
+    }
+}

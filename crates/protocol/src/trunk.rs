@@ -1,0 +1,160 @@
+//! What an edge and a host say to each other over a trunk, one message to a frame.
+//!
+//! An edge opens one *feed* for each room that it has clients in, at that room's leader, so a turn
+//! crosses a trunk once however many want it. Feeds and attachments end with the trunk and with the
+//! leader's term. The edge then opens them again and resends what it has not seen saved, in order.
+
+use crate::client::{Action, SnapshotHeader};
+use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, Seat, TurnNumber};
+use serde::{Deserialize, Serialize};
+
+/// Chosen by the edge, and never used twice on one trunk: so no late answer meets the wrong room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FeedId(pub u64);
+
+/// Orders the connections of one seat, across leaders: the highest holds the seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    pub term: u64,
+    pub count: u64,
+}
+
+/// Who is waiting for old turns. A host serves players before spectators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    Player,
+    Spectator,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToHost<'a> {
+    /// Ignored unless this feed holds the seat.
+    Act {
+        feed: FeedId,
+        seat: Seat,
+        #[serde(borrow)]
+        action: Action<'a>,
+    },
+    /// Answered by `Opened` or `Closed`. Live turns follow, from `from` if the host has that turn
+    /// in memory and otherwise from the newest.
+    Open {
+        feed: FeedId,
+        room: MatchId,
+        from: Option<TurnNumber>,
+    },
+    Close {
+        feed: FeedId,
+    },
+    /// Answered by `Attached` or `Displaced`; may follow `Open` at once. `conn` is the edge's name
+    /// for the connection, and `epoch` is `None` unless an earlier leader gave it one.
+    Attach {
+        feed: FeedId,
+        seat: Seat,
+        conn: u64,
+        epoch: Option<Epoch>,
+    },
+    Detach {
+        feed: FeedId,
+        seat: Seat,
+        conn: u64,
+    },
+    /// Answered by one `Page`.
+    Fetch {
+        feed: FeedId,
+        from: TurnNumber,
+        urgency: Urgency,
+    },
+    /// Answered by `Snapshot` within about a second: the newest of a turn below `before`.
+    FindSnapshot {
+        feed: FeedId,
+        before: TurnNumber,
+    },
+    /// Answered by one `SnapshotPart`.
+    FetchSnapshot {
+        feed: FeedId,
+        turn: TurnNumber,
+        offset: u32,
+    },
+    /// Answered by `Pong`.
+    Ping,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToEdge<'a> {
+    /// A saved turn. Those of one feed are consecutive.
+    Turn {
+        feed: FeedId,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// This host leads the group and is ready for feeds. The highest term wins. Sent for every
+    /// group that it leads when a trunk opens, and for each that it comes to lead.
+    Leads {
+        group: GroupId,
+        term: u64,
+    },
+    /// The room has `head` saved turns, and `Turn`s follow from number `from`.
+    Opened {
+        feed: FeedId,
+        spec: MatchSpec,
+        head: TurnNumber,
+        from: TurnNumber,
+        ended: bool,
+    },
+    Closed {
+        feed: FeedId,
+        why: Closure,
+    },
+    Attached {
+        feed: FeedId,
+        seat: Seat,
+        conn: u64,
+        epoch: Epoch,
+        first_seq: InputSeq,
+    },
+    Displaced {
+        feed: FeedId,
+        seat: Seat,
+        conn: u64,
+    },
+    /// Framed turns from number `from`, about 64 KiB of them. Empty means: ask again shortly.
+    Page {
+        feed: FeedId,
+        from: TurnNumber,
+        #[serde(with = "serde_bytes")]
+        turns: &'a [u8],
+    },
+    /// `None`: start from the seed.
+    Snapshot {
+        feed: FeedId,
+        before: TurnNumber,
+        header: Option<SnapshotHeader>,
+    },
+    /// Empty if the host no longer has that snapshot.
+    SnapshotPart {
+        feed: FeedId,
+        turn: TurnNumber,
+        offset: u32,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    UploadWanted {
+        feed: FeedId,
+        seat: Seat,
+        turn: TurnNumber,
+    },
+    /// `connected`: whether the host hears from other hosts. A cut-off host is no use to an edge.
+    Pong {
+        connected: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Closure {
+    /// Wait for the group's next `Leads`.
+    NotLeader { hint: Option<NodeId> },
+    /// The leader knows no such room: it never was, or it has gone to the archive.
+    NoSuchMatch,
+    /// The room has all the feeds that it may have.
+    Overloaded,
+}

@@ -1,0 +1,226 @@
+//! A turn: its number, its items, and the link that chains it to the turn before.
+//!
+//! The leader encodes a turn once. Those bytes are what is saved, sent and replayed.
+
+use crate::frame::{self, Malformed};
+use crate::{InputSeq, Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item<'a> {
+    Input(#[serde(borrow)] Input<'a>),
+    Event(Event),
+}
+
+/// A player's command. Finding it in a turn is its only acknowledgement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input<'a> {
+    pub seat: Seat,
+    pub seq: InputSeq,
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
+
+/// Everything that happens to a match happens in a turn, so every client sees it at the same point.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// Play begins, or begins again after a recorded log, with these seats in.
+    Started {
+        present: SeatSet,
+    },
+    /// A seat that was missing at the start, or was dropped, is in.
+    Joined {
+        seat: Seat,
+    },
+    /// A seat gave up its place for good.
+    Left {
+        seat: Seat,
+    },
+    /// A seat has been away for `drop_after_s`.
+    Dropped {
+        seat: Seat,
+    },
+    /// The seats that are now away or far behind. It replaces the last such event.
+    Lagging {
+        seats: SeatSet,
+    },
+    /// The seats that now ask for a pause or, while paused, for its end.
+    PauseAsked {
+        seats: SeatSet,
+    },
+    /// No turn follows this one until the pause is over.
+    Paused,
+    Resumed,
+    /// Players should keep their state as it is after this turn, and vouch for it.
+    SnapshotDue,
+    Diverged(Divergence),
+    /// The last turn with inputs. Players should report their hash after it at once.
+    Ending {
+        reason: EndReason,
+    },
+    /// The last turn of all, with the hashes reported for the turn that held `Ending`.
+    Ended {
+        hashes: Vec<(Seat, StateHash)>,
+    },
+}
+
+/// Reports for one turn differ.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Divergence {
+    pub turn: TurnNumber,
+    /// The seats outside the majority; empty if there is no majority.
+    pub minority: SeatSet,
+    pub hashes: Vec<(Seat, StateHash)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EndReason {
+    /// The matchmaker ended it.
+    Requested,
+    /// Its players said that the game is over, or all left.
+    Finished,
+    Abandoned,
+}
+
+impl Link {
+    /// What turn 0 is chained to. It leaves the match's id out, so a log can seed a new match.
+    pub fn genesis(spec: &MatchSpec) -> Link {
+        let mut bytes = vec![spec.seats];
+        bytes.extend_from_slice(&spec.seed.to_le_bytes());
+        bytes.extend_from_slice(spec.setup.as_bytes());
+        Link::default().next(&bytes)
+    }
+
+    /// The first 8 bytes of the BLAKE3 of this link followed by `body`.
+    fn next(self, body: &[u8]) -> Link {
+        // Most turns are short, and hashing one slice is twice as fast as setting up a hasher.
+        let mut short = [0; 256];
+        let hash = if let Some(joined) = short.get_mut(..8 + body.len()) {
+            joined[..8].copy_from_slice(&self.0);
+            joined[8..].copy_from_slice(body);
+            blake3::hash(joined)
+        } else {
+            blake3::Hasher::new().update(&self.0).update(body).finalize()
+        };
+        Link(std::array::from_fn(|i| hash.as_bytes()[i]))
+    }
+}
+
+/// Appends one turn to a buffer.
+pub struct TurnWriter<'a> {
+    out: &'a mut Vec<u8>,
+    start: usize,
+}
+
+impl<'a> TurnWriter<'a> {
+    pub fn new(out: &'a mut Vec<u8>, number: TurnNumber) -> TurnWriter<'a> {
+        let start = out.len();
+        frame::put_value(out, &number);
+        TurnWriter { out, start }
+    }
+
+    pub fn input(&mut self, input: Input) {
+        frame::put_value(self.out, &Item::Input(input));
+    }
+
+    pub fn event(&mut self, event: Event) {
+        frame::put_value(self.out, &Item::Event(event));
+    }
+
+    /// Chains the turn to `previous`, and returns its own link.
+    pub fn finish(self, previous: Link) -> Link {
+        let link = previous.next(&self.out[self.start..]);
+        self.out.extend_from_slice(&link.0);
+        link
+    }
+}
+
+/// A well-formed turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Turn<'a> {
+    bytes: &'a [u8],
+    items: &'a [u8],
+    number: TurnNumber,
+    link: Link,
+}
+
+impl<'a> Turn<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Turn<'a>, Malformed> {
+        let (mut items, link) = bytes.split_last_chunk().ok_or(Malformed::BadMessage)?;
+        let number = frame::take_value(&mut items)?;
+        let mut rest = items;
+        while !rest.is_empty() {
+            frame::take_value::<Item>(&mut rest)?;
+        }
+        Ok(Turn { bytes, items, number, link: Link(*link) })
+    }
+
+    pub fn bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    pub fn number(&self) -> TurnNumber {
+        self.number
+    }
+
+    pub fn link(&self) -> Link {
+        self.link
+    }
+
+    /// Whether this turn is chained to the turn whose link is `previous`.
+    pub fn follows(&self, previous: Link) -> bool {
+        previous.next(&self.bytes[..self.bytes.len() - size_of::<Link>()]) == self.link
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = Item<'a>> + use<'a> {
+        let mut rest = self.items;
+        std::iter::from_fn(move || frame::take_value(&mut rest).ok())
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = Input<'a>> + use<'a> {
+        self.items().filter_map(|item| match item {
+            Item::Input(input) => Some(input),
+            Item::Event(_) => None,
+        })
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = Event> + use<'a> {
+        self.items().filter_map(|item| match item {
+            Item::Event(event) => Some(event),
+            Item::Input(_) => None,
+        })
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.events().any(|event| matches!(event, Event::Ended { .. }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_changed_byte_gets_past_the_chain() {
+        let genesis = Link::genesis(&MatchSpec::default());
+        for payload in [&[1; 3][..], &[2; 700]] {
+            let (input, mut bytes) = (Input { seat: Seat(1), seq: 300, payload }, Vec::new());
+            let mut writer = TurnWriter::new(&mut bytes, 41_200);
+            writer.input(input);
+            writer.event(Event::SnapshotDue);
+            let link = writer.finish(genesis);
+
+            let turn = Turn::parse(&bytes).unwrap();
+            assert_eq!((turn.number(), turn.link()), (41_200, link));
+            assert_eq!(turn.inputs().collect::<Vec<_>>(), [input]);
+            assert!(turn.follows(genesis) && !turn.follows(link));
+            for at in 0..bytes.len() {
+                let mut forged = bytes.clone();
+                forged[at] ^= 1;
+                assert!(!Turn::parse(&forged).is_ok_and(|turn| turn.follows(genesis)));
+            }
+        }
+    }
+}
