@@ -1,0 +1,145 @@
+//! What the HTTP API asks of a host. Every call is safe to repeat.
+//!
+//! Creating a match takes four steps, each on the host that the one before points to:
+//! `Place` on any host, `Allocate` on the host it names, `Claim` (only if the request has an
+//! idempotency key) and then `Create`, followed by `Preload`s if there is a recorded log.
+
+use crate::SegmentNumber;
+use bytes::Bytes;
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::{Digest, GroupId, MatchId, MatchSpec, NodeId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// The most framed turns in one `Preload`, unless it holds a single turn.
+pub const PRELOAD_BYTES_MAX: usize = 128 * 1024;
+pub const LABEL_BYTES_MAX: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// Which host of this cell should lead the next match? `Reply::Host`.
+    Place,
+    /// An unused id in a group that this host leads. `Reply::Id`.
+    Allocate,
+    /// Ties an idempotency key to `candidate`, unless it was tied in the last hour. `Reply::Id` is
+    /// the winner, of any cell. `request` tells a retry from another request under the same key.
+    Claim { key: Digest, request: Digest, candidate: MatchId },
+    /// `Reply::Status`. With `recorded`, the match is `Loading` until its last `Preload`.
+    Create { id: MatchId, spec: MatchSpec, label: String, recorded: bool },
+    /// The next framed turns of a recorded log; any that it has already are skipped. `Reply::Status`.
+    Preload { id: MatchId, turns: Bytes, last: bool },
+    /// `Reply::Status`.
+    Inspect(MatchId),
+    /// `Reply::Status`, once the last turn is saved.
+    End(MatchId),
+    /// `Reply::Recording`, for an ended match that the replicas still hold.
+    Recording(MatchId),
+    /// Matches led from here whose id or label contains `search`, in order of id. `Reply::Matches`.
+    List { after: Option<MatchId>, search: String, limit: usize },
+    /// `Reply::Overview`.
+    Overview,
+    /// Hand over every leadership and take no new ones, or stop doing so. `Reply::Done` comes at
+    /// once; it is finished when `Stats::groups_led` is 0.
+    Drain(bool),
+    /// Replace that host's replicas now, or stop doing so. Tell every host. `Reply::Done`.
+    GiveUp { host: NodeId, given_up: bool },
+    /// Recover without hearing from that host, whose disk is gone for good. Turns that only it and
+    /// a damaged disk held are lost. Tell every host. `Reply::Done`.
+    AcceptLoss(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Host(NodeId),
+    Id(MatchId),
+    Status(Box<MatchStatus>),
+    Recording(Box<Recording>),
+    Matches(Vec<MatchStatus>),
+    Overview(Overview),
+    Done,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Ask that host; or, with no hint, ask again shortly. The call may have taken effect.
+    #[error("this host does not lead that group")]
+    NotLeader { hint: Option<NodeId> },
+    /// Ask again shortly.
+    #[error("the cell does not have three working hosts yet")]
+    Unavailable,
+    #[error("there is no room for another match")]
+    Full,
+    /// Every host of the cell has been heard from, or the group's leader has answered.
+    #[error("there is no such match")]
+    NoSuchMatch,
+    /// Said for two hours after the replicas let go of a match, and `NoSuchMatch` from then on.
+    #[error("the match has gone to the archive")]
+    Archived,
+    #[error("the match has not ended")]
+    NotEnded,
+    #[error("that idempotency key was used for a different request")]
+    KeyReused,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Where an ended match's turns are: its block in each of `segments` on this host, then `tail`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recording {
+    pub status: MatchStatus,
+    pub segments: Vec<SegmentNumber>,
+    /// Framed turns.
+    pub tail: Bytes,
+}
+
+/// The cell as one host sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overview {
+    /// Whether this host has caught up and the cell can take matches.
+    pub ready: bool,
+    pub hosts: Vec<HostView>,
+    /// The groups with a replica on this host.
+    pub groups: Vec<GroupView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostView {
+    pub id: NodeId,
+    pub health: Health,
+    pub rooms_led: u32,
+    pub rooms_held: u32,
+    pub groups_recovering: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Up,
+    Draining,
+    /// Its disk is slow or full.
+    Ailing,
+    Silent,
+    GivenUp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupView {
+    pub id: GroupId,
+    pub role: Role,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub replicas: Vec<NodeId>,
+    pub rooms: u32,
+    /// Recovering: the hosts that it must still hear from. Leading: replicas that are not keeping up.
+    pub waiting_for: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Follower,
+    Recovering,
+}

@@ -1,0 +1,7 @@
+//! A host's core.
+
+mod call;
+mod interface;
+
+pub use call::*;
+pub use interface::*;
