@@ -1,7 +1,8 @@
-//! The JSON bodies of the HTTP API.
+//! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
 use crate::turn::{Divergence, EndReason};
-use crate::{EdgeAddress, MatchId, MatchSpec, NodeId, Seat, StateHash, TurnNumber};
+use crate::{CellId, GroupId, MatchId, NodeId, Seat, StateHash, TurnNumber};
+use crate::{EdgeAddress, MatchSpec, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 /// All that a game client needs in order to join. The matchmaker hands it over as it is.
@@ -69,4 +70,176 @@ pub enum Presence {
     Away,
     Dropped,
     Left,
+}
+
+/// The body of `POST /v1/matches`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CreateMatch {
+    pub spec: MatchSpec,
+    pub label: String,
+    /// Left out: any cell with room.
+    pub cell: Option<CellId>,
+    pub ticket_ttl_s: Option<u32>,
+}
+
+/// The query of `POST /v1/matches/from-replay`, whose body is a replay file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ResumeMatch {
+    /// Left out: the replay's own.
+    pub label: Option<String>,
+    /// How many of its turns to keep. Left out: all that come before the match began to end.
+    pub turns: Option<TurnNumber>,
+    pub cell: Option<CellId>,
+    pub ticket_ttl_s: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Created {
+    pub status: MatchStatus,
+    /// One for each seat, in order.
+    pub passes: Vec<Pass>,
+}
+
+/// The body of `POST /v1/matches/{id}/passes`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PassRequest {
+    pub seat: Option<Seat>,
+    pub spectators: u32,
+    /// How many are expected to watch in all, if more than are asked for here. A large audience is
+    /// spread over the gateways of other cells.
+    pub audience: u32,
+    pub ticket_ttl_s: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Passes {
+    /// The seat's, if one was asked for, and then the spectators'.
+    pub passes: Vec<Pass>,
+}
+
+/// The query of `GET /v1/matches`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MatchQuery {
+    /// Part of an id or of a label.
+    pub search: Option<String>,
+    pub phase: Option<Phase>,
+    pub cell: Option<CellId>,
+    /// The `next` of the page before.
+    pub after: Option<MatchId>,
+    pub limit: Option<usize>,
+}
+
+/// Matches that are not yet in the archive, in the order of their ids.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MatchPage {
+    pub matches: Vec<MatchStatus>,
+    /// Where to go on, even if this page is short. `None` at the end.
+    pub next: Option<MatchId>,
+    /// Hosts that did not answer. Matches that they led until just now may be missing.
+    pub unreachable: Vec<NodeId>,
+}
+
+/// One cell, as its nodes see it: the answer to `GET /v1/cluster`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub cell: CellId,
+    /// Every cell there is.
+    pub cells: Vec<CellId>,
+    pub nodes: Vec<NodeStatus>,
+    pub groups: Vec<GroupStatus>,
+    /// What an operator should know, in sentences. Empty if all is well.
+    pub problems: Vec<String>,
+}
+
+/// Also the answer to `GET /v1/node`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub info: NodeInfo,
+    pub state: NodeState,
+    pub uptime_s: u64,
+    pub clients: u64,
+    pub rooms_led: u64,
+    pub rooms_held: u64,
+    pub groups_led: u64,
+    pub groups_held: u64,
+    /// User and system time since it started.
+    pub cpu_ms: u64,
+    pub rss_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Ready,
+    /// Up, but cut off from its cell, or unable to save.
+    Unready,
+    Draining,
+    #[default]
+    Unreachable,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub id: GroupId,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub replicas: Vec<NodeId>,
+    pub rooms: u64,
+    /// Replicas that are unreachable or still catching up.
+    pub behind: Vec<NodeId>,
+    /// Replicas that a restarted one must hear from before the group can go on.
+    pub waiting_for: Vec<NodeId>,
+}
+
+/// The answer to `GET /v1/feed`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage {
+    pub events: Vec<FeedEvent>,
+    /// Save it once the events are dealt with, and send it with the next request.
+    pub cursor: String,
+}
+
+/// Each comes at least once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum FeedEvent {
+    /// The match is over, and its replay is in the archive.
+    Result {
+        status: MatchStatus,
+    },
+    Divergence {
+        match_id: MatchId,
+        label: String,
+        divergence: Divergence,
+    },
+}
+
+/// The body of every answer that is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    pub code: ProblemCode,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemCode {
+    /// 400.
+    BadRequest,
+    /// 401.
+    Unauthorized,
+    /// 404.
+    NotFound,
+    /// 409: the match is not in a state for that, or an idempotency key was used for another request.
+    Conflict,
+    /// 413.
+    TooLarge,
+    /// 503: there is no room for more just now.
+    Overloaded,
+    /// 503: whoever could answer is not to be reached. It is safe to ask again.
+    Unavailable,
 }

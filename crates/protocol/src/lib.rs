@@ -10,6 +10,7 @@ pub mod frame;
 mod ids;
 pub mod limits;
 mod node;
+pub mod replay;
 mod spec;
 pub mod ticket;
 mod time;

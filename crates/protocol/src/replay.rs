@@ -1,0 +1,243 @@
+//! The replay file: a match's settings and its turns, exactly as the players got them.
+//!
+//! ```text
+//! "IFREPLAY" | version: 1 | codec: 0 or 1 | body | BLAKE3 of all that came before (32 bytes)
+//! body, once unpacked: a frame with the Header, then a frame for each turn from 0
+//! ```
+//!
+//! It is what the archive keeps, what a download returns, and what a match is resumed from.
+//! `docs/replay.md` describes it for a reader in another language.
+
+use crate::frame::{self, Malformed};
+use crate::limits::TURN_BYTES_MAX;
+use crate::turn::Turn;
+use crate::{Link, MatchId, MatchSpec, SpecError, TurnNumber};
+use serde::{Deserialize, Serialize};
+use std::io::Read;
+
+pub const MEDIA_TYPE: &str = "application/vnd.ironfield.replay";
+
+/// The default bound on an unpacked body: some 200 hours of an ordinary match.
+pub const BODY_BYTES_MAX: usize = 512 << 20;
+
+const MAGIC: &[u8; 8] = b"IFREPLAY";
+const VERSION: u8 = 1;
+const ZSTD_LEVEL: i32 = 3;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Codec {
+    /// For readers that have no Zstandard, such as a browser.
+    Plain = 0,
+    #[default]
+    Zstd = 1,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Zero for a log that no server has played.
+    pub match_id: MatchId,
+    pub label: String,
+    pub spec: MatchSpec,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplayError {
+    #[error("this is not a replay file")]
+    NotAReplay,
+    #[error("the replay has version {version} and codec {codec}, which this program cannot read")]
+    Unsupported { version: u8, codec: u8 },
+    #[error("the replay's checksum is wrong: it is damaged or cut short")]
+    Checksum,
+    #[error("the replay does not unpack")]
+    Packing,
+    #[error("the replay unpacks to more than {0} bytes")]
+    TooLong(usize),
+    #[error("the replay is malformed: {0}")]
+    Malformed(#[from] Malformed),
+    #[error("the replay's settings are wrong: {0}")]
+    Spec(#[from] SpecError),
+    #[error("turn {0} is missing, or is not chained to the turn before it")]
+    Chain(TurnNumber),
+    #[error("turn {0} comes after the match's last turn")]
+    AfterEnd(TurnNumber),
+}
+
+/// Turns that are known to be well-formed, consecutive from 0 and chained to the header's seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Replay {
+    header: Header,
+    framed: Vec<u8>,
+    count: TurnNumber,
+    link: Link,
+    ended: bool,
+}
+
+impl Replay {
+    /// One with no turns yet.
+    pub fn new(header: Header) -> Replay {
+        let link = Link::genesis(&header.spec);
+        Replay { header, framed: Vec::new(), count: 0, link, ended: false }
+    }
+
+    /// Adds the next turn. After an error nothing has changed.
+    pub fn push(&mut self, bytes: &[u8]) -> Result<(), ReplayError> {
+        if bytes.len() > TURN_BYTES_MAX {
+            return Err(Malformed::TooLong { len: bytes.len(), max: TURN_BYTES_MAX }.into());
+        }
+        let turn = Turn::parse(bytes)?;
+        if self.ended {
+            return Err(ReplayError::AfterEnd(self.count));
+        }
+        if turn.number() != self.count || !turn.follows(self.link) {
+            return Err(ReplayError::Chain(self.count));
+        }
+        frame::put_bytes(&mut self.framed, bytes);
+        (self.count, self.link, self.ended) = (self.count + 1, turn.link(), turn.is_last());
+        Ok(())
+    }
+
+    /// Adds the next turns, each in a frame.
+    pub fn push_framed(&mut self, framed: &[u8]) -> Result<(), ReplayError> {
+        frame::each(framed).try_for_each(|turn| self.push(turn?))
+    }
+
+    /// Checks a whole file, and unpacks no more than `body_bytes_max` in doing so.
+    pub fn read(file: &[u8], body_bytes_max: usize) -> Result<Replay, ReplayError> {
+        let (codec, packed) = open(file)?;
+        let mut unpacked = Vec::new();
+        let mut body = match codec {
+            Codec::Plain => packed,
+            Codec::Zstd => {
+                let limit = (body_bytes_max as u64).saturating_add(1);
+                zstd::Decoder::with_buffer(packed)
+                    .and_then(|decoder| decoder.take(limit).read_to_end(&mut unpacked))
+                    .map_err(|_| ReplayError::Packing)?;
+                &unpacked
+            }
+        };
+        if body.len() > body_bytes_max {
+            return Err(ReplayError::TooLong(body_bytes_max));
+        }
+        let header = frame::take(&mut body, usize::MAX)?.ok_or(Malformed::BadLength)?;
+        let header: Header = frame::decode(header)?;
+        header.spec.check()?;
+        let mut replay = Replay::new(header);
+        replay.push_framed(body)?;
+        Ok(replay)
+    }
+
+    pub fn write(&self, codec: Codec) -> Vec<u8> {
+        let mut body = Vec::new();
+        frame::put(&mut body, &self.header);
+        body.extend_from_slice(&self.framed);
+        if codec == Codec::Zstd {
+            body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("the level is a valid one");
+        }
+        let mut file = [&MAGIC[..], &[VERSION, codec as u8], &body].concat();
+        file.extend_from_slice(blake3::hash(&file).as_bytes());
+        file
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn turns(&self) -> impl Iterator<Item = Turn<'_>> {
+        frame::each(&self.framed).map_while(|bytes| Turn::parse(bytes.ok()?).ok())
+    }
+
+    /// Every turn, each in a frame.
+    pub fn framed(&self) -> &[u8] {
+        &self.framed
+    }
+
+    pub fn turn_count(&self) -> TurnNumber {
+        self.count
+    }
+
+    /// What the next turn must be chained to.
+    pub fn link(&self) -> Link {
+        self.link
+    }
+
+    /// Whether it reaches the match's last turn.
+    pub fn is_complete(&self) -> bool {
+        self.ended
+    }
+}
+
+/// Checks only that `file` is whole, which is much cheaper than reading it.
+pub fn check_sum(file: &[u8]) -> Result<(), ReplayError> {
+    open(file).map(drop)
+}
+
+fn open(file: &[u8]) -> Result<(Codec, &[u8]), ReplayError> {
+    let rest = file.strip_prefix(MAGIC).ok_or(ReplayError::NotAReplay)?;
+    let (&[version, codec], rest) = rest.split_first_chunk().ok_or(ReplayError::Checksum)?;
+    let known = match (version, codec) {
+        (VERSION, 0) => Codec::Plain,
+        (VERSION, 1) => Codec::Zstd,
+        _ => return Err(ReplayError::Unsupported { version, codec }),
+    };
+    let (packed, sum) = rest.split_last_chunk::<32>().ok_or(ReplayError::Checksum)?;
+    if blake3::hash(&file[..file.len() - sum.len()]) != *sum {
+        return Err(ReplayError::Checksum);
+    }
+    Ok((known, packed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::turn::{Event, TurnWriter};
+
+    fn turn(number: TurnNumber, previous: Link, event: Event) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let mut writer = TurnWriter::new(&mut bytes, number);
+        writer.event(event);
+        writer.finish(previous);
+        bytes
+    }
+
+    fn recorded(turns: TurnNumber) -> Replay {
+        let mut replay = Replay::new(Header::default());
+        for number in 0..turns {
+            replay.push(&turn(number, replay.link(), Event::SnapshotDue)).unwrap();
+        }
+        replay
+    }
+
+    #[test]
+    fn a_file_reads_back_unless_it_is_changed_or_cut() {
+        let replay = recorded(20);
+        for codec in [Codec::Plain, Codec::Zstd] {
+            let file = replay.write(codec);
+            assert_eq!(Replay::read(&file, BODY_BYTES_MAX).as_ref(), Ok(&replay));
+            for at in 0..file.len() {
+                let mut changed = file.clone();
+                changed[at] ^= 1;
+                assert!(Replay::read(&changed, BODY_BYTES_MAX).is_err());
+                assert!(Replay::read(&file[..at], BODY_BYTES_MAX).is_err());
+            }
+        }
+    }
+
+    #[test]
+    fn unpacking_stops_at_the_bound() {
+        let file = recorded(1000).write(Codec::Zstd);
+        assert_eq!(Replay::read(&file, 5000), Err(ReplayError::TooLong(5000)));
+    }
+
+    #[test]
+    fn only_the_next_turn_of_the_chain_is_taken() {
+        let mut replay = recorded(3);
+        let (link, end) = (replay.link(), || Event::Ended { hashes: vec![] });
+        assert_eq!(replay.push(&turn(4, link, end())), Err(ReplayError::Chain(3)));
+        assert_eq!(replay.push(&turn(3, Link::default(), end())), Err(ReplayError::Chain(3)));
+        assert!(!replay.is_complete());
+        assert_eq!(replay.push(&turn(3, link, end())), Ok(()));
+        assert!(replay.is_complete());
+        assert_eq!(replay.push(&turn(4, replay.link(), end())), Err(ReplayError::AfterEnd(4)));
+    }
+}
