@@ -1,0 +1,240 @@
+//! Every change to the disk goes through here, so that a test can slow it, fill it or cut its power.
+//!
+//! A power cut is acted out from a list of what has not been synced. Code that forgets a sync
+//! therefore really loses its bytes, as it would on hardware.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+const SLOW_SYNC: Duration = Duration::from_millis(500);
+
+/// The faults that a disk is to act out just now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Switches {
+    pub slow: bool,
+    pub full: bool,
+}
+
+/// The default is the plain disk, which keeps no lists.
+#[derive(Clone, Default)]
+pub struct Disk(Option<Arc<Stage>>);
+
+struct Stage {
+    switches: Box<dyn Fn() -> Switches + Send + Sync>,
+    unsynced: Mutex<Unsynced>,
+}
+
+#[derive(Default)]
+struct Unsynced {
+    power_is_off: bool,
+    changes: Vec<Change>,
+}
+
+enum Change {
+    /// Until the file is synced.
+    Wrote { file: Arc<File>, offset: u64, old_bytes: Vec<u8>, old_len: u64 },
+    /// Until the directory is synced. `old` is what the name held before.
+    Named { path: PathBuf, old: Option<Vec<u8>> },
+}
+
+/// A file that is open for writing.
+pub(crate) struct DiskFile {
+    disk: Disk,
+    file: Arc<File>,
+}
+
+impl Disk {
+    /// A disk that asks `switches` before each operation, and whose power can be cut.
+    pub fn with_faults(switches: impl Fn() -> Switches + Send + Sync + 'static) -> Disk {
+        Disk(Some(Arc::new(Stage { switches: Box::new(switches), unsynced: Mutex::default() })))
+    }
+
+    /// Undoes all that was not synced, and fails every later change. The plain disk ignores it.
+    pub fn cut_power(&self) -> io::Result<()> {
+        let Ok(Some(mut unsynced)) = self.unsynced() else {
+            return Ok(());
+        };
+        unsynced.power_is_off = true;
+        unsynced.changes.drain(..).rev().try_for_each(Change::undo)
+    }
+
+    pub(crate) fn switches(&self) -> Switches {
+        self.0.as_ref().map(|stage| (stage.switches)()).unwrap_or_default()
+    }
+
+    /// Held while a change is made, so that the power never goes between making and listing it.
+    fn unsynced(&self) -> io::Result<Option<MutexGuard<'_, Unsynced>>> {
+        let Some(stage) = &self.0 else {
+            return Ok(None);
+        };
+        let unsynced = stage.unsynced.lock().expect("no holder panics");
+        if unsynced.power_is_off {
+            return Err(io::Error::other("the power is off"));
+        }
+        Ok(Some(unsynced))
+    }
+
+    fn check_space(&self) -> io::Result<()> {
+        if self.switches().full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(
+        &self,
+        sync: impl FnOnce() -> io::Result<()>,
+        covers: impl Fn(&Change) -> bool,
+    ) -> io::Result<()> {
+        if self.switches().slow {
+            std::thread::sleep(SLOW_SYNC);
+        }
+        sync()?;
+        if let Some(mut unsynced) = self.unsynced()? {
+            unsynced.changes.retain(|change| !covers(change));
+        }
+        Ok(())
+    }
+
+    /// Opens `path` as it is, creating it if need be.
+    pub(crate) fn open(&self, path: &Path) -> io::Result<DiskFile> {
+        self.check_space()?;
+        if let Some(mut unsynced) = self.unsynced()?
+            && !path.exists()
+        {
+            let path = path.to_owned();
+            unsynced.changes.push(Change::Named { path, old: None });
+        }
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        Ok(DiskFile { disk: self.clone(), file: Arc::new(file) })
+    }
+
+    pub(crate) fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let mut unsynced = self.unsynced()?;
+        if let Some(unsynced) = &mut unsynced {
+            let (path, old) = (to.to_owned(), fs::read(to).ok());
+            unsynced.changes.push(Change::Named { path, old });
+        }
+        fs::rename(from, to)
+    }
+
+    /// A file that is already gone is no error.
+    pub(crate) fn remove(&self, path: &Path) -> io::Result<()> {
+        let _powered = self.unsynced()?;
+        remove_if_there(path)
+    }
+
+    pub(crate) fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.sync(
+            || File::open(dir)?.sync_all(),
+            |change| matches!(change, Change::Named { path, .. } if path.parent() == Some(dir)),
+        )
+    }
+
+    /// Puts `bytes` at `path` durably. After a crash the path has all of them, or what it had.
+    pub(crate) fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        // A name of its own, since two threads may be saving the same file.
+        let draft = path.with_extension(format!("{:08x}.{DRAFT}", random()?));
+        let written = self.open(&draft).and_then(|file| {
+            file.write_at(bytes, 0)?;
+            file.sync()?;
+            self.rename(&draft, path)
+        });
+        if written.is_err() {
+            // If this fails too, the next start sweeps it up.
+            let _ = self.remove(&draft);
+        }
+        written?;
+        self.sync_dir(path.parent().expect("files lie in the data directory"))
+    }
+
+    /// Creates `dir` if need be, and removes the drafts that a crash left in it.
+    pub(crate) fn prepare_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::create_dir_all(dir)?;
+        for entry in fs::read_dir(dir)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == DRAFT) {
+                self.remove(&path)?;
+            }
+        }
+        // What a killed process left may be only in memory, and is about to be relied on.
+        File::open(dir)?.sync_all()
+    }
+}
+
+const DRAFT: &str = "draft";
+
+impl DiskFile {
+    pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.disk.check_space()?;
+        let mut unsynced = self.disk.unsynced()?;
+        if let Some(unsynced) = &mut unsynced {
+            let (file, old_len) = (self.file.clone(), self.file.metadata()?.len());
+            let mut old_bytes = vec![0; bytes.len().min(old_len.saturating_sub(offset) as usize)];
+            file.read_exact_at(&mut old_bytes, offset)?;
+            unsynced.changes.push(Change::Wrote { file, offset, old_bytes, old_len });
+        }
+        self.file.write_all_at(bytes, offset)
+    }
+
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        self.disk.sync(
+            || self.file.sync_data(),
+            |change| matches!(change, Change::Wrote { file, .. } if Arc::ptr_eq(file, &self.file)),
+        )
+    }
+}
+
+impl Change {
+    fn undo(self) -> io::Result<()> {
+        match self {
+            Change::Wrote { file, offset, old_bytes, old_len } => {
+                file.write_all_at(&old_bytes, offset)?;
+                file.set_len(old_len)
+            }
+            Change::Named { path, old: Some(old) } => fs::write(path, old),
+            Change::Named { path, old: None } => remove_if_there(&path),
+        }
+    }
+}
+
+fn remove_if_there(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        other => other,
+    }
+}
+
+pub(crate) fn random() -> io::Result<u32> {
+    getrandom::u32().map_err(|error| io::Error::other(error.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_power_cut_keeps_exactly_what_was_synced() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |name| dir.path().join(name);
+        let disk = Disk::with_faults(Switches::default);
+        disk.replace(&path("whole"), b"kept").unwrap();
+        let grown = disk.open(&path("grown")).unwrap();
+        grown.write_at(b"kept", 0).unwrap();
+        grown.sync().unwrap();
+        disk.sync_dir(dir.path()).unwrap();
+        grown.write_at(b"lost", 2).unwrap();
+        let nameless = disk.open(&path("nameless")).unwrap();
+        nameless.write_at(b"lost", 0).unwrap();
+        nameless.sync().unwrap();
+
+        disk.cut_power().unwrap();
+
+        assert_eq!(fs::read(path("whole")).unwrap(), b"kept");
+        assert_eq!(fs::read(path("grown")).unwrap(), b"kept");
+        assert!(!path("nameless").exists());
+        assert!(grown.write_at(b"late", 0).is_err() && grown.sync().is_err());
+    }
+}

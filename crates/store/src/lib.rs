@@ -1,0 +1,17 @@
+//! What a host keeps on its disk. It knows nothing of consensus: it saves bytes, and says honestly
+//! which of them it has lost. Repair is the replica's business.
+//!
+//! ```text
+//! DATA/lock        held while a host runs
+//! DATA/identity    the id of the host that owns the directory
+//! DATA/wal/        the write-ahead log, shared by all groups
+//! DATA/segments/   sealed turns, one file for each group and seal
+//! ```
+
+mod data_dir;
+mod disk;
+pub mod segment;
+pub mod wal;
+
+pub use data_dir::{DataDir, OpenError};
+pub use disk::{Disk, Switches};

@@ -1,0 +1,135 @@
+//! A segment's bytes.
+//!
+//! ```text
+//! "IFSEG001" | directory length u32 | directory checksum u32 | directory | parts
+//! ```
+//!
+//! Each room has two parts, its turns and its reports. They are compressed and checksummed one by
+//! one, so that reading a room costs only that room, and damage to one spoils no other.
+
+use super::{Block, SegmentError, SegmentId};
+use ironfield_protocol::{MatchId, TurnNumber, frame};
+use serde::{Deserialize, Serialize};
+use std::io::{self, Read};
+use std::ops::Range;
+
+const MAGIC: &[u8; 8] = b"IFSEG001";
+pub const HEADER: usize = 16;
+
+/// Every replica compresses every turn, so speed counts for more than size.
+const LEVEL: i32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Directory {
+    id: SegmentId,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub room: MatchId,
+    pub first: TurnNumber,
+    pub count: u32,
+    pub turns: Part,
+    pub reports: Part,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    /// From the end of the directory.
+    offset: u64,
+    packed_len: u32,
+    len: u32,
+    checksum: u32,
+}
+
+pub fn encode<'a>(
+    id: SegmentId,
+    blocks: impl IntoIterator<Item = Block<&'a [u8]>>,
+) -> io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(LEVEL)?;
+    let mut parts = Vec::new();
+    let mut pack = |bytes: &[u8]| -> io::Result<Part> {
+        let packed = compressor.compress(bytes)?;
+        let offset = parts.len() as u64;
+        parts.extend_from_slice(&packed);
+        Ok(Part {
+            offset,
+            packed_len: length(&packed)?,
+            len: length(bytes)?,
+            checksum: crc32fast::hash(&packed),
+        })
+    };
+    let mut entries = Vec::new();
+    for Block { room, first, count, turns, reports } in blocks {
+        entries.push(Entry { room, first, count, turns: pack(turns)?, reports: pack(reports)? });
+    }
+    let mut directory = Vec::new();
+    frame::put_value(&mut directory, &Directory { id, entries });
+    let (len, checksum) = (length(&directory)?, crc32fast::hash(&directory));
+    Ok([&MAGIC[..], &len.to_le_bytes(), &checksum.to_le_bytes(), &directory, &parts].concat())
+}
+
+fn length(bytes: &[u8]) -> io::Result<u32> {
+    u32::try_from(bytes.len()).map_err(|_| io::ErrorKind::FileTooLarge.into())
+}
+
+fn word(header: &[u8], at: usize) -> Result<u32, SegmentError> {
+    let bytes = header.get(at..).and_then(<[u8]>::first_chunk);
+    bytes.copied().map(u32::from_le_bytes).ok_or(SegmentError::Damaged)
+}
+
+/// Where the directory lies, given the first [`HEADER`] bytes.
+pub fn directory_range(header: &[u8]) -> Result<Range<u64>, SegmentError> {
+    if !header.starts_with(MAGIC) {
+        return Err(SegmentError::Damaged);
+    }
+    Ok(HEADER as u64..HEADER as u64 + u64::from(word(header, 8)?))
+}
+
+impl Directory {
+    pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Directory, SegmentError> {
+        if word(header, 12)? != crc32fast::hash(bytes) {
+            return Err(SegmentError::Damaged);
+        }
+        let directory = frame::decode::<Directory>(bytes).ok();
+        directory.filter(|directory| directory.id == id).ok_or(SegmentError::Damaged)
+    }
+}
+
+impl Part {
+    /// Where it lies in a file whose directory ends at `base`.
+    pub fn range(&self, base: u64) -> Range<u64> {
+        let start = base.saturating_add(self.offset);
+        start..start.saturating_add(self.packed_len.into())
+    }
+
+    fn check(&self, packed: &[u8]) -> Result<(), SegmentError> {
+        (crc32fast::hash(packed) == self.checksum).then_some(()).ok_or(SegmentError::Damaged)
+    }
+
+    pub fn unpack(&self, packed: &[u8]) -> Result<Vec<u8>, SegmentError> {
+        self.check(packed)?;
+        let mut bytes = Vec::new();
+        let decoder = zstd::Decoder::with_buffer(packed)?;
+        match decoder.take(u64::from(self.len) + 1).read_to_end(&mut bytes) {
+            Ok(len) if len == self.len as usize => Ok(bytes),
+            _ => Err(SegmentError::Damaged),
+        }
+    }
+}
+
+/// Checks that `file` is the whole of segment `id`, with every checksum right.
+pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
+    let slice = |range: Range<u64>| {
+        file.get(range.start as usize..range.end as usize).ok_or(SegmentError::Damaged)
+    };
+    let range = directory_range(file)?;
+    let base = range.end;
+    for entry in Directory::decode(id, file, slice(range)?)?.entries {
+        for part in [entry.turns, entry.reports] {
+            part.check(slice(part.range(base))?)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! Sealed turns: one immutable file for each group and seal, with a block for each room.
+//!
+//! A file for each room would cost a host thousands of syncs at every seal; this costs two a group.
+
+mod format;
+
+pub use format::verify;
+
+use crate::Disk;
+use format::{Directory, Entry, Part};
+use ironfield_protocol::{GroupId, MatchId, TurnNumber};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    pub group: GroupId,
+    pub number: u32,
+}
+
+/// One room's share of a segment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block<Bytes = Vec<u8>> {
+    pub room: MatchId,
+    pub first: TurnNumber,
+    pub count: u32,
+    /// Framed.
+    pub turns: Bytes,
+    pub reports: Bytes,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SegmentError {
+    #[error("the segment is missing")]
+    Missing,
+    #[error("the segment is damaged")]
+    Damaged,
+    /// Says nothing about the file: the process may only be out of descriptors or space.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The directory of segments. Any number of threads may use it at once.
+#[derive(Clone)]
+pub struct Segments {
+    dir: PathBuf,
+    disk: Disk,
+}
+
+impl Segments {
+    pub(crate) fn new(dir: PathBuf, disk: Disk) -> Segments {
+        Segments { dir, disk }
+    }
+
+    fn path(&self, id: SegmentId) -> PathBuf {
+        self.dir.join(format!("{}-{}.seg", id.group, id.number))
+    }
+
+    /// Saves a segment atomically and durably, in place of any that has its id.
+    pub fn write<'a>(
+        &self,
+        id: SegmentId,
+        blocks: impl IntoIterator<Item = Block<&'a [u8]>>,
+    ) -> io::Result<()> {
+        self.disk.replace(&self.path(id), &format::encode(id, blocks)?)
+    }
+
+    /// `None` if the segment is sound and has no block for `room`.
+    pub fn read(&self, id: SegmentId, room: MatchId) -> Result<Option<Block>, SegmentError> {
+        let file = self.open(id)?;
+        let header = file.read(0..format::HEADER as u64)?;
+        let range = format::directory_range(&header)?;
+        let base = range.end;
+        let directory = Directory::decode(id, &header, &file.read(range)?)?;
+        let Some(entry) = directory.entries.into_iter().find(|entry| entry.room == room) else {
+            return Ok(None);
+        };
+        let Entry { first, count, turns, reports, .. } = entry;
+        let unpack = |part: Part| part.unpack(&file.read(part.range(base))?);
+        Ok(Some(Block { room, first, count, turns: unpack(turns)?, reports: unpack(reports)? }))
+    }
+
+    /// The whole file, verified, for a peer to [`install`](Self::install).
+    pub fn read_raw(&self, id: SegmentId) -> Result<Vec<u8>, SegmentError> {
+        let file = self.open(id)?;
+        let bytes = file.read(0..file.len)?;
+        verify(id, &bytes).map(|()| bytes)
+    }
+
+    /// Saves a peer's copy, if it is sound and is that segment.
+    pub fn install(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
+        verify(id, file)?;
+        Ok(self.disk.replace(&self.path(id), file)?)
+    }
+
+    /// Reads the file, checks it, and returns its size.
+    pub fn verify(&self, id: SegmentId) -> Result<usize, SegmentError> {
+        self.read_raw(id).map(|bytes| bytes.len())
+    }
+
+    /// In order. It does not look inside the files.
+    pub fn list(&self) -> io::Result<Vec<SegmentId>> {
+        let parse = |name: &str| {
+            let (group, number) = name.strip_suffix(".seg")?.split_once('-')?;
+            Some(SegmentId { group: group.parse().ok()?, number: number.parse().ok()? })
+        };
+        let mut ids = Vec::new();
+        for entry in fs::read_dir(&self.dir)? {
+            ids.extend(entry?.file_name().to_str().and_then(parse));
+        }
+        ids.sort();
+        Ok(ids)
+    }
+
+    /// Not durable: after a power cut the file may be back, to be deleted again.
+    pub fn delete(&self, id: SegmentId) -> io::Result<()> {
+        self.disk.remove(&self.path(id))
+    }
+
+    fn open(&self, id: SegmentId) -> Result<Opened, SegmentError> {
+        let file = File::open(self.path(id)).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => SegmentError::Missing,
+            _ => SegmentError::Io(error),
+        })?;
+        Ok(Opened { len: file.metadata()?.len(), file })
+    }
+}
+
+struct Opened {
+    file: File,
+    len: u64,
+}
+
+impl Opened {
+    fn read(&self, range: Range<u64>) -> Result<Vec<u8>, SegmentError> {
+        if range.end > self.len {
+            return Err(SegmentError::Damaged);
+        }
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.file.read_exact_at(&mut bytes, range.start).map_err(|_| SegmentError::Damaged)?;
+        Ok(bytes)
+    }
+}

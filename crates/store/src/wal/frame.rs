@@ -1,0 +1,63 @@
+//! What one sync writes.
+//!
+//! ```text
+//! header checksum u32 | body checksum u32 | first batch u64 | body length u64 | body | zeros
+//! ```
+//!
+//! Numbers are little-endian and the body is the batches, each with its length. Both checksums
+//! start from the file's random salt, so neither a recycled file's old frames nor a player's input
+//! that is dressed up as a frame can pass for one.
+
+use ironfield_protocol::frame;
+
+/// Frames start on a page, so that a torn write cannot touch a page that is already saved, and so
+/// that a reader knows where to look for the next frame after damage.
+pub const PAGE: usize = 4096;
+
+const HEADER: usize = 24;
+
+pub struct Frame<'a> {
+    pub first: u64,
+    pub batches: Vec<&'a [u8]>,
+    /// With its padding.
+    pub len: usize,
+}
+
+fn checksum(salt: u32, bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Replaces the contents of `out`.
+pub fn encode(out: &mut Vec<u8>, salt: u32, first: u64, batches: &[impl AsRef<[u8]>]) {
+    out.clear();
+    out.resize(HEADER, 0);
+    for batch in batches {
+        frame::put_bytes(out, batch.as_ref());
+    }
+    let (header, body) = out.split_at_mut(HEADER);
+    header[4..8].copy_from_slice(&checksum(salt, body));
+    header[8..16].copy_from_slice(&first.to_le_bytes());
+    header[16..].copy_from_slice(&(body.len() as u64).to_le_bytes());
+    let sum = checksum(salt, &header[4..]);
+    header[..4].copy_from_slice(&sum);
+    out.resize(out.len().next_multiple_of(PAGE), 0);
+}
+
+/// The frame at the start of `bytes`, if there is an intact one.
+pub fn decode(bytes: &[u8], salt: u32) -> Option<Frame<'_>> {
+    let (header, rest) = bytes.split_at_checked(HEADER)?;
+    if header[..4] != checksum(salt, &header[4..]) {
+        return None;
+    }
+    let first = u64::from_le_bytes(*header[8..].first_chunk()?);
+    let len = u64::from_le_bytes(*header[16..].first_chunk()?);
+    let body = rest.get(..usize::try_from(len).ok()?)?;
+    if header[4..8] != checksum(salt, body) {
+        return None;
+    }
+    let batches: Vec<_> = frame::each(body).collect::<Result<_, _>>().ok()?;
+    first.checked_add(batches.len() as u64)?;
+    Some(Frame { first, batches, len: (HEADER + body.len()).next_multiple_of(PAGE) })
+}

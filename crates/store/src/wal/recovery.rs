@@ -1,0 +1,84 @@
+//! Reading the log at start.
+
+use super::files::{self, FileName};
+use super::{Wal, frame};
+use crate::Disk;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found<'a> {
+    Batch {
+        number: u64,
+        bytes: &'a [u8],
+    },
+    /// These batches were saved, and are damaged or missing.
+    Gap(Range<u64>),
+}
+
+/// A log that has not been read yet.
+pub struct Recovery {
+    dir: PathBuf,
+    disk: Disk,
+    files: Vec<FileName>,
+    next: u64,
+}
+
+impl Recovery {
+    pub(crate) fn start(dir: PathBuf, disk: Disk) -> io::Result<Recovery> {
+        let (files, next) = (files::list(&dir)?, files::load_floor(&dir)?);
+        Ok(Recovery { dir, disk, files, next })
+    }
+
+    /// Hands over every batch in order, and then the log to write on. A torn tail is left out.
+    pub fn replay(mut self, mut visit: impl FnMut(Found<'_>)) -> io::Result<Wal> {
+        for name in self.files.clone() {
+            self.skip_to(name.first, &mut visit);
+            let bytes = read(&name.path(&self.dir))?;
+            let mut offset = 0;
+            while offset < bytes.len() {
+                let Some(frame) = frame::decode(&bytes[offset..], name.salt) else {
+                    offset += frame::PAGE;
+                    continue;
+                };
+                offset += frame.len;
+                self.skip_to(frame.first, &mut visit);
+                for (bytes, number) in frame.batches.into_iter().zip(frame.first..) {
+                    // A lower number is below the floor, or the second copy of a retried write.
+                    if number == self.next {
+                        visit(Found::Batch { number, bytes });
+                        self.next += 1;
+                    }
+                }
+            }
+        }
+        Ok(Wal::new(self.dir, self.disk, self.files, self.next))
+    }
+
+    fn skip_to(&mut self, number: u64, visit: &mut impl FnMut(Found<'_>)) {
+        if number > self.next {
+            tracing::warn!(from = self.next, to = number, "saved batches of the log are lost");
+            visit(Found::Gap(self.next..number));
+            self.next = number;
+        }
+    }
+}
+
+/// A page that the disk cannot read is left as zeros: it is damage like any other.
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let file = File::open(path)?;
+    // A killed process may have left its last frame only in memory. Once read it counts as saved.
+    file.sync_data()?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    if file.read_exact_at(&mut bytes, 0).is_err() {
+        for (page, offset) in bytes.chunks_mut(frame::PAGE).zip((0..).step_by(frame::PAGE)) {
+            if file.read_exact_at(page, offset).is_err() {
+                page.fill(0);
+            }
+        }
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,122 @@
+//! Appending to the log and trimming it.
+//!
+//! Trimmed files are written over instead of being deleted: a sync that changes no file's size or
+//! blocks costs about half as much (journal/write-ahead-log.md).
+
+use super::files::{self, FileName};
+use super::frame;
+use crate::disk::{self, Disk, DiskFile};
+use std::collections::VecDeque;
+use std::io;
+use std::path::PathBuf;
+
+/// About ten seconds of a busy host. Smaller files free space sooner; each costs a directory sync.
+const FILE_BYTES: u64 = 8 << 20;
+
+/// Trims come about every 30 s, and this much lasts from one to the next at 4 MB a second.
+const SPARES_MAX: usize = 16;
+
+pub struct Wal {
+    dir: PathBuf,
+    disk: Disk,
+    /// Oldest first. The first `spares` of them are wholly below the floor.
+    files: VecDeque<FileName>,
+    spares: usize,
+    /// `None` at start and after a failure: nothing is ever written behind a doubtful frame.
+    tail: Option<Tail>,
+    next: u64,
+    file_bytes: u64,
+    buffer: Vec<u8>,
+}
+
+struct Tail {
+    file: DiskFile,
+    salt: u32,
+    len: u64,
+}
+
+impl Wal {
+    pub(super) fn new(dir: PathBuf, disk: Disk, files: Vec<FileName>, next: u64) -> Wal {
+        Wal {
+            dir,
+            disk,
+            files: files.into(),
+            spares: 0,
+            tail: None,
+            next,
+            file_bytes: FILE_BYTES,
+            buffer: Vec::new(),
+        }
+    }
+
+    /// Begins a new file whenever one has reached this size.
+    pub fn with_file_bytes(self, file_bytes: u64) -> Wal {
+        Wal { file_bytes, ..self }
+    }
+
+    /// The number that the next batch will have.
+    pub fn next_batch(&self) -> u64 {
+        self.next
+    }
+
+    /// Saves `batches` with one write and one sync.
+    ///
+    /// After an error none of them counts as saved, though they may yet be found at the next start.
+    /// The next call must therefore begin with the same batches. It writes to a fresh file, since
+    /// after a failed sync the kernel may call pages clean that never reached the disk.
+    pub fn append(&mut self, batches: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        let mut tail = match self.tail.take() {
+            Some(tail) if tail.len < self.file_bytes => tail,
+            _ => self.begin_file()?,
+        };
+        frame::encode(&mut self.buffer, tail.salt, self.next, batches);
+        tail.file.write_at(&self.buffer, tail.len)?;
+        tail.file.sync()?;
+        tail.len += self.buffer.len() as u64;
+        self.tail = Some(tail);
+        self.next += batches.len() as u64;
+        Ok(())
+    }
+
+    fn begin_file(&mut self) -> io::Result<Tail> {
+        let last = self.files.back().copied();
+        let serial = last.map_or(0, |last| last.serial + 1);
+        let name = FileName { serial, first: self.next, salt: disk::random()? };
+        let path = name.path(&self.dir);
+        if let Some(last) = last.filter(|last| last.first == self.next) {
+            // Nothing in it is saved. Using it again keeps a long failure from piling up files.
+            self.disk.rename(&last.path(&self.dir), &path).or_else(unless_missing)?;
+            self.files.pop_back();
+        } else if self.spares > 0 {
+            self.disk.rename(&self.files[0].path(&self.dir), &path).or_else(unless_missing)?;
+            self.files.pop_front();
+            self.spares -= 1;
+        }
+        self.files.push_back(name);
+        let file = self.disk.open(&path)?;
+        self.disk.sync_dir(&self.dir)?;
+        Ok(Tail { file, salt: name.salt, len: 0 })
+    }
+
+    /// Lets go of the batches below `before`. It works by whole files, so some may still be read.
+    pub fn trim(&mut self, before: u64) -> io::Result<()> {
+        let before = before.min(self.next);
+        let successors = self.files.iter().skip(1);
+        let spares = successors.take_while(|next| next.first <= before).count();
+        if spares <= self.spares {
+            return Ok(());
+        }
+        files::save_floor(&self.disk, &self.dir, before)?;
+        self.spares = spares;
+        while self.spares > SPARES_MAX {
+            self.disk.remove(&self.files[0].path(&self.dir))?;
+            self.files.pop_front();
+            self.spares -= 1;
+        }
+        Ok(())
+    }
+}
+
+fn unless_missing(error: io::Error) -> io::Result<()> {
+    if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
+}
