@@ -166,6 +166,11 @@ pub struct NodeStatus {
     pub rooms_held: u64,
     pub groups_led: u64,
     pub groups_held: u64,
+    /// These four count up from its start. `commit_us / commits` is the mean time to save a turn.
+    pub turns_saved: u64,
+    pub commits: u64,
+    pub commit_us: u64,
+    pub elections: u64,
     /// User and system time since it started.
     pub cpu_ms: u64,
     pub rss_bytes: u64,
