@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 const SLOW_SYNC: Duration = Duration::from_millis(500);
@@ -25,13 +25,21 @@ pub struct Disk(Option<Arc<Stage>>);
 
 struct Stage {
     switches: Box<dyn Fn() -> Switches + Send + Sync>,
-    unsynced: Mutex<Unsynced>,
+    power_is_off: RwLock<bool>,
+    unsynced: Mutex<Vec<Change>>,
 }
 
-#[derive(Default)]
-struct Unsynced {
-    power_is_off: bool,
-    changes: Vec<Change>,
+/// Held while a change is made, so that the power never goes between making and listing it.
+/// It is shared: the log must not wait for a segment.
+struct Powered<'a> {
+    stage: &'a Stage,
+    _power: RwLockReadGuard<'a, bool>,
+}
+
+impl Stage {
+    fn unsynced(&self) -> MutexGuard<'_, Vec<Change>> {
+        self.unsynced.lock().expect("no holder panics")
+    }
 }
 
 enum Change {
@@ -50,32 +58,36 @@ pub(crate) struct DiskFile {
 impl Disk {
     /// A disk that asks `switches` before each operation, and whose power can be cut.
     pub fn with_faults(switches: impl Fn() -> Switches + Send + Sync + 'static) -> Disk {
-        Disk(Some(Arc::new(Stage { switches: Box::new(switches), unsynced: Mutex::default() })))
+        Disk(Some(Arc::new(Stage {
+            switches: Box::new(switches),
+            power_is_off: RwLock::default(),
+            unsynced: Mutex::default(),
+        })))
     }
 
     /// Undoes all that was not synced, and fails every later change. The plain disk ignores it.
     pub fn cut_power(&self) -> io::Result<()> {
-        let Ok(Some(mut unsynced)) = self.unsynced() else {
+        let Some(stage) = &self.0 else {
             return Ok(());
         };
-        unsynced.power_is_off = true;
-        unsynced.changes.drain(..).rev().try_for_each(Change::undo)
+        *stage.power_is_off.write().expect("no holder panics") = true;
+        stage.unsynced().drain(..).rev().try_for_each(Change::undo)
     }
 
-    pub(crate) fn switches(&self) -> Switches {
+    fn switches(&self) -> Switches {
         self.0.as_ref().map(|stage| (stage.switches)()).unwrap_or_default()
     }
 
-    /// Held while a change is made, so that the power never goes between making and listing it.
-    fn unsynced(&self) -> io::Result<Option<MutexGuard<'_, Unsynced>>> {
+    /// `None` for the plain disk.
+    fn powered(&self) -> io::Result<Option<Powered<'_>>> {
         let Some(stage) = &self.0 else {
             return Ok(None);
         };
-        let unsynced = stage.unsynced.lock().expect("no holder panics");
-        if unsynced.power_is_off {
+        let is_off = stage.power_is_off.read().expect("no holder panics");
+        if *is_off {
             return Err(io::Error::other("the power is off"));
         }
-        Ok(Some(unsynced))
+        Ok(Some(Powered { stage, _power: is_off }))
     }
 
     fn check_space(&self) -> io::Result<()> {
@@ -91,8 +103,8 @@ impl Disk {
             std::thread::sleep(SLOW_SYNC);
         }
         sync()?;
-        if let Some(mut unsynced) = self.unsynced()? {
-            unsynced.changes.retain(|change| !covers(change));
+        if let Some(powered) = self.powered()? {
+            powered.stage.unsynced().retain(|change| !covers(change));
         }
         Ok(())
     }
@@ -100,11 +112,12 @@ impl Disk {
     /// Opens `path` as it is, creating it if need be.
     pub(crate) fn open(&self, path: &Path) -> io::Result<DiskFile> {
         self.check_space()?;
-        if let Some(mut unsynced) = self.unsynced()?
+        let powered = self.powered()?;
+        if let Some(powered) = &powered
             && !path.exists()
         {
             let path = path.to_owned();
-            unsynced.changes.push(Change::Named { path, old: None });
+            powered.stage.unsynced().push(Change::Named { path, old: None });
         }
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -112,17 +125,17 @@ impl Disk {
     }
 
     pub(crate) fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        let mut unsynced = self.unsynced()?;
-        if let Some(unsynced) = &mut unsynced {
+        let powered = self.powered()?;
+        if let Some(powered) = &powered {
             let (path, old) = (to.to_owned(), fs::read(to).ok());
-            unsynced.changes.push(Change::Named { path, old });
+            powered.stage.unsynced().push(Change::Named { path, old });
         }
         fs::rename(from, to)
     }
 
     /// A file that is already gone is no error.
     pub(crate) fn remove(&self, path: &Path) -> io::Result<()> {
-        let _powered = self.unsynced()?;
+        let _powered = self.powered()?;
         remove_if_there(path)
     }
 
@@ -169,12 +182,12 @@ const DRAFT: &str = "draft";
 impl DiskFile {
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.check_space()?;
-        let mut unsynced = self.disk.unsynced()?;
-        if let Some(unsynced) = &mut unsynced {
+        let powered = self.disk.powered()?;
+        if let Some(powered) = &powered {
             let (file, old_len) = (self.file.clone(), self.file.metadata()?.len());
             let mut old_bytes = vec![0; bytes.len().min(old_len.saturating_sub(offset) as usize)];
             file.read_exact_at(&mut old_bytes, offset)?;
-            unsynced.changes.push(Change::Wrote { file, offset, old_bytes, old_len });
+            powered.stage.unsynced().push(Change::Wrote { file, offset, old_bytes, old_len });
         }
         self.file.write_all_at(bytes, offset)
     }

@@ -65,10 +65,8 @@ impl Wal {
     /// The next call must therefore begin with the same batches. It writes to a fresh file, since
     /// after a failed sync the kernel may call pages clean that never reached the disk.
     pub fn append(&mut self, batches: &[impl AsRef<[u8]>]) -> io::Result<()> {
-        let mut tail = match self.tail.take() {
-            Some(tail) if tail.len < self.file_bytes => tail,
-            _ => self.begin_file()?,
-        };
+        let tail = self.tail.take().filter(|tail| tail.len < self.file_bytes);
+        let mut tail = tail.map_or_else(|| self.begin_file(), Ok)?;
         frame::encode(&mut self.buffer, tail.salt, self.next, batches);
         tail.file.write_at(&self.buffer, tail.len)?;
         tail.file.sync()?;
