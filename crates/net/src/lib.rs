@@ -1,0 +1,24 @@
+//! The I/O that every Ironfield process shares. The cores do none of their own, so this is where
+//! time, secrets and sockets come from, and where a fault test cuts them off.
+
+pub mod clock;
+pub mod faults;
+pub mod keys;
+mod lookup;
+mod roster;
+mod stream;
+mod trunk;
+
+pub use faults::{Faults, SLOW_SYNC, Traffic};
+pub use keys::{Keys, KeysError, Trust};
+pub use lookup::Lookup;
+pub use roster::{Roster, Seed};
+pub use stream::{Stream, listen};
+pub use trunk::{LinkId, PEER_FRAME_MAX, Purpose, TrunkConfig, TrunkEvent, Trunks};
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// Nothing that this crate keeps under a lock is left half changed by a panic.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

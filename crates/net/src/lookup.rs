@@ -1,0 +1,38 @@
+//! Name resolution that an event loop can afford: a slow resolver holds up only its own thread.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::mpsc::{self, Receiver};
+
+pub struct Lookup(Receiver<io::Result<Vec<SocketAddr>>>);
+
+impl Lookup {
+    /// Starts resolving `host:port`. A numeric address needs no thread and is ready at once.
+    pub fn start(address: &str) -> Lookup {
+        let (answer, answered) = mpsc::sync_channel(1);
+        if let Ok(numeric) = address.parse() {
+            answer.send(Ok(vec![numeric])).ok();
+            return Lookup(answered);
+        }
+        let (name, failure) = (address.to_owned(), answer.clone());
+        let resolve = move || answer.send(resolve(&name));
+        if let Err(error) = std::thread::Builder::new().name("lookup".into()).spawn(resolve) {
+            failure.send(Err(error)).ok();
+        }
+        Lookup(answered)
+    }
+
+    /// The answer, once: an error or at least one address.
+    pub fn poll(&mut self) -> Option<io::Result<Vec<SocketAddr>>> {
+        self.0.try_recv().ok()
+    }
+}
+
+fn resolve(name: &str) -> io::Result<Vec<SocketAddr>> {
+    let found: Vec<_> = name.to_socket_addrs()?.collect();
+    if found.is_empty() {
+        Err(io::Error::other(format!("{name} has no address")))
+    } else {
+        Ok(found)
+    }
+}

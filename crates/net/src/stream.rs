@@ -1,0 +1,241 @@
+//! A non-blocking byte stream, plain or TLS. It remembers what the poller last said, so that a
+//! plain one costs one `read` per readiness and one `write` per flush, and none to learn "not now".
+
+use crate::{Faults, Traffic};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// Every client of a dead host may call at once. The kernel lowers this to `somaxconn`.
+const BACKLOG: i32 = 32_768;
+
+/// Binds a non-blocking listener. With `reuse_port`, several threads can each have one on a port.
+pub fn listen(address: SocketAddr, reuse_port: bool) -> io::Result<std::net::TcpListener> {
+    use socket2::{Domain, Socket, Type};
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    #[cfg(unix)]
+    socket.set_reuse_port(reuse_port)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+pub struct Stream {
+    socket: Socket,
+    tls: Option<Box<Connection>>,
+}
+
+impl Stream {
+    /// `tcp` may still be connecting.
+    pub fn plain(tcp: TcpStream) -> Stream {
+        // This fails only on a socket that is already dead, which the first read will report.
+        tcp.set_nodelay(true).ok();
+        let socket = Socket { tcp, readable: false, writable: true, ending: false, faults: None };
+        Stream { socket, tls: None }
+    }
+
+    pub fn tls_server(tcp: TcpStream, config: Arc<ServerConfig>) -> io::Result<Stream> {
+        let tls = ServerConnection::new(config).map_err(io::Error::other)?;
+        Ok(Stream { tls: Some(Box::new(tls.into())), ..Stream::plain(tcp) })
+    }
+
+    /// `address` is the `host:port` that was dialed.
+    pub fn tls_client(
+        tcp: TcpStream,
+        config: Arc<ClientConfig>,
+        address: &str,
+    ) -> io::Result<Stream> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
+        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+        let tls = ClientConnection::new(config, name.map_err(io::Error::other)?);
+        let tls = Box::new(tls.map_err(io::Error::other)?.into());
+        Ok(Stream { tls: Some(tls), ..Stream::plain(tcp) })
+    }
+
+    /// Makes the stream stall, in silence, while `faults` cut `traffic`.
+    pub fn obeying(mut self, faults: Faults, traffic: Traffic) -> Stream {
+        self.socket.faults = Some((faults, traffic));
+        self
+    }
+
+    pub(crate) fn mark_local(&mut self) {
+        if let Some((_, traffic)) = &mut self.socket.faults {
+            *traffic = Traffic::Local;
+        }
+    }
+
+    /// Once is enough: the poller reports "writable" only after a write has found no room.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Must be told of every event for this stream's token.
+    pub fn ready(&mut self, event: &Event) {
+        let socket = &mut self.socket;
+        socket.ending |= event.is_read_closed() || event.is_error();
+        socket.readable |= event.is_readable() || socket.ending;
+        socket.writable |= event.is_writable() || socket.ending;
+    }
+
+    pub fn tcp(&self) -> &TcpStream {
+        &self.socket.tcp
+    }
+
+    /// Takes as much of `bytes` as there is room for. Call it again after the next event, with the
+    /// rest or with nothing, if any is left or the stream [`has_unsent`](Self::has_unsent) bytes.
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else {
+            return if bytes.is_empty() { Ok(0) } else { or_zero(self.socket.write(bytes)) };
+        };
+        let mut taken = 0;
+        // A client's first flight waits here for the data, which rustls holds back until it is safe.
+        while push(tls, &mut self.socket)? && taken < bytes.len() {
+            match tls.writer().write(&bytes[taken..])? {
+                0 => break,
+                more => taken += more,
+            }
+        }
+        Ok(taken)
+    }
+
+    /// Whether TLS records are waiting for room in the socket.
+    pub fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// Unlike dropping, this keeps the other end from hearing of it through a cut link.
+    pub fn close(mut self, registry: &Registry) {
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+            push(tls, &mut self.socket).ok();
+        }
+        if let Some((faults, traffic)) = self.socket.faults
+            && !faults.can_send(traffic)
+        {
+            registry.deregister(&mut self.socket.tcp).ok();
+            faults.close_quietly(traffic, self.socket.tcp);
+        }
+    }
+}
+
+/// Writes waiting TLS records, and says whether that was all of them.
+fn push(tls: &mut Connection, socket: &mut Socket) -> io::Result<bool> {
+    while tls.wants_write() {
+        if or_zero(tls.write_tls(socket))? == 0 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
+    result.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}
+
+impl Read for Stream {
+    /// Read until `WouldBlock`. This also moves a TLS handshake along.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else { return self.socket.read(buffer) };
+        loop {
+            match tls.reader().read(buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                // Our frames carry their own lengths, so a missing close_notify hides nothing.
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(0),
+                other => return other,
+            }
+            push(tls, &mut self.socket)?;
+            tls.read_tls(&mut self.socket)?;
+            if let Err(error) = tls.process_new_packets() {
+                // The alert tells the other end why.
+                push(tls, &mut self.socket).ok();
+                return Err(io::Error::new(ErrorKind::InvalidData, error));
+            }
+        }
+    }
+}
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.send(bytes)? {
+            0 if !bytes.is_empty() => Err(ErrorKind::WouldBlock.into()),
+            taken => Ok(taken),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.send(&[])?;
+        if self.has_unsent() { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+    }
+}
+
+/// On Linux a short read or write proves that the socket is spent, and the next change brings a new
+/// event. Elsewhere mio promises that only after `WouldBlock`.
+const SHORT_MEANS_SPENT: bool = cfg!(target_os = "linux");
+
+struct Socket {
+    tcp: TcpStream,
+    readable: bool,
+    writable: bool,
+    /// The end of the stream may hide behind a short read, and no further event will announce it.
+    ending: bool,
+    faults: Option<(Faults, Traffic)>,
+}
+
+impl Socket {
+    fn write_with(
+        &mut self,
+        len: usize,
+        write: impl FnOnce(&mut TcpStream) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        if !self.writable || self.faults.as_ref().is_some_and(|(f, to)| !f.can_send(*to)) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let result = write(&mut self.tcp).map_err(|error| match error.kind() {
+            // What the BSDs and Windows say of a socket that is still connecting.
+            ErrorKind::NotConnected if !self.ending => ErrorKind::WouldBlock.into(),
+            _ => error,
+        });
+        self.writable = !is_spent(&result, len) || self.ending;
+        result
+    }
+}
+
+fn is_spent(result: &io::Result<usize>, asked: usize) -> bool {
+    match result {
+        Ok(done) => SHORT_MEANS_SPENT && (1..asked).contains(done),
+        Err(error) => error.kind() == ErrorKind::WouldBlock,
+    }
+}
+
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.readable || self.faults.as_ref().is_some_and(|(f, from)| !f.can_receive(*from)) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let result = self.tcp.read(buffer);
+        self.readable = !is_spent(&result, buffer.len()) || self.ending;
+        result
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_with(bytes.len(), |tcp| tcp.write(bytes))
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        let len = parts.iter().map(|part| part.len()).sum();
+        self.write_with(len, |tcp| tcp.write_vectored(parts))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

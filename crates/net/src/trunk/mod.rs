@@ -1,0 +1,369 @@
+//! All of one thread's connections to other servers. [`Trunks`] keeps a link up to every host of
+//! the cell and admits those who call, so that a driver deals only in frames.
+
+mod dialer;
+mod greeting;
+mod link;
+
+pub use link::PEER_FRAME_MAX;
+
+use crate::{Faults, Keys, Roster, Stream, Traffic};
+use dialer::Dialer;
+use ironfield_protocol::{NodeId, NodeInfo, Time};
+use link::{Control, Link, Remote};
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token, event::Event};
+use serde::{Deserialize, Serialize};
+use slab::Slab;
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+/// How often the timers below, the roster and the fault switches are looked at, if nothing else
+/// wakes the thread.
+const UPKEEP_EVERY: Duration = Duration::from_millis(100);
+const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(750);
+
+/// A dead machine sends no reset, and after a partition TCP may back off for minutes. Failover does
+/// not wait for this: the cores have their own, shorter, timers.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// For connecting, TLS and the hellos: four round trips, even between continents.
+const GREETING_MAX: Duration = Duration::from_secs(2);
+
+/// Callers that have not yet said who they are. One more displaces the oldest.
+const STRANGERS_MAX: usize = 512;
+
+/// A host repeats its list of nodes well within the time that a roster remembers them.
+const GOSSIP_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Between hosts: what a turn or an election waits for.
+    PeerLive,
+    /// Between hosts: checkpoints and segments, kept out of the way of the above.
+    PeerBulk,
+    /// From an edge to a host.
+    Edge,
+}
+
+/// Never used twice by one [`Trunks`]: a serial number above the link's slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+impl LinkId {
+    fn slot(self) -> usize {
+        self.0 as usize % Trunks::TOKENS
+    }
+}
+
+pub struct TrunkConfig {
+    pub roster: Roster,
+    /// With keys, both ends must show a certificate of the cluster. Without, links are plain TCP.
+    pub keys: Option<Keys>,
+    pub faults: Faults,
+    /// A link for each of these is kept up to every host. Only `Edge` goes to this node itself.
+    pub dial: Vec<Purpose>,
+    pub listener: Option<std::net::TcpListener>,
+    /// [`Trunks::TOKENS`] of the poller's tokens are taken, from this one on.
+    pub first_token: usize,
+}
+
+#[derive(Debug)]
+pub enum TrunkEvent<'a> {
+    Up {
+        link: LinkId,
+        node: &'a NodeInfo,
+        purpose: Purpose,
+        dialed: bool,
+    },
+    Frame {
+        link: LinkId,
+        node: NodeId,
+        purpose: Purpose,
+        body: &'a [u8],
+    },
+    /// Once for every `Up`. Whatever was sent on the link may or may not have arrived.
+    Down {
+        link: LinkId,
+        node: NodeId,
+        purpose: Purpose,
+        dialed: bool,
+    },
+}
+
+pub struct Trunks {
+    config: TrunkConfig,
+    registry: Registry,
+    listener: Option<TcpListener>,
+    called: bool,
+    links: Slab<Link>,
+    links_made: u64,
+    dialers: BTreeMap<Remote, Dialer>,
+    roster_version: u64,
+    gossip_due: Time,
+    upkeep_due: Time,
+    deadline: Time,
+    scratch: Box<[u8]>,
+}
+
+impl Trunks {
+    /// One for each link, and the last for the listener.
+    pub const TOKENS: usize = 1 << 16;
+
+    pub fn new(registry: &Registry, mut config: TrunkConfig) -> io::Result<Trunks> {
+        let listener = config.listener.take().map(|listener| {
+            listener.set_nonblocking(true)?;
+            let mut listener = TcpListener::from_std(listener);
+            let token = Token(config.first_token + Trunks::TOKENS - 1);
+            registry.register(&mut listener, token, Interest::READABLE).map(|()| listener)
+        });
+        Ok(Trunks {
+            registry: registry.try_clone()?,
+            listener: listener.transpose()?,
+            config,
+            called: true,
+            links: Slab::new(),
+            links_made: 0,
+            dialers: BTreeMap::new(),
+            roster_version: 0,
+            gossip_due: Time::ZERO,
+            upkeep_due: Time::ZERO,
+            deadline: Time::ZERO,
+            scratch: vec![0; 64 << 10].into(),
+        })
+    }
+
+    /// Takes note of `event`, or returns false if its token is somebody else's.
+    pub fn ready(&mut self, event: &Event) -> bool {
+        let slot = event.token().0.wrapping_sub(self.config.first_token);
+        match self.links.get_mut(slot) {
+            Some(link) => link.stream.ready(event),
+            None => self.called |= slot == Trunks::TOKENS - 1,
+        }
+        slot < Trunks::TOKENS
+    }
+
+    /// Reads every link that has something, and makes and drops links. Call it on every pass.
+    pub fn poll(&mut self, now: Time, mut handle: impl FnMut(TrunkEvent)) {
+        if self.called {
+            self.accept(now);
+        }
+        let (mut unfinished, mut failed) = (false, Vec::new());
+        for (slot, link) in &mut self.links {
+            if link.failure.is_none() {
+                let was_up = link.remote.is_some();
+                // What came before an error is still good.
+                let filled = link.fill(now, &mut self.scratch);
+                match greeting::deliver(link, &self.config.roster, &mut handle).and(filled) {
+                    Ok(more) => unfinished |= more,
+                    Err(error) => link.failure = Some(error),
+                }
+                if !was_up && link.remote.is_some() {
+                    let dialer = link.dialed.and_then(|remote| self.dialers.get_mut(&remote));
+                    dialer.map(Dialer::succeeded);
+                }
+            }
+            if link.failure.is_some() {
+                failed.push(slot);
+            }
+        }
+        failed.into_iter().for_each(|slot| self.remove(now, slot, &mut handle));
+        if now >= self.deadline || self.config.roster.version() != self.roster_version {
+            self.deadline = Time::NEVER;
+            self.follow_roster(now);
+            // After reading, so that a stall of this thread is not taken for the others' silence.
+            self.upkeep(now);
+            self.dial(now);
+        }
+        if unfinished {
+            self.deadline = now;
+        }
+    }
+
+    /// Writes what was put out since the last call: one system call for each link that has any.
+    pub fn flush(&mut self, now: Time) {
+        for (_, link) in self.links.iter_mut().filter(|(_, link)| link.failure.is_none()) {
+            if let Err(error) = link.flush(now) {
+                (link.failure, self.deadline) = (Some(error), now);
+            }
+        }
+    }
+
+    /// When [`poll`](Self::poll) is next needed, if no event comes first.
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    /// The link that this side dialed to `node`, while it is up.
+    pub fn link_to(&self, node: NodeId, purpose: Purpose) -> Option<LinkId> {
+        let id = self.dialers.get(&Remote { node, purpose })?.link?;
+        self.links[id.slot()].remote.map(|_| id)
+    }
+
+    /// Where to append whole frames, none of them empty. `None` once the link is down.
+    pub fn out(&mut self, id: LinkId) -> Option<&mut Vec<u8>> {
+        self.link(id).map(|link| &mut link.outbox)
+    }
+
+    pub fn send(&mut self, id: LinkId, frames: &[u8]) {
+        if let Some(out) = self.out(id) {
+            out.extend_from_slice(frames);
+        }
+    }
+
+    /// How many bytes the link has yet to write.
+    pub fn backlog(&self, id: LinkId) -> usize {
+        self.links.get(id.slot()).filter(|link| link.id == id).map_or(0, Link::backlog)
+    }
+
+    /// `Down` follows at the next poll. A link that this side dialed is then dialed again.
+    pub fn close(&mut self, id: LinkId) {
+        self.fail(id, "closed by this side");
+    }
+
+    fn fail(&mut self, id: LinkId, why: &str) {
+        if let Some(link) = self.link(id) {
+            link.failure.get_or_insert_with(|| io::Error::other(why));
+            self.deadline = Time::ZERO;
+        }
+    }
+
+    fn link(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.get_mut(id.slot()).filter(|link| link.id == id)
+    }
+
+    fn accept(&mut self, now: Time) {
+        // An error other than "no more" leaves callers waiting, for the next upkeep to try again.
+        self.called = false;
+        for _ in 0..STRANGERS_MAX / 2 {
+            let Some(Ok((tcp, _))) = self.listener.as_ref().map(TcpListener::accept) else {
+                return;
+            };
+            let is_stranger = |link: &&Link| {
+                link.dialed.is_none() && link.remote.is_none() && link.failure.is_none()
+            };
+            let strangers = || self.links.iter().map(|(_, link)| link).filter(is_stranger);
+            if strangers().count() >= STRANGERS_MAX
+                && let Some(oldest) = strangers().map(|link| link.id).min()
+            {
+                self.fail(oldest, "too many callers have not said hello");
+            }
+            if let Err(error) = self.add(now, tcp, None) {
+                tracing::warn!(%error, "could not take a trunk connection");
+            }
+        }
+    }
+
+    fn add(&mut self, now: Time, tcp: TcpStream, dialed: Option<Remote>) -> io::Result<LinkId> {
+        let slot = self.links.vacant_key();
+        if slot >= Trunks::TOKENS - 1 {
+            return Err(io::Error::other("too many trunks"));
+        }
+        let stream = match (&self.config.keys, dialed) {
+            (None, _) => Stream::plain(tcp),
+            (Some(keys), None) => Stream::tls_server(tcp, keys.trunk_server())?,
+            (Some(keys), Some(_)) => {
+                let (tls, name) = keys.trunk_client();
+                Stream::tls_client(tcp, tls, name)?
+            }
+        };
+        let mut stream = stream.obeying(self.config.faults.clone(), Traffic::Peer);
+        stream.register(&self.registry, Token(self.config.first_token + slot))?;
+        self.links_made += 1;
+        let id = LinkId(self.links_made * Trunks::TOKENS as u64 + slot as u64);
+        let mut link = Link::new(id, stream, dialed, now);
+        if let Some(remote) = dialed {
+            link.say(&greeting::hello(&self.config.roster, remote.purpose));
+        }
+        self.links.insert(link);
+        Ok(id)
+    }
+
+    fn remove(&mut self, now: Time, slot: usize, handle: &mut impl FnMut(TrunkEvent)) {
+        let mut link = self.links.remove(slot);
+        let error = link.failure.take().unwrap_or_else(|| io::Error::other("closed"));
+        let dialer = link.dialed.and_then(|remote| self.dialers.get_mut(&remote));
+        match dialer.filter(|dialer| dialer.link == Some(link.id)) {
+            Some(dialer) => {
+                dialer.failed(now, &error);
+                self.deadline = self.deadline.min(dialer.deadline());
+            }
+            None => tracing::debug!(%error, "a trunk closed"),
+        }
+        if let Some(Remote { node, purpose }) = link.remote {
+            self.config.roster.link_down(node);
+            handle(TrunkEvent::Down {
+                link: link.id,
+                node,
+                purpose,
+                dialed: link.dialed.is_some(),
+            });
+        } else {
+            // It may have a refusal to deliver.
+            link.flush(now).ok();
+        }
+        link.stream.close(&self.registry);
+    }
+
+    fn follow_roster(&mut self, now: Time) {
+        let version = self.config.roster.version();
+        if std::mem::replace(&mut self.roster_version, version) == version {
+            return;
+        }
+        self.gossip_due = now;
+        let (me, mut old) = (self.config.roster.me().id, std::mem::take(&mut self.dialers));
+        for host in self.config.roster.hosts() {
+            for &purpose in
+                self.config.dial.iter().filter(|&&p| p == Purpose::Edge || host.id != me)
+            {
+                let remote = Remote { node: host.id, purpose };
+                let mut dialer = old.remove(&remote).unwrap_or_else(|| Dialer::new(String::new()));
+                dialer.address.clone_from(&host.trunk);
+                self.dialers.insert(remote, dialer);
+            }
+        }
+        for id in old.into_values().filter_map(|dialer| dialer.link) {
+            self.fail(id, "the host has left the roster");
+        }
+    }
+
+    fn upkeep(&mut self, now: Time) {
+        if now >= self.upkeep_due {
+            (self.upkeep_due, self.called) = (now + UPKEEP_EVERY, true);
+            let gossip = (now >= self.gossip_due).then(|| {
+                self.gossip_due = now + GOSSIP_EVERY;
+                self.config.roster.expire(now);
+                Control::Nodes(self.config.roster.linked())
+            });
+            for (_, link) in &mut self.links {
+                let (since, limit) = match link.remote {
+                    None => (link.opened, GREETING_MAX),
+                    Some(_) => (link.heard, SILENCE_MAX),
+                };
+                if now - since > limit {
+                    link.failure.get_or_insert_with(|| io::ErrorKind::TimedOut.into());
+                    self.deadline = now;
+                } else if let (Some(gossip), Some(_), None) = (&gossip, link.remote, link.dialed) {
+                    link.say(gossip);
+                } else if link.remote.is_some() && now - link.spoke > KEEP_ALIVE_AFTER {
+                    link.say(&Control::KeepAlive);
+                }
+            }
+        }
+        self.deadline = self.deadline.min(self.upkeep_due);
+    }
+
+    fn dial(&mut self, now: Time) {
+        let mut dialers = std::mem::take(&mut self.dialers);
+        for (&remote, dialer) in &mut dialers {
+            match dialer.poll(now).map(|tcp| self.add(now, tcp?, Some(remote))) {
+                Some(Ok(id)) => dialer.link = Some(id),
+                Some(Err(error)) => dialer.failed(now, &error),
+                None => {}
+            }
+            self.deadline = self.deadline.min(dialer.deadline());
+        }
+        self.dialers = dialers;
+    }
+}
