@@ -1,0 +1,250 @@
+//! All that an edge knows of one room. It outlives the trunks and leaders that it is fed by.
+
+use crate::ring::Ring;
+use crate::searches::Searches;
+use crate::unsaved::Seen;
+use crate::{ConnId, Lane};
+use ironfield_protocol::client::Farewell;
+use ironfield_protocol::limits::SEATS_MAX;
+use ironfield_protocol::trunk::{FeedId, Urgency};
+use ironfield_protocol::turn::{Event, Item, Turn};
+use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId};
+use ironfield_protocol::{Seat, Time, TurnNumber};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const SEATS: usize = SEATS_MAX as usize;
+
+/// Enough for a player that was briefly slow. One further behind is served from pages.
+const RING_TURNS: usize = 32;
+const RING_BYTES: usize = 32 * 1024;
+
+/// A watched room's ring spans the spectators' delay as well, so each turn crosses the trunk once.
+const WATCHED_RING_TURNS_MAX: usize = 8192;
+const WATCHED_RING_BYTES: usize = 512 * 1024;
+
+/// A new feed may be sent a backlog at once. Its clients get this long to read it.
+const BACKLOG_KEPT_FOR: Duration = Duration::from_secs(1);
+
+/// Where a feed's turns come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub host: NodeId,
+    pub id: FeedId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Supply {
+    /// No leader is known, or the one that was has said no.
+    Unrouted {
+        retry_at: Time,
+    },
+    Opening(Route),
+    Open(Route),
+    Refused(Farewell),
+}
+
+pub struct Feed {
+    pub room: MatchId,
+    pub supply: Supply,
+    /// Since when `supply` has been as it is, short of `Open`; or since when it has been `Open`.
+    pub supply_since: Time,
+    /// `None` until it has been opened once.
+    pub spec: Option<MatchSpec>,
+    /// Where its first client wants turns to start.
+    pub first_wanted: Option<TurnNumber>,
+
+    pub head: TurnNumber,
+    pub ended: bool,
+    pub ring: Ring,
+    saved_inputs: [Option<InputSeq>; SEATS],
+    last_turn_at: Time,
+    pause_changes: u32,
+
+    pub players: [Option<ConnId>; SEATS],
+    pub views: FxHashMap<u64, ConnId>,
+    /// Clients that can go no further until the host answers.
+    pub waiters: BTreeMap<ConnId, Lane>,
+    pub searches: Searches,
+    pub last_wanted_at: Time,
+}
+
+impl Feed {
+    pub fn new(now: Time, room: MatchId, first_wanted: Option<TurnNumber>) -> Feed {
+        Feed {
+            room,
+            supply: Supply::Unrouted { retry_at: now },
+            supply_since: now,
+            spec: None,
+            first_wanted,
+            head: 0,
+            ended: false,
+            ring: Ring::default(),
+            saved_inputs: [None; SEATS],
+            last_turn_at: Time::ZERO,
+            pause_changes: 0,
+            players: [None; SEATS],
+            views: FxHashMap::default(),
+            waiters: BTreeMap::new(),
+            searches: Searches::default(),
+            last_wanted_at: now,
+        }
+    }
+
+    pub fn route(&self) -> Option<Route> {
+        match self.supply {
+            Supply::Opening(route) | Supply::Open(route) => Some(route),
+            Supply::Unrouted { .. } | Supply::Refused(_) => None,
+        }
+    }
+
+    pub fn has_clients(&self) -> bool {
+        self.players.iter().any(Option::is_some) || !self.views.is_empty()
+    }
+
+    pub fn player(&self, seat: Seat) -> Option<ConnId> {
+        *self.players.get(seat.index())?
+    }
+
+    /// The time between turns. The usual one is assumed until the feed has been opened.
+    pub fn period(&self) -> Duration {
+        self.spec.as_ref().map_or(Duration::from_millis(100), MatchSpec::period)
+    }
+
+    fn delay(&self) -> TurnNumber {
+        self.spec.as_ref().map_or(0, |spec| spec.spectator_delay_turns)
+    }
+
+    /// How many turns a client may have now. This is the only place that grants a turn or a
+    /// snapshot, so it is all there is to the spectator delay.
+    pub fn visible(&self, to: Urgency) -> TurnNumber {
+        match to {
+            Urgency::Spectator if !self.ended => self.head.saturating_sub(self.delay()),
+            Urgency::Spectator | Urgency::Player => self.head,
+        }
+    }
+
+    pub fn seen(&self, seat: Seat) -> Seen {
+        let Feed { last_turn_at, pause_changes, .. } = *self;
+        Seen { input: self.saved_inputs[seat.index()], last_turn_at, pause_changes }
+    }
+
+    /// `turn` must be the ring's next.
+    pub fn push(&mut self, now: Time, turn: Turn) {
+        for item in turn.items() {
+            match item {
+                Item::Input(input) => {
+                    if let Some(saved) = self.saved_inputs.get_mut(input.seat.index()) {
+                        *saved = Some(input.seq);
+                    }
+                }
+                Item::Event(Event::Paused | Event::Resumed) => self.pause_changes += 1,
+                Item::Event(Event::Ended { .. }) => self.ended = true,
+                Item::Event(_) => {}
+            }
+        }
+        self.ring.push(turn.bytes());
+        self.head = self.head.max(self.ring.next());
+        self.last_turn_at = now;
+        if now - self.supply_since < BACKLOG_KEPT_FOR {
+            self.ring.trim(WATCHED_RING_TURNS_MAX, WATCHED_RING_BYTES);
+        } else if self.views.is_empty() {
+            self.ring.trim(RING_TURNS, RING_BYTES);
+        } else {
+            let turns = RING_TURNS + self.delay() as usize;
+            self.ring.trim(turns.min(WATCHED_RING_TURNS_MAX), WATCHED_RING_BYTES);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedKey(pub usize);
+
+#[derive(Default)]
+pub struct Feeds {
+    feeds: Slab<Feed>,
+    by_room: BTreeMap<MatchId, FeedKey>,
+    by_id: FxHashMap<FeedId, FeedKey>,
+    next_id: u64,
+}
+
+impl Feeds {
+    pub fn len(&self) -> usize {
+        self.feeds.len()
+    }
+
+    /// More than the highest key in use.
+    pub fn span(&self) -> usize {
+        self.feeds.capacity()
+    }
+
+    pub fn contains(&self, key: FeedKey) -> bool {
+        self.feeds.contains(key.0)
+    }
+
+    pub fn of_room(&self, room: MatchId) -> Option<FeedKey> {
+        self.by_room.get(&room).copied()
+    }
+
+    pub fn of_id(&self, id: FeedId) -> Option<FeedKey> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub fn of_group(&self, cell: CellId, group: GroupId) -> Vec<FeedKey> {
+        let rooms = MatchId::new(cell, group, 0)..=MatchId::new(cell, group, u64::MAX);
+        self.by_room.range(rooms).map(|(_, &key)| key).collect()
+    }
+
+    pub fn of_host(&self, host: NodeId) -> Vec<FeedKey> {
+        let is_fed = |feed: &Feed| feed.route().is_some_and(|route| route.host == host);
+        self.feeds.iter().filter(|(_, feed)| is_fed(feed)).map(|(key, _)| FeedKey(key)).collect()
+    }
+
+    pub fn insert(&mut self, feed: Feed) -> FeedKey {
+        let room = feed.room;
+        let key = FeedKey(self.feeds.insert(feed));
+        self.by_room.insert(room, key);
+        key
+    }
+
+    /// The feed must have no route.
+    pub fn remove(&mut self, key: FeedKey) {
+        self.by_room.remove(&self.feeds.remove(key.0).room);
+    }
+
+    /// Gives the feed a new id at `host`. It must have no route.
+    pub fn route(&mut self, key: FeedKey, host: NodeId) -> Route {
+        self.next_id += 1;
+        let route = Route { host, id: FeedId(self.next_id) };
+        self.by_id.insert(route.id, key);
+        self[key].supply = Supply::Opening(route);
+        route
+    }
+
+    /// Takes the feed's route away, so that nothing more that comes by it is heard.
+    pub fn unroute(&mut self, now: Time, key: FeedKey, supply: Supply) -> Option<Route> {
+        let feed = &mut self.feeds[key.0];
+        let route = feed.route();
+        if matches!(feed.supply, Supply::Open(_)) {
+            feed.supply_since = now;
+        }
+        feed.supply = supply;
+        feed.searches = Searches::default();
+        route.inspect(|route| _ = self.by_id.remove(&route.id))
+    }
+}
+
+impl std::ops::Index<FeedKey> for Feeds {
+    type Output = Feed;
+    fn index(&self, key: FeedKey) -> &Feed {
+        &self.feeds[key.0]
+    }
+}
+
+impl std::ops::IndexMut<FeedKey> for Feeds {
+    fn index_mut(&mut self, key: FeedKey) -> &mut Feed {
+        &mut self.feeds[key.0]
+    }
+}

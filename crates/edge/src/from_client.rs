@@ -1,0 +1,299 @@
+//! What an edge does with a client's bytes, from its first to its last.
+
+use crate::conn::{Conn, Cursor, Guest, Player, Role, Stage};
+use crate::feed::{Feed, FeedKey, Supply};
+use crate::unsaved::Unsaved;
+use crate::{ConnId, Edge, Lane};
+use ironfield_protocol::client::{Action, ClientMessage, Farewell, ServerMessage, Start, VERSION};
+use ironfield_protocol::limits::{CLIENT_FRAME_MAX, SEATS_MAX};
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::{EdgeAddress, MatchId, Time, frame};
+
+/// All the memory that a stranger can claim. A `Hello` is about 100 bytes.
+const HELLO_FRAME_MAX: usize = 512;
+
+/// A client that leaves this many bytes of answers unread is not listened to until it reads them.
+const NOTICES_BYTES_MAX: usize = 4096;
+
+/// Spectators stop at this share of `clients_max`, which leaves room for players who fail over.
+const SPECTATORS_STOP_AT_PERCENT: usize = 85;
+
+/// Each costs a trunk to every one of its hosts.
+const FOREIGN_CELLS_MAX: usize = 16;
+
+/// The players of one room resume from nearly the same turn. Opening the feed a little before the
+/// first one's spares the others a `Fetch`.
+const RESUME_MARGIN_TURNS: u32 = 8;
+
+/// Why a client is sent away, and a line for the person who reads its log.
+type Dismissal = (Farewell, &'static str);
+
+impl Edge {
+    pub fn accept(&mut self, now: Time, conn: ConnId) {
+        if self.unticketed.len() >= self.settings.unticketed_max
+            && let Some(&(_, oldest)) = self.unticketed.first()
+        {
+            self.dismiss(oldest, Farewell::Overloaded, "too many connections have no ticket");
+        }
+        self.conns.insert(conn, Conn::new(now));
+        self.unticketed.insert((now, conn));
+    }
+
+    /// Whether the driver should read from `conn`. If not, it should ask again after a while.
+    pub fn may_read(&self, now: Time, conn: ConnId) -> bool {
+        self.conns.get(conn).is_some_and(|conn| {
+            !conn.allowance.is_spent(now) && conn.notices.len() < NOTICES_BYTES_MAX
+        })
+    }
+
+    /// Whether `conn` has yet to show a ticket.
+    pub fn is_unticketed(&self, conn: ConnId) -> bool {
+        self.conns.get(conn).is_some_and(|conn| matches!(conn.stage, Stage::Unticketed { .. }))
+    }
+
+    /// Takes the next bytes of a client's stream, cut anywhere.
+    pub fn receive(&mut self, now: Time, id: ConnId, bytes: &[u8]) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        conn.heard_at = now;
+        let mut joined = std::mem::take(&mut conn.partial);
+        let mut stream = bytes;
+        if !joined.is_empty() {
+            joined.extend_from_slice(bytes);
+            stream = &joined;
+        }
+        while let Some(conn) = self.conns.get_mut(id) {
+            let frame_max = match conn.stage {
+                Stage::Unticketed { .. } => HELLO_FRAME_MAX,
+                Stage::Admitted(_) => CLIENT_FRAME_MAX,
+                Stage::Dismissed => return,
+            };
+            let outcome = match frame::take(&mut stream, frame_max) {
+                Ok(Some(body)) => self.on_frame(now, id, body),
+                Ok(None) => return conn.partial.extend_from_slice(stream),
+                Err(_) => Err((Farewell::Malformed, "a frame's length is invalid or too great")),
+            };
+            if let Err((why, detail)) = outcome {
+                return self.dismiss(id, why, detail);
+            }
+        }
+    }
+
+    /// The connection is gone. Harmless if the edge has forgotten it already.
+    pub fn closed(&mut self, conn: ConnId) {
+        self.release(conn);
+        self.conns.remove(conn);
+    }
+
+    /// Asks every client to move to one of `edges`, and admits no more.
+    pub fn drain(&mut self, edges: Vec<EdgeAddress>) {
+        self.draining = true;
+        let message = ServerMessage::Move { edges };
+        for id in (0..self.conns.span()).map(ConnId) {
+            let Some(conn) = self.conns.get_mut(id) else { continue };
+            if conn.guest().is_some() {
+                conn.notify(&message);
+                self.lanes.push(Lane::Watching, id);
+            }
+        }
+    }
+
+    fn on_frame(&mut self, now: Time, id: ConnId, body: &[u8]) -> Result<(), Dismissal> {
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        let message = frame::decode(body);
+        let Stage::Admitted(guest) = &mut conn.stage else {
+            return match (message, body) {
+                (Ok(ClientMessage::Hello { version: VERSION, ticket, start }), _) => {
+                    self.on_hello(now, id, ticket, start)
+                }
+                // Whatever else another version changes, its `Hello` starts with these two bytes.
+                (_, [0, version, ..]) if *version != VERSION => Err((Farewell::BadVersion, "")),
+                _ => Err((Farewell::Malformed, "the first message must be Hello")),
+            };
+        };
+        match (message, guest.role.player()) {
+            (Ok(ClientMessage::Act(action)), Some(player)) => {
+                if matches!(action, Action::Upload { .. }) && player.upload_bytes >= body.len() {
+                    player.upload_bytes -= body.len();
+                    conn.allowance.charge(now, true, 0);
+                } else {
+                    conn.allowance.charge(now, true, body.len());
+                }
+                self.on_action(now, id, action);
+                Ok(())
+            }
+            (Ok(ClientMessage::Ping { token }), player) => {
+                conn.allowance.charge(now, player.is_some(), body.len());
+                self.lanes.push(guest.role.prompt_lane(), id);
+                conn.notify(&ServerMessage::Pong { token });
+                Ok(())
+            }
+            (Ok(ClientMessage::Act(_)), None) => Err((Farewell::Malformed, "only players act")),
+            (Ok(ClientMessage::Hello { .. }), _) => Err((Farewell::Malformed, "a second Hello")),
+            (Err(_), _) => Err((Farewell::Malformed, "a frame holds no valid message")),
+        }
+    }
+
+    fn on_action(&mut self, now: Time, id: ConnId, action: Action) {
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        let guest = conn.guest().expect("only guests act");
+        let feed = &self.feeds[guest.feed];
+        let player = guest.role.player().expect("only players act");
+        let seat = player.seat;
+        match (player.unsaved.take(now, feed.seen(seat), action), action) {
+            (Ok(true), _) => {
+                self.counts.inputs_taken += u64::from(matches!(action, Action::Input { .. }));
+                if let Some(route) = feed.route() {
+                    self.trunk(route).send(&ToHost::Act { feed: route.id, seat, action });
+                }
+            }
+            (Err(why), Action::Input { seq, .. }) => {
+                self.counts.inputs_refused += 1;
+                conn.notify(&ServerMessage::Refused { seq, why });
+                self.lanes.push(Lane::Live, id);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_hello(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        ticket: &str,
+        start: Start,
+    ) -> Result<(), Dismissal> {
+        let ticket = self.keys.verify(ticket, self.unix_s).map_err(|why| (why, ""))?;
+        self.make_room(now, ticket)?;
+        self.release(id);
+        let key = self.feed_for(now, ticket, start);
+        let feed = &mut self.feeds[key];
+        let serial = self.next_serial;
+        self.next_serial += 1;
+        let role = match ticket.grant {
+            Grant::Seat(seat) => {
+                self.players += 1;
+                feed.players[seat.index()] = Some(id);
+                let unsaved = Unsaved::default();
+                Role::Player(Box::new(Player { seat, epoch: None, upload_bytes: 0, unsaved }))
+            }
+            Grant::View { serial: view } => {
+                self.spectators.insert(serial, id);
+                feed.views.insert(view, id);
+                Role::Spectator { view, batching_since: None }
+            }
+        };
+        let guest = Guest { serial, feed: key, since: now, role, cursor: Cursor::Welcome(start) };
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        (conn.stage, conn.wrote_at) = (Stage::Admitted(guest), now);
+        match (ticket.grant, feed.supply) {
+            (Grant::Seat(_), _) => self.attach(now, id),
+            (Grant::View { .. }, Supply::Open(_)) => self.welcome(now, id, 0),
+            (Grant::View { .. }, _) => _ = feed.waiters.insert(id, Lane::Joining),
+        }
+        Ok(())
+    }
+
+    /// Decides whether the ticket's bearer may come in, and sends away whoever must go for it.
+    fn make_room(&mut self, now: Time, ticket: Ticket) -> Result<(), Dismissal> {
+        if matches!(ticket.grant, Grant::Seat(seat) if seat.0 >= SEATS_MAX) {
+            return Err((Farewell::BadTicket, "no match has that seat"));
+        }
+        if self.draining {
+            return Err((Farewell::Unreachable, "this edge is about to stop"));
+        }
+        self.reach(now, ticket.room)?;
+        let feed = self.feeds.of_room(ticket.room).map(|key| &self.feeds[key]);
+        let holder = feed.and_then(|feed| match ticket.grant {
+            Grant::Seat(seat) => feed.player(seat),
+            Grant::View { serial } => feed.views.get(&serial).copied(),
+        });
+        if let Some(holder) = holder {
+            self.dismiss(holder, Farewell::Displaced, "");
+            return Ok(());
+        }
+        let clients = self.players + self.spectators.len();
+        let spectators_stop_at = self.settings.clients_max * SPECTATORS_STOP_AT_PERCENT / 100;
+        match ticket.grant {
+            Grant::View { .. } if clients >= spectators_stop_at || self.short_of_memory => {
+                Err((Farewell::Overloaded, "this edge has room left only for players"))
+            }
+            Grant::Seat(_) if clients >= self.settings.clients_max => {
+                let newest = self.spectators.last_key_value().map(|(_, &conn)| conn);
+                let shed = newest.ok_or((Farewell::Overloaded, "this edge is full of players"))?;
+                self.dismiss(shed, Farewell::Overloaded, "a player needed this place");
+                Ok(())
+            }
+            Grant::Seat(_) | Grant::View { .. } => Ok(()),
+        }
+    }
+
+    fn reach(&mut self, now: Time, room: MatchId) -> Result<(), Dismissal> {
+        let cell = room.cell();
+        if cell == self.settings.cell {
+            let detail = "this edge is cut off from its cell";
+            return if self.in_touch { Ok(()) } else { Err((Farewell::Unreachable, detail)) };
+        }
+        if self.foreign_cells.len() >= FOREIGN_CELLS_MAX && !self.foreign_cells.contains_key(&cell)
+        {
+            return Err((Farewell::Overloaded, "this edge serves too many other cells"));
+        }
+        self.foreign_cells.insert(cell, now);
+        Ok(())
+    }
+
+    fn feed_for(&mut self, now: Time, ticket: Ticket, start: Start) -> FeedKey {
+        self.feeds.of_room(ticket.room).unwrap_or_else(|| {
+            let first_wanted = match start {
+                Start::Turn(turn) => Some(turn.saturating_sub(RESUME_MARGIN_TURNS)),
+                Start::Snapshot { .. } => None,
+            };
+            let key = self.feeds.insert(Feed::new(now, ticket.room, first_wanted));
+            self.open_feed(now, key);
+            key
+        })
+    }
+
+    /// Says `Bye`, after whatever the client has been sent already.
+    pub(crate) fn dismiss(&mut self, id: ConnId, why: Farewell, detail: &str) {
+        self.release(id);
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        conn.notify(&ServerMessage::Bye { why, detail });
+        self.lanes.push(Lane::Live, id);
+        match why {
+            Farewell::Ended | Farewell::Displaced => {}
+            Farewell::Unreachable => self.counts.unreachable += 1,
+            Farewell::Overloaded => self.counts.overloaded += 1,
+            _ => self.counts.rejected += 1,
+        }
+    }
+
+    /// Gives up whatever place the connection holds.
+    fn release(&mut self, id: ConnId) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        let guest = match std::mem::replace(&mut conn.stage, Stage::Dismissed) {
+            Stage::Admitted(guest) => guest,
+            Stage::Unticketed { since } => {
+                self.unticketed.remove(&(since, id));
+                return;
+            }
+            Stage::Dismissed => return,
+        };
+        let feed = &mut self.feeds[guest.feed];
+        feed.waiters.remove(&id);
+        match guest.role {
+            Role::Player(player) => {
+                self.players -= 1;
+                feed.players[player.seat.index()] = None;
+                if let Some(route) = feed.route() {
+                    let (seat, conn) = (player.seat, guest.serial);
+                    self.trunk(route).send(&ToHost::Detach { feed: route.id, seat, conn });
+                }
+            }
+            Role::Spectator { view, .. } => {
+                self.spectators.remove(&guest.serial);
+                feed.views.remove(&view);
+            }
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! What an edge does with each message from a host.
+
+use crate::asks::Ask;
+use crate::conn::{Cursor, Guest};
+use crate::feed::{FeedKey, Route, Supply};
+use crate::{ConnId, Edge, Lane};
+use ironfield_protocol::client::{Farewell, ServerMessage};
+use ironfield_protocol::frame::{self, Malformed};
+use ironfield_protocol::trunk::{Closure, FeedId, ToEdge};
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{MatchSpec, NodeId, Seat, Time, TurnNumber};
+use std::time::Duration;
+
+/// A leader that said no may lead after all, with no new term: a handover can fail.
+const REOPEN_AFTER: Duration = Duration::from_millis(200);
+
+impl Edge {
+    /// Takes one frame's body from `host`. After an error the driver must close that trunk.
+    pub fn trunk_frame(&mut self, now: Time, host: NodeId, body: &[u8]) -> Result<(), Malformed> {
+        let message = frame::decode(body)?;
+        let id = match message {
+            ToEdge::Leads { group, term } => {
+                if self.trunks.contains_key(&host) {
+                    self.on_leads(now, host, group, term);
+                }
+                return Ok(());
+            }
+            ToEdge::Pong { connected } => {
+                self.trunks.entry(host).and_modify(|trunk| trunk.pong(now, connected));
+                return Ok(());
+            }
+            ToEdge::Turn { feed, .. }
+            | ToEdge::Opened { feed, .. }
+            | ToEdge::Closed { feed, .. }
+            | ToEdge::Attached { feed, .. }
+            | ToEdge::Displaced { feed, .. }
+            | ToEdge::Page { feed, .. }
+            | ToEdge::Snapshot { feed, .. }
+            | ToEdge::SnapshotPart { feed, .. }
+            | ToEdge::UploadWanted { feed, .. } => feed,
+        };
+        match self.feed_at(host, id) {
+            Some(key) => self.on_feed_message(now, key, Route { host, id }, message),
+            // It crossed a `Close`.
+            None => Ok(()),
+        }
+    }
+
+    fn feed_at(&self, host: NodeId, id: FeedId) -> Option<FeedKey> {
+        self.feeds.of_id(id).filter(|&key| self.feeds[key].route() == Some(Route { host, id }))
+    }
+
+    fn on_feed_message(
+        &mut self,
+        now: Time,
+        key: FeedKey,
+        route: Route,
+        message: ToEdge,
+    ) -> Result<(), Malformed> {
+        match message {
+            ToEdge::Opened { spec, head, from, ended, .. } => {
+                spec.check().map_err(|_| Malformed::BadMessage)?;
+                self.on_opened(now, key, route, spec, from..head, ended);
+            }
+            ToEdge::Closed { why, .. } => self.on_closed(now, key, why),
+            _ if self.feeds[key].supply != Supply::Open(route) => {
+                return Err(Malformed::BadMessage);
+            }
+            ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
+            ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
+                if let Some((id, guest)) = self.seated(key, seat, conn) {
+                    guest.role.player().expect("only players are seated").epoch = Some(epoch);
+                    self.welcome(now, id, first_seq);
+                }
+            }
+            ToEdge::Displaced { seat, conn, .. } => {
+                if let Some((id, _)) = self.seated(key, seat, conn) {
+                    self.dismiss(id, Farewell::Displaced, "");
+                }
+            }
+            ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(key, seat, turn),
+            ToEdge::Page { feed, from, turns } => {
+                self.trunk(route).asks.answered(Ask::Page { feed, from });
+                // After an empty page, its waiters ask again at their next sweep.
+                if !turns.is_empty() {
+                    self.pages.insert(now, self.feeds[key].room, from, turns)?;
+                    self.counts.pages_received += 1;
+                    self.wake_waiters(key);
+                }
+            }
+            ToEdge::Snapshot { before, header, .. } => {
+                self.feeds[key].searches.answer(now, before, header);
+                self.wake_waiters(key);
+            }
+            ToEdge::SnapshotPart { turn, offset, bytes, .. } => {
+                self.on_snapshot_part(key, route, turn, offset, bytes);
+            }
+            ToEdge::Leads { .. } | ToEdge::Pong { .. } => unreachable!("these name no feed"),
+        }
+        Ok(())
+    }
+
+    fn on_opened(
+        &mut self,
+        now: Time,
+        key: FeedKey,
+        route: Route,
+        spec: MatchSpec,
+        backlog: std::ops::Range<TurnNumber>,
+        ended: bool,
+    ) {
+        let feed = &mut self.feeds[key];
+        (feed.supply, feed.supply_since) = (Supply::Open(route), now);
+        feed.spec = Some(spec);
+        feed.head = feed.head.max(backlog.end);
+        feed.ended |= ended;
+        if backlog.start > feed.ring.next() {
+            feed.ring.restart_at(backlog.start);
+        }
+        let newcomers: Vec<ConnId> = feed.waiters.keys().copied().collect();
+        self.wake_waiters(key);
+        for conn in newcomers {
+            if self.conns.guest(conn).is_some_and(|guest| guest.role.player().is_none()) {
+                self.welcome(now, conn, 0);
+            }
+        }
+    }
+
+    fn on_closed(&mut self, now: Time, key: FeedKey, why: Closure) {
+        let supply = match why {
+            Closure::NotLeader { .. } => Supply::Unrouted { retry_at: now + REOPEN_AFTER },
+            Closure::NoSuchMatch => Supply::Refused(Farewell::NoSuchMatch),
+            Closure::Overloaded => Supply::Refused(Farewell::Overloaded),
+        };
+        self.feeds.unroute(now, key, supply);
+    }
+
+    fn on_turn(&mut self, now: Time, key: FeedKey, turn: Turn) -> Result<(), Malformed> {
+        let feed = &mut self.feeds[key];
+        if turn.number() < feed.ring.next() {
+            return Ok(());
+        }
+        if turn.number() > feed.ring.next() || turn.number() == TurnNumber::MAX {
+            return Err(Malformed::BadMessage);
+        }
+        feed.push(now, turn);
+        self.counts.turns_received += 1;
+        // Spectators are left to the sweep, which spreads them out in time.
+        for conn in feed.players.into_iter().flatten() {
+            self.lanes.push(Lane::Live, conn);
+        }
+        Ok(())
+    }
+
+    fn on_upload_wanted(&mut self, key: FeedKey, seat: Seat, turn: TurnNumber) {
+        let feed = &self.feeds[key];
+        let Some(id) = feed.player(seat) else { return };
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        // Before its `Welcome`, the request was meant for the connection that it displaced.
+        let welcomed = conn.guest().filter(|guest| !matches!(guest.cursor, Cursor::Welcome(_)));
+        let Some(player) = welcomed.and_then(|guest| guest.role.player()) else { return };
+        // LZ4 may make a state a little longer.
+        player.upload_bytes = feed.spec.as_ref().map_or(0, |s| s.snapshot_bytes_max as usize * 2);
+        conn.notify(&ServerMessage::UploadWanted { turn });
+        self.lanes.push(Lane::Live, id);
+    }
+
+    fn on_snapshot_part(
+        &mut self,
+        key: FeedKey,
+        route: Route,
+        turn: TurnNumber,
+        offset: u32,
+        bytes: &[u8],
+    ) {
+        let feed = route.id;
+        let urgency = self.trunk(route).asks.answered(Ask::Part { feed, turn, offset });
+        if let Some(offset) =
+            self.snapshots.add_part((self.feeds[key].room, turn), feed, offset, bytes)
+        {
+            return self.trunk(route).asks.add(Ask::Part { feed, turn, offset }, urgency);
+        }
+        if bytes.is_empty() {
+            self.feeds[key].searches.withdraw(turn);
+        } else {
+            self.counts.snapshots_received += 1;
+            self.wake_waiters(key);
+        }
+    }
+
+    /// The player in `seat`, if it is still the connection that the host means.
+    fn seated(&mut self, key: FeedKey, seat: Seat, serial: u64) -> Option<(ConnId, &mut Guest)> {
+        let id = self.feeds[key].player(seat)?;
+        Some((id, self.conns.guest(id).filter(|guest| guest.serial == serial)?))
+    }
+
+    fn wake_waiters(&mut self, key: FeedKey) {
+        for (conn, lane) in std::mem::take(&mut self.feeds[key].waiters) {
+            self.lanes.push(lane, conn);
+        }
+    }
+}

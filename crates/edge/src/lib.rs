@@ -1,0 +1,124 @@
+//! The edge holds client connections so that hosts need not, and hides a host's failover from them.
+//!
+//! For each room that it has clients in, it keeps one *feed* open at the room's leader. A client is
+//! a cursor into that feed's recent turns, or into cached pages of older ones, so a slow reader
+//! costs no memory. What a player has sent and not seen saved is held here, and sent again to the
+//! next leader.
+//!
+//! There is no I/O, clock or randomness in this crate. A driver reports bytes and connections, calls
+//! [`Edge::tick`] every few milliseconds, and then drains [`Edge::poll_client`], one [`Lane`] at a
+//! time, and [`Edge::poll_trunk`].
+
+mod allowance;
+mod asks;
+mod conn;
+mod feed;
+mod from_client;
+mod from_host;
+mod interface;
+mod lanes;
+mod pages;
+mod ring;
+mod routing;
+mod searches;
+mod snapshots;
+mod to_client;
+mod trunk;
+mod unsaved;
+mod upkeep;
+
+pub use interface::{ConnId, Delivery, Lane, Settings, Stats, TrunkEffect};
+
+use ironfield_protocol::ticket::TicketKeys;
+use ironfield_protocol::{CellId, GroupId, NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub struct Edge {
+    settings: Settings,
+    keys: TicketKeys,
+    unix_s: u64,
+
+    conns: conn::Conns,
+    lanes: lanes::Lanes,
+    /// Connections that have shown no ticket yet, oldest first.
+    unticketed: BTreeSet<(Time, ConnId)>,
+    /// Spectators, by the order in which they came. The newest is the first to be shed.
+    spectators: BTreeMap<u64, ConnId>,
+    players: usize,
+    next_serial: u64,
+
+    feeds: feed::Feeds,
+    pages: pages::Pages,
+    snapshots: snapshots::Snapshots,
+
+    trunks: BTreeMap<NodeId, trunk::Trunk>,
+    leaders: BTreeMap<(CellId, GroupId), routing::Leader>,
+    /// Other cells that this edge has served a match of, and when it last did.
+    foreign_cells: BTreeMap<CellId, Time>,
+
+    sweep: upkeep::Sweep,
+    in_touch: bool,
+    draining: bool,
+    short_of_memory: bool,
+    counts: Stats,
+}
+
+impl Edge {
+    pub fn new(settings: Settings, keys: TicketKeys) -> Edge {
+        Edge {
+            keys,
+            unix_s: 0,
+            conns: conn::Conns::default(),
+            lanes: lanes::Lanes::default(),
+            unticketed: BTreeSet::new(),
+            spectators: BTreeMap::new(),
+            players: 0,
+            next_serial: 0,
+            feeds: feed::Feeds::default(),
+            pages: pages::Pages::new(settings.page_cache_bytes),
+            snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
+            trunks: BTreeMap::new(),
+            leaders: BTreeMap::new(),
+            foreign_cells: BTreeMap::new(),
+            sweep: upkeep::Sweep::default(),
+            in_touch: false,
+            draining: false,
+            short_of_memory: false,
+            counts: Stats::default(),
+            settings,
+        }
+    }
+
+    /// Tickets are checked once, at `Hello`, so new keys disturb nobody who is connected.
+    pub fn set_keys(&mut self, keys: TicketKeys) {
+        self.keys = keys;
+    }
+
+    /// The wall clock, which decides nothing but whether a ticket has expired.
+    pub fn set_unix_s(&mut self, unix_s: u64) {
+        self.unix_s = unix_s;
+    }
+
+    /// While the driver's buffers are over their budget, new spectators are turned away.
+    pub fn set_short_of_memory(&mut self, short: bool) {
+        self.short_of_memory = short;
+    }
+
+    /// The cells whose hosts the driver should keep trunks to.
+    pub fn cells(&self) -> impl Iterator<Item = CellId> {
+        std::iter::once(self.settings.cell).chain(self.foreign_cells.keys().copied())
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            players: self.players,
+            spectators: self.spectators.len(),
+            unticketed: self.unticketed.len(),
+            feeds: self.feeds.len(),
+            trunks: self.trunks.len(),
+            cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
+            in_touch: self.in_touch,
+            ..self.counts
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Runs of old turns, fetched from a host once and shared by every client that needs them.
+
+use crate::ring::Ring;
+use ironfield_protocol::frame::{self, Malformed};
+use ironfield_protocol::{MatchId, Time, TurnNumber};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// Long enough for a crowd to share a page, short enough that an idle edge gives the memory back.
+const KEPT_FOR: Duration = Duration::from_secs(20);
+
+/// What a page costs besides its bytes, so that many tiny ones also meet the budget.
+const PAGE_OVERHEAD_BYTES: usize = 256;
+
+type Key = (MatchId, TurnNumber);
+
+pub struct Pages {
+    pages: BTreeMap<Key, Ring>,
+    /// Oldest first. A page that is missed after it went is only fetched again.
+    arrivals: VecDeque<(Time, Key)>,
+    bytes: usize,
+    bytes_max: usize,
+}
+
+fn cost(page: &Ring) -> usize {
+    page.bytes() + size_of::<u32>() * (page.next() - page.first()) as usize + PAGE_OVERHEAD_BYTES
+}
+
+impl Pages {
+    pub fn new(bytes_max: usize) -> Pages {
+        Pages { pages: BTreeMap::new(), arrivals: VecDeque::new(), bytes: 0, bytes_max }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn holding(&self, room: MatchId, turn: TurnNumber) -> Option<&Ring> {
+        // Pages start anywhere and may overlap, but one that starts at `turn` is always found.
+        let (_, page) = self.pages.range((room, 0)..=(room, turn)).next_back()?;
+        (turn < page.next()).then_some(page)
+    }
+
+    pub fn insert(
+        &mut self,
+        now: Time,
+        room: MatchId,
+        from: TurnNumber,
+        turns: &[u8],
+    ) -> Result<(), Malformed> {
+        let mut page = Ring::default();
+        page.restart_at(from);
+        for turn in frame::each(turns) {
+            page.next().checked_add(1).ok_or(Malformed::BadMessage)?;
+            page.push(turn?);
+        }
+        while self.bytes + cost(&page) > self.bytes_max && self.forget_oldest() {}
+        self.bytes += cost(&page);
+        match self.pages.insert((room, from), page) {
+            Some(replaced) => self.bytes -= cost(&replaced),
+            None => self.arrivals.push_back((now, (room, from))),
+        }
+        Ok(())
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while self.arrivals.front().is_some_and(|&(came, _)| now - came > KEPT_FOR) {
+            self.forget_oldest();
+        }
+    }
+
+    fn forget_oldest(&mut self) -> bool {
+        let page = self.arrivals.pop_front().and_then(|(_, key)| self.pages.remove(&key));
+        page.map(|page| self.bytes -= cost(&page)).is_some()
+    }
+}

@@ -1,0 +1,75 @@
+//! A room's most recent turns, each already framed for a client, so that sending one is a copy.
+
+use ironfield_protocol::client::ServerMessage;
+use ironfield_protocol::{TurnNumber, frame};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct Ring {
+    first: TurnNumber,
+    frames: Vec<u8>,
+    /// Where each turn's frame starts. Bytes before the first belong to forgotten turns.
+    starts: VecDeque<u32>,
+}
+
+impl Ring {
+    pub fn first(&self) -> TurnNumber {
+        self.first
+    }
+
+    /// The turn that must be pushed next.
+    pub fn next(&self) -> TurnNumber {
+        self.first + self.starts.len() as u32
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.frames.len() - self.start_of(0)
+    }
+
+    pub fn restart_at(&mut self, first: TurnNumber) {
+        *self = Ring { first, ..Ring::default() };
+    }
+
+    pub fn push(&mut self, turn: &[u8]) {
+        self.starts.push_back(self.frames.len() as u32);
+        frame::put(&mut self.frames, &ServerMessage::Turn(turn));
+    }
+
+    /// Forgets the oldest turns, but never the newest.
+    pub fn trim(&mut self, turns_max: usize, bytes_max: usize) {
+        while self.starts.len() > 1 && (self.starts.len() > turns_max || self.bytes() > bytes_max) {
+            self.starts.pop_front();
+            self.first += 1;
+        }
+        let forgotten = self.start_of(0);
+        if forgotten > self.bytes() {
+            self.frames.drain(..forgotten);
+            self.starts.iter_mut().for_each(|start| *start -= forgotten as u32);
+            self.frames.shrink_to(4 * self.frames.len());
+            self.starts.shrink_to(4 * self.starts.len());
+        }
+    }
+
+    /// Appends turns `from..until` until `out` is `out_max` long, and returns the first left out.
+    /// `from` must not be before the ring's first turn.
+    pub fn copy(
+        &self,
+        from: TurnNumber,
+        until: TurnNumber,
+        out: &mut Vec<u8>,
+        out_max: usize,
+    ) -> TurnNumber {
+        let start = self.start_of((from - self.first) as usize);
+        let (mut next, mut end) = (from, start);
+        while next < until.min(self.next()) && out.len() + end - start < out_max {
+            next += 1;
+            end = self.start_of((next - self.first) as usize);
+        }
+        out.extend_from_slice(&self.frames[start..end]);
+        next
+    }
+
+    fn start_of(&self, index: usize) -> usize {
+        self.starts.get(index).map_or(self.frames.len(), |&start| start as usize)
+    }
+}

@@ -1,0 +1,122 @@
+//! Keeps every feed open at its room's leader, as trunks and leaders come and go.
+
+use crate::feed::{FeedKey, Route, Supply};
+use crate::trunk::Trunk;
+use crate::{ConnId, Edge, TrunkEffect};
+use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::{CellId, GroupId, NodeId, Time};
+
+#[derive(Clone, Copy)]
+pub struct Leader {
+    host: NodeId,
+    term: u64,
+}
+
+impl Edge {
+    pub fn trunk_opened(&mut self, now: Time, host: NodeId, cell: CellId) {
+        self.trunk_closed(now, host);
+        self.trunks.insert(host, Trunk::new(now, cell));
+        self.in_touch |= cell == self.settings.cell;
+    }
+
+    pub fn trunk_closed(&mut self, now: Time, host: NodeId) {
+        let Some(trunk) = self.trunks.remove(&host) else { return };
+        self.leaders.retain(|_, leader| leader.host != host);
+        for key in self.feeds.of_host(host) {
+            self.feeds.unroute(now, key, Supply::Unrouted { retry_at: now });
+            self.feeds[key].supply_since = trunk.failing_since(now).unwrap_or(now);
+        }
+    }
+
+    /// The next thing to do to a trunk. For `Send`, `out` is replaced with the frames.
+    pub fn poll_trunk(&mut self, now: Time, out: &mut Vec<u8>) -> Option<(NodeId, TrunkEffect)> {
+        let is_open = |id| self.feeds.of_id(id).is_some();
+        for (&host, trunk) in &mut self.trunks {
+            if trunk.is_dead(now) {
+                self.trunk_closed(now, host);
+                return Some((host, TrunkEffect::Reset));
+            }
+            while let Some(ask) = trunk.asks.next(now, self.settings.budgets, is_open) {
+                trunk.send_now(&ask);
+            }
+            if trunk.flush(now, self.settings.trunk_batch, out) {
+                return Some((host, TrunkEffect::Send));
+            }
+        }
+        None
+    }
+
+    pub(crate) fn on_leads(&mut self, now: Time, host: NodeId, group: GroupId, term: u64) {
+        let cell = self.trunks[&host].cell;
+        let known = self.leaders.get(&(cell, group)).map(|leader| leader.term);
+        if known > Some(term) {
+            return;
+        }
+        self.leaders.insert((cell, group), Leader { host, term });
+        for key in self.feeds.of_group(cell, group) {
+            let feed = &mut self.feeds[key];
+            let is_current = known == Some(term) && feed.route().is_some_and(|r| r.host == host);
+            if is_current || matches!(feed.supply, Supply::Refused(_)) {
+                continue;
+            }
+            let waiting_since = self.starved_since(now, key).unwrap_or(now);
+            self.close_feed(now, key);
+            self.open_feed(now, key);
+            // A leader that answers is worth waiting for afresh. One that does not is not.
+            let is_heard = self.trunks[&host].failing_since(now).is_none();
+            self.feeds[key].supply_since = if is_heard { now } else { waiting_since };
+        }
+    }
+
+    /// Since when a feed has had no working leader, if it has none.
+    pub(crate) fn starved_since(&self, now: Time, key: FeedKey) -> Option<Time> {
+        let feed = &self.feeds[key];
+        match feed.supply {
+            Supply::Open(route) => self.trunks[&route.host].failing_since(now),
+            _ => Some(feed.supply_since),
+        }
+    }
+
+    /// Opens a feed that has no route, if a leader is known, and takes its players' seats there.
+    pub(crate) fn open_feed(&mut self, now: Time, key: FeedKey) {
+        let room = self.feeds[key].room;
+        let Some(&Leader { host, .. }) = self.leaders.get(&(room.cell(), room.group())) else {
+            return;
+        };
+        // What is written to a stalled trunk may arrive much later, and unseat a player that has
+        // moved on by then.
+        if self.trunks[&host].failing_since(now).is_some() {
+            return;
+        }
+        let route = self.feeds.route(key, host);
+        let feed = &self.feeds[key];
+        let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
+        let players = feed.players;
+        self.trunk(route).send_now(&ToHost::Open { feed: route.id, room, from });
+        self.counts.feeds_opened += 1;
+        players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
+    }
+
+    /// Asks for a player's seat, and sends all that it has not seen saved.
+    pub(crate) fn attach(&mut self, now: Time, conn: ConnId) {
+        let Some(guest) = self.conns.guest(conn) else { return };
+        let feed = &self.feeds[guest.feed];
+        let (Some(player), Some(route)) = (guest.role.player(), feed.route()) else { return };
+        let trunk = self.trunks.get_mut(&route.host).expect("a route ends with its trunk");
+        let (seat, epoch) = (player.seat, player.epoch);
+        trunk.send_now(&ToHost::Attach { feed: route.id, seat, conn: guest.serial, epoch });
+        player.unsaved.resend(now, feed.seen(seat), |action| {
+            trunk.send(&ToHost::Act { feed: route.id, seat, action });
+        });
+    }
+
+    pub(crate) fn close_feed(&mut self, now: Time, key: FeedKey) {
+        if let Some(route) = self.feeds.unroute(now, key, Supply::Unrouted { retry_at: now }) {
+            self.trunk(route).send(&ToHost::Close { feed: route.id });
+        }
+    }
+
+    pub(crate) fn trunk(&mut self, route: Route) -> &mut Trunk {
+        self.trunks.get_mut(&route.host).expect("a route ends with its trunk")
+    }
+}

@@ -1,0 +1,130 @@
+//! Snapshots' bytes, fetched from a host once and shared by every client that starts from them.
+//!
+//! No byte is sent until all are here. Two players may pack one state differently, so parts from two
+//! leaders must never be joined, and a client cannot be told to forget half a snapshot.
+
+use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::trunk::FeedId;
+use ironfield_protocol::{MatchId, Time, TurnNumber};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const KEPT_FOR: Duration = Duration::from_secs(60);
+
+/// A snapshot that was read this recently is not pushed out: a newcomer waits instead.
+const IN_USE_FOR: Duration = Duration::from_millis(500);
+
+pub type Key = (MatchId, TurnNumber);
+
+struct Held {
+    header: SnapshotHeader,
+    bytes: Vec<u8>,
+    via: FeedId,
+    copy: u64,
+    used_at: Time,
+}
+
+impl Held {
+    fn is_whole(&self) -> bool {
+        self.bytes.len() == self.header.packed_len as usize
+    }
+}
+
+pub enum Holding {
+    /// `copy` tells these bytes from any that are fetched after they have been pushed out.
+    Whole {
+        header: SnapshotHeader,
+        copy: u64,
+    },
+    MissingFrom(u32),
+    NoRoom,
+}
+
+pub struct Snapshots {
+    held: BTreeMap<Key, Held>,
+    bytes: usize,
+    bytes_max: usize,
+    copies: u64,
+}
+
+impl Snapshots {
+    pub fn new(bytes_max: usize) -> Snapshots {
+        Snapshots { held: BTreeMap::new(), bytes: 0, bytes_max, copies: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Says how much of a snapshot is here, and makes room for it if none is.
+    pub fn want(
+        &mut self,
+        now: Time,
+        room: MatchId,
+        header: SnapshotHeader,
+        via: FeedId,
+    ) -> Holding {
+        let key = (room, header.claim.turn);
+        match self.held.get_mut(&key) {
+            Some(held) if held.is_whole() => {
+                held.used_at = now;
+                return Holding::Whole { header: held.header, copy: held.copy };
+            }
+            Some(held) if held.via == via && held.header == header => {
+                held.used_at = now;
+                return Holding::MissingFrom(held.bytes.len() as u32);
+            }
+            _ => self.forget(key),
+        }
+        let len = header.packed_len as usize;
+        while self.bytes + len > self.bytes_max {
+            match self.held.iter().min_by_key(|(_, held)| held.used_at) {
+                Some((_, held)) if now - held.used_at < IN_USE_FOR => {
+                    return Holding::NoRoom;
+                }
+                Some((&idle, _)) => self.forget(idle),
+                None => break,
+            }
+        }
+        self.bytes += len;
+        self.copies += 1;
+        let copy = self.copies;
+        self.held.insert(key, Held { header, bytes: Vec::new(), via, copy, used_at: now });
+        Holding::MissingFrom(0)
+    }
+
+    /// Adds a part, and returns where the next starts if one is needed. An empty part, or one too
+    /// long, means that the host no longer has this snapshot.
+    pub fn add_part(&mut self, key: Key, via: FeedId, offset: u32, part: &[u8]) -> Option<u32> {
+        let held = self.held.get_mut(&key)?;
+        if held.is_whole() || held.via != via || held.bytes.len() != offset as usize {
+            return None;
+        }
+        let missing = held.header.packed_len as usize - held.bytes.len();
+        if part.is_empty() || part.len() > missing {
+            self.forget(key);
+            return None;
+        }
+        held.bytes.reserve_exact(missing);
+        held.bytes.extend_from_slice(part);
+        (!held.is_whole()).then_some(held.bytes.len() as u32)
+    }
+
+    /// All the bytes, unless that copy has been pushed out.
+    pub fn read(&mut self, now: Time, key: Key, copy: u64) -> Option<&[u8]> {
+        let held = self.held.get_mut(&key).filter(|held| held.copy == copy)?;
+        held.used_at = now;
+        Some(&held.bytes)
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.held.retain(|_, held| now - held.used_at < KEPT_FOR);
+        self.bytes = self.held.values().map(|held| held.header.packed_len as usize).sum();
+    }
+
+    fn forget(&mut self, key: Key) {
+        if let Some(held) = self.held.remove(&key) {
+            self.bytes -= held.header.packed_len as usize;
+        }
+    }
+}

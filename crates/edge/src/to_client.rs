@@ -1,0 +1,252 @@
+//! What a client is sent next. Nothing is queued for it but a few notices: its turns and its
+//! snapshot are copied from shared stores at the moment that its socket can take them.
+
+use crate::asks::Ask;
+use crate::conn::{Cursor, Guest, Role, Stage};
+use crate::feed::{Feed, Supply};
+use crate::pages::Pages;
+use crate::searches::Search;
+use crate::snapshots::{Holding, Snapshots};
+use crate::trunk::Trunk;
+use crate::upkeep::{alive_after, silence_max};
+use crate::{ConnId, Delivery, Edge, Lane};
+use ironfield_protocol::client::{Farewell, ServerMessage, Start, Welcome};
+use ironfield_protocol::limits::CHUNK_BYTES_MAX;
+use ironfield_protocol::trunk::{FeedId, ToHost};
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{InputSeq, NodeId, Time, TurnNumber, frame};
+use std::collections::BTreeMap;
+
+/// Where one write stops growing. The bulk size is also the most that a driver holds for a client
+/// whose socket is full, give or take a message.
+const PROMPT_WRITE_BYTES: usize = 2048;
+const BULK_WRITE_BYTES: usize = 48 * 1024;
+
+/// Why a write ends where it does.
+enum Stop {
+    /// The client has all there is.
+    Level,
+    /// The write is long enough, or what comes next is no work for a prompt lane.
+    More,
+    /// The host has been asked for what comes next.
+    Waiting,
+    Over(Farewell, &'static str),
+}
+
+impl Edge {
+    /// Replaces `out` with the next bytes for a client in `lane`. The driver must take them all; if
+    /// the socket does not, it keeps the rest and calls [`Edge::blocked`].
+    pub fn poll_client(&mut self, now: Time, lane: Lane, out: &mut Vec<u8>) -> Option<Delivery> {
+        loop {
+            let conn = self.lanes.pop(lane)?;
+            out.clear();
+            let last = self.write(now, conn, lane, out);
+            if !out.is_empty() {
+                return Some(Delivery { conn, last });
+            }
+        }
+    }
+
+    /// Whether some lane may have more for [`Edge::poll_client`].
+    pub fn has_backlog(&self) -> bool {
+        !self.lanes.is_empty()
+    }
+
+    /// Nothing more is written to `conn`, but for a `Bye`, until [`Edge::unblocked`].
+    pub fn blocked(&mut self, now: Time, conn: ConnId) {
+        if let Some(conn) = self.conns.get_mut(conn) {
+            conn.blocked_since.get_or_insert(now);
+        }
+    }
+
+    pub fn unblocked(&mut self, id: ConnId) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        if let (Some(_), Some(guest)) = (conn.blocked_since.take(), conn.guest()) {
+            self.lanes.push(guest.role.bulk_lane(), id);
+        }
+    }
+
+    /// Greets a guest of an open feed, unless it has been greeted.
+    pub(crate) fn welcome(&mut self, now: Time, id: ConnId, first_seq: InputSeq) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        let Some(guest) = conn.guest() else { return };
+        let Cursor::Welcome(start) = guest.cursor else { return };
+        let feed = &self.feeds[guest.feed];
+        let head = feed.visible(guest.role.urgency());
+        guest.cursor = match start {
+            Start::Turn(turn) => Cursor::Turn(turn),
+            Start::Snapshot { before } if before.min(head) == 0 => Cursor::Turn(0),
+            Start::Snapshot { before } => {
+                Cursor::SnapshotHeader { before: before.min(head), since: now }
+            }
+        };
+        self.lanes.push(guest.role.bulk_lane(), id);
+        let welcome = Welcome {
+            spec: feed.spec.clone().expect("an open feed knows its match"),
+            seat: guest.role.player().map(|player| player.seat),
+            head,
+            first_seq,
+            silence_ms: silence_max(feed.period()).as_millis() as u32,
+        };
+        conn.notify(&ServerMessage::Welcome(welcome));
+        self.counts.welcomed += 1;
+    }
+
+    /// Fills `out` for one client, and says whether that was the last of it.
+    fn write(&mut self, now: Time, id: ConnId, lane: Lane, out: &mut Vec<u8>) -> bool {
+        let Some(conn) = self.conns.get_mut(id) else { return false };
+        let guest = match &mut conn.stage {
+            Stage::Admitted(guest) if conn.blocked_since.is_none() => guest,
+            Stage::Admitted(_) | Stage::Unticketed { .. } => return false,
+            Stage::Dismissed => {
+                out.append(&mut conn.notices);
+                self.conns.remove(id);
+                return true;
+            }
+        };
+        if !conn.notices.is_empty() {
+            out.extend(std::mem::take(&mut conn.notices));
+        }
+        let feed = &mut self.feeds[guest.feed];
+        let bulk_lane = guest.role.bulk_lane();
+        let (pages, snapshots, trunks) = (&self.pages, &mut self.snapshots, &mut self.trunks);
+        let is_bulk = lane == bulk_lane;
+        let stop = Writer { now, is_bulk, guest, feed, pages, snapshots, trunks, out }.run();
+        if out.is_empty() && now - conn.wrote_at >= alive_after(feed.period()) {
+            frame::put(out, &ServerMessage::Alive);
+        }
+        if !out.is_empty() {
+            conn.wrote_at = now;
+        }
+        match stop {
+            Stop::Level => {}
+            Stop::More => self.lanes.push(bulk_lane, id),
+            Stop::Waiting => _ = feed.waiters.insert(id, bulk_lane),
+            Stop::Over(why, detail) => {
+                self.dismiss(id, why, detail);
+                return self.write(now, id, lane, out);
+            }
+        }
+        false
+    }
+}
+
+/// One write to one guest, and the parts of the edge that it draws on.
+struct Writer<'a> {
+    now: Time,
+    is_bulk: bool,
+    guest: &'a mut Guest,
+    feed: &'a mut Feed,
+    pages: &'a Pages,
+    snapshots: &'a mut Snapshots,
+    trunks: &'a mut BTreeMap<NodeId, Trunk>,
+    out: &'a mut Vec<u8>,
+}
+
+impl Writer<'_> {
+    fn run(mut self) -> Stop {
+        if let Role::Spectator { batching_since, .. } = &mut self.guest.role {
+            *batching_since = None;
+        }
+        loop {
+            let step = match self.guest.cursor {
+                Cursor::Turn(next) => self.turns(next),
+                Cursor::Welcome(_) => Err(Stop::Level),
+                _ if !self.is_bulk => Err(Stop::More),
+                Cursor::SnapshotHeader { before, since } => self.snapshot_header(before, since),
+                Cursor::Chunk { turn, copy, offset } => self.chunk(turn, copy, offset),
+            };
+            match step {
+                Ok(cursor) => self.guest.cursor = cursor,
+                Err(stop) => return stop,
+            }
+        }
+    }
+
+    fn out_max(&self) -> usize {
+        if self.is_bulk { BULK_WRITE_BYTES } else { PROMPT_WRITE_BYTES }
+    }
+
+    fn turns(&mut self, next: TurnNumber) -> Result<Cursor, Stop> {
+        let (feed, out_max) = (&*self.feed, self.out_max());
+        let visible = feed.visible(self.guest.role.urgency());
+        if feed.ended && next >= visible {
+            return Err(Stop::Over(Farewell::Ended, ""));
+        }
+        if next >= visible || next >= feed.ring.next() {
+            return Err(Stop::Level);
+        }
+        if self.out.len() >= out_max {
+            return Err(Stop::More);
+        }
+        if next >= feed.ring.first() {
+            return Ok(Cursor::Turn(feed.ring.copy(next, visible, self.out, out_max)));
+        }
+        let Some(page) = self.pages.holding(feed.room, next) else {
+            return Err(self.ask(|feed| Ask::Page { feed, from: next }));
+        };
+        let start = self.out.len();
+        let after = page.copy(next, visible, self.out, out_max);
+        self.note_saved_inputs(start);
+        Ok(Cursor::Turn(after))
+    }
+
+    /// A resuming player resends inputs that are in turns the feed never saw. Once it has been sent
+    /// those turns it will count its window as free, so the edge must too.
+    fn note_saved_inputs(&mut self, start: usize) {
+        let Some(player) = self.guest.role.player() else { return };
+        let turns = frame::each(&self.out[start..]).flatten().filter_map(|body| {
+            let Ok(ServerMessage::Turn(bytes)) = frame::decode(body) else { return None };
+            Turn::parse(bytes).ok()
+        });
+        let own = turns.flat_map(|turn| turn.inputs()).filter(|input| input.seat == player.seat);
+        if let Some(newest) = own.last() {
+            player.unsaved.saved(newest.seq);
+        }
+    }
+
+    fn snapshot_header(&mut self, before: TurnNumber, since: Time) -> Result<Cursor, Stop> {
+        let Supply::Open(route) = self.feed.supply else { return Err(Stop::Waiting) };
+        let header = match self.feed.searches.look_up(self.now, before, since) {
+            Search::Found(Some(header)) => header,
+            Search::Found(None) => return Ok(Cursor::Turn(0)),
+            Search::Wait => return Err(Stop::Waiting),
+            Search::Ask => {
+                let find = ToHost::FindSnapshot { feed: route.id, before };
+                self.trunks.entry(route.host).and_modify(|trunk| trunk.send_now(&find));
+                return Err(Stop::Waiting);
+            }
+        };
+        let turn = header.claim.turn;
+        match self.snapshots.want(self.now, self.feed.room, header, route.id) {
+            Holding::Whole { header, copy } => {
+                frame::put(self.out, &ServerMessage::Snapshot(header));
+                Ok(Cursor::Chunk { turn, copy, offset: 0 })
+            }
+            Holding::MissingFrom(offset) => Err(self.ask(|feed| Ask::Part { feed, turn, offset })),
+            Holding::NoRoom => Err(Stop::Waiting),
+        }
+    }
+
+    fn chunk(&mut self, turn: TurnNumber, copy: u64, offset: usize) -> Result<Cursor, Stop> {
+        if self.out.len() >= self.out_max() {
+            return Err(Stop::More);
+        }
+        let lost =
+            Stop::Over(Farewell::Overloaded, "the snapshot left the cache while it was sent");
+        let packed = self.snapshots.read(self.now, (self.feed.room, turn), copy).ok_or(lost)?;
+        let end = packed.len().min(offset + CHUNK_BYTES_MAX);
+        frame::put(self.out, &ServerMessage::Chunk(&packed[offset..end]));
+        let is_done = end == packed.len();
+        Ok(if is_done { Cursor::Turn(turn + 1) } else { Cursor::Chunk { turn, copy, offset: end } })
+    }
+
+    fn ask(&mut self, ask: impl FnOnce(FeedId) -> Ask) -> Stop {
+        if let Supply::Open(route) = self.feed.supply
+            && let Some(trunk) = self.trunks.get_mut(&route.host)
+        {
+            trunk.asks.add(ask(route.id), self.guest.role.urgency());
+        }
+        Stop::Waiting
+    }
+}

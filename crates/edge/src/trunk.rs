@@ -1,0 +1,86 @@
+//! The edge's end of one trunk: what is waiting to go up it, and whether its host still answers.
+
+use crate::asks::Asks;
+use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::{CellId, Time, frame};
+use std::time::Duration;
+
+const PING_EVERY: Duration = Duration::from_millis(150);
+
+/// A ping this old means that the host is dead, or that it cannot hear this edge.
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+
+/// TCP backs off for many seconds after a partition, and would then deliver what is long stale.
+const RESET_AFTER: Duration = Duration::from_secs(3);
+
+pub struct Trunk {
+    pub cell: CellId,
+    pub asks: Asks,
+    out: Vec<u8>,
+    urgent: bool,
+    flushed_at: Time,
+    pinged_at: Time,
+    awaits_pong: bool,
+    /// Since when the host has said that it hears no other.
+    cut_off_since: Option<Time>,
+}
+
+impl Trunk {
+    pub fn new(now: Time, cell: CellId) -> Trunk {
+        let mut trunk = Trunk {
+            cell,
+            asks: Asks::default(),
+            out: Vec::new(),
+            urgent: false,
+            flushed_at: now,
+            pinged_at: now,
+            awaits_pong: true,
+            cut_off_since: None,
+        };
+        trunk.send_now(&ToHost::Ping);
+        trunk
+    }
+
+    /// Sends `message` with the next batch.
+    pub fn send(&mut self, message: &ToHost) {
+        frame::put(&mut self.out, message);
+    }
+
+    /// Sends `message`, and all before it, without waiting for the batch to fill.
+    pub fn send_now(&mut self, message: &ToHost) {
+        self.send(message);
+        self.urgent = true;
+    }
+
+    /// Swaps the batch into `out`, if it is due.
+    pub fn flush(&mut self, now: Time, batch: Duration, out: &mut Vec<u8>) -> bool {
+        if !self.awaits_pong && now - self.pinged_at >= PING_EVERY {
+            (self.pinged_at, self.awaits_pong) = (now, true);
+            self.send(&ToHost::Ping);
+        }
+        if self.out.is_empty() || !(self.urgent || now - self.flushed_at >= batch) {
+            return false;
+        }
+        (self.urgent, self.flushed_at) = (false, now);
+        out.clear();
+        out.append(&mut self.out);
+        self.out.shrink_to(64 * 1024);
+        true
+    }
+
+    pub fn pong(&mut self, now: Time, connected: bool) {
+        self.awaits_pong = false;
+        self.cut_off_since = if connected { None } else { self.cut_off_since.or(Some(now)) };
+    }
+
+    /// Since when the host has been of no use, if it is of none. Silence is counted from a ping and
+    /// not from the last pong, so an edge that was itself held up blames nobody.
+    pub fn failing_since(&self, now: Time) -> Option<Time> {
+        let silent = self.awaits_pong && now - self.pinged_at >= SILENT_AFTER;
+        self.cut_off_since.or(silent.then_some(self.pinged_at))
+    }
+
+    pub fn is_dead(&self, now: Time) -> bool {
+        self.awaits_pong && now - self.pinged_at >= RESET_AFTER
+    }
+}

@@ -1,0 +1,162 @@
+//! Everything that happens because time has passed.
+//!
+//! There are no timers. A sweep visits each connection and feed every [`SWEEP`], a few at each tick,
+//! and does whatever is due. That spreads a crowd's writes evenly, costs a turn nothing, and means
+//! that no lost wake-up can hold a client for longer than one sweep.
+
+use crate::conn::{Cursor, Role, Stage};
+use crate::feed::{FeedKey, Supply};
+use crate::{ConnId, Edge};
+use ironfield_protocol::Time;
+use ironfield_protocol::client::Farewell;
+use std::time::Duration;
+
+const SWEEP: Duration = Duration::from_millis(50);
+
+/// Time enough for TLS and a `Hello` on a bad connection.
+const UNTICKETED_FOR_MAX: Duration = Duration::from_secs(5);
+
+/// Three missed pings.
+const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
+
+const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
+
+/// Twice what an election takes, yet leaves a client time to move within its 2 s.
+const STARVED_FOR_MAX: Duration = Duration::from_millis(1100);
+
+/// A player that drops its connection is usually back at once, and then finds its feed still open.
+const UNWANTED_FEED_KEPT_FOR: Duration = Duration::from_secs(1);
+
+const UNWANTED_CELL_KEPT_FOR: Duration = Duration::from_secs(30);
+
+/// How long a client goes with nothing before it is sent `Alive`.
+pub fn alive_after(period: Duration) -> Duration {
+    period + Duration::from_millis(100)
+}
+
+/// What the client is promised: that, a sweep, and slack for a busy machine.
+pub fn silence_max(period: Duration) -> Duration {
+    alive_after(period) + SWEEP + Duration::from_millis(150)
+}
+
+#[derive(Default)]
+pub struct Sweep {
+    started_at: Time,
+    next_conn: usize,
+    next_feed: usize,
+}
+
+impl Edge {
+    /// Call this every 25 ms or more often, after reporting whatever has come up the trunks.
+    pub fn tick(&mut self, now: Time) {
+        let elapsed = (now - self.sweep.started_at).min(SWEEP);
+        let share = |span: usize| (span as u128 * elapsed.as_nanos() / SWEEP.as_nanos()) as usize;
+        let home = self.settings.cell;
+        self.in_touch =
+            self.trunks.values().any(|t| t.cell == home && t.failing_since(now).is_none());
+        while self.sweep.next_feed < share(self.feeds.span()) {
+            self.visit_feed(now, FeedKey(self.sweep.next_feed));
+            self.sweep.next_feed += 1;
+        }
+        while self.sweep.next_conn < share(self.conns.span()) {
+            let id = ConnId(self.sweep.next_conn);
+            if let Err((why, detail)) = self.visit_conn(now, id) {
+                self.dismiss(id, why, detail);
+            }
+            self.sweep.next_conn += 1;
+        }
+        if elapsed == SWEEP {
+            self.sweep = Sweep { started_at: now, next_conn: 0, next_feed: 0 };
+            self.expire(now);
+        }
+    }
+
+    fn expire(&mut self, now: Time) {
+        self.pages.expire(now);
+        self.snapshots.expire(now);
+        self.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);
+        for trunk in self.trunks.values_mut() {
+            trunk.asks.give_up(now, |id| self.feeds.of_id(id).is_some());
+        }
+    }
+
+    fn visit_feed(&mut self, now: Time, key: FeedKey) {
+        if !self.feeds.contains(key) {
+            return;
+        }
+        let feed = &mut self.feeds[key];
+        if !feed.has_clients() {
+            let is_open = matches!(feed.supply, Supply::Open(_));
+            if !is_open || now - feed.last_wanted_at >= UNWANTED_FEED_KEPT_FOR {
+                self.close_feed(now, key);
+                self.feeds.remove(key);
+            }
+            return;
+        }
+        feed.last_wanted_at = now;
+        if feed.room.cell() != self.settings.cell {
+            self.foreign_cells.insert(feed.room.cell(), now);
+        }
+        if matches!(feed.supply, Supply::Unrouted { retry_at } if retry_at <= now) {
+            self.open_feed(now, key);
+        }
+    }
+
+    fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), (Farewell, &'static str)> {
+        let Some(conn) = self.conns.get(id) else { return Ok(()) };
+        let guest = match &conn.stage {
+            Stage::Admitted(guest) => guest,
+            Stage::Unticketed { since } if now - *since >= UNTICKETED_FOR_MAX => {
+                return Err((Farewell::TimedOut, "no Hello came"));
+            }
+            Stage::Unticketed { .. } | Stage::Dismissed => return Ok(()),
+        };
+        let feed = &self.feeds[guest.feed];
+        if let Supply::Refused(why) = feed.supply {
+            return Err((why, "the match's leader refused this edge"));
+        }
+        if let Some(since) = self.starved_since(now, guest.feed) {
+            if !self.in_touch && feed.room.cell() == self.settings.cell {
+                return Err((Farewell::Unreachable, "this edge is cut off from its cell"));
+            }
+            if now - since.max(guest.since) >= STARVED_FOR_MAX {
+                return Err((Farewell::Unreachable, "this edge hears from no leader of the match"));
+            }
+        }
+        let is_player = matches!(guest.role, Role::Player(_));
+        if is_player && now - conn.heard_at >= PLAYER_SILENT_FOR_MAX {
+            return Err((Farewell::TimedOut, "a player must send something every 5 s"));
+        }
+        match conn.blocked_since {
+            Some(since) if now - since >= BLOCKED_FOR_MAX => {
+                return Err((Farewell::TimedOut, "the client stopped reading"));
+            }
+            Some(_) => {}
+            None => self.schedule(now, id),
+        }
+        Ok(())
+    }
+
+    /// Puts a guest in a lane, if it is owed anything.
+    fn schedule(&mut self, now: Time, id: ConnId) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        let Stage::Admitted(guest) = &mut conn.stage else { return };
+        let feed = &self.feeds[guest.feed];
+        let is_owed = match guest.cursor {
+            Cursor::Welcome(_) => false,
+            Cursor::Turn(next) => feed.ended || next < feed.visible(guest.role.urgency()),
+            Cursor::SnapshotHeader { .. } | Cursor::Chunk { .. } => true,
+        };
+        let is_due = is_owed
+            && match &mut guest.role {
+                Role::Player(_) => true,
+                Role::Spectator { batching_since, .. } => {
+                    now - *batching_since.get_or_insert(now) >= self.settings.spectator_batch
+                }
+            };
+        let is_quiet = now - conn.wrote_at >= alive_after(feed.period());
+        if is_due || is_quiet {
+            self.lanes.push(guest.role.prompt_lane(), id);
+        }
+    }
+}
