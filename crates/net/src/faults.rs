@@ -40,6 +40,7 @@ pub struct Faults(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
+    listening: bool,
     switches: AtomicU32,
     version: AtomicU64,
     on_change: Mutex<Vec<Hook>>,
@@ -68,7 +69,7 @@ impl Faults {
         }
         let listener = std::os::unix::net::UnixListener::bind(path)?;
         std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o600))?;
-        let faults = Faults::none();
+        let faults = Faults(Arc::new(Shared { listening: true, ..Shared::default() }));
         let switches = faults.clone();
         std::thread::Builder::new().name("faults".into()).spawn(move || {
             for socket in listener.incoming().flatten() {
@@ -77,6 +78,11 @@ impl Faults {
             }
         })?;
         Ok(faults)
+    }
+
+    /// Whether there is a control socket. If not, nobody need prepare for a power cut.
+    pub fn is_listening(&self) -> bool {
+        self.0.listening
     }
 
     fn serve(&self, commands: impl io::Read, mut answers: impl Write) -> io::Result<()> {

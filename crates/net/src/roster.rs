@@ -191,8 +191,8 @@ impl Roster {
         });
     }
 
-    /// Takes a host's list of the nodes that it is in touch with.
-    pub(crate) fn hear_of(&self, nodes: Vec<NodeInfo>) {
+    /// Takes a host's list of the nodes that it is in touch with, or a list saved earlier.
+    pub fn hear_of(&self, nodes: Vec<NodeInfo>) {
         self.change(|book| {
             let mut changed = false;
             for info in nodes.into_iter().filter(|info| info.id != self.0.me.id) {
