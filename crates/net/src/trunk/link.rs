@@ -9,10 +9,11 @@ use ironfield_protocol::{NodeId, NodeInfo, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
 
-/// A frame between two hosts, the largest of which is a group's checkpoint.
-pub const PEER_FRAME_MAX: usize = 32 << 20;
+/// A frame between two hosts, the largest of which are a group's log and a segment.
+pub const PEER_FRAME_MAX: usize = 256 << 20;
 
-/// Unsent bytes at which a link is given up: several seconds of the busiest trunk.
+/// Unsent bytes at which a link is given up: several seconds of the busiest trunk, on top of
+/// one frame of the largest size.
 const BACKLOG_MAX: usize = 64 << 20;
 
 /// All that a stranger can make us hold before it has said who it is.
@@ -131,7 +132,7 @@ impl Link {
         }
         self.sent += self.stream.send(&self.outbox[self.sent..])?;
         self.spoke = now;
-        if self.backlog() > BACKLOG_MAX {
+        if self.backlog() > BACKLOG_MAX + self.frame_max() {
             return Err(io::Error::other("the other end is too far behind"));
         }
         // Moving the rest only once it is the smaller part keeps a long backlog linear.
