@@ -1,0 +1,49 @@
+//! A record is what one tick adds to a room: a frame of notes, then the turn if there is one.
+//!
+//! Notes are saved like turns, so they survive a failover, but no client is ever sent them: a seat
+//! that could read another's hash could copy it. **The order of variants is the disk format.**
+
+use crate::life::Roll;
+use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber, frame};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    Filed(Filing),
+    Vouched(Seat, SnapshotClaim),
+    /// Every seat has voted on the snapshot of this turn, or has had ample time to.
+    BallotClosed(TurnNumber),
+    /// The oldest turn that may still be owed a flag. The next leader judges again from there.
+    Unjudged(Option<TurnNumber>),
+    Roll(Roll),
+    /// This much more time went by with no turns, before the start or in a pause.
+    Idled {
+        ms: u32,
+    },
+}
+
+/// What is kept for as long as the match, so that a report can be judged however late it comes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Filing {
+    Report { turn: TurnNumber, seat: Seat, hash: StateHash },
+    Flagged { turn: TurnNumber, suspects: SeatSet },
+}
+
+impl Filing {
+    pub fn turn(self) -> TurnNumber {
+        match self {
+            Filing::Report { turn, .. } | Filing::Flagged { turn, .. } => turn,
+        }
+    }
+}
+
+/// The values that were written to `bytes` one after another.
+pub(crate) fn values<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(
+        move || {
+            if bytes.is_empty() { None } else { frame::take_value(&mut bytes).ok() }
+        },
+    )
+}

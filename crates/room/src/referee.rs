@@ -1,0 +1,231 @@
+//! The leader's half of a match: it hears the seats, decides, and writes one record a tick.
+//!
+//! Records are saved a little after they are written, so the referee keeps its own copy of the
+//! match's state and runs ahead of the [`Room`]. Whatever leaves the server is decided on the
+//! `Room`, which is saved; that is why some calls take one.
+
+mod draft;
+mod inputs;
+mod judge;
+mod recall;
+mod row;
+mod steward;
+mod uploads;
+
+use crate::record::Note;
+use crate::{Room, ballot};
+use draft::Draft;
+use inputs::Inputs;
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, Time, TurnNumber};
+use judge::Judge;
+use serde::{Deserialize, Serialize};
+use steward::Steward;
+use uploads::Uploads;
+
+/// When players are asked for the bytes of a snapshot that won its vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UploadPolicy {
+    /// When someone wants to join from it.
+    #[default]
+    OnDemand,
+    /// As soon as it has won.
+    Periodic,
+}
+
+/// Something that the referee needs done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Duty {
+    AskUpload {
+        seat: Seat,
+        turn: TurnNumber,
+    },
+    /// Run [`check_snapshot`](crate::check_snapshot), keep the bytes if they pass, and answer with
+    /// [`Referee::snapshot_checked`].
+    Check {
+        seat: Seat,
+        header: SnapshotHeader,
+        packed: Vec<u8>,
+    },
+    /// The answer to [`Referee::find_snapshot`]: a snapshot that passed its check, or none.
+    Found {
+        asker: u64,
+        before: TurnNumber,
+        turn: Option<TurnNumber>,
+    },
+    /// Answer [`Referee::recalled`] with all that [`Room::take_reports`] has returned until now,
+    /// from the seal that took turn `from` on. If some cannot be read, do not answer.
+    Recall {
+        from: TurnNumber,
+    },
+}
+
+#[derive(Debug)]
+pub struct Referee {
+    spec: MatchSpec,
+    draft: Draft,
+    inputs: Inputs,
+    steward: Steward,
+    judge: Judge,
+    uploads: Uploads,
+    /// The first turn of this referee's own. A vote cut short by a failover gets its time anew.
+    first_turn: TurnNumber,
+    snapshot_every: TurnNumber,
+    /// No ballot is open, so most ticks need not look at them.
+    ballots_settled: bool,
+}
+
+impl Referee {
+    /// `room` must have finished loading, and have applied every record written before.
+    pub fn new(room: &Room, now: Time, policy: UploadPolicy) -> Referee {
+        let spec = room.spec().clone();
+        Referee {
+            draft: Draft::new(room.life.clone()),
+            inputs: Inputs::new(&spec, &room.life),
+            steward: Steward::new(&room.life, now),
+            judge: Judge::new(room),
+            uploads: Uploads::new(policy, now),
+            first_turn: room.turns(),
+            snapshot_every: ballot::interval(&spec),
+            ballots_settled: false,
+            spec,
+        }
+    }
+
+    /// A connection takes `seat`, and will now send every input that it has not seen saved.
+    /// Returns where it should start numbering if it remembers none.
+    pub fn attach(&mut self, now: Time, seat: Seat) -> InputSeq {
+        if seat.0 >= self.spec.seats {
+            return 0;
+        }
+        let seen_before = self.steward.has_seen(seat);
+        self.detach(now, seat);
+        self.steward.attach(seat);
+        self.uploads.attach(seat);
+        self.inputs.restart(seat, &self.draft.life, seen_before)
+    }
+
+    pub fn detach(&mut self, now: Time, seat: Seat) {
+        if self.steward.attached().contains(seat) {
+            self.steward.detach(now, seat);
+            self.uploads.detach(seat);
+        }
+    }
+
+    /// Whatever a seat has no right to do is ignored: the edge has already told its sender why.
+    pub fn act(&mut self, now: Time, seat: Seat, action: Action) {
+        let life = &self.draft.life;
+        if !self.steward.attached().contains(seat) || life.phase == Phase::Ended {
+            return;
+        }
+        match action {
+            Action::Input { seq, payload } => {
+                if self.steward.admits_input(seat, life) {
+                    self.inputs.offer(seat, seq, payload);
+                }
+            }
+            Action::Report { turn, hash } => self.judge.hear(seat, turn, hash, life.turns),
+            Action::Vouch(claim) => self.vouch(seat, claim),
+            Action::Upload { turn, packed_len, offset, bytes } => {
+                self.uploads.receive(now, seat, turn, uploads::Chunk { packed_len, offset, bytes });
+            }
+            Action::CannotUpload { turn } => self.uploads.decline(seat, turn),
+            Action::Ready => self.steward.roll().ready.insert(seat),
+            Action::WantPause(true) => self.steward.roll().want_pause.insert(seat),
+            Action::WantPause(false) => self.steward.roll().want_pause.remove(seat),
+            Action::Finish => self.steward.roll().finished.insert(seat),
+            Action::Leave => self.steward.roll().leaving.insert(seat),
+        }
+    }
+
+    fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {
+        let life = &self.draft.life;
+        self.judge.hear(seat, claim.turn, claim.hash, life.turns);
+        if life.ballots.get(claim.turn).is_some_and(|ballot| ballot.is_news(seat, claim)) {
+            self.draft.note(Note::Vouched(seat, claim));
+        }
+    }
+
+    /// The matchmaker wants the match over. This is forgotten if the leader fails within a period.
+    pub fn request_end(&mut self) {
+        self.steward.request_end();
+    }
+
+    /// Call once a period, in every phase. Appends one record to `out`, or returns `false`.
+    pub fn close(&mut self, now: Time, out: &mut Vec<u8>) -> bool {
+        if matches!(self.draft.life.phase, Phase::Loading | Phase::Ended) {
+            return false;
+        }
+        self.judge.file_reports(&mut self.draft);
+        self.close_ballots();
+        let took_inputs = self.draft.life.phase != Phase::Ending;
+        let has_turn = self.steward.review(now, &self.spec, self.inputs.waiting(), &mut self.draft);
+        if has_turn {
+            self.judge.flag(&mut self.draft);
+            self.announce_snapshot();
+        }
+        self.judge.note_unjudged(&mut self.draft);
+        if !has_turn {
+            return self.draft.finish_without_turn(out);
+        }
+        self.draft.finish(&self.spec, out, |turn, life| {
+            if took_inputs {
+                self.inputs.take(turn, life);
+            }
+        });
+        true
+    }
+
+    fn announce_snapshot(&mut self) {
+        let life = &self.draft.life;
+        let due = life.turns > 0 && life.turns.is_multiple_of(self.snapshot_every);
+        if due && life.ending.is_none() {
+            self.draft.event(Event::SnapshotDue);
+            self.ballots_settled = false;
+        }
+    }
+
+    fn close_ballots(&mut self) {
+        while !self.ballots_settled {
+            let life = &self.draft.life;
+            let electorate = SeatSet::all(self.spec.seats) - life.left;
+            let mut open = life.ballots.iter().filter(|ballot| !ballot.closed).peekable();
+            self.ballots_settled = open.peek().is_none();
+            let ripe = open.find(|ballot| {
+                let waited = life.turns - ballot.turn.max(self.first_turn);
+                ballot.voters().covers(electorate) || waited > ballot::voting_turns(&self.spec)
+            });
+            let Some(turn) = ripe.map(|ballot| ballot.turn) else { return };
+            drop(open);
+            self.draft.note(Note::BallotClosed(turn));
+        }
+    }
+
+    /// Looks for the newest snapshot of a turn below `before`. [`Duty::Found`] answers, at the
+    /// latest on the first poll a second from now.
+    pub fn find_snapshot(&mut self, now: Time, room: &Room, asker: u64, before: TurnNumber) {
+        self.uploads.find(now, room, asker, before);
+    }
+
+    pub fn snapshot_checked(&mut self, _now: Time, turn: TurnNumber, seat: Seat, ok: bool) {
+        self.uploads.checked(turn, seat, ok);
+    }
+
+    /// The caller no longer holds the bytes of this snapshot.
+    pub fn snapshot_evicted(&mut self, turn: TurnNumber) {
+        self.uploads.evicted(turn);
+    }
+
+    /// The answer to [`Duty::Recall`].
+    pub fn recalled(&mut self, _now: Time, from: TurnNumber, reports: Vec<Vec<u8>>) {
+        self.judge.recalled(from, &reports, self.draft.life.turns);
+    }
+
+    /// Call until it returns `None`, after every other call but an input's.
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
+        self.judge.poll(now, room).or_else(|| self.uploads.poll(now, room))
+    }
+}

@@ -1,0 +1,137 @@
+//! Inputs on their way into a turn: in order, once each, and no faster than the seat's byte rate.
+
+use crate::life::Life;
+use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
+use ironfield_protocol::turn::{Input, TurnWriter};
+use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, TurnNumber};
+use std::collections::VecDeque;
+
+/// What an input costs beyond its payload: about its header, so that empty ones are not free.
+const INPUT_OVERHEAD: usize = 4;
+
+/// A seat may save up its rate for as long as a failover may take, and then spend it at once.
+const BURST_S: u64 = 2;
+
+/// A connection has at most a window of inputs on their way, and may have had as many refused.
+const SEQ_CLEARANCE: InputSeq = 2 * WINDOW_INPUTS as InputSeq;
+
+#[derive(Debug)]
+pub(super) struct Inputs {
+    queues: Vec<Queue>,
+    waiting: SeatSet,
+    rate: Rate,
+}
+
+/// Credit is in bytes times the turn rate, so that a turn earns a whole number of it.
+#[derive(Clone, Copy, Debug)]
+struct Rate {
+    per_byte: u64,
+    per_turn: u64,
+    most: u64,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    /// Each input's number and length. Their payloads lie end to end in `payloads`.
+    inputs: VecDeque<(InputSeq, u16)>,
+    payloads: Vec<u8>,
+    newest: Option<InputSeq>,
+    /// An input that did not fit. Nothing later is taken until it comes again.
+    dropped: Option<InputSeq>,
+    /// The last number that a connection was told to start from.
+    first_seq: InputSeq,
+    credit: u64,
+    credited_at: TurnNumber,
+}
+
+impl Inputs {
+    pub fn new(spec: &MatchSpec, life: &Life) -> Inputs {
+        let (per_byte, per_turn) = (u64::from(spec.turn_hz), u64::from(spec.seat_bytes_per_s));
+        let burst = (BURST_S * per_turn).max((INPUT_BYTES_MAX + INPUT_OVERHEAD) as u64);
+        let rate = Rate { per_byte, per_turn, most: burst * per_byte };
+        let queues = life.last_seq.iter().take(spec.seats.into()).map(|&newest| Queue {
+            newest,
+            credit: rate.most,
+            credited_at: life.turns,
+            ..Queue::default()
+        });
+        Inputs { queues: queues.collect(), waiting: SeatSet::EMPTY, rate }
+    }
+
+    pub fn waiting(&self) -> SeatSet {
+        self.waiting
+    }
+
+    /// Forgets what the seat's last connection left waiting: the new one resends what it wants.
+    /// That way a queue never has to hold more than one connection's window.
+    pub fn restart(&mut self, seat: Seat, life: &Life, seen_before: bool) -> InputSeq {
+        let queue = &mut self.queues[seat.index()];
+        queue.first_seq = match queue.newest {
+            None if !seen_before => 1,
+            newest => newest.unwrap_or(0).max(queue.first_seq).saturating_add(SEQ_CLEARANCE),
+        };
+        queue.inputs.clear();
+        queue.payloads.clear();
+        queue.newest = life.last_seq[seat.index()];
+        queue.dropped = None;
+        self.waiting.remove(seat);
+        queue.first_seq
+    }
+
+    pub fn offer(&mut self, seat: Seat, seq: InputSeq, payload: &[u8]) {
+        let queue = &mut self.queues[seat.index()];
+        if payload.len() > INPUT_BYTES_MAX
+            || Some(seq) <= queue.newest
+            || queue.dropped.is_some_and(|dropped| seq > dropped)
+        {
+            return;
+        }
+        // The edge lets one window through, so only a broken edge can fill two.
+        if queue.inputs.len() >= 2 * WINDOW_INPUTS
+            || queue.payloads.len() + payload.len() > 2 * WINDOW_BYTES
+        {
+            queue.dropped = Some(seq);
+            return;
+        }
+        queue.dropped.take_if(|dropped| *dropped == seq);
+        queue.inputs.push_back((seq, payload.len() as u16));
+        queue.payloads.extend_from_slice(payload);
+        queue.newest = Some(seq);
+        self.waiting.insert(seat);
+    }
+
+    /// Writes into `turn` as much as each seat has credit for.
+    pub fn take(&mut self, turn: &mut TurnWriter, life: &mut Life) {
+        for seat in self.waiting.iter() {
+            let queue = &mut self.queues[seat.index()];
+            queue.take(seat, self.rate, turn, life);
+            if queue.inputs.is_empty() {
+                self.waiting.remove(seat);
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn take(&mut self, seat: Seat, rate: Rate, turn: &mut TurnWriter, life: &mut Life) {
+        let earned = u64::from(life.turns - self.credited_at) * rate.per_turn;
+        self.credit = rate.most.min(self.credit + earned);
+        self.credited_at = life.turns;
+        let mut taken = 0;
+        // At most a window, whatever the credit: `TURN_BYTES_MAX` counts on it.
+        for _ in 0..WINDOW_INPUTS {
+            let Some(&(seq, len)) = self.inputs.front() else { break };
+            let len = usize::from(len);
+            let cost = (len + INPUT_OVERHEAD) as u64 * rate.per_byte;
+            if cost > self.credit || taken + len > WINDOW_BYTES {
+                break;
+            }
+            turn.input(Input { seat, seq, payload: &self.payloads[taken..taken + len] });
+            life.input(seat, seq);
+            self.inputs.pop_front();
+            self.credit -= cost;
+            taken += len;
+        }
+        self.payloads.drain(..taken);
+    }
+}

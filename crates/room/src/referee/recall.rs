@@ -1,0 +1,73 @@
+//! Fetching old reports back from the segments: one request at a time, and not too often.
+
+use crate::Room;
+use ironfield_protocol::{Time, TurnNumber};
+use std::time::Duration;
+
+/// A recall reads the disk, and any seat can cause one. A slow or restarted player needs one or
+/// two a minute; a hostile one gets a few at once and then one in this long.
+const SPACING: Duration = Duration::from_secs(2);
+const BURST: u32 = 4;
+
+/// An unanswered recall is made again after this long.
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(super) struct Recall {
+    state: State,
+    /// When the recalls so far would have been done, had they been evenly spaced.
+    paid_until: Time,
+}
+
+#[derive(Debug, Default)]
+enum State {
+    #[default]
+    Idle,
+    /// The judge may have forgotten any of the first `filed` filings, so they must be saved first.
+    Wanted { filed: u64 },
+    /// `unsealed` was copied when asking: a seal may move it before the answer comes.
+    Asked { from: TurnNumber, unsealed: Vec<u8>, until: Time },
+}
+
+impl Recall {
+    /// While it is not, the judge must forget nothing: the answer may lack the newest filings.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, State::Idle)
+    }
+
+    /// Moves a recall of the filings about `from` and later along. Returns whether to ask now.
+    pub fn poll(&mut self, now: Time, room: &Room, from: TurnNumber, filed: u64) -> bool {
+        if self.is_idle() && self.paid_until < now + BURST * SPACING {
+            self.state = State::Wanted { filed };
+        }
+        match self.state {
+            State::Wanted { filed } if room.ledger.filed >= filed => {
+                let unsealed = room.unsealed_reports().to_vec();
+                self.state = State::Asked { from, unsealed, until: now + TIMEOUT };
+                self.paid_until = self.paid_until.max(now) + SPACING;
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Gives up on an answer that is overdue, and says so.
+    pub fn expire(&mut self, now: Time) -> bool {
+        let overdue = matches!(self.state, State::Asked { until, .. } if now >= until);
+        if overdue {
+            self.state = State::Idle;
+        }
+        overdue
+    }
+
+    /// If a recall from `answered` is awaited, ends it and returns the filings that were unsealed.
+    pub fn finish(&mut self, answered: TurnNumber) -> Option<Vec<u8>> {
+        match std::mem::take(&mut self.state) {
+            State::Asked { from, unsealed, .. } if from == answered => Some(unsealed),
+            other => {
+                self.state = other;
+                None
+            }
+        }
+    }
+}

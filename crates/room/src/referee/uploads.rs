@@ -1,0 +1,278 @@
+//! Gets the bytes of a winning snapshot from one of its backers, and answers those who want one.
+//!
+//! One upload runs at a time, so a room holds at most one unchecked snapshot, and no more of it
+//! than the length that was voted on. None of this is saved: a new leader just asks again.
+
+use super::Duty;
+use super::steward::RECONNECT_GRACE;
+use crate::ballot::Ballot;
+use crate::{Room, UploadPolicy, snapshot};
+use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
+use ironfield_protocol::{Seat, SeatSet, Time, TurnNumber};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// How long an asker waits for an upload before it gets an older snapshot or none.
+const ASKER_PATIENCE: Duration = Duration::from_millis(900);
+
+/// Edges ask once for all their clients, so a cell has far fewer. Any more do not wait.
+const ASKERS_MAX: usize = 256;
+
+/// Snapshots being sought at once: one for players, one for delayed spectators, and fallbacks.
+const WISHES_MAX: usize = 4;
+
+/// An upload may be silent for this long, and behind the least rate by this much.
+const STALL: Duration = Duration::from_millis(1500);
+const BYTES_PER_S_MIN: u32 = 32 * 1024;
+
+/// The check runs on another thread, behind whatever else is queued there.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Chunk<'a> {
+    pub packed_len: u32,
+    pub offset: u32,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Debug)]
+pub(super) struct Uploads {
+    policy: UploadPolicy,
+    /// Until then, backers that are not attached may be on their way from the last leader.
+    settled_at: Time,
+    attached: SeatSet,
+    /// Seats that sent wrong bytes are not asked again; those that stalled are asked last.
+    liars: SeatSet,
+    stallers: SeatSet,
+    failed: BTreeMap<TurnNumber, SeatSet>,
+    checked: BTreeMap<TurnNumber, SnapshotClaim>,
+    upload: Option<Upload>,
+    askers: VecDeque<Asker>,
+    /// The `before` of recent askers. The search goes on after they have been answered.
+    wishes: Vec<TurnNumber>,
+}
+
+#[derive(Debug)]
+struct Upload {
+    seat: Seat,
+    header: SnapshotHeader,
+    stage: Stage,
+    asked_at: Time,
+    deadline: Time,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Receiving(Vec<u8>),
+    Received(Vec<u8>),
+    Checking,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Asker {
+    name: u64,
+    before: TurnNumber,
+    deadline: Time,
+}
+
+impl Uploads {
+    pub fn new(policy: UploadPolicy, now: Time) -> Uploads {
+        Uploads {
+            policy,
+            settled_at: now + RECONNECT_GRACE,
+            attached: SeatSet::EMPTY,
+            liars: SeatSet::EMPTY,
+            stallers: SeatSet::EMPTY,
+            failed: BTreeMap::new(),
+            checked: BTreeMap::new(),
+            upload: None,
+            askers: VecDeque::new(),
+            wishes: Vec::new(),
+        }
+    }
+
+    pub fn attach(&mut self, seat: Seat) {
+        self.attached.insert(seat);
+        self.failed.values_mut().for_each(|seats| seats.remove(seat));
+    }
+
+    pub fn detach(&mut self, seat: Seat) {
+        self.attached.remove(seat);
+        if self
+            .upload
+            .take_if(|u| u.seat == seat && matches!(u.stage, Stage::Receiving(_)))
+            .is_some()
+        {
+            self.stallers.insert(seat);
+        }
+    }
+
+    pub fn find(&mut self, now: Time, room: &Room, name: u64, before: TurnNumber) {
+        let asker = Asker { name, before, deadline: now + ASKER_PATIENCE };
+        if self.askers.len() < ASKERS_MAX {
+            self.askers.push_back(asker);
+        } else {
+            self.askers.push_front(Asker { deadline: now, ..asker });
+        }
+        // Askers who want the same ballot make one wish.
+        let newest = room.life.ballots.iter().rev().find(|b| b.turn < before && b.closed);
+        if let Some(before) = newest.map(|ballot| ballot.turn + 1)
+            && !self.wishes.contains(&before)
+            && self.wishes.len() < WISHES_MAX
+        {
+            self.wishes.push(before);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, seat: Seat, turn: TurnNumber, chunk: Chunk) {
+        let Some(upload) = self.upload.as_mut().filter(|u| u.is(seat, turn)) else { return };
+        let Stage::Receiving(packed) = &mut upload.stage else { return };
+        if chunk.offset == 0 {
+            packed.clear();
+            upload.header.packed_len = chunk.packed_len;
+        }
+        if chunk.offset as usize != packed.len() || chunk.packed_len != upload.header.packed_len {
+            // The tail of an upload that was given up on. If nothing better comes, this stalls.
+            return;
+        }
+        if chunk.packed_len > snapshot::packed_len_max(upload.header.claim.len)
+            || packed.len() + chunk.bytes.len() > chunk.packed_len as usize
+        {
+            self.liars.insert(seat);
+            self.upload = None;
+            return;
+        }
+        packed.extend_from_slice(chunk.bytes);
+        if packed.len() == chunk.packed_len as usize {
+            upload.stage = Stage::Received(std::mem::take(packed));
+            upload.deadline = now + CHECK_TIMEOUT;
+        } else {
+            let earned = Duration::from_secs(packed.len() as u64) / BYTES_PER_S_MIN;
+            upload.deadline = now.min(upload.asked_at + earned) + STALL;
+        }
+    }
+
+    pub fn decline(&mut self, seat: Seat, turn: TurnNumber) {
+        if self
+            .upload
+            .take_if(|u| u.is(seat, turn) && matches!(u.stage, Stage::Receiving(_)))
+            .is_some()
+        {
+            self.failed.entry(turn).or_default().insert(seat);
+        }
+    }
+
+    pub fn checked(&mut self, turn: TurnNumber, seat: Seat, ok: bool) {
+        let upload =
+            self.upload.take_if(|u| u.is(seat, turn) && matches!(u.stage, Stage::Checking));
+        match upload {
+            Some(upload) if ok => drop(self.checked.insert(turn, upload.header.claim)),
+            // Too late to say for which claim: the caller's bytes for that turn are now unknown.
+            None if ok => self.evicted(turn),
+            _ => self.liars.insert(seat),
+        }
+    }
+
+    pub fn evicted(&mut self, turn: TurnNumber) {
+        self.checked.remove(&turn);
+    }
+
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
+        if let Some(upload) = self.upload.take_if(|upload| now >= upload.deadline) {
+            self.stallers.insert(upload.seat);
+            self.failed.entry(upload.header.claim.turn).or_default().insert(upload.seat);
+        }
+        let duty = match &mut self.upload {
+            Some(upload) => upload.check(),
+            None => self.ask(now, room),
+        };
+        duty.or_else(|| self.answer(now, room))
+    }
+
+    fn ask(&mut self, now: Time, room: &Room) -> Option<Duty> {
+        if self.policy == UploadPolicy::Periodic
+            && let Some(ballot) = winners(room, TurnNumber::MAX).next()
+            && let Some(duty) = self.ask_for(now, room, ballot)
+        {
+            return Some(duty);
+        }
+        while let Some(&before) = self.wishes.first() {
+            match self.best(now, room, before) {
+                Some(ballot) if !self.is_checked(ballot) => return self.ask_for(now, room, ballot),
+                _ => self.wishes.remove(0),
+            };
+        }
+        None
+    }
+
+    fn ask_for(&mut self, now: Time, room: &Room, ballot: &Ballot) -> Option<Duty> {
+        let (claim, _) = ballot.winner().filter(|_| !self.is_checked(ballot))?;
+        let seat = (self.untried(ballot) & self.attached).iter().min_by_key(|&seat| {
+            // All else being equal, seats take turns: an upload costs a player bandwidth.
+            let rota = seat.0.wrapping_add(ballot.link.0[0]) % room.spec().seats;
+            (self.stallers.contains(seat), room.life.lagging.contains(seat), rota)
+        })?;
+        let is_kept = |turn: &TurnNumber| room.life.ballots.get(*turn).is_some();
+        self.failed.retain(|turn, _| is_kept(turn));
+        self.checked.retain(|turn, _| is_kept(turn));
+        self.upload = Some(Upload {
+            seat,
+            header: SnapshotHeader { claim, link: ballot.link, packed_len: 0 },
+            stage: Stage::Receiving(Vec::new()),
+            asked_at: now,
+            deadline: now + STALL,
+        });
+        Some(Duty::AskUpload { seat, turn: ballot.turn })
+    }
+
+    fn answer(&mut self, now: Time, room: &Room) -> Option<Duty> {
+        let at = self.askers.iter().position(|asker| {
+            now >= asker.deadline
+                || self.best(now, room, asker.before).is_none_or(|best| self.is_checked(best))
+        })?;
+        let Asker { name, before, .. } = self.askers.remove(at)?;
+        let turn = winners(room, before).find(|b| self.is_checked(b)).map(|ballot| ballot.turn);
+        Some(Duty::Found { asker: name, before, turn })
+    }
+
+    /// The newest snapshot that is here or may yet be had.
+    fn best<'a>(&self, now: Time, room: &'a Room, before: TurnNumber) -> Option<&'a Ballot> {
+        let reachable =
+            if now < self.settled_at { room.life.roll.connected } else { SeatSet::EMPTY };
+        let sending = self.upload.as_ref().map(|upload| upload.header.claim.turn);
+        winners(room, before).find(|ballot| {
+            self.is_checked(ballot)
+                || sending == Some(ballot.turn)
+                || !(self.untried(ballot) & (self.attached | reachable)).is_empty()
+        })
+    }
+
+    fn is_checked(&self, ballot: &Ballot) -> bool {
+        ballot.winner().is_some_and(|(claim, _)| self.checked.get(&ballot.turn) == Some(&claim))
+    }
+
+    fn untried(&self, ballot: &Ballot) -> SeatSet {
+        let failed = self.failed.get(&ballot.turn).copied().unwrap_or_default();
+        ballot.winner().map_or(SeatSet::EMPTY, |(_, backers)| backers - failed - self.liars)
+    }
+}
+
+/// The ballots below `before` whose winner is not too large, newest first.
+fn winners(room: &Room, before: TurnNumber) -> impl Iterator<Item = &Ballot> {
+    room.life.ballots.iter().rev().filter(move |ballot| {
+        ballot.turn < before
+            && ballot.winner().is_some_and(|(claim, _)| claim.len <= room.spec().snapshot_bytes_max)
+    })
+}
+
+impl Upload {
+    fn is(&self, seat: Seat, turn: TurnNumber) -> bool {
+        self.seat == seat && self.header.claim.turn == turn
+    }
+
+    fn check(&mut self) -> Option<Duty> {
+        let Stage::Received(packed) = &mut self.stage else { return None };
+        let packed = std::mem::take(packed);
+        self.stage = Stage::Checking;
+        Some(Duty::Check { seat: self.seat, header: self.header, packed })
+    }
+}
