@@ -1,0 +1,58 @@
+//! A bot's hands. It plays blind, so a log can be written without running the game.
+
+use crate::map::{MINES, RICH_MINE};
+use crate::mix::scramble;
+use crate::order::Order;
+use ironfield_protocol::Seat;
+
+/// The first three units fight and the other three work.
+const SOLDIERS: u8 = 0b000_111;
+const FIRST_WORKER: u8 = 0b001_000;
+
+/// An endless, repeatable stream of plausible orders.
+#[derive(Clone, Debug)]
+pub struct Script {
+    counter: u32,
+}
+
+impl Script {
+    pub fn new(seed: u64, seat: Seat) -> Script {
+        let high = scramble((seed >> 32) as u32 ^ u32::from(seat.0));
+        Script { counter: scramble(seed as u32 ^ high) }
+    }
+
+    /// The next order, exactly `len` bytes long.
+    pub fn order(&mut self, len: usize) -> Vec<u8> {
+        let mut out = Vec::with_capacity(len + 3);
+        self.write_order(len, &mut out);
+        out
+    }
+
+    /// Appends the next order, exactly `len` bytes long.
+    pub fn write_order(&mut self, len: usize, out: &mut Vec<u8>) {
+        let end = out.len() + len;
+        out.extend_from_slice(&self.choose().encode());
+        while out.len() < end {
+            out.extend_from_slice(&self.roll().to_le_bytes());
+        }
+        out.truncate(end);
+    }
+
+    /// Most orders change nothing, which gives units the time to get where they were sent.
+    fn choose(&mut self) -> Order {
+        let [kind, pick, ..] = self.roll().to_le_bytes();
+        let mine = pick % MINES.len() as u8;
+        match kind {
+            0..6 => Order::March { units: SOLDIERS, to: MINES[usize::from(mine)] },
+            6..10 => Order::March { units: SOLDIERS, to: MINES[usize::from(RICH_MINE)] },
+            10..14 => Order::Gather { units: FIRST_WORKER << (kind % 3), mine },
+            14..24 => Order::Upgrade,
+            _ => Order::Idle,
+        }
+    }
+
+    fn roll(&mut self) -> u32 {
+        self.counter = self.counter.wrapping_add(0x9e37_79b9);
+        scramble(self.counter)
+    }
+}
