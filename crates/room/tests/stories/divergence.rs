@@ -1,0 +1,185 @@
+use crate::table::{SEAL_EVERY_TICKS, TRUE, Table, seats, spec};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{Seat, frame};
+
+const WRONG: u64 = 666;
+
+/// The last seat is left for the story to speak for.
+fn all_but_the_last_report(count: u8) -> Table {
+    let mut table = Table::playing(spec(count));
+    table.reporting = (0..count - 1).map(Seat).collect();
+    table
+}
+
+#[test]
+fn a_flag_names_the_minority_as_soon_as_all_have_reported() {
+    let mut table = all_but_the_last_report(3);
+    table.run_through(10);
+    table.report(2, 10, WRONG);
+    table.run(1);
+    let [(11, flag)] = &table.flags()[..] else { panic!("{:?}", table.flags()) };
+    assert_eq!((flag.turn, flag.minority, flag.hashes.len()), (10, seats(&[2]), 3));
+    assert_eq!(table.room.status().divergences, std::slice::from_ref(flag));
+}
+
+#[test]
+fn a_silent_seat_delays_a_flag_only_a_little() {
+    let mut table = Table::playing(spec(3));
+    table.report(0, 0, TRUE);
+    table.report(1, 0, WRONG);
+    table.run(20);
+    let [(12, flag)] = &table.flags()[..] else { panic!("{:?}", table.flags()) };
+    assert_eq!(flag.minority, seats(&[]));
+}
+
+#[test]
+fn each_run_of_disagreement_gets_one_flag_whatever_leaders_come_and_go() {
+    let mut table = all_but_the_last_report(2);
+    for turn in (10..=1000).step_by(10) {
+        table.run_through(turn);
+        table.report(1, turn, if turn == 20 || turn == 700 { TRUE } else { WRONG });
+        table.run(1);
+        if turn % 130 == 0 {
+            table.fail_over();
+            table.seat_everyone();
+        }
+    }
+    assert_eq!((table.flagged(), table.recalls), (vec![10, 30, 710], 0));
+}
+
+#[test]
+fn a_report_outlives_its_leader_and_shows_in_no_turn() {
+    let mut table = Table::playing(spec(2));
+    table.report(0, 0, WRONG);
+    table.run(1);
+    assert_eq!(table.events().len(), 1);
+    table.fail_over();
+    table.seat_everyone();
+    table.report(1, 0, TRUE);
+    table.run(1);
+    assert_eq!(table.flagged(), [0]);
+}
+
+#[test]
+fn a_flag_that_the_last_leader_owed_is_raised_by_the_next() {
+    let mut table = Table::playing(spec(3));
+    table.report(0, 0, TRUE);
+    table.report(1, 0, WRONG);
+    table.run(1);
+    table.fail_over();
+    table.run(12);
+    assert_eq!(table.flagged(), [0]);
+}
+
+#[test]
+fn a_second_different_report_counts_an_hour_later() {
+    let mut table = all_but_the_last_report(2);
+    table.reporting.insert(Seat(1));
+    table.run_through(36_000);
+    table.report(1, 10, TRUE);
+    table.report(1, 20, WRONG);
+    table.run(2);
+    assert_eq!(table.flagged(), [20]);
+}
+
+#[test]
+fn a_late_report_is_judged_even_if_the_disk_and_then_the_leader_fail() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(1000);
+    table.disk_answers = false;
+    table.report(1, 10, WRONG);
+    table.run(400);
+    table.disk_answers = true;
+    table.fail_over();
+    table.run(2);
+    assert_eq!(table.flagged(), [10]);
+}
+
+#[test]
+fn a_half_speed_player_is_flagged_once_and_rarely_touches_the_disk() {
+    let mut table = all_but_the_last_report(3);
+    for turn in (10..=5000).step_by(10) {
+        table.run_through(2 * turn);
+        table.report(2, turn, if turn < 4000 { TRUE } else { WRONG });
+    }
+    assert!(matches!(table.flags()[..], [(8001..=8002, _)]), "{:?}", table.flags());
+    assert!((1..=5).contains(&table.recalls), "{} recalls", table.recalls);
+}
+
+#[test]
+fn a_late_agreement_cuts_a_run_in_two() {
+    let mut table = all_but_the_last_report(2);
+    for turn in [10, 20] {
+        table.run_through(turn);
+        table.report(1, turn, WRONG);
+    }
+    table.run(1);
+    (0..2).for_each(|seat| table.report(seat, 15, TRUE));
+    table.run(1);
+    assert_eq!(table.flagged(), [10, 20]);
+}
+
+#[test]
+fn a_late_second_culprit_is_named_and_a_late_honest_seat_raises_nothing() {
+    let mut table = Table::playing(spec(7));
+    (0..4).for_each(|seat| table.report(seat, 0, TRUE));
+    table.report(4, 0, WRONG);
+    table.run(20);
+    table.report(5, 0, TRUE);
+    table.run(20);
+    table.report(6, 0, WRONG + 1);
+    table.run(20);
+    let named: Vec<_> = table.flags().iter().map(|(_, flag)| flag.minority).collect();
+    assert_eq!(named, [seats(&[4]), seats(&[4, 6])]);
+}
+
+#[test]
+fn a_guess_about_the_near_future_is_held_against_its_seat() {
+    let mut table = all_but_the_last_report(2);
+    table.report(1, 30, WRONG);
+    table.report(1, u32::MAX, WRONG);
+    table.run_through(31);
+    assert_eq!(table.flagged(), [30]);
+}
+
+#[test]
+fn a_flag_still_owed_goes_into_the_last_turn() {
+    let mut table = Table::playing(spec(3));
+    table.vanish(2);
+    table.run(40);
+    table.referee.request_end();
+    table.run(1);
+    table.report(0, 41, TRUE);
+    table.report(1, 41, WRONG);
+    table.run(1);
+    assert_eq!(table.when(|e| matches!(e, Event::Ended { .. } | Event::Diverged(_))), [42, 42]);
+}
+
+#[test]
+fn a_flood_of_reports_neither_fills_the_disk_nor_hides_a_divergence() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(10 * SEAL_EVERY_TICKS - 1);
+    for tick in 0..SEAL_EVERY_TICKS - 1 {
+        (0..2000).for_each(|n| table.report(1, (tick * 7 + n) % 2500, (tick + n).into()));
+        table.run(1);
+    }
+    assert!(table.room.unsealed_reports().len() < 200_000);
+    assert!(table.recalls <= 20, "{} recalls in 30 s", table.recalls);
+    table.run_through(3330);
+    table.report(1, 3330, WRONG);
+    table.run(1);
+    assert!(table.flagged().contains(&3330));
+}
+
+#[test]
+fn a_room_is_no_larger_after_two_hours_than_after_six_minutes() {
+    let mut table = all_but_the_last_report(8);
+    let mut size_at = |turn| {
+        table.run_through(turn);
+        let mut checkpoint = Vec::new();
+        frame::put_value(&mut checkpoint, &table.room);
+        (checkpoint.len(), format!("{:?}", table.referee).len())
+    };
+    let (young, old) = (size_at(3599), size_at(71_999));
+    assert!(old.0 < young.0 * 5 / 4 && old.1 < young.1 * 5 / 4, "{young:?} became {old:?}");
+}

@@ -1,0 +1,210 @@
+use crate::table::{TRUE, Table, seats, spec};
+use ironfield_protocol::api::{Phase, Presence};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::turn::{EndReason, Event};
+use ironfield_protocol::{MatchSpec, Seat};
+
+fn prompt(spec: MatchSpec) -> Table {
+    let mut table = Table::playing(spec);
+    table.reporting = (0..table.room.spec().seats).map(Seat).collect();
+    table
+}
+
+/// What happened after the start.
+fn story(table: &Table) -> Vec<Event> {
+    let events = table.events().into_iter().skip(1).map(|(_, event)| event);
+    events.filter(|event| *event != Event::SnapshotDue).collect()
+}
+
+#[test]
+fn a_match_starts_when_the_last_seat_is_ready() {
+    let mut table = Table::waiting(spec(2));
+    table.join(0);
+    table.referee.attach(table.now, Seat(1));
+    table.run(50);
+    assert_eq!(table.room.turns(), 0);
+    table.act(1, Action::Ready);
+    table.run(1);
+    assert_eq!(table.events(), [(0, Event::Started { present: seats(&[0, 1]) })]);
+}
+
+#[test]
+fn the_start_timeout_runs_on_through_a_failover_and_a_latecomer_joins() {
+    let mut table = Table::waiting(MatchSpec { start_timeout_s: 10, ..spec(2) });
+    table.join(0);
+    table.run(50);
+    table.fail_over();
+    table.referee.attach(table.now, Seat(0));
+    table.run(49);
+    assert_eq!(table.room.turns(), 0);
+    table.run(1);
+    table.join(1);
+    table.run(1);
+    let started = Event::Started { present: seats(&[0]) };
+    assert_eq!(table.events(), [(0, started), (1, Event::Joined { seat: Seat(1) })]);
+}
+
+#[test]
+fn an_absent_seat_lags_is_dropped_and_rejoins() {
+    let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
+    table.vanish(1);
+    table.run(99);
+    assert_eq!(table.room.status().seats[1].presence, Presence::Away);
+    table.run(6);
+    assert_eq!(table.room.status().seats[1].presence, Presence::Dropped);
+    table.join(1);
+    table.report(1, 100, TRUE);
+    table.run(1);
+    let (seat, lagging) = (Seat(1), |list| Event::Lagging { seats: seats(list) });
+    let expected = [lagging(&[1]), Event::Dropped { seat }, lagging(&[]), Event::Joined { seat }];
+    assert_eq!(story(&table), expected);
+}
+
+#[test]
+fn a_failover_shows_in_no_turn() {
+    let mut table = prompt(MatchSpec { drop_after_s: 1, abandon_after_s: 1, ..spec(3) });
+    table.run(100);
+    table.fail_over();
+    table.run(20);
+    table.seat_everyone();
+    table.run(100);
+    assert_eq!(story(&table), []);
+}
+
+#[test]
+fn a_seat_that_falls_behind_lags_until_it_has_caught_up() {
+    let mut table = prompt(spec(2));
+    table.reporting = seats(&[0]);
+    table.run_through(100);
+    table.report(1, 70, TRUE);
+    table.run(5);
+    assert_eq!(story(&table), [Event::Lagging { seats: seats(&[1]) }]);
+    table.report(1, 100, TRUE);
+    table.run(5);
+    assert!(!table.room.status().seats[1].lagging);
+}
+
+#[test]
+fn a_leaver_is_heard_out_and_cannot_come_back() {
+    let mut table = prompt(spec(3));
+    table.act(2, Action::Input { seq: 1, payload: b"gg" });
+    table.act(2, Action::Leave);
+    table.run(2);
+    table.join(2);
+    table.act(2, Action::Input { seq: 2, payload: b"boo" });
+    table.run(10);
+    assert_eq!(table.inputs(), [(1, 2, 1)]);
+    assert_eq!(table.events()[1..], [(2, Event::Left { seat: Seat(2) })]);
+}
+
+#[test]
+fn a_pause_and_its_end_take_everyone() {
+    let mut table = prompt(spec(3));
+    (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
+    table.run(10);
+    table.act(2, Action::WantPause(true));
+    table.run(10);
+    table.act(0, Action::Input { seq: 1, payload: b"later" });
+    (0..2).for_each(|seat| table.act(seat, Action::WantPause(false)));
+    table.run(10);
+    table.act(2, Action::WantPause(false));
+    table.run(1);
+    let asked = Event::PauseAsked { seats: seats(&[0, 1]) };
+    assert_eq!(table.events()[1..], [(1, asked), (11, Event::Paused), (12, Event::Resumed)]);
+    assert_eq!(table.inputs(), [(12, 0, 1)]);
+}
+
+#[test]
+fn one_seat_cannot_pause_even_when_alone() {
+    let mut table = prompt(spec(2));
+    table.vanish(1);
+    table.act(0, Action::WantPause(true));
+    table.run(200);
+    assert_eq!(table.room.turns(), 201);
+}
+
+#[test]
+fn the_first_two_back_after_a_failover_are_not_everyone() {
+    let mut table = prompt(spec(3));
+    (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
+    table.run(1);
+    table.fail_over();
+    (0..2).for_each(|seat| table.join(seat));
+    table.run(20);
+    assert_eq!(table.room.phase(), Phase::Playing);
+}
+
+#[test]
+fn the_pause_limit_holds_across_failovers_and_is_for_the_whole_match() {
+    let mut table = prompt(MatchSpec { pause_limit_s: 10, ..spec(2) });
+    (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
+    table.run(61);
+    table.fail_over();
+    table.seat_everyone();
+    table.run(39);
+    assert_eq!(table.room.phase(), Phase::Paused);
+    table.run(1);
+    (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
+    table.run(10);
+    assert_eq!(story(&table), [Event::Paused, Event::Resumed]);
+}
+
+#[test]
+fn the_last_turn_has_the_final_hashes_of_those_who_answered() {
+    let mut table = prompt(spec(3));
+    table.act(0, Action::Input { seq: 1, payload: b"in time" });
+    table.referee.request_end();
+    table.run(1);
+    table.act(0, Action::Input { seq: 2, payload: b"too late" });
+    table.report(1, 1, TRUE);
+    table.run(1);
+    table.fail_over();
+    table.seat_everyone();
+    table.report(0, 1, TRUE);
+    table.run(100);
+    let hashes = vec![(Seat(0), TRUE.into()), (Seat(1), TRUE.into())];
+    let ending = Event::Ending { reason: EndReason::Requested };
+    assert_eq!(table.events()[1..], [(1, ending), (22, Event::Ended { hashes })]);
+    assert_eq!((table.inputs(), table.room.turns()), (vec![(1, 0, 1)], 23));
+}
+
+#[test]
+fn a_match_can_be_ended_before_it_starts_and_while_paused() {
+    let mut paused = prompt(spec(2));
+    (0..2).for_each(|seat| paused.act(seat, Action::WantPause(true)));
+    for mut table in [Table::waiting(spec(2)), paused] {
+        table.run(5);
+        table.referee.request_end();
+        table.run(25);
+        assert!(table.room.is_ended());
+    }
+}
+
+#[test]
+fn the_game_is_over_when_every_seat_says_so() {
+    let mut table = prompt(spec(2));
+    table.act(0, Action::Finish);
+    table.vanish(1);
+    table.run(100);
+    assert_eq!(table.room.phase(), Phase::Playing);
+    table.join(1);
+    table.act(1, Action::Finish);
+    table.run(1);
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+}
+
+#[test]
+fn an_abandoned_match_ends_by_itself_but_later_after_a_failover() {
+    for (fails_over, ticks) in [(false, 50), (true, 350)] {
+        let mut table = prompt(MatchSpec { abandon_after_s: 5, ..spec(2) });
+        (0..2).for_each(|seat| table.vanish(seat));
+        if fails_over {
+            table.fail_over();
+        }
+        table.run(ticks - 1);
+        assert_eq!(table.room.phase(), Phase::Playing);
+        table.run(8);
+        assert!(table.room.is_ended());
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Abandoned));
+    }
+}
