@@ -1,0 +1,72 @@
+//! Finds, offline, the bugs that would split a match: run it on a replay before a game ships.
+
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{MatchSpec, StateHash, TurnNumber};
+
+/// How many turns a loaded copy plays before it is replaced by a newly loaded one. It is prime, so
+/// that saves do not keep falling at the same point in a game's own cycles.
+const RELOAD_EVERY_TURNS: usize = 13;
+
+/// A game, as the check needs it. Playing a match does not need this trait.
+pub trait Game: Sized {
+    fn begin(spec: &MatchSpec) -> Self;
+    fn step(&mut self, turn: &Turn);
+    fn hash(&self) -> StateHash;
+    fn save(&self) -> Vec<u8>;
+    fn load(state: &[u8]) -> Option<Self>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Nondeterminism {
+    #[error(
+        "two runs from the same seed differ after turn {turn}: look for clocks, unseeded \
+         randomness, globals, addresses and the order of hash maps"
+    )]
+    RunsDiffer { turn: TurnNumber },
+    #[error(
+        "equal worlds save different bytes after turn {turn}, so no snapshot could win its vote: \
+         look for padding and the order of hash maps"
+    )]
+    BytesDiffer { turn: TurnNumber },
+    #[error("the state saved after turn {turn} does not load, or not to the same hash")]
+    LoadDiffers { turn: TurnNumber },
+    #[error(
+        "a world loaded after turn {saved} differs after turn {turn}: \
+         something that the game depends on is not saved"
+    )]
+    StateMissing { saved: TurnNumber, turn: TurnNumber },
+}
+
+/// Plays `turns` in three worlds: two from the seed, and one that keeps being saved and loaded, as
+/// a late joiner's is. Returns the final hash, to be compared between platforms and builds.
+pub fn check_determinism<'a, G: Game>(
+    spec: &MatchSpec,
+    turns: impl IntoIterator<Item = Turn<'a>>,
+) -> Result<StateHash, Nondeterminism> {
+    let (mut first, mut second) = (G::begin(spec), G::begin(spec));
+    let mut joiner: Option<(G, TurnNumber)> = None;
+    for (index, next) in turns.into_iter().enumerate() {
+        let turn = next.number();
+        first.step(&next);
+        second.step(&next);
+        let hash = first.hash();
+        if second.hash() != hash {
+            return Err(Nondeterminism::RunsDiffer { turn });
+        }
+        if let Some((world, saved)) = &mut joiner {
+            world.step(&next);
+            if world.hash() != hash {
+                return Err(Nondeterminism::StateMissing { saved: *saved, turn });
+            }
+        }
+        if index.is_multiple_of(RELOAD_EVERY_TURNS) {
+            let state = first.save();
+            if second.save() != state || joiner.is_some_and(|(world, _)| world.save() != state) {
+                return Err(Nondeterminism::BytesDiffer { turn });
+            }
+            let loaded = G::load(&state).filter(|world| world.hash() == hash);
+            joiner = Some((loaded.ok_or(Nondeterminism::LoadDiffers { turn })?, turn));
+        }
+    }
+    Ok(first.hash())
+}

@@ -1,0 +1,65 @@
+//! Evens out the times at which turns reach the game.
+//!
+//! After a late turn the next ones are held back by as much, so the next late one causes no hitch.
+//! The delay then drains away. On a steady link it is zero, and it needs no clock but the client's.
+
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// With a period of 100 ms, this keeps a command under the 250 ms that players notice.
+pub(crate) const DELAY_MAX: Duration = Duration::from_millis(120);
+
+/// Turns are released faster than the match's pace by one part in this, which nobody can see.
+const DRAIN: u32 = 64;
+
+#[derive(Default)]
+pub(crate) struct Jitter {
+    last_arrival: Option<Time>,
+    last_release: Time,
+    /// The mean distance of a gap between turns from the period.
+    pub mean: Duration,
+}
+
+impl Jitter {
+    /// When the live turn that has just arrived should be played.
+    pub fn release(&mut self, now: Time, period: Duration) -> Time {
+        let Some(last_arrival) = self.last_arrival.replace(now) else {
+            self.last_release = now;
+            return now;
+        };
+        let stray = (now - last_arrival).abs_diff(period).min(DELAY_MAX);
+        self.mean = (self.mean * 15 + stray) / 16;
+        let on_pace = self.last_release + (period - period / DRAIN);
+        self.last_release = on_pace.clamp(now, now + DELAY_MAX);
+        self.last_release
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_millis(100);
+
+    /// The arrival and the release of each turn.
+    fn run(lateness_ms: impl Iterator<Item = u64>) -> Vec<(Time, Time)> {
+        let mut jitter = Jitter::default();
+        let arrivals = lateness_ms.zip(0..).map(|(late, n)| (n * 100 + late) * 1_000_000);
+        arrivals.map(Time::from_nanos).map(|at| (at, jitter.release(at, PERIOD))).collect()
+    }
+
+    #[test]
+    fn a_rough_link_is_smoothed() {
+        let turns = run([0, 60, 10, 0, 55, 5].into_iter().cycle().take(100));
+        for pair in turns[1..].windows(2) {
+            assert!((pair[1].1 - pair[0].1).abs_diff(PERIOD) < Duration::from_millis(10));
+        }
+    }
+
+    #[test]
+    fn the_delay_drains_once_the_link_is_steady() {
+        let turns = run([0, 90].into_iter().chain([0; 70]));
+        assert!(turns[2].1 > turns[2].0);
+        assert_eq!(turns[71].1, turns[71].0);
+    }
+}

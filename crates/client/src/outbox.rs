@@ -1,0 +1,244 @@
+//! What a player has to say, kept until it can no longer need saying again.
+//!
+//! A new connection starts from nothing: it gets every unsaved input in order, the recent reports,
+//! and the standing wishes. The room ignores what it already has.
+
+use crate::outlet::{ConnId, Outlet};
+use crate::{Notice, SendError, Trace};
+use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
+use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
+use ironfield_protocol::turn::Input;
+use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// One window on its way, and three more waiting here.
+const BACKLOG_INPUTS: usize = 4 * WINDOW_INPUTS;
+const BACKLOG_BYTES: usize = 4 * WINDOW_BYTES;
+
+/// A report has no acknowledgement. It is taken as saved once turns have flowed this long after it.
+const REPORT_DOUBT: Duration = Duration::from_secs(3);
+/// `REPORT_DOUBT` at 60 reports a second, and some over.
+const REPORTS_MAX: usize = 256;
+
+const RETRY_REFUSED: Duration = Duration::from_millis(200);
+
+struct Pending {
+    seq: InputSeq,
+    payload: Box<[u8]>,
+    /// The copy on this connection was refused.
+    refused: bool,
+}
+
+pub(crate) enum Report {
+    Hash(TurnNumber, StateHash),
+    Vouch(Box<SnapshotClaim>),
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Wishes {
+    pub ready: bool,
+    pub pause: Option<bool>,
+    pub finish: bool,
+    pub leave: bool,
+}
+
+pub(crate) struct Outbox {
+    next_seq: InputSeq,
+    inputs: VecDeque<Pending>,
+    input_bytes: usize,
+    /// How many of `inputs`, and how many bytes, this connection has had.
+    inputs_sent: usize,
+    bytes_sent: usize,
+    retry_at: Time,
+    /// Each with the time when it was last sent.
+    reports: VecDeque<(Report, Time)>,
+    reports_sent: usize,
+    reports_due: Time,
+    pub wishes: Wishes,
+    wishes_sent: Wishes,
+}
+
+impl Outbox {
+    pub fn new() -> Outbox {
+        Outbox {
+            next_seq: 0,
+            inputs: VecDeque::new(),
+            input_bytes: 0,
+            inputs_sent: 0,
+            bytes_sent: 0,
+            retry_at: Time::NEVER,
+            reports: VecDeque::new(),
+            reports_sent: 0,
+            reports_due: Time::NEVER,
+            wishes: Wishes::default(),
+            wishes_sent: Wishes::default(),
+        }
+    }
+
+    pub fn number_from(&mut self, seq: InputSeq) {
+        self.next_seq = self.next_seq.max(seq);
+    }
+
+    pub fn inputs_waiting(&self) -> usize {
+        self.inputs.len()
+    }
+
+    pub fn push_input(&mut self, payload: &[u8]) -> Result<InputSeq, SendError> {
+        if payload.len() > INPUT_BYTES_MAX {
+            return Err(SendError::TooLarge);
+        }
+        if self.inputs.len() == BACKLOG_INPUTS || self.input_bytes + payload.len() > BACKLOG_BYTES {
+            return Err(SendError::Backlog);
+        }
+        let seq = self.next_seq;
+        self.next_seq = seq.checked_add(1).ok_or(SendError::Over)?;
+        self.input_bytes += payload.len();
+        self.inputs.push_back(Pending { seq, payload: payload.into(), refused: false });
+        Ok(seq)
+    }
+
+    /// It leaves with the next input, which saves a packet, or at `due`.
+    pub fn push_report(&mut self, report: Report, due: Time) {
+        if self.reports.len() == REPORTS_MAX {
+            self.reports.pop_front();
+            self.reports_sent = self.reports_sent.saturating_sub(1);
+        }
+        self.reports.push_back((report, Time::NEVER));
+        self.reports_due = self.reports_due.min(due);
+    }
+
+    pub fn wish_pause(&mut self, wish: Option<bool>) {
+        (self.wishes.pause, self.wishes_sent.pause) = (wish, None);
+    }
+
+    /// A new connection has heard none of it.
+    pub fn rewind(&mut self, now: Time) {
+        (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
+        (self.reports_sent, self.reports_due) = (0, now);
+        self.wishes_sent = Wishes::default();
+    }
+
+    /// A turn that is no catch-up has arrived, so this connection leads to the room.
+    pub fn turn_arrived(&mut self, now: Time) {
+        while self.reports_sent > 0 && self.reports[0].1 + REPORT_DOUBT <= now {
+            self.reports.pop_front();
+            self.reports_sent -= 1;
+        }
+    }
+
+    /// A turn holds this input of our seat. Inputs land in order, so it settles all before it too.
+    pub fn settle(&mut self, now: Time, landed: Input, out: &mut Outlet) {
+        self.number_from(landed.seq.saturating_add(1));
+        while self.inputs.front().is_some_and(|input| input.seq <= landed.seq) {
+            let Some(Pending { seq, payload, .. }) = self.pop_input() else { break };
+            if seq == landed.seq && *payload == *landed.payload {
+                out.trace(now, || Trace::Acked { seq, payload: payload.into() });
+                out.notify(Notice::InputSaved { seq });
+            } else {
+                out.notify(Notice::InputLost { seq });
+            }
+        }
+    }
+
+    /// The last turn has arrived.
+    pub fn abandon(&mut self, out: &mut Outlet) {
+        while let Some(Pending { seq, .. }) = self.pop_input() {
+            out.notify(Notice::InputLost { seq });
+        }
+    }
+
+    fn pop_input(&mut self) -> Option<Pending> {
+        let input = self.inputs.pop_front()?;
+        self.input_bytes -= input.payload.len();
+        if self.inputs_sent > 0 {
+            self.inputs_sent -= 1;
+            self.bytes_sent -= input.payload.len();
+        }
+        Some(input)
+    }
+
+    /// The input stays: a copy that went through another edge may still land.
+    pub fn refused(&mut self, now: Time, seq: InputSeq, why: Refusal, out: &mut Outlet) {
+        let mut sent = self.inputs.iter_mut().take(self.inputs_sent);
+        let Some(input) = sent.find(|input| input.seq == seq && !input.refused) else { return };
+        input.refused = true;
+        out.trace(now, || Trace::Refused { seq, payload: input.payload.to_vec() });
+        out.notify(Notice::InputRefused { seq, why });
+        if why == Refusal::WindowFull {
+            self.retry_at = self.retry_at.min(now + RETRY_REFUSED);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.reports_due.min(self.retry_at)
+    }
+
+    pub fn flush(&mut self, now: Time, conn: ConnId, out: &mut Outlet) {
+        if now >= self.retry_at {
+            self.take_back_refused();
+        }
+        let spoke = self.flush_inputs(now, conn, out);
+        if spoke || now >= self.reports_due || self.wishes != self.wishes_sent {
+            self.flush_reports(now, conn, out);
+            self.flush_wishes(now, conn, out);
+        }
+    }
+
+    /// Only the newest can go again: any other would come after a later one.
+    fn take_back_refused(&mut self) {
+        self.retry_at = Time::NEVER;
+        while self.inputs_sent > 0 && self.inputs[self.inputs_sent - 1].refused {
+            self.inputs_sent -= 1;
+            self.bytes_sent -= self.inputs[self.inputs_sent].payload.len();
+        }
+    }
+
+    fn flush_inputs(&mut self, now: Time, conn: ConnId, out: &mut Outlet) -> bool {
+        let before = self.inputs_sent;
+        while let Some(Pending { seq, payload, refused }) = self.inputs.get_mut(self.inputs_sent)
+            && self.retry_at == Time::NEVER
+            && self.inputs_sent < WINDOW_INPUTS
+            && self.bytes_sent + payload.len() <= WINDOW_BYTES
+        {
+            out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
+            out.act(now, conn, Action::Input { seq: *seq, payload });
+            *refused = false;
+            self.inputs_sent += 1;
+            self.bytes_sent += payload.len();
+        }
+        self.inputs_sent > before
+    }
+
+    fn flush_reports(&mut self, now: Time, conn: ConnId, out: &mut Outlet) {
+        for (report, sent_at) in self.reports.range_mut(self.reports_sent..) {
+            let (turn, hash, action) = match *report {
+                Report::Hash(turn, hash) => (turn, hash, Action::Report { turn, hash }),
+                Report::Vouch(ref claim) => (claim.turn, claim.hash, Action::Vouch(**claim)),
+            };
+            out.trace(now, || Trace::Reported { turn, hash });
+            out.act(now, conn, action);
+            *sent_at = now;
+        }
+        (self.reports_sent, self.reports_due) = (self.reports.len(), Time::NEVER);
+    }
+
+    fn flush_wishes(&mut self, now: Time, conn: ConnId, out: &mut Outlet) {
+        let (wishes, sent) = (self.wishes, &mut self.wishes_sent);
+        if wishes.ready && !std::mem::replace(&mut sent.ready, true) {
+            out.act(now, conn, Action::Ready);
+        }
+        if let Some(pause) = wishes.pause.filter(|&pause| sent.pause.replace(pause).is_none()) {
+            out.act(now, conn, Action::WantPause(pause));
+        }
+        // These two may end the seat's play, so they must not overtake an input.
+        if self.inputs_sent == self.inputs.len() {
+            if wishes.finish && !std::mem::replace(&mut sent.finish, true) {
+                out.act(now, conn, Action::Finish);
+            }
+            if wishes.leave && !std::mem::replace(&mut sent.leave, true) {
+                out.act(now, conn, Action::Leave);
+            }
+        }
+    }
+}

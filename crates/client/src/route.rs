@@ -1,0 +1,328 @@
+//! Which edge to talk to, and when to give up on one.
+//!
+//! A dead machine sends no reset, and a frozen one even accepts connections. So the route acts on
+//! silence, races the pass's edges with a stagger, and keeps the old connection until a new one is
+//! welcomed: a false alarm then costs no turn.
+
+use crate::outlet::{ConnId, Effect, Outlet};
+use crate::{Notice, Trace};
+use ironfield_protocol::client::{ClientMessage, Farewell, Start, VERSION};
+use ironfield_protocol::{EdgeAddress, NodeId, Time};
+use std::time::Duration;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+const STAGGER: Duration = ms(250);
+/// An edge that answers but cannot welcome is waiting out an election. Others would do the same.
+const ELECTION: Duration = ms(1500);
+/// A fresh attempt notices a healed network sooner than TCP's own retries, at 1, 3 and 7 s.
+const CONNECT_PATIENCE: Duration = ms(900);
+/// Handshakes queue up when thousands of clients move at once, and hanging up would add to them.
+const ANSWER_PATIENCE: Duration = ms(4000);
+const BACKOFF_MIN: Duration = ms(50);
+const BACKOFF_MAX: Duration = ms(750);
+/// One edge may have a wrong clock or an old key, so the others get this long to overrule it.
+const APPEAL: Duration = ms(10_000);
+/// For this long after a start, a `Hello` of the process before may still be on its way.
+const INHERITANCE: Duration = ms(30_000);
+const STRAYS_MAX: u8 = 8;
+const EDGES_MAX: usize = 16;
+const SLACK_MIN: Duration = ms(50);
+const SLACK_PART_MAX: Duration = ms(300);
+
+struct Candidate {
+    address: EdgeAddress,
+    not_before: Time,
+    backoff: Duration,
+    /// It has turned this client away for a reason that time will not mend.
+    dismissed: bool,
+}
+
+pub(crate) struct Conn {
+    pub id: ConnId,
+    pub node: NodeId,
+    pub start: Start,
+    /// The beginning of a frame whose end has not arrived.
+    pub partial: Vec<u8>,
+    dialed: Time,
+    heard: Time,
+    /// When an attempt is given up.
+    expires: Time,
+    round_trip: Option<Duration>,
+    /// Its edge has said `Move`.
+    leaving: bool,
+}
+
+pub(crate) struct Route {
+    edges: Vec<Candidate>,
+    next_edge: usize,
+    next_dial: Time,
+    next_id: u64,
+    /// The connection that was welcomed last.
+    current: Option<Conn>,
+    /// At most one for each edge.
+    attempts: Vec<Conn>,
+    /// How many `Hello`s were abandoned. Each may yet arrive, and displace this very client.
+    strays: u8,
+    inherits_until: Time,
+    first_dismissal: Option<Time>,
+    silence: Duration,
+    interrupted: bool,
+    backed_off: bool,
+    jitter: Duration,
+    rng: fastrand::Rng,
+}
+
+impl Route {
+    pub fn new(now: Time, edges: Vec<EdgeAddress>, seed: u64) -> Route {
+        let mut route = Route {
+            edges: Vec::new(),
+            next_edge: 0,
+            next_dial: now,
+            next_id: 0,
+            current: None,
+            attempts: Vec::new(),
+            strays: 0,
+            inherits_until: now + INHERITANCE,
+            first_dismissal: None,
+            silence: Duration::ZERO,
+            interrupted: true,
+            backed_off: false,
+            jitter: Duration::ZERO,
+            rng: fastrand::Rng::with_seed(seed),
+        };
+        route.prefer(edges);
+        route
+    }
+
+    /// Puts `edges` ahead of those already known, and forgives them all.
+    pub fn prefer(&mut self, mut edges: Vec<EdgeAddress>) {
+        for known in self.edges.drain(..) {
+            if edges.iter().all(|edge| edge.node != known.address.node) {
+                edges.push(known.address);
+            }
+        }
+        let fresh = |address| Candidate {
+            address,
+            not_before: Time::ZERO,
+            backoff: BACKOFF_MIN,
+            dismissed: false,
+        };
+        self.edges = edges.into_iter().take(EDGES_MAX).map(fresh).collect();
+        (self.next_edge, self.first_dismissal) = (0, None);
+    }
+
+    pub fn has_edges(&self) -> bool {
+        !self.edges.is_empty()
+    }
+
+    pub fn current(&self) -> Option<&Conn> {
+        self.current.as_ref()
+    }
+
+    pub fn is_current(&self, id: ConnId) -> bool {
+        self.current.as_ref().is_some_and(|conn| conn.id == id)
+    }
+
+    pub fn conn(&mut self, id: ConnId) -> Option<&mut Conn> {
+        self.current.iter_mut().chain(&mut self.attempts).find(|conn| conn.id == id)
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.current.as_ref().and_then(|conn| conn.round_trip).unwrap_or_default()
+    }
+
+    pub fn measured(&mut self, id: ConnId, sample: Duration) {
+        if let Some(conn) = self.conn(id) {
+            conn.round_trip = Some(conn.round_trip.map_or(sample, |best| best.min(sample)));
+        }
+    }
+
+    pub fn connected(&mut self, now: Time, id: ConnId) {
+        if let Some(conn) = self.conn(id) {
+            conn.expires = now + ANSWER_PATIENCE;
+            let sample = now - conn.dialed;
+            self.measured(id, sample);
+        }
+    }
+
+    pub fn heard(&mut self, now: Time, id: ConnId) {
+        let is_attempt = !self.is_current(id);
+        let Some(conn) = self.conn(id) else { return };
+        conn.heard = now;
+        if is_attempt {
+            conn.expires = now + ANSWER_PATIENCE;
+            let dialed = conn.dialed;
+            self.measured(id, now - dialed);
+            self.next_dial = self.next_dial.max((now + 2 * STAGGER).min(dialed + ELECTION));
+        }
+    }
+
+    /// The client has not been reading, so the silence until now was not the edge's.
+    pub fn excuse_silence(&mut self, now: Time) {
+        if let Some(conn) = &mut self.current {
+            conn.heard = now;
+        }
+    }
+
+    /// An attempt has been welcomed: it becomes the only connection.
+    pub fn adopt(&mut self, id: ConnId, silence: Duration, out: &mut Outlet) {
+        let Some(at) = self.attempts.iter().position(|conn| conn.id == id) else { return };
+        let winner = self.attempts.swap_remove(at);
+        self.close_all(out);
+        if let Some(at) = self.edges.iter().position(|edge| edge.address.node == winner.node) {
+            self.next_edge = at + 1;
+        }
+        self.edges.iter_mut().for_each(|edge| edge.dismissed = false);
+        (self.current, self.silence) = (Some(winner), silence);
+        (self.first_dismissal, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
+    }
+
+    /// A live turn has come, so whatever trouble there was is over.
+    pub fn progressed(&mut self, jitter: Duration) {
+        self.jitter = jitter;
+        if std::mem::take(&mut self.backed_off) {
+            self.edges.iter_mut().for_each(|edge| edge.backoff = BACKOFF_MIN);
+        }
+    }
+
+    pub fn moved(&mut self, now: Time, id: ConnId, edges: Vec<EdgeAddress>, out: &mut Outlet) {
+        self.prefer(edges);
+        match &mut self.current {
+            Some(conn) if conn.id == id => conn.leaving = true,
+            _ => self.drop_conn(now, id, out),
+        }
+    }
+
+    /// Returns whether the farewell is final.
+    pub fn dismissed(&mut self, now: Time, id: ConnId, why: Farewell, out: &mut Outlet) -> bool {
+        let Some(node) = self.conn(id).map(|conn| conn.node) else { return false };
+        let was_current = self.is_current(id);
+        self.drop_conn(now, id, out);
+        if why == Farewell::Displaced {
+            return was_current && self.attempts.is_empty() && !self.blame_a_stray(now);
+        }
+        if why.is_temporary() || self.current.as_ref().is_some_and(|conn| now < self.due(conn)) {
+            return false;
+        }
+        self.edges.iter_mut().for_each(|edge| edge.dismissed |= edge.address.node == node);
+        let since = *self.first_dismissal.get_or_insert(now);
+        (was_current && why == Farewell::Malformed)
+            || self.edges.iter().all(|edge| edge.dismissed)
+            || now >= since + APPEAL
+    }
+
+    /// Each stray explains one displacement, so two real rivals cannot fight for ever.
+    fn blame_a_stray(&mut self, now: Time) -> bool {
+        if self.strays > 0 {
+            self.strays -= 1;
+            return true;
+        }
+        now < std::mem::take(&mut self.inherits_until)
+    }
+
+    pub fn drop_conn(&mut self, now: Time, id: ConnId, out: &mut Outlet) {
+        let Some(&mut Conn { node, dialed, .. }) = self.conn(id) else { return };
+        out.effects.push_back(Effect::Close { conn: id });
+        if self.current.take_if(|conn| conn.id == id).is_some() {
+            self.interrupt(out);
+        } else {
+            self.attempts.retain(|conn| conn.id != id);
+            self.strays = STRAYS_MAX.min(self.strays + 1);
+        }
+        if self.attempts.is_empty() {
+            self.next_dial = now;
+        }
+        if let Some(edge) = self.edges.iter_mut().find(|edge| edge.address.node == node) {
+            edge.not_before = dialed + edge.backoff * self.rng.u32(50..=100) / 100;
+            edge.backoff = BACKOFF_MAX.min(edge.backoff * 2);
+            self.backed_off = true;
+        }
+    }
+
+    pub fn close_all(&mut self, out: &mut Outlet) {
+        self.strays = STRAYS_MAX.min(self.strays + self.attempts.len() as u8);
+        for conn in self.current.take().into_iter().chain(std::mem::take(&mut self.attempts)) {
+            out.effects.push_back(Effect::Close { conn: conn.id });
+        }
+        self.next_dial = Time::ZERO;
+    }
+
+    fn interrupt(&mut self, out: &mut Outlet) {
+        if !std::mem::replace(&mut self.interrupted, true) {
+            out.notify(Notice::Interrupted);
+        }
+    }
+
+    /// When `conn` will have been silent for too long.
+    fn due(&self, conn: &Conn) -> Time {
+        let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
+        conn.heard + self.silence + SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX)
+    }
+
+    /// When another connection will be wanted.
+    fn wanted_at(&self) -> Time {
+        self.current.as_ref().filter(|conn| !conn.leaving).map_or(Time::ZERO, |conn| self.due(conn))
+    }
+
+    fn is_free(&self, edge: &Candidate) -> bool {
+        let leaving = self.current.iter().filter(|conn| conn.leaving);
+        self.attempts.iter().chain(leaving).all(|conn| conn.node != edge.address.node)
+    }
+
+    pub fn deadline(&self) -> Time {
+        let free = self.edges.iter().filter(|edge| self.is_free(edge));
+        let edge_at = free.map(|edge| edge.not_before).min().unwrap_or(Time::NEVER);
+        let dial_at = self.wanted_at().max(self.next_dial).max(edge_at);
+        self.attempts.iter().map(|conn| conn.expires).fold(dial_at, Time::min)
+    }
+
+    pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Outlet) {
+        while let Some(conn) = self.attempts.iter().find(|conn| now >= conn.expires) {
+            self.drop_conn(now, conn.id, out);
+        }
+        match &self.current {
+            Some(conn) if now >= self.due(conn) => self.interrupt(out),
+            Some(conn) if self.interrupted && self.attempts.is_empty() => {
+                out.notify(Notice::Connected { node: conn.node, again: true });
+                self.interrupted = false;
+            }
+            _ => {}
+        }
+        if now < self.wanted_at().max(self.next_dial) {
+            return;
+        }
+        let count = self.edges.len();
+        let mut rotation = (0..count).map(|step| (self.next_edge + step) % count);
+        let ready = |&at: &usize| now >= self.edges[at].not_before && self.is_free(&self.edges[at]);
+        if let Some(at) = rotation.find(ready) {
+            self.dial(now, at, start, out);
+            let hello = ClientMessage::Hello { version: VERSION, ticket, start };
+            out.send(now, ConnId(self.next_id), hello);
+        }
+    }
+
+    fn dial(&mut self, now: Time, at: usize, start: Start, out: &mut Outlet) {
+        let edge = self.edges[at].address.clone();
+        self.next_id += 1;
+        // Once an edge has failed often, some attempts wait longer, in case the path is just slow.
+        let patient = self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0;
+        let conn = Conn {
+            id: ConnId(self.next_id),
+            node: edge.node,
+            start,
+            partial: Vec::new(),
+            dialed: now,
+            heard: now,
+            expires: now + if patient { ANSWER_PATIENCE } else { CONNECT_PATIENCE },
+            round_trip: None,
+            leaving: false,
+        };
+        out.trace(now, || Trace::Dialed { node: conn.node });
+        out.effects.push_back(Effect::Dial { conn: conn.id, edge });
+        self.attempts.push(conn);
+        (self.next_edge, self.next_dial) = (at + 1, now + STAGGER);
+    }
+}

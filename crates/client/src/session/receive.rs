@@ -1,0 +1,235 @@
+//! Reads what an edge says. Nothing reaches the game unless it follows from what came before.
+
+use super::{Position, Session, Stage};
+use crate::download::Download;
+use crate::outlet::ConnId;
+use crate::upload::{CHUNK_TOKEN, Uploads};
+use crate::{Failure, Notice, SavedTurn, Trace};
+use ironfield_protocol::client::{Farewell, ServerMessage, SnapshotHeader, Start, Welcome};
+use ironfield_protocol::frame::{self, Malformed};
+use ironfield_protocol::limits::SERVER_FRAME_MAX;
+use ironfield_protocol::turn::{Event, Item, Turn};
+use ironfield_protocol::{Digest, Link, Time};
+use std::time::Duration;
+
+/// One edge may be at fault. When this many connections agree, it is this client's history.
+const CHAIN_BREAKS_MAX: u8 = 4;
+
+/// The edge has broken the protocol, so this connection is of no more use.
+struct Breach;
+
+impl From<Malformed> for Breach {
+    fn from(_: Malformed) -> Breach {
+        Breach
+    }
+}
+
+impl Session {
+    /// Takes bytes from a connection, cut anywhere.
+    pub fn received(&mut self, now: Time, conn: ConnId, bytes: &[u8]) {
+        self.route.heard(now, conn);
+        let Some(open) = self.route.conn(conn) else { return };
+        let mut joined = std::mem::take(&mut open.partial);
+        let mut rest = bytes;
+        if !joined.is_empty() {
+            joined.extend_from_slice(bytes);
+            rest = &joined;
+        }
+        let (outcome, left) = (self.read_frames(now, conn, &mut rest), rest.len());
+        if outcome.is_err() || self.playback.is_overfull() {
+            self.route.drop_conn(now, conn, &mut self.out);
+        } else if let Some(open) = self.route.conn(conn) {
+            open.partial = if left == joined.len() { joined } else { rest.to_vec() };
+        }
+        // Not a `tick`: other connections may have bytes waiting, which would prove them alive.
+        self.flush(now);
+    }
+
+    fn read_frames(&mut self, now: Time, conn: ConnId, rest: &mut &[u8]) -> Result<(), Breach> {
+        while self.route.conn(conn).is_some()
+            && let Some(body) = frame::take(rest, SERVER_FRAME_MAX)?
+        {
+            self.read_message(now, conn, frame::decode(body)?)?;
+        }
+        Ok(())
+    }
+
+    fn read_message(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        message: ServerMessage,
+    ) -> Result<(), Breach> {
+        let welcomed = self.route.is_current(conn);
+        match message {
+            ServerMessage::Turn(bytes) if welcomed => self.read_turn(now, &Turn::parse(bytes)?)?,
+            ServerMessage::Welcome(welcome) if !welcomed => {
+                self.read_welcome(now, conn, welcome)?
+            }
+            ServerMessage::Snapshot(header) if welcomed => self.read_header(now, header)?,
+            ServerMessage::Chunk(chunk) if welcomed => self.read_chunk(now, chunk)?,
+            ServerMessage::Refused { seq, why } if welcomed => {
+                self.outbox.refused(now, seq, why, &mut self.out);
+            }
+            ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
+            ServerMessage::Pong { token: CHUNK_TOKEN } => {
+                self.uploads.answered(now, self.route.round_trip());
+            }
+            ServerMessage::Alive | ServerMessage::Pong { .. } => {}
+            ServerMessage::Move { edges } => self.route.moved(now, conn, edges, &mut self.out),
+            ServerMessage::Bye { why: Farewell::Ended, .. } if welcomed => self.complete(),
+            ServerMessage::Bye { why, .. } => {
+                if self.route.dismissed(now, conn, why, &mut self.out) {
+                    self.fail(Failure::Dismissed(why));
+                }
+            }
+            _ => return Err(Breach),
+        }
+        Ok(())
+    }
+
+    fn read_welcome(&mut self, now: Time, conn: ConnId, welcome: Welcome) -> Result<(), Breach> {
+        let Welcome { spec, seat, head, first_seq, silence_ms } = welcome;
+        let (node, asked) =
+            self.route.conn(conn).map(|conn| (conn.node, conn.start)).ok_or(Breach)?;
+        // While this attempt asked for a snapshot, the old connection may have delivered one.
+        let flowing = matches!(self.position, Position::Flowing { .. });
+        let outdated = flowing && matches!(asked, Start::Snapshot { .. });
+        if outdated
+            || spec.check().is_err()
+            || self.spec.as_ref().is_some_and(|known| *known != spec)
+        {
+            return Err(Breach);
+        }
+        self.route.adopt(conn, Duration::from_millis(silence_ms.into()), &mut self.out);
+        self.out.trace(now, || Trace::Welcomed { node, head });
+        self.out.notify(Notice::Connected { node, again: self.welcomes > 0 });
+        if self.welcomes == 0 {
+            self.outbox.number_from(first_seq);
+        }
+        self.welcomes = self.welcomes.saturating_add(1);
+        (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
+        self.outbox.rewind(now);
+        self.uploads = Uploads::default();
+        if let Position::Undecided { start, download } = &mut self.position {
+            (*download, self.playback.goal) = (None, head);
+            // A match that has no turns yet waits for `Ready`, so the game must begin without one.
+            if head == 0 || *start == Start::Turn(0) {
+                self.begin_from_seed();
+            }
+        }
+        Ok(())
+    }
+
+    fn begin_from_seed(&mut self) {
+        if let Some(spec) = &self.spec {
+            self.position = Position::Flowing { next: 0, link: Link::genesis(spec) };
+            self.playback.begin(spec);
+        }
+    }
+
+    fn read_header(&mut self, now: Time, header: SnapshotHeader) -> Result<(), Breach> {
+        match (&mut self.position, &self.spec) {
+            (Position::Undecided { start: Start::Snapshot { before }, download }, Some(spec))
+                if header.claim.turn < *before =>
+            {
+                *download = Download::new(header, spec.snapshot_bytes_max).map(Box::new);
+                if download.is_none() {
+                    self.reject_snapshot(now, header.claim.turn);
+                }
+                Ok(())
+            }
+            _ => Err(Breach),
+        }
+    }
+
+    fn read_chunk(&mut self, now: Time, chunk: &[u8]) -> Result<(), Breach> {
+        let Position::Undecided { download: slot @ Some(_), .. } = &mut self.position else {
+            return Err(Breach);
+        };
+        let Some(download) = slot.take_if(|download| download.push(chunk)) else { return Ok(()) };
+        let SnapshotHeader { claim, link, .. } = download.header;
+        let state = download.unpack();
+        let digest = Digest::of(&state);
+        self.out.await_load();
+        self.out.trace(now, || Trace::Snapshot { turn: claim.turn, digest, hash: None });
+        if digest == claim.digest {
+            self.position = Position::Flowing { next: claim.turn + 1, link };
+            self.playback.restore(claim, state);
+        } else {
+            self.reject_snapshot(now, claim.turn);
+        }
+        Ok(())
+    }
+
+    fn read_turn(&mut self, now: Time, turn: &Turn) -> Result<(), Breach> {
+        if matches!(self.position, Position::Undecided { .. }) && turn.number() == 0 {
+            self.begin_from_seed();
+        }
+        let Position::Flowing { next, link } = self.position else { return Err(Breach) };
+        let repeat = turn.number() < next;
+        // Even a turn that does not follow is traced: an audit must see what really arrived.
+        self.out.trace(now, || Trace::Turn { turn: SavedTurn::new(turn), repeat });
+        if repeat {
+            return Ok(());
+        }
+        if turn.number() > next || !turn.follows(link) {
+            self.chain_breaks += 1;
+            if self.chain_breaks >= CHAIN_BREAKS_MAX && !self.distrust_snapshot(now) {
+                self.fail(Failure::BrokenChain { turn: next });
+            }
+            return Err(Breach);
+        }
+        self.position = Position::Flowing { next: next.saturating_add(1), link: turn.link() };
+        self.chain_breaks = 0;
+        self.accept_turn(now, turn);
+        Ok(())
+    }
+
+    fn accept_turn(&mut self, now: Time, turn: &Turn) {
+        let live = turn.number() >= self.head;
+        let (mut has_events, mut last) = (false, false);
+        for item in turn.items() {
+            match item {
+                Item::Input(input) if Some(input.seat) == self.seat => {
+                    self.outbox.settle(now, input, &mut self.out);
+                }
+                Item::Input(_) => {}
+                Item::Event(event) => {
+                    has_events = true;
+                    last |= self.note_event(&event, live);
+                }
+            }
+        }
+        let mut release = now;
+        if let Some(spec) = self.spec.as_ref().filter(|_| live) {
+            let even = self.jitter.release(now, spec.period());
+            release = if self.config.jitter_buffer { even } else { now };
+            self.route.progressed(self.jitter.mean);
+            self.outbox.turn_arrived(now);
+        }
+        self.playback.push(turn, has_events, release);
+        if last {
+            self.complete();
+        }
+    }
+
+    /// Returns whether this event makes its turn the client's last.
+    fn note_event(&mut self, event: &Event, live: bool) -> bool {
+        match (event, self.outbox.wishes.pause) {
+            // Sent again after a failover, a wish that was granted would be a new one.
+            (Event::Paused, Some(true)) | (Event::Resumed, Some(false)) if live => {
+                self.outbox.wish_pause(None);
+                false
+            }
+            (Event::Left { seat }, _) => self.outbox.wishes.leave && Some(*seat) == self.seat,
+            (event, _) => matches!(event, Event::Ended { .. }),
+        }
+    }
+
+    pub(super) fn complete(&mut self) {
+        self.stage = Stage::Complete;
+        self.route.close_all(&mut self.out);
+        self.outbox.abandon(&mut self.out);
+    }
+}

@@ -1,0 +1,126 @@
+//! Turns an edge's address into a stream. It also holds what all of a thread's sessions share.
+
+use super::resolver::Resolver;
+use super::stream::{Stream, Tcp};
+use super::tls::{Tls, Trust};
+use super::websocket::WebSocket;
+use ironfield_protocol::{EdgeAddress, Time};
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use std::net::{IpAddr, SocketAddr};
+use std::{fmt, io};
+use tungstenite::http::Uri;
+
+const READ_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Transport {
+    /// TLS where the edge offers it, and otherwise TCP.
+    #[default]
+    Auto,
+    Tcp,
+    Tls,
+    /// `ws` or `wss`, as the edge's URL says.
+    WebSocket,
+    /// Datagrams where they get through, and otherwise TLS.
+    Udp,
+}
+
+/// One way to reach one edge.
+pub(super) struct Target {
+    host: String,
+    port: u16,
+    tls: bool,
+    websocket: Option<String>,
+    /// What `host` was resolved to.
+    address: Option<IpAddr>,
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}
+
+pub struct Dialer {
+    registry: Registry,
+    transport: Transport,
+    trust: Trust,
+    resolver: Resolver,
+    pub(super) buffer: Box<[u8]>,
+}
+
+impl Dialer {
+    pub fn new(registry: &Registry, transport: Transport, trust: Trust) -> io::Result<Dialer> {
+        let (registry, buffer) = (registry.try_clone()?, vec![0; READ_BYTES].into());
+        Ok(Dialer { registry, transport, trust, resolver: Resolver::default(), buffer })
+    }
+
+    pub(super) fn target(&self, edge: &EdgeAddress) -> io::Result<Target> {
+        let tls = edge.tls.as_deref().and_then(|address| socket_target(address, true));
+        let tcp = || edge.tcp.as_deref().and_then(|address| socket_target(address, false));
+        let target = match self.transport {
+            Transport::Auto => tls.or_else(tcp),
+            Transport::Tcp => tcp(),
+            Transport::Tls | Transport::Udp => tls,
+            Transport::WebSocket => edge.websocket.as_deref().and_then(websocket_target),
+        };
+        target.ok_or_else(|| {
+            let complaint = format!("edge {} has no valid {:?} address", edge.node, self.transport);
+            io::Error::new(io::ErrorKind::InvalidInput, complaint)
+        })
+    }
+
+    /// `None` while the target's name is being resolved.
+    pub(super) fn open(
+        &mut self,
+        now: Time,
+        target: &mut Target,
+        token: Token,
+    ) -> io::Result<Option<Box<dyn Stream>>> {
+        target.address = self.resolver.resolve(now, &target.host)?;
+        let Some(address) = target.address else { return Ok(None) };
+        let connecting = TcpStream::connect(SocketAddr::new(address, target.port));
+        let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
+        self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        let tcp = Tcp::new(socket);
+        let stream: Box<dyn Stream> = if target.tls {
+            Box::new(Tls::new(tcp, &target.host, &self.trust)?)
+        } else {
+            Box::new(tcp)
+        };
+        Ok(Some(match &target.websocket {
+            Some(url) => Box::new(WebSocket::new(stream, url)?),
+            None => stream,
+        }))
+    }
+
+    /// A connection to it was given up before the other end accepted.
+    pub(super) fn unanswered(&mut self, target: &Target) {
+        if let Some(address) = target.address {
+            self.resolver.unanswered(&target.host, address);
+        }
+    }
+}
+
+fn bare(host: &str) -> String {
+    host.trim_matches(['[', ']']).to_owned()
+}
+
+fn socket_target(address: &str, tls: bool) -> Option<Target> {
+    let (host, port) = address.rsplit_once(':')?;
+    Some(Target { host: bare(host), port: port.parse().ok()?, tls, websocket: None, address: None })
+}
+
+fn websocket_target(url: &str) -> Option<Target> {
+    let uri: Uri = url.parse().ok()?;
+    let tls = uri.scheme_str()? == "wss";
+    let port = uri.port_u16().unwrap_or(if tls { 443 } else { 80 });
+    Some(Target {
+        host: bare(uri.host()?),
+        port,
+        tls,
+        websocket: Some(url.to_owned()),
+        address: None,
+    })
+}

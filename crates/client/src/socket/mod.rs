@@ -1,0 +1,235 @@
+//! Connects a session to real sockets under a `mio` poll. No call here blocks.
+
+mod dialer;
+mod resolver;
+mod stream;
+mod tls;
+mod websocket;
+
+pub use dialer::{Dialer, Transport};
+pub use tls::Trust;
+
+use crate::{ConnId, Effect, Session};
+use dialer::Target;
+use ironfield_protocol::{EdgeAddress, Time};
+use mio::Token;
+use mio::event::Event;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+use stream::Stream;
+
+/// Three times a full window of inputs and of chunks. An edge that far behind is not reading.
+const UNSENT_BYTES_MAX: usize = 1 << 20;
+
+/// How often to look whether a name has been resolved.
+const RESOLVER_POLL: Duration = Duration::from_millis(5);
+
+struct Socket {
+    conn: ConnId,
+    target: Target,
+    /// `None` until its name has been resolved.
+    stream: Option<Box<dyn Stream>>,
+    connected: bool,
+    /// There has been an event since it last had nothing to read.
+    awake: bool,
+    unsent: Vec<u8>,
+}
+
+/// One session's sockets: one as a rule, and a few during a failover.
+pub struct Sockets {
+    token: Token,
+    open: Vec<Socket>,
+    last_driven: Time,
+    last_error: Option<io::Error>,
+}
+
+impl Sockets {
+    /// All of them are registered with `token`.
+    pub fn new(token: Token) -> Sockets {
+        Sockets { token, open: Vec::new(), last_driven: Time::ZERO, last_error: None }
+    }
+
+    /// Notes an event that has this token. `drive` acts on it.
+    pub fn on_event(&mut self, event: &Event) {
+        for socket in &mut self.open {
+            socket.awake = true;
+            if let Some(stream) = &mut socket.stream {
+                stream.wake(event.is_read_closed() || event.is_error());
+            }
+        }
+    }
+
+    /// Reads, ticks the session and carries out its effects. Call it after an event, at `deadline`,
+    /// and after any call to the session. With nothing to do, it makes no system call.
+    pub fn drive(&mut self, now: Time, session: &mut Session, dialer: &mut Dialer) {
+        self.last_driven = now;
+        let token = self.token;
+        self.each(now, session, dialer, |socket, session, dialer| {
+            socket.connect(now, token, session, dialer)?;
+            socket.read(now, session, &mut dialer.buffer)
+        });
+        session.tick(now);
+        // A socket that fails makes the session dial another, so go round until none does.
+        loop {
+            while let Some(effect) = session.next_effect() {
+                self.apply(now, effect, session, dialer);
+            }
+            if self.each(now, session, dialer, |socket, _, _| socket.write(now)) {
+                break;
+            }
+        }
+    }
+
+    /// When to call `drive` if nothing else happens.
+    pub fn deadline(&self, session: &Session) -> Time {
+        let deadlines = self.open.iter().map(|socket| match &socket.stream {
+            None => self.last_driven + RESOLVER_POLL,
+            Some(_) if socket.awake && session.wants_bytes() => self.last_driven,
+            Some(stream) => stream.deadline(),
+        });
+        deadlines.fold(session.deadline(), Time::min)
+    }
+
+    /// Why a connection last failed: the place to look when a session never gets in.
+    pub fn last_error(&self) -> Option<&io::Error> {
+        self.last_error.as_ref()
+    }
+
+    /// Closes them all without telling the session, which should be dropped. Dropping does the same.
+    pub fn close(&mut self) {
+        self.open.clear();
+    }
+
+    /// Closes each socket for which `work` fails. Returns whether none did.
+    fn each(
+        &mut self,
+        now: Time,
+        session: &mut Session,
+        dialer: &mut Dialer,
+        mut work: impl FnMut(&mut Socket, &mut Session, &mut Dialer) -> io::Result<()>,
+    ) -> bool {
+        let mut failed = Vec::new();
+        self.open.retain_mut(|socket| {
+            let Err(error) = work(socket, session, dialer) else { return true };
+            self.last_error =
+                Some(io::Error::new(error.kind(), format!("{}: {error}", socket.target)));
+            socket.give_up(dialer);
+            failed.push(socket.conn);
+            false
+        });
+        failed.iter().for_each(|&conn| session.closed(now, conn));
+        failed.is_empty()
+    }
+
+    fn apply(&mut self, now: Time, effect: Effect, session: &mut Session, dialer: &mut Dialer) {
+        match effect {
+            Effect::Dial { conn, edge } => {
+                if let Err(error) = self.dial(now, conn, &edge, dialer) {
+                    self.last_error = Some(error);
+                    session.closed(now, conn);
+                }
+            }
+            Effect::Send { conn, bytes } => {
+                match self.open.iter_mut().find(|open| open.conn == conn) {
+                    Some(socket) if socket.unsent.is_empty() => socket.unsent = bytes,
+                    Some(socket) => socket.unsent.extend_from_slice(&bytes),
+                    None => {}
+                }
+            }
+            Effect::Close { conn } => {
+                self.open
+                    .extract_if(.., |socket| socket.conn == conn)
+                    .for_each(|socket| socket.give_up(dialer));
+            }
+        }
+    }
+
+    fn dial(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        edge: &EdgeAddress,
+        dialer: &mut Dialer,
+    ) -> io::Result<()> {
+        let mut target = dialer.target(edge)?;
+        let stream = dialer.open(now, &mut target, self.token)?;
+        self.open.reserve_exact(1);
+        self.open.push(Socket {
+            conn,
+            target,
+            stream,
+            connected: false,
+            awake: false,
+            unsent: Vec::new(),
+        });
+        Ok(())
+    }
+}
+
+impl Socket {
+    fn connect(
+        &mut self,
+        now: Time,
+        token: Token,
+        session: &mut Session,
+        dialer: &mut Dialer,
+    ) -> io::Result<()> {
+        let Some(stream) = &mut self.stream else {
+            self.stream = dialer.open(now, &mut self.target, token)?;
+            return Ok(());
+        };
+        stream.advance(now)?;
+        if !self.connected && self.awake {
+            self.connected = stream.is_connected()?;
+            self.awake = self.connected;
+            if self.connected {
+                session.connected(now, self.conn);
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, now: Time, session: &mut Session, buffer: &mut [u8]) -> io::Result<()> {
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        while self.awake && session.wants_bytes() {
+            match stream.read(buffer) {
+                Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the edge hung up")),
+                Ok(len) => session.received(now, self.conn, &buffer[..len]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.awake = false,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, now: Time) -> io::Result<()> {
+        if self.unsent.len() > UNSENT_BYTES_MAX {
+            return Err(io::Error::other("the edge is not reading"));
+        }
+        let Some(stream) = self.stream.as_mut().filter(|_| self.connected) else { return Ok(()) };
+        let mut rest = &self.unsent[..];
+        let outcome = loop {
+            if rest.is_empty() {
+                break stream.flush();
+            }
+            match stream.write(rest) {
+                Ok(0) => break stream.flush(),
+                Ok(len) => rest = &rest[len..],
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => break Err(error),
+            }
+        };
+        self.unsent = rest.to_vec();
+        match outcome {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+            _ => stream.advance(now),
+        }
+    }
+
+    fn give_up(&self, dialer: &mut Dialer) {
+        if !self.connected {
+            dialer.unanswered(&self.target);
+        }
+    }
+}
