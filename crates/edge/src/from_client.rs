@@ -3,15 +3,21 @@
 use crate::conn::{Conn, Cursor, Guest, Player, Role, Stage};
 use crate::feed::{Feed, FeedKey, Supply};
 use crate::unsaved::Unsaved;
+use crate::upkeep::alive_after;
 use crate::{ConnId, Edge, Lane};
 use ironfield_protocol::client::{Action, ClientMessage, Farewell, ServerMessage, Start, VERSION};
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, SEATS_MAX};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::trunk::ToHost;
 use ironfield_protocol::{EdgeAddress, MatchId, Time, frame};
+use std::time::Duration;
 
 /// All the memory that a stranger can claim. A `Hello` is about 100 bytes.
 const HELLO_FRAME_MAX: usize = 512;
+
+const HELLO_EXPECTED_WITHIN: Duration = Duration::from_millis(500);
+
+const FIRST_ALIVE_AFTER: Duration = Duration::from_millis(40);
 
 /// A client that leaves this many bytes of answers unread is not listened to until it reads them.
 const NOTICES_BYTES_MAX: usize = 4096;
@@ -38,6 +44,16 @@ impl Edge {
         }
         self.conns.insert(conn, Conn::new(now));
         self.unticketed.insert((now, conn));
+    }
+
+    /// The driver is out of sockets: the connection longest without a ticket makes way, unless it
+    /// has hardly had time to show one.
+    pub fn shed_unticketed(&mut self, now: Time) {
+        if let Some(&(since, oldest)) = self.unticketed.first()
+            && now - since >= HELLO_EXPECTED_WITHIN
+        {
+            self.dismiss(oldest, Farewell::Overloaded, "this edge is out of connections");
+        }
     }
 
     /// Whether the driver should read from `conn`. If not, it should ask again after a while.
@@ -185,7 +201,9 @@ impl Edge {
         };
         let guest = Guest { serial, feed: key, since: now, role, cursor: Cursor::Welcome(start) };
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        (conn.stage, conn.wrote_at) = (Stage::Admitted(guest), now);
+        conn.stage = Stage::Admitted(guest);
+        // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
+        conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);
         match (ticket.grant, feed.supply) {
             (Grant::Seat(_), _) => self.attach(now, id),
             (Grant::View { .. }, Supply::Open(_)) => self.welcome(now, id, 0),

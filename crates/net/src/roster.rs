@@ -2,7 +2,7 @@
 //! holds or leads a group is never decided from it, so being out of date costs time and no more.
 
 use crate::{clock, lock};
-use ironfield_protocol::{NodeId, NodeInfo, Time};
+use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -170,6 +170,13 @@ impl Roster {
             .collect();
         trunks.extend(book.seeds.clone());
         trunks.into_iter().map(|(id, trunk)| Seed { id, trunk }).collect()
+    }
+
+    /// Where to dial each known host of another cell.
+    pub fn hosts_of(&self, cell: CellId) -> Vec<Seed> {
+        let nodes = self.nodes_where(|entry| entry.info.cell == cell).into_iter();
+        let foreign = nodes.filter(|node| node.cell == cell && cell != self.0.me.cell);
+        foreign.filter_map(|node| Some(Seed { id: node.id, trunk: node.trunk? })).collect()
     }
 
     pub(crate) fn link_up(&self, info: &NodeInfo) {

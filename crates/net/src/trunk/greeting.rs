@@ -48,7 +48,7 @@ fn admit(
     let (me, remote) = (roster.me(), Remote { node: node.id, purpose });
     let objection = if versions.0 > VERSIONS.1 || versions.1 < VERSIONS.0 {
         Some(format!("trunk versions {versions:?} and {VERSIONS:?} have none in common"))
-    } else if node.cell != me.cell {
+    } else if node.cell != me.cell && purpose != Purpose::Edge {
         Some(format!("node {} is in cell {}, not {}", node.id, node.cell, me.cell))
     } else if node.id == NodeId(0) || node.id == me.id && (purpose != Purpose::Edge || *node != me)
     {
@@ -65,10 +65,15 @@ fn admit(
         link.stream.mark_local();
     }
     link.remote = Some(remote);
-    roster.link_up(node);
+    link.is_foreign = node.cell != me.cell;
     if link.dialed.is_none() {
         link.say(&hello(roster, purpose));
-        link.say(&Control::Nodes(roster.linked()));
+    }
+    if !link.is_foreign {
+        roster.link_up(node);
+        if link.dialed.is_none() {
+            link.say(&Control::Nodes(roster.linked()));
+        }
     }
     Ok(())
 }

@@ -63,6 +63,8 @@ pub(super) struct Link {
     pub dialed: Option<Remote>,
     /// Known once the hellos have been exchanged.
     pub remote: Option<Remote>,
+    /// It joins two cells, which are to learn nothing of each other's nodes from it.
+    pub is_foreign: bool,
     pub opened: Time,
     pub heard: Time,
     pub spoke: Time,
@@ -80,6 +82,7 @@ impl Link {
             stream,
             dialed,
             remote: None,
+            is_foreign: false,
             opened: now,
             heard: now,
             spoke: now,

@@ -9,7 +9,7 @@ pub use link::PEER_FRAME_MAX;
 
 use crate::{Faults, Keys, Roster, Stream, Traffic};
 use dialer::Dialer;
-use ironfield_protocol::{NodeId, NodeInfo, Time};
+use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use link::{Control, Link, Remote};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, event::Event};
@@ -100,6 +100,8 @@ pub struct Trunks {
     links: Slab<Link>,
     links_made: u64,
     dialers: BTreeMap<Remote, Dialer>,
+    /// Cells besides its own whose hosts this side dials.
+    foreign_cells: Vec<CellId>,
     roster_version: u64,
     gossip_due: Time,
     upkeep_due: Time,
@@ -126,6 +128,7 @@ impl Trunks {
             links: Slab::new(),
             links_made: 0,
             dialers: BTreeMap::new(),
+            foreign_cells: Vec::new(),
             roster_version: 0,
             gossip_due: Time::ZERO,
             upkeep_due: Time::ZERO,
@@ -187,6 +190,15 @@ impl Trunks {
             if let Err(error) = link.flush(now) {
                 (link.failure, self.deadline) = (Some(error), now);
             }
+        }
+    }
+
+    /// Keeps links to the hosts of these cells too, as far as the roster knows them, and drops any
+    /// to other foreign cells. Only an edge may call another cell.
+    pub fn dial_cells(&mut self, cells: impl Iterator<Item = CellId>) {
+        let cells: Vec<CellId> = cells.collect();
+        if cells != self.foreign_cells {
+            (self.foreign_cells, self.roster_version) = (cells, 0);
         }
     }
 
@@ -292,7 +304,9 @@ impl Trunks {
             None => tracing::debug!(%error, "a trunk closed"),
         }
         if let Some(Remote { node, purpose }) = link.remote {
-            self.config.roster.link_down(node);
+            if !link.is_foreign {
+                self.config.roster.link_down(node);
+            }
             handle(TrunkEvent::Down {
                 link: link.id,
                 node,
@@ -313,7 +327,8 @@ impl Trunks {
         }
         self.gossip_due = now;
         let (me, mut old) = (self.config.roster.me().id, std::mem::take(&mut self.dialers));
-        for host in self.config.roster.hosts() {
+        let foreign = self.foreign_cells.iter().flat_map(|&cell| self.config.roster.hosts_of(cell));
+        for host in self.config.roster.hosts().into_iter().chain(foreign) {
             for &purpose in
                 self.config.dial.iter().filter(|&&p| p == Purpose::Edge || host.id != me)
             {
@@ -344,7 +359,9 @@ impl Trunks {
                 if now - since > limit {
                     link.failure.get_or_insert_with(|| io::ErrorKind::TimedOut.into());
                     self.deadline = now;
-                } else if let (Some(gossip), Some(_), None) = (&gossip, link.remote, link.dialed) {
+                } else if let (Some(gossip), Some(_), None) = (&gossip, link.remote, link.dialed)
+                    && !link.is_foreign
+                {
                     link.say(gossip);
                 } else if link.remote.is_some() && now - link.spoke > KEEP_ALIVE_AFTER {
                     link.say(&Control::KeepAlive);

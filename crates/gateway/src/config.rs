@@ -1,0 +1,78 @@
+//! What [`start`](crate::start) is given, and each thread's share of the process's limits.
+
+use crate::Addresses;
+use ironfield_edge::Settings;
+use ironfield_net::{Faults, Keys, Roster};
+use std::io;
+use std::time::Duration;
+
+/// For the log, segments, trunks and HTTP: a host must never lack a descriptor for those.
+const DESCRIPTORS_RESERVED: usize = 768;
+
+#[derive(Clone)]
+pub struct Config {
+    /// Says who this node is, and which hosts to keep trunks to.
+    pub roster: Roster,
+    pub keys: Keys,
+    pub faults: Faults,
+    pub threads: usize,
+    pub listen: Addresses,
+    /// Whether trunks and WebSockets go without TLS.
+    pub plaintext: bool,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A thread wakes this often, and not for each packet. It is the most that a turn waits here.
+    pub tick: Duration,
+    /// The least time between two writes of inputs to one trunk.
+    pub trunk_batch: Duration,
+    /// Client sockets in all. The process's limit on descriptors may lower it.
+    pub connections_max: usize,
+    /// For all threads together: caches of old turns and snapshots, and bytes for full sockets.
+    pub memory_bytes: usize,
+    /// Off, catching up and handshakes may hold up live turns. Only of use to measure that.
+    pub budgets: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            tick: Duration::from_millis(4),
+            trunk_batch: Settings::default().trunk_batch,
+            connections_max: 200_000,
+            memory_bytes: 512 << 20,
+            budgets: true,
+        }
+    }
+}
+
+/// One thread's part of the limits.
+#[derive(Clone)]
+pub struct Share {
+    pub edge: Settings,
+    pub sockets_max: usize,
+    pub unsent_bytes_max: usize,
+}
+
+impl Config {
+    pub(crate) fn share(&self) -> io::Result<Share> {
+        let descriptors = rlimit::increase_nofile_limit(u64::MAX)?;
+        let descriptors = usize::try_from(descriptors).unwrap_or(usize::MAX);
+        let for_clients = descriptors - DESCRIPTORS_RESERVED.min(descriptors / 4);
+        let sockets_max = for_clients.min(self.tuning.connections_max).div_ceil(self.threads);
+        let memory_bytes = self.tuning.memory_bytes / self.threads;
+        let edge = Settings {
+            cell: self.roster.me().cell,
+            // The rest are for those who have yet to say who they are, or are being turned away.
+            clients_max: sockets_max - sockets_max.div_ceil(32),
+            trunk_batch: self.tuning.trunk_batch,
+            page_cache_bytes: (memory_bytes / 8).min(Settings::default().page_cache_bytes),
+            snapshot_cache_bytes: memory_bytes * 3 / 8,
+            budgets: self.tuning.budgets,
+            ..Settings::default()
+        };
+        Ok(Share { edge, sockets_max, unsent_bytes_max: memory_bytes / 2 })
+    }
+}

@@ -1,0 +1,20 @@
+//! Gives [`ironfield_edge`] its threads and sockets. Every host runs this, and a gateway runs
+//! nothing else.
+//!
+//! Each thread is a whole edge with its own listeners, clients and trunks. The kernel deals new
+//! connections out among them, and they share nothing on a turn's path.
+
+mod budget;
+mod clients;
+mod config;
+mod handle;
+mod listeners;
+mod telemetry;
+mod websocket;
+mod wire;
+mod worker;
+
+pub use config::{Config, Tuning};
+pub use handle::{Handle, start};
+pub use ironfield_edge::Stats;
+pub use listeners::Addresses;

@@ -1,0 +1,114 @@
+//! WebSocket as a filter between two byte streams. Binary messages carry the same bytes that TCP
+//! would, cut anywhere, so nothing above or below this module knows of it.
+
+use std::io::{self, ErrorKind, Read, Write};
+use tungstenite::protocol::frame::FrameHeader;
+use tungstenite::protocol::frame::coding::{Data, OpCode};
+use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
+use tungstenite::{Error, Message};
+
+/// A browser's request, cookies included.
+const REQUEST_BYTES_MAX: usize = 8 * 1024;
+
+/// A few chunks of a snapshot, or a full window of inputs.
+const MESSAGE_BYTES_MAX: usize = 128 * 1024;
+
+/// A frame that closes the connection with code 1000, "normal".
+const CLOSE: [u8; 4] = [0x88, 2, 0x03, 0xe8];
+
+pub enum WebSocket {
+    Upgrading { request: Vec<u8> },
+    Open(Box<WebSocketContext>),
+}
+
+impl WebSocket {
+    pub fn new() -> WebSocket {
+        WebSocket::Upgrading { request: Vec::new() }
+    }
+
+    /// Takes bytes from the socket. What they carry is appended to `carried`, and anything that
+    /// must be answered at this level to `answers`.
+    pub fn unwrap(
+        &mut self,
+        bytes: &[u8],
+        carried: &mut Vec<u8>,
+        answers: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let context = match self {
+            WebSocket::Open(context) => context,
+            WebSocket::Upgrading { .. } => return self.upgrade(bytes, answers),
+        };
+        let mut pipe = Pipe { input: bytes, output: answers };
+        loop {
+            match context.read(&mut pipe) {
+                Ok(Message::Binary(bytes)) => carried.extend_from_slice(&bytes),
+                Ok(Message::Text(_)) => return Err(io::Error::other("messages must be binary")),
+                Ok(_) => {}
+                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(io::Error::other(error)),
+            }
+        }
+    }
+
+    fn upgrade(&mut self, bytes: &[u8], answers: &mut Vec<u8>) -> io::Result<()> {
+        let WebSocket::Upgrading { request } = self else { return Ok(()) };
+        request.extend_from_slice(bytes);
+        if request.len() > REQUEST_BYTES_MAX {
+            return Err(io::Error::other("the request is too long"));
+        }
+        // A client must wait for the answer, so nothing can follow its request.
+        if !request.ends_with(b"\r\n\r\n") {
+            return Ok(());
+        }
+        let config = WebSocketConfig::default()
+            .read_buffer_size(1024)
+            .max_frame_size(Some(MESSAGE_BYTES_MAX))
+            .max_message_size(Some(MESSAGE_BYTES_MAX));
+        let pipe = Pipe { input: request, output: answers };
+        if tungstenite::accept_with_config(pipe, Some(config)).is_err() {
+            answers
+                .extend_from_slice(b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\n\r\n");
+            return Err(io::Error::other("not a WebSocket request"));
+        }
+        *self = WebSocket::Open(Box::new(WebSocketContext::new(Role::Server, Some(config))));
+        Ok(())
+    }
+
+    /// Appends `bytes` as one message. Before the upgrade there is no way to say anything.
+    pub fn wrap(&self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
+        if let WebSocket::Open(_) = self {
+            let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
+            header.format(bytes.len() as u64, out).expect("a Vec takes any write");
+            out.extend_from_slice(bytes);
+            if last {
+                out.extend_from_slice(&CLOSE);
+            }
+        }
+    }
+}
+
+/// Lets the library read and write memory, so that the socket has one owner.
+struct Pipe<'a> {
+    input: &'a [u8],
+    output: &'a mut Vec<u8>,
+}
+
+impl Read for Pipe<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.input.is_empty() {
+            Err(ErrorKind::WouldBlock.into())
+        } else {
+            self.input.read(buffer)
+        }
+    }
+}
+
+impl Write for Pipe<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.output.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

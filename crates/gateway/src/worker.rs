@@ -1,0 +1,202 @@
+//! One edge thread's loop.
+//!
+//! It sleeps *between* polls and not in them. A wake-up costs about as much as a packet, so taking
+//! a few milliseconds' packets at a time is most of what makes the edge cheap.
+
+use crate::Config;
+use crate::budget::{Budget, Work};
+use crate::clients::Clients;
+use crate::config::Share;
+use crate::handle::{Order, Shared};
+use crate::listeners::Listener;
+use ironfield_edge::{Edge, Lane, TrunkEffect};
+use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock};
+use ironfield_protocol::Time;
+use mio::{Events, Interest, Poll, Token};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A client's token is its id. These are far above any.
+const FIRST_LISTENER_TOKEN: usize = 1 << 28;
+const FIRST_TRUNK_TOKEN: usize = 1 << 29;
+
+const EVENTS_MAX: usize = 8192;
+
+/// How long a thread that has no clients waits for one at a time.
+const IDLE_POLL: Duration = Duration::from_millis(25);
+
+/// How often keys, orders and figures are looked at.
+const CHORES_EVERY: Duration = Duration::from_millis(50);
+
+pub struct Worker {
+    config: Config,
+    shared: Arc<Shared>,
+    poll: Poll,
+    edge: Edge,
+    listeners: Vec<Listener>,
+    clients: Clients,
+    trunks: Trunks,
+    out: Vec<u8>,
+    chores_due: Time,
+    keys_version: u64,
+    faults_version: u64,
+}
+
+impl Worker {
+    pub fn new(
+        config: Config,
+        share: Share,
+        mut listeners: Vec<Listener>,
+        shared: Arc<Shared>,
+    ) -> io::Result<Worker> {
+        let poll = Poll::new()?;
+        for (index, listener) in listeners.iter_mut().enumerate() {
+            let token = Token(FIRST_LISTENER_TOKEN + index);
+            poll.registry().register(&mut listener.socket, token, Interest::READABLE)?;
+        }
+        let trunks = TrunkConfig {
+            roster: config.roster.clone(),
+            keys: (!config.plaintext).then(|| config.keys.clone()),
+            faults: config.faults.clone(),
+            dial: vec![Purpose::Edge],
+            listener: None,
+            first_token: FIRST_TRUNK_TOKEN,
+        };
+        Ok(Worker {
+            keys_version: config.keys.version(),
+            faults_version: config.faults.version(),
+            edge: Edge::new(share.edge.clone(), config.keys.tickets()),
+            clients: Clients::new(poll.registry().try_clone()?, share),
+            trunks: Trunks::new(poll.registry(), trunks)?,
+            out: Vec::new(),
+            chores_due: Time::ZERO,
+            config,
+            shared,
+            poll,
+            listeners,
+        })
+    }
+
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(EVENTS_MAX);
+        loop {
+            let timeout = if self.clients.is_empty() { IDLE_POLL } else { Duration::ZERO };
+            match self.poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                outcome => outcome.expect("a poller fails only if it is misused"),
+            }
+            self.config.faults.freeze_if_powered_off();
+            let now = clock::now();
+            if now >= self.chores_due && !self.chores(now) {
+                return;
+            }
+            let unfinished = self.pass(now, &events);
+            let took = clock::now() - now;
+            self.shared.note_pass(took);
+            if !unfinished {
+                std::thread::sleep(self.config.tuning.tick.saturating_sub(took));
+            }
+        }
+    }
+
+    /// Does what there is to do, most urgent first, and says whether some had to be left.
+    fn pass(&mut self, now: Time, events: &Events) -> bool {
+        self.note_events(now, events);
+        self.read_trunks(now);
+        self.clients.read_admitted(now, &mut self.edge);
+        self.edge.tick(now);
+        self.write_trunks(now);
+        self.write_clients(now, Lane::Live);
+
+        self.write_clients(now, Lane::Resuming);
+        let budget = self.budget(Work::Accepting);
+        let mut unfinished = false;
+        for listener in &mut self.listeners {
+            unfinished |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);
+        }
+        unfinished |= self.clients.greet(now, &self.budget(Work::Greeting), &mut self.edge);
+        self.write_clients(now, Lane::Watching);
+        self.write_clients(now, Lane::Joining);
+        self.write_trunks(now);
+
+        unfinished || self.edge.has_backlog() || self.trunks.deadline() <= now
+    }
+
+    fn budget(&self, work: Work) -> Budget {
+        Budget::start(work, self.config.tuning.budgets)
+    }
+
+    fn note_events(&mut self, now: Time, events: &Events) {
+        for event in events {
+            match event.token().0 {
+                FIRST_TRUNK_TOKEN.. => _ = self.trunks.ready(event),
+                token @ FIRST_LISTENER_TOKEN.. => {
+                    self.listeners[token - FIRST_LISTENER_TOKEN].called = true;
+                }
+                _ => self.clients.ready(now, event, &mut self.edge),
+            }
+        }
+        let version = self.config.faults.version();
+        if std::mem::replace(&mut self.faults_version, version) != version {
+            self.clients.retry_all(now, &mut self.edge);
+        }
+    }
+
+    fn read_trunks(&mut self, now: Time) {
+        let mut garbled = None;
+        self.trunks.poll(now, |event| match event {
+            TrunkEvent::Up { node, .. } => self.edge.trunk_opened(now, node.id, node.cell),
+            TrunkEvent::Down { node, .. } => self.edge.trunk_closed(now, node),
+            TrunkEvent::Frame { link, node, body, .. } => {
+                if let Err(error) = self.edge.trunk_frame(now, node, body) {
+                    tracing::warn!(%node, %error, "closing the trunk to a host that makes no sense");
+                    self.edge.trunk_closed(now, node);
+                    garbled.get_or_insert_with(Vec::new).push(link);
+                }
+            }
+        });
+        garbled.into_iter().flatten().for_each(|link| self.trunks.close(link));
+    }
+
+    fn write_trunks(&mut self, now: Time) {
+        while let Some((node, effect)) = self.edge.poll_trunk(now, &mut self.out) {
+            let Some(link) = self.trunks.link_to(node, Purpose::Edge) else { continue };
+            match effect {
+                TrunkEffect::Send => self.trunks.send(link, &self.out),
+                TrunkEffect::Reset => self.trunks.close(link),
+            }
+        }
+        self.trunks.flush(now);
+    }
+
+    fn write_clients(&mut self, now: Time, lane: Lane) {
+        let budget = self.budget(Work::Writing(lane));
+        while let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) {
+            self.clients.deliver(now, delivery, &self.out, &mut self.edge);
+            if budget.is_spent() {
+                break;
+            }
+        }
+    }
+
+    /// Returns whether to go on.
+    fn chores(&mut self, now: Time) -> bool {
+        self.chores_due = now + CHORES_EVERY;
+        let version = self.config.keys.version();
+        if std::mem::replace(&mut self.keys_version, version) != version {
+            self.edge.set_keys(self.config.keys.tickets());
+        }
+        self.edge.set_unix_s(clock::unix_s());
+        self.edge.set_short_of_memory(self.clients.is_short_of_memory());
+        self.clients.end_lingering(now, &mut self.edge);
+        self.trunks.dial_cells(self.edge.cells().skip(1));
+        self.shared.report(self.edge.stats(), self.edge.cells().skip(1).collect());
+        match self.shared.take_order() {
+            Some(Order::Drain(edges)) => self.edge.drain(edges),
+            Some(Order::Stop) => return false,
+            None => {}
+        }
+        true
+    }
+}
