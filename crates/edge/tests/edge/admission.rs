@@ -1,0 +1,105 @@
+use crate::rig::*;
+
+fn byes<const N: usize>(rig: &mut Rig, clients: [usize; N]) -> [Option<Farewell>; N] {
+    rig.wait_ms(100);
+    clients.map(|client| rig.clients[client].bye())
+}
+
+#[test]
+fn each_bad_hello_is_told_why() {
+    let mut rig = Rig::new();
+    let [forged, future, rude, huge] = [(); 4].map(|()| rig.connect());
+    let hello = |version| ClientMessage::Hello { version, ticket: "AAAA", start: Start::Turn(0) };
+    rig.says(forged, &hello(VERSION));
+    rig.says(future, &hello(VERSION + 1));
+    rig.acts(rude, input(1));
+    rig.edge.receive(rig.now, ConnId(huge), &[0xff, 0x10]);
+    let lost = rig.hello(MatchId::new(CellId(0), GROUP, 2), Grant::Seat(Seat(0)), Start::Turn(0));
+    let ninth = rig.player(8, 0);
+    rig.edge.set_unix_s(1000);
+    let expired = rig.player(0, 0);
+
+    use Farewell::*;
+    assert_eq!(
+        byes(&mut rig, [forged, future, rude, huge, lost, ninth, expired]),
+        [BadTicket, BadVersion, Malformed, Malformed, NoSuchMatch, BadTicket, ExpiredTicket]
+            .map(Some)
+    );
+}
+
+#[test]
+fn a_spectator_cannot_act() {
+    let mut rig = Rig::new();
+    let viewer = rig.spectator(Start::Turn(0));
+    rig.acts(viewer, Action::Report { turn: 0, hash: 1.into() });
+    assert_eq!(byes(&mut rig, [viewer]), [Some(Farewell::Malformed)]);
+    assert_eq!(rig.hosts[0].actions(), []);
+}
+
+#[test]
+fn a_ticket_is_good_for_one_connection_at_a_time() {
+    let mut rig = Rig::new();
+    let view = |rig: &mut Rig| rig.hello(room(), Grant::View { serial: 1 }, Start::Turn(0));
+    let clients = [rig.player(0, 0), rig.player(0, 0), view(&mut rig), view(&mut rig)];
+    rig.acts(clients[0], input(1));
+    let displaced = Some(Farewell::Displaced);
+    assert_eq!(byes(&mut rig, clients), [displaced, None, displaced, None]);
+    assert_eq!(rig.hosts[0].actions(), []);
+}
+
+#[test]
+fn strangers_are_limited_in_number_and_time() {
+    let mut rig = Rig::with(Settings { unticketed_max: 2, ..Settings::default() });
+    let strangers = [(); 3].map(|()| rig.connect());
+    assert_eq!(byes(&mut rig, strangers), [Some(Farewell::Overloaded), None, None]);
+    rig.wait_ms(5000);
+    assert_eq!(byes(&mut rig, strangers)[1..], [Some(Farewell::TimedOut); 2]);
+}
+
+#[test]
+fn a_silent_player_is_timed_out_but_a_spectator_is_not() {
+    let mut rig = Rig::new();
+    let clients = [rig.player(0, 0), rig.player(1, 0), rig.spectator(Start::Turn(0))];
+    for token in 0..4 {
+        rig.play(50);
+        rig.says(clients[1], &ClientMessage::Ping { token });
+    }
+    assert_eq!(byes(&mut rig, clients), [Some(Farewell::TimedOut), None, None]);
+}
+
+#[test]
+fn a_full_edge_turns_spectators_away_first_and_then_out() {
+    let mut rig = Rig::with(Settings { clients_max: 4, ..Settings::default() });
+    let viewers = [(); 4].map(|()| rig.spectator(Start::Turn(0)));
+    let full = Some(Farewell::Overloaded);
+    assert_eq!(byes(&mut rig, viewers), [None, None, None, full]);
+    let players = [0, 1].map(|seat| rig.player(seat, 0));
+    assert_eq!(byes(&mut rig, viewers), [None, None, full, full]);
+    let more = [2, 3, 4].map(|seat| rig.player(seat, 0));
+    assert_eq!((byes(&mut rig, players), byes(&mut rig, more)), ([None; 2], [None, None, full]));
+}
+
+#[test]
+fn a_draining_edge_asks_clients_to_move_and_serves_them_meanwhile() {
+    let mut rig = Rig::new();
+    let player = rig.player(0, 0);
+    rig.wait_ms(20);
+    rig.edge.drain(Vec::new());
+    rig.play(2);
+    let late = rig.player(1, 0);
+    assert_eq!(byes(&mut rig, [player, late]), [None, Some(Farewell::Unreachable)]);
+    assert!(rig.clients[player].messages().contains(&ServerMessage::Move { edges: Vec::new() }));
+    assert_eq!(rig.clients[player].turns(), [0, 1]);
+}
+
+#[test]
+fn another_cell_is_wanted_only_while_its_matches_are() {
+    let mut rig = Rig::new();
+    rig.hello(MatchId::new(CellId(5), GROUP, 1), Grant::View { serial: 0 }, Start::Turn(0));
+    rig.wait_ms(100);
+    assert_eq!(rig.edge.cells().collect::<Vec<_>>(), [CellId(0), CellId(5)]);
+    // A group of this cell with the same name is no leader of that match.
+    assert_eq!(rig.hosts[0].count(|message| matches!(message, ToHost::Open { .. })), 0);
+    rig.wait_ms(40_000);
+    assert_eq!(rig.edge.cells().count(), 1);
+}

@@ -1,0 +1,135 @@
+use crate::rig::*;
+
+fn playing() -> (Rig, usize) {
+    let mut rig = Rig::new();
+    let player = rig.player(0, 0);
+    rig.wait_ms(20);
+    rig.play(3);
+    (rig, player)
+}
+
+#[test]
+fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
+    let (mut rig, player) = playing();
+    let report = |turn| Action::Report { turn, hash: 9.into() };
+    rig.acts(player, Action::Ready);
+    rig.acts(player, report(1));
+    rig.play(20);
+    (1..=2).for_each(|seq| rig.acts(player, input(seq)));
+    rig.acts(player, report(20));
+    rig.save_input(0, 1);
+    rig.hosts[0].silent = true;
+    rig.acts(player, input(3));
+    rig.acts(player, Action::Leave);
+    rig.wait_ms(600);
+    rig.elect(1);
+    rig.wait_ms(20);
+
+    let resent = [Action::Ready, input(2), input(3), report(20), Action::Leave];
+    assert_eq!(rig.hosts[1].actions(), resent);
+    let first = Some(Epoch { term: 1, count: 0 });
+    let has_first = |m: &ToHost| matches!(m, ToHost::Attach { epoch, .. } if *epoch == first);
+    assert_eq!(rig.hosts[1].count(has_first), 1);
+}
+
+#[test]
+fn a_client_sits_out_an_election_and_misses_no_turn() {
+    let (mut rig, player) = playing();
+    rig.hosts[0].silent = true;
+    rig.save_empty(2);
+    rig.wait_ms(900);
+    rig.elect(1);
+    rig.wait_ms(20);
+    rig.play(20);
+
+    let client = &rig.clients[player];
+    assert_eq!((client.turns(), client.bye()), (run(0..25), None));
+    let ServerMessage::Welcome(welcome) = &client.messages()[0] else { panic!("no Welcome") };
+    let longest = client.writes.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(longest.as_millis() + 100 <= welcome.silence_ms.into(), "silent for {longest:?}");
+}
+
+#[test]
+fn a_granted_wish_is_not_made_again() {
+    let (mut rig, player) = playing();
+    rig.acts(player, Action::WantPause(true));
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert_eq!(rig.hosts[1].actions(), [Action::WantPause(true)]);
+
+    rig.save(|turn| turn.event(Event::Paused));
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert_eq!(rig.hosts[1].actions().len(), 1);
+}
+
+#[test]
+fn a_deposed_leader_is_not_believed() {
+    let (mut rig, player) = playing();
+    let old_feed = rig.hosts[0].feed.unwrap();
+    rig.elect(1);
+    rig.wait_ms(20);
+    rig.host_says(0, &ToEdge::Leads { group: GROUP, term: 1 });
+    rig.host_says(0, &ToEdge::Displaced { feed: old_feed, seat: Seat(0), conn: 0 });
+    rig.acts(player, input(1));
+    rig.wait_ms(20);
+    assert_eq!((rig.hosts[0].actions().len(), rig.hosts[1].actions().len()), (0, 1));
+    assert_eq!(rig.clients[player].bye(), None);
+}
+
+#[test]
+fn a_reopened_trunk_gets_its_feeds_back_in_the_same_term() {
+    let (mut rig, player) = playing();
+    rig.edge.trunk_closed(rig.now, node(0));
+    rig.acts(player, input(1));
+    rig.edge.trunk_opened(rig.now, node(0), CellId(0));
+    rig.host_says(0, &ToEdge::Leads { group: GROUP, term: 1 });
+    rig.wait_ms(20);
+    assert_eq!(rig.hosts[0].actions(), [input(1)]);
+}
+
+#[test]
+fn a_leader_that_said_no_is_asked_again() {
+    let (mut rig, player) = playing();
+    let feed = rig.hosts[0].feed.take().unwrap();
+    rig.host_says(0, &ToEdge::Closed { feed, why: Closure::NotLeader { hint: None } });
+    rig.play(15);
+    assert_eq!(rig.clients[player].turns(), run(0..18));
+}
+
+#[test]
+fn clients_are_sent_elsewhere_when_no_leader_comes() {
+    let (mut rig, player) = playing();
+    rig.hosts[0].silent = true;
+    rig.wait_ms(1400);
+    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
+}
+
+#[test]
+fn hearing_of_a_leader_that_cannot_hear_the_edge_buys_no_time() {
+    let (mut rig, player) = playing();
+    rig.hosts[0].silent = true;
+    rig.wait_ms(1000);
+    rig.elect(0);
+    rig.wait_ms(400);
+    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
+}
+
+#[test]
+fn an_edge_cut_off_with_its_host_says_so_sooner_and_admits_nobody() {
+    let (mut rig, player) = playing();
+    (rig.hosts[0].cut_off, rig.hosts[1].silent) = (true, true);
+    rig.wait_ms(750);
+    let late = rig.player(1, 0);
+    rig.wait_ms(5);
+    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
+    assert_eq!(rig.clients[late].bye(), Some(Farewell::Unreachable));
+}
+
+#[test]
+fn an_edge_that_was_itself_frozen_blames_nobody() {
+    let (mut rig, player) = playing();
+    rig.now += std::time::Duration::from_secs(5);
+    rig.play(20);
+    assert_eq!((rig.clients[player].turns(), rig.clients[player].bye()), (run(0..23), None));
+}

@@ -1,0 +1,9 @@
+//! The edge's behaviour, told as short stories against scripted hosts.
+
+mod admission;
+mod failover;
+mod garbage;
+mod inputs;
+mod rig;
+mod spectators;
+mod streams;

@@ -1,0 +1,99 @@
+use crate::rig::*;
+
+const NEWEST: Start = Start::Snapshot { before: TurnNumber::MAX };
+
+fn delayed(turns: usize) -> Rig {
+    let mut rig = Rig::new();
+    rig.spec.spectator_delay_turns = 100;
+    rig.save_empty(turns);
+    rig
+}
+
+#[test]
+fn the_delay_holds_whatever_is_asked_for_until_the_match_ends() {
+    let mut rig = delayed(300);
+    rig.hosts[0].snapshot = Some((250, vec![1; 1000]));
+    let player = rig.hello(room(), Grant::Seat(Seat(0)), NEWEST);
+    rig.wait_ms(100);
+    let viewers = [Start::Turn(0), Start::Turn(290), NEWEST].map(|start| rig.spectator(start));
+    rig.play(10);
+    rig.wait_ms(200);
+    assert_eq!(rig.clients[player].turns(), run(251..310));
+    assert_eq!(viewers.map(|v| rig.clients[v].turns()), [run(0..210), vec![], run(0..210)]);
+    assert_eq!(rig.clients[viewers[2]].snapshot(), []);
+
+    rig.save(|turn| turn.event(Event::Ended { hashes: Vec::new() }));
+    rig.wait_ms(300);
+    assert_eq!(viewers.map(|v| rig.clients[v].turns()), [run(0..311), run(290..311), run(0..311)]);
+}
+
+#[test]
+fn a_snapshot_just_inside_the_delay_is_not_shared_with_a_spectator() {
+    let mut rig = Rig::new();
+    rig.spec.spectator_delay_turns = 10;
+    rig.save_empty(300);
+    rig.hosts[0].snapshot = Some((290, vec![1; 1000]));
+    let (player, viewer) = (rig.hello(room(), Grant::Seat(Seat(0)), NEWEST), rig.spectator(NEWEST));
+    rig.wait_ms(100);
+    assert_eq!([player, viewer].map(|client| rig.clients[client].snapshot().len()), [1000, 0]);
+}
+
+#[test]
+fn a_crowd_costs_the_host_what_one_spectator_does() {
+    let asked = |crowd: usize| {
+        let mut rig = delayed(1000);
+        let packed: Vec<u8> = (0..100_000).map(|i| (i % 251) as u8).collect();
+        rig.hosts[0].snapshot = Some((600, packed.clone()));
+        let viewers: Vec<usize> = (0..crowd).map(|_| rig.spectator(NEWEST)).collect();
+        rig.wait_ms(100);
+        rig.play(300);
+        rig.wait_ms(200);
+        for client in viewers.into_iter().map(|viewer| &rig.clients[viewer]) {
+            assert!(client.snapshot() == packed && client.turns() == run(601..1200));
+        }
+        rig.hosts[0].count(|message| *message != ToHost::Ping)
+    };
+    // Open, FindSnapshot, three parts, and the four pages before the feed opened.
+    assert_eq!((asked(1), asked(50)), (9, 9));
+}
+
+#[test]
+fn parts_of_a_snapshot_from_two_leaders_are_never_joined() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].snapshot = Some((600, vec![1; 100_000]));
+    rig.hosts[1].snapshot = Some((600, vec![2; 100_000]));
+    rig.hosts[0].parts_left = Some(2);
+    let viewer = rig.spectator(NEWEST);
+    rig.wait_ms(400);
+    rig.elect(1);
+    rig.wait_ms(200);
+    assert!(rig.clients[viewer].snapshot() == [2; 100_000]);
+}
+
+#[test]
+fn a_snapshot_that_the_host_has_lost_gives_way_to_the_seed() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));
+    let viewer = rig.spectator(NEWEST);
+    while rig.hosts[0].count(|m| matches!(m, ToHost::FindSnapshot { .. })) == 0 {
+        rig.wait_ms(5);
+    }
+    rig.hosts[0].snapshot = None;
+    rig.wait_ms(500);
+    assert_eq!(
+        (rig.clients[viewer].snapshot(), rig.clients[viewer].turns()),
+        (vec![], run(0..900))
+    );
+}
+
+#[test]
+fn turns_go_in_batches_that_keep_none_waiting_long() {
+    let mut rig = Rig::new();
+    let viewer = rig.spectator(Start::Turn(0));
+    rig.wait_ms(35);
+    for saved in 1..=100 {
+        rig.play(1);
+        assert!(rig.clients[viewer].turns().len() + 1 >= saved);
+    }
+    assert!(rig.clients[viewer].writes.len() <= 55, "{}", rig.clients[viewer].writes.len());
+}
