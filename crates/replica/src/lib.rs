@@ -1,7 +1,34 @@
-//! A host's core.
+//! A host's core: its groups, their rooms' pace, recovery after a restart, and placement.
+//!
+//! It does no I/O and reads no clock, so the server and the simulator drive the same code. Start at
+//! [`Host`]. Consensus is the `raft` crate's; what is ours is when to hold an election
+//! (`election`), when a replica may take part at all (`recovery`), and what a leader does (`leader`).
 
+mod cache;
 mod call;
+mod cell;
+mod command;
+mod consensus;
+mod context;
+mod election;
+mod group;
+mod history;
+mod host;
 mod interface;
+mod leader;
+mod log;
+mod members;
+mod outbox;
+mod pace;
+mod placement;
+mod recovery;
+mod sealing;
+mod segments;
+mod state;
+mod wal;
+mod wire;
 
 pub use call::*;
+pub use host::Host;
 pub use interface::*;
+pub use wal::Restored;

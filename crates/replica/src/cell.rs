@@ -1,0 +1,189 @@
+//! What this host knows of the others in its cell. All of it is gossip, and none of it decides what
+//! is saved: it only says where to place things and whom to ask.
+
+use crate::outbox::Outbox;
+use crate::wire::PeerMessage;
+use crate::{Config, Health, HostView, Member};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub const STATUS_EVERY: Duration = Duration::from_millis(100);
+pub const SILENT_AFTER: Duration = Duration::from_millis(450);
+
+/// A host that has only just come back is given no work: it may be about to fail again.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub draining: bool,
+    pub ailing: bool,
+    pub full: bool,
+    pub rooms_led: u32,
+    pub rooms_held: u32,
+    pub groups_recovering: u32,
+    pub groups_leaderless: u32,
+    pub directory: Option<GroupId>,
+}
+
+pub struct Peer {
+    pub member: Member,
+    pub status: Status,
+    /// When it was last heard, or else when it joined the roster.
+    heard: Time,
+    ever_heard: bool,
+    troubled: Time,
+}
+
+pub struct Cell {
+    pub me: NodeId,
+    replace_after: Duration,
+    /// This host too.
+    hosts: BTreeMap<NodeId, Peer>,
+    leaders: BTreeMap<GroupId, (u64, NodeId)>,
+    given_up: BTreeSet<NodeId>,
+    lost: BTreeSet<NodeId>,
+    /// If two were ever founded, everyone settles on the lower.
+    pub directory: Option<GroupId>,
+}
+
+impl Cell {
+    pub fn new(config: &Config) -> Cell {
+        Cell {
+            me: config.id,
+            replace_after: config.replace_after,
+            hosts: BTreeMap::new(),
+            leaders: BTreeMap::new(),
+            given_up: BTreeSet::new(),
+            lost: BTreeSet::new(),
+            directory: None,
+        }
+    }
+
+    pub fn set_roster(&mut self, now: Time, roster: Vec<Member>) {
+        let mut known = std::mem::take(&mut self.hosts);
+        for member in roster {
+            let peer = match known.remove(&member.id) {
+                Some(peer) => Peer { member, ..peer },
+                None => {
+                    let status = Status::default();
+                    Peer { member, status, heard: now, ever_heard: false, troubled: now }
+                }
+            };
+            self.hosts.insert(peer.member.id, peer);
+        }
+    }
+
+    pub fn on_status(&mut self, now: Time, from: NodeId, status: Status) {
+        self.note_directory(status.directory);
+        let was_silent = self.is_silent(now, from);
+        if let Some(peer) = self.hosts.get_mut(&from) {
+            if was_silent || status.draining || status.ailing || status.groups_recovering > 0 {
+                peer.troubled = now;
+            }
+            (peer.status, peer.heard, peer.ever_heard) = (status, now, true);
+            // The operator's word was about a host that would never be heard again.
+            self.lost.remove(&from);
+        }
+    }
+
+    pub fn note_directory(&mut self, directory: Option<GroupId>) {
+        self.directory = self.directory.into_iter().chain(directory).min();
+    }
+
+    pub fn note_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {
+        let known = self.leaders.entry(group).or_insert((term, leader));
+        *known = (term, leader).max(*known);
+    }
+
+    /// The last host known to lead this group, whatever has become of it.
+    pub fn last_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.leaders.get(&group).map(|known| known.1)
+    }
+
+    pub fn broadcast(&self, out: &mut Outbox, message: &PeerMessage) {
+        self.others().for_each(|peer| out.peer(peer, message));
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.hosts.iter().map(|(&id, peer)| (id, peer))
+    }
+
+    pub fn get(&self, host: NodeId) -> Option<&Peer> {
+        self.hosts.get(&host)
+    }
+
+    pub fn get_mut(&mut self, host: NodeId) -> Option<&mut Peer> {
+        self.hosts.get_mut(&host)
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.hosts.keys().copied().filter(|&host| host != self.me)
+    }
+
+    pub fn is_silent(&self, now: Time, host: NodeId) -> bool {
+        self.get(host).is_none_or(|peer| !peer.ever_heard || now - peer.heard > SILENT_AFTER)
+    }
+
+    /// Unlike `!is_silent`, true of a host that has not yet had the time to be heard.
+    pub fn may_be_alive(&self, now: Time, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| now - peer.heard <= SILENT_AFTER)
+    }
+
+    pub fn is_connected(&self, now: Time) -> bool {
+        self.others().any(|host| !self.is_silent(now, host))
+    }
+
+    pub fn health(&self, now: Time, host: NodeId) -> Health {
+        let Some(peer) = self.get(host) else { return Health::GivenUp };
+        if self.given_up.contains(&host) || now - peer.heard > self.replace_after {
+            Health::GivenUp
+        } else if self.is_silent(now, host) {
+            Health::Silent
+        } else if peer.status.draining {
+            Health::Draining
+        } else if peer.status.ailing {
+            Health::Ailing
+        } else {
+            Health::Up
+        }
+    }
+
+    pub fn is_settled(&self, now: Time, host: NodeId) -> bool {
+        let calm = self.get(host).is_some_and(|peer| now - peer.troubled >= SETTLED_AFTER);
+        calm && self.health(now, host) == Health::Up
+    }
+
+    /// Whether every group of the cell must by now have been heard of.
+    pub fn knows_every_group(&self, now: Time) -> bool {
+        self.hosts().all(|(host, peer)| {
+            let gone = self.health(now, host) == Health::GivenUp;
+            gone || self.is_settled(now, host) && peer.status.groups_leaderless == 0
+        })
+    }
+
+    pub fn give_up(&mut self, host: NodeId, given_up: bool) {
+        if given_up {
+            self.given_up.insert(host);
+        } else {
+            self.given_up.remove(&host);
+        }
+    }
+
+    pub fn accept_loss(&mut self, host: NodeId) {
+        self.lost.insert(host);
+    }
+
+    pub fn is_lost(&self, host: NodeId) -> bool {
+        self.lost.contains(&host)
+    }
+
+    pub fn views(&self, now: Time) -> Vec<HostView> {
+        let view = |(id, peer): (NodeId, &Peer)| {
+            let Status { rooms_led, rooms_held, groups_recovering, .. } = peer.status;
+            HostView { id, health: self.health(now, id), rooms_led, rooms_held, groups_recovering }
+        };
+        self.hosts().map(view).collect()
+    }
+}

@@ -1,0 +1,103 @@
+//! What all the groups of a host share.
+
+use crate::cache::Cache;
+use crate::cell::Cell;
+use crate::leader::{Feeds, Pending};
+use crate::outbox::Outbox;
+use crate::pace::Spacer;
+use crate::segments::Segments;
+use crate::wal::Wal;
+use crate::{Block, Config, Health, SegmentId, SegmentNumber, Stats};
+use bytes::Bytes;
+use fastrand::Rng;
+use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::{MatchId, NodeId, Time, TurnNumber};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// Blocks read from segments, so that paging through one does not read it again and again.
+const BLOCK_CACHE_BYTES: usize = 32 << 20;
+
+/// A sync that takes this long marks the disk as slow; a healthy one takes a few milliseconds.
+const SLOW_SYNC: Duration = Duration::from_millis(300);
+
+/// And the mark stays for this long, since a slow disk looks well just after each sync.
+const AILING_FOR: Duration = Duration::from_secs(1);
+
+/// Hosts that share a disk all stall together. This is time to hear of it before handing over.
+const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
+
+pub struct Context {
+    pub now: Time,
+    pub config: Config,
+    pub rng: Rng,
+    pub out: Outbox,
+    pub wal: Wal,
+    pub cell: Cell,
+    pub segments: Segments,
+    pub feeds: Feeds,
+    pub pending: Pending,
+    pub blocks: Cache<(MatchId, SegmentNumber), Block>,
+    pub snapshots: Cache<(MatchId, TurnNumber), (SnapshotHeader, Bytes)>,
+    pub spacer: Spacer,
+    pub stats: Stats,
+    /// The turns a second of all rooms led from here.
+    pub turns_per_s: u32,
+    /// The logs being borrowed right now.
+    pub borrowing: BTreeSet<ironfield_protocol::GroupId>,
+    pub next_handover: Time,
+    /// This process has just stalled. Until then, the silence of others proves nothing.
+    pub unsure_until: Time,
+    pub draining: bool,
+    /// Since when, and until when, the disk counts as bad.
+    ailing: Option<(Time, Time)>,
+}
+
+impl Context {
+    pub fn new(config: Config, segments: BTreeSet<SegmentId>, now: Time) -> Context {
+        Context {
+            now,
+            rng: Rng::with_seed(config.seed),
+            out: Outbox::default(),
+            wal: Wal::default(),
+            cell: Cell::new(&config),
+            segments: Segments::new(segments),
+            feeds: Feeds::default(),
+            pending: Pending::default(),
+            blocks: Cache::new(BLOCK_CACHE_BYTES),
+            snapshots: Cache::new(config.snapshot_cache_bytes),
+            spacer: Spacer::default(),
+            stats: Stats::default(),
+            turns_per_s: 0,
+            borrowing: BTreeSet::new(),
+            next_handover: now,
+            unsure_until: now,
+            draining: false,
+            ailing: None,
+            config,
+        }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.config.id
+    }
+
+    pub fn check_disk(&mut self) {
+        let now = self.now;
+        if self.wal.failing || now >= self.unsure_until && self.wal.stalled_for(now) >= SLOW_SYNC {
+            self.ailing = Some((self.ailing.map_or(now, |(since, _)| since), now + AILING_FOR));
+        }
+        self.ailing = self.ailing.filter(|&(_, until)| now < until);
+    }
+
+    pub fn is_ailing(&self) -> bool {
+        self.ailing.is_some()
+    }
+
+    /// Whether another host should lead in this one's place, if any can.
+    pub fn should_not_lead(&self) -> bool {
+        self.draining
+            || self.ailing.is_some_and(|(since, _)| self.now - since >= HAND_OVER_AFTER)
+            || self.cell.health(self.now, self.me()) == Health::GivenUp
+    }
+}

@@ -1,0 +1,159 @@
+//! A replica that takes part in its group: it saves entries, applies them, and may lead.
+
+use crate::command::Command;
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::leader::{Leader, Leading};
+use crate::log::{Ballot, Body, Checkpoint, Entry, Image, Log, Position};
+use crate::members::Members;
+use crate::sealing::Sealing;
+use crate::state::{Outcome, SavedTurn, State};
+use crate::wire::{self, RaftMessage};
+use crate::{GroupView, Role};
+use ironfield_protocol::{GroupId, NodeId, Time, frame};
+
+/// The most that one pass applies: about a millisecond's work, so catching up holds up no turn.
+const APPLY_BYTES_MAX: usize = 128 << 10;
+
+pub struct Group {
+    pub consensus: Consensus,
+    pub state: State,
+    pub sealing: Sealing,
+    applied: Position,
+    /// The size of the commands applied since the last `Seal`.
+    unsealed_bytes: usize,
+    /// Present once this replica leads and has applied everything from earlier terms.
+    leader: Option<Box<Leader>>,
+}
+
+impl Group {
+    /// A new group. The other members find out when they are asked for their vote, and recover it.
+    pub fn found(id: GroupId, members: Members, directory: bool, cx: &mut Context) -> Group {
+        let (at, state) = (Position { term: 1, index: 1 }, wire::encode(&State::default()).into());
+        let checkpoint = Checkpoint { at, members, directory, segments: Vec::new(), state };
+        let ballot = Ballot { term: at.term, vote: 0, commit: at.index };
+        let log = Log::from_image(Image { ballot, checkpoint, entries: Vec::new() });
+        let mut group = log.and_then(|log| Group::resume(id, log, cx)).expect("a sound first log");
+        group.consensus.campaign(cx);
+        group
+    }
+
+    /// `None` if the checkpoint cannot be read.
+    pub fn resume(id: GroupId, log: Log, cx: &mut Context) -> Option<Group> {
+        let state = frame::decode(&log.checkpoint.state).ok()?;
+        cx.cell.note_directory(log.checkpoint.directory.then_some(id));
+        Some(Group {
+            applied: log.checkpoint.at,
+            consensus: Consensus::new(id, log, cx),
+            state,
+            sealing: Sealing::default(),
+            unsealed_bytes: 0,
+            leader: None,
+        })
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        self.leader.as_deref()
+    }
+
+    pub fn leading<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
+        let Group { leader, consensus, state, .. } = self;
+        Some(Leading { leader: leader.as_mut()?, consensus, state, cx })
+    }
+
+    pub fn on_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Context) {
+        self.consensus.step(from, message, cx);
+        self.check_role(cx);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.consensus.flush(cx);
+        self.apply(cx);
+        self.sealing.tick(&mut self.consensus, &mut self.state, cx);
+        self.consensus.tick(cx);
+        self.check_role(cx);
+        let unsealed_bytes = self.unsealed_bytes;
+        if let Some(mut leading) = self.leading(cx) {
+            leading.tick(unsealed_bytes);
+        }
+        self.consensus.flush(cx);
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Time {
+        if self.can_apply() {
+            return cx.now;
+        }
+        let leader =
+            self.leader().map_or(Time::NEVER, |leader| leader.deadline(&self.consensus, cx));
+        leader.min(self.consensus.deadline(cx))
+    }
+
+    fn check_role(&mut self, cx: &mut Context) {
+        let term = Some(self.consensus.term()).filter(|_| self.consensus.is_leader());
+        if self.leader().is_some_and(|leader| Some(leader.term) != term) {
+            self.resign(cx);
+        }
+        if self.leader.is_none() && term == Some(self.applied.term) {
+            self.leader = Some(Box::new(Leader::new(&self.consensus, &self.state, cx)));
+        }
+    }
+
+    pub fn resign(&mut self, cx: &mut Context) {
+        if let Some(leader) = self.leader.take() {
+            leader.resign(self.consensus.leader().filter(|&next| next != cx.me()), cx);
+        }
+    }
+
+    fn can_apply(&self) -> bool {
+        self.applied.index < self.consensus.committed() && !self.sealing.is_backed_up()
+    }
+
+    fn apply(&mut self, cx: &mut Context) {
+        let mut bytes = 0;
+        while self.can_apply() && bytes < APPLY_BYTES_MAX {
+            let entry = self.consensus.log().get(self.applied.index + 1).cloned();
+            let Entry { at, body } = entry.expect("committed entries are in the log");
+            self.applied = at;
+            let outcome = match body {
+                Body::Members(change) => {
+                    self.consensus.apply_change(at.index, change);
+                    Outcome::Nothing
+                }
+                Body::Command(command) => {
+                    bytes += command.len();
+                    self.unsealed_bytes += command.len();
+                    frame::decode(&command)
+                        .map_or(Outcome::Nothing, |command| self.run(command, cx))
+                }
+            };
+            if let Some(mut leading) = self.leading(cx) {
+                leading.on_applied(at.index, &outcome);
+            }
+            if let Outcome::Sealed { number, blocks } = outcome {
+                self.unsealed_bytes = 0;
+                self.sealing.begin(at, (number, blocks), &self.consensus, &self.state, cx);
+            }
+        }
+    }
+
+    fn run(&mut self, command: Command, cx: &mut Context) -> Outcome {
+        self.state.apply(command, |slot, turn: SavedTurn| {
+            if let Some(leader) = &self.leader {
+                leader.publish(slot, &turn, cx);
+            }
+        })
+    }
+
+    pub fn view(&self, cx: &Context) -> GroupView {
+        let consensus = &self.consensus;
+        GroupView {
+            id: consensus.group,
+            role: if self.leader.is_some() { Role::Leader } else { Role::Follower },
+            leader: consensus.leader(),
+            term: consensus.term(),
+            replicas: consensus.members.all().collect(),
+            rooms: self.state.len() as u32,
+            waiting_for: self.leader().map_or(Vec::new(), |_| consensus.stragglers(cx).collect()),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Where one room's turns are: the newest in memory, the rest in its group's segments.
+
+use crate::{Block, SegmentNumber};
+use bytes::Bytes;
+use ironfield_protocol::{MatchId, TurnNumber, frame};
+use serde::{Deserialize, Serialize};
+
+/// A checkpoint is taken just after a seal, so it need only hold where the sealed turns are.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// Each segment with a block of this room, and that block's first turn: 1 KB an hour.
+    sealed: Vec<(SegmentNumber, TurnNumber)>,
+    open_first: TurnNumber,
+    /// The blocks of the last few of `sealed`, so that resuming players never wait for the disk.
+    #[serde(skip)]
+    recent: Vec<Block>,
+    /// Framed turns from `open_first` on.
+    #[serde(skip)]
+    open: Vec<u8>,
+    #[serde(skip)]
+    open_count: u32,
+}
+
+pub enum Found<'a> {
+    /// Framed turns, from the one asked for to the end of its block.
+    Memory(&'a [u8]),
+    Segment(SegmentNumber),
+}
+
+impl History {
+    pub fn len(&self) -> TurnNumber {
+        self.open_first + self.open_count
+    }
+
+    pub fn push(&mut self, turn: &[u8]) {
+        frame::put_bytes(&mut self.open, turn);
+        self.open_count += 1;
+    }
+
+    pub fn seal(&mut self, number: SegmentNumber, room: MatchId, reports: Bytes) -> Option<Block> {
+        if self.open.is_empty() && reports.is_empty() {
+            return None;
+        }
+        let turns = std::mem::take(&mut self.open).into_boxed_slice().into();
+        let count = std::mem::take(&mut self.open_count);
+        let block = Block { room, first: self.open_first, count, turns, reports };
+        self.sealed.push((number, self.open_first));
+        self.open_first += count;
+        self.recent.push(block.clone());
+        Some(block)
+    }
+
+    /// Lets go of the blocks of segments below `number`, which are on disk.
+    pub fn cool(&mut self, number: SegmentNumber) {
+        let stay = self.sealed.iter().rev().take_while(|sealed| sealed.0 >= number).count();
+        self.recent.drain(..self.recent.len().saturating_sub(stay));
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = SegmentNumber> + '_ {
+        self.sealed.iter().map(|sealed| sealed.0)
+    }
+
+    fn cold_blocks(&self) -> usize {
+        self.sealed.len() - self.recent.len()
+    }
+
+    /// The position in `sealed` of the block with this turn, or its length if the turn is unsealed.
+    fn block_of(&self, turn: TurnNumber) -> usize {
+        if turn >= self.open_first {
+            return self.sealed.len();
+        }
+        self.sealed.partition_point(|sealed| sealed.1 <= turn).saturating_sub(1)
+    }
+
+    pub fn find(&self, turn: TurnNumber) -> Found<'_> {
+        let block = self.block_of(turn);
+        match block.checked_sub(self.cold_blocks()).map(|warm| self.recent.get(warm)) {
+            None => Found::Segment(self.sealed[block].0),
+            Some(Some(block)) => Found::Memory(skip(&block.turns, turn - block.first)),
+            Some(None) => Found::Memory(skip(&self.open, turn.saturating_sub(self.open_first))),
+        }
+    }
+
+    /// Every block from the one with this turn on: those on disk only, then those in memory.
+    pub fn blocks_from(&self, turn: TurnNumber) -> (Vec<SegmentNumber>, &[Block]) {
+        let (first, cold) = (self.block_of(turn), self.cold_blocks());
+        let segments = self.segments().take(cold).skip(first).collect();
+        (segments, &self.recent[first.saturating_sub(cold)..])
+    }
+
+    pub fn unsealed(&self) -> &[u8] {
+        &self.open
+    }
+}
+
+/// What is left of framed turns after the first `count`.
+pub fn skip(mut turns: &[u8], count: u32) -> &[u8] {
+    for _ in 0..count {
+        if !matches!(frame::take(&mut turns, usize::MAX), Ok(Some(_))) {
+            return &[];
+        }
+    }
+    turns
+}
+
+/// The first whole frames of `turns` that come to `bytes` or just over.
+pub fn page(turns: &[u8], bytes: usize) -> &[u8] {
+    let mut rest = turns;
+    while turns.len() - rest.len() < bytes
+        && matches!(frame::take(&mut rest, usize::MAX), Ok(Some(_)))
+    {}
+    &turns[..turns.len() - rest.len()]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn first_byte(history: &History, turn: TurnNumber) -> Result<u8, SegmentNumber> {
+        match history.find(turn) {
+            Found::Memory(turns) => Ok(frame::each(turns).next().unwrap().unwrap()[0]),
+            Found::Segment(number) => Err(number),
+        }
+    }
+
+    #[test]
+    fn a_turn_is_found_before_and_after_it_leaves_memory() {
+        let (mut history, room) = (History::default(), MatchId::default());
+        (0..3).for_each(|turn| history.push(&[turn]));
+        history.seal(4, room, Bytes::new());
+        history.seal(5, room, "only reports".into());
+        (3..5).for_each(|turn| history.push(&[turn]));
+        history.seal(7, room, Bytes::new());
+        history.push(&[5]);
+        let all = |history: &History| (0..6).map(|n| first_byte(history, n)).collect::<Vec<_>>();
+
+        assert_eq!(all(&history), [Ok(0), Ok(1), Ok(2), Ok(3), Ok(4), Ok(5)]);
+        history.cool(6);
+        assert_eq!(all(&history), [Err(4), Err(4), Err(4), Ok(3), Ok(4), Ok(5)]);
+        assert_eq!(history.blocks_from(1).0, [4, 5]);
+        history.cool(8);
+        assert_eq!(all(&history), [Err(4), Err(4), Err(4), Err(7), Err(7), Ok(5)]);
+    }
+}

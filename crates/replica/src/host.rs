@@ -1,0 +1,92 @@
+//! One host: it routes each input to the replica that it is for, and wakes replicas when they are due.
+
+mod api;
+mod edges;
+mod jobs;
+mod peers;
+mod replicas;
+mod routine;
+
+use crate::context::Context;
+use crate::recovery::Recovery;
+use crate::{Config, Effect, Input, Restored, Stats};
+use api::Allocations;
+use ironfield_protocol::Time;
+use replicas::{Replica, Replicas};
+use routine::Routine;
+use std::time::Duration;
+
+/// The routine runs every 100 ms, so a gap this long means that this process was not running.
+const STALL: Duration = Duration::from_millis(200);
+
+/// After a stall, the time that peers get to be heard before anything is concluded from silence.
+const AFTER_STALL: Duration = Duration::from_millis(150);
+
+pub struct Host {
+    cx: Context,
+    replicas: Replicas,
+    allocations: Allocations,
+    routine: Routine,
+    last_tick: Time,
+}
+
+impl Host {
+    pub fn new(config: Config, restored: Restored, now: Time) -> Host {
+        let mut cx = Context::new(config, restored.segments, now);
+        let mut replicas = Replicas::default();
+        for (group, log) in restored.logs {
+            // Written out again at once, so that the old files, whatever their state, can go.
+            cx.wal.base(now, group, &log);
+            cx.cell.note_directory(log.checkpoint.directory.then_some(group));
+            replicas.insert(group, Replica::Recovering(Recovery::new(group, Some(log), &mut cx)));
+        }
+        let (allocations, routine) = (Allocations::default(), Routine::new(now));
+        Host { cx, replicas, allocations, routine, last_tick: now }
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        self.cx.now = now;
+        match input {
+            Input::Peer { from, frame } => self.on_peer(from, frame),
+            Input::PeerClosed(peer) => {
+                self.replicas.each_active(|group| group.consensus.on_peer_closed(peer, now));
+            }
+            Input::EdgeOpened(edge) => self.on_edge_opened(edge),
+            Input::Edge { from, frame } => self.on_edge(from, frame),
+            Input::EdgeClosed(edge) => self.on_edge_closed(edge),
+            Input::Logged(batch) => self.cx.wal.on_logged(batch, &mut self.replicas.woken),
+            Input::DiskFailing(failing) => self.cx.wal.failing = failing,
+            Input::SegmentDamaged(id) => self.on_segment_damaged(id),
+            Input::Done(done) => self.on_done(done),
+            Input::Call(id, call) => self.on_call(id, call),
+            Input::Roster(roster) => self.cx.cell.set_roster(now, roster),
+        }
+    }
+
+    /// `now` must be read after the last `handle`: it is taken as the moment when turns close.
+    pub fn tick(&mut self, now: Time) {
+        self.cx.now = now;
+        if now - std::mem::replace(&mut self.last_tick, now) > STALL {
+            self.cx.unsure_until = now + AFTER_STALL;
+        }
+        self.cx.check_disk();
+        self.tick_routine();
+        self.replicas.tick(&mut self.cx);
+        self.allocate();
+        self.cx.segments.tick(now, &self.cx.cell, &mut self.cx.out);
+        self.cx.wal.flush(now, &mut self.cx.out);
+    }
+
+    pub fn poll(&mut self) -> Option<Effect> {
+        self.cx.out.pop()
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.replicas.next_deadline(self.cx.now).min(self.routine.next_deadline())
+    }
+
+    /// Levels are as of the last 100 ms.
+    pub fn stats(&self) -> Stats {
+        self.cx.stats
+    }
+}

@@ -1,0 +1,206 @@
+//! The API's calls on the host as a whole, and finding a place for each new match.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::group::Group;
+use crate::{Call, CallId, GroupView, Overview, Refusal, Reply, Role, placement};
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::{GroupId, MatchId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Founding a group takes a few syncs. One that takes this long has lost a member.
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(1);
+const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
+const ALLOCATIONS_MAX: usize = 4096;
+const FOUNDING_MAX: usize = 32;
+const LIST_MAX: usize = 1000;
+
+/// Calls that wait for a group with a free place.
+#[derive(Default)]
+pub struct Allocations {
+    waiting: VecDeque<(CallId, Time)>,
+    founding: Vec<(GroupId, Time)>,
+}
+
+impl Host {
+    pub(super) fn on_call(&mut self, id: CallId, call: Call) {
+        let cx = &mut self.cx;
+        let reply = match call {
+            Call::Place => placement::leader(&mut cx.cell, cx.now, &mut cx.rng).map(Reply::Host),
+            Call::Allocate if self.allocations.waiting.len() >= ALLOCATIONS_MAX => {
+                Err(Refusal::Full)
+            }
+            Call::Allocate => {
+                return self.allocations.waiting.push_back((id, cx.now + ALLOCATION_TIMEOUT));
+            }
+            Call::Claim { .. } => match cx.cell.directory {
+                Some(directory) => return self.call_group(directory, id, call),
+                None => Err(Refusal::Unavailable),
+            },
+            Call::Create { id: room, .. }
+            | Call::Preload { id: room, .. }
+            | Call::Inspect(room)
+            | Call::End(room)
+            | Call::Recording(room) => return self.call_group(room.group(), id, call),
+            Call::List { after, search, limit } => {
+                Ok(Reply::Matches(self.list(after, &search, limit)))
+            }
+            Call::Overview => Ok(Reply::Overview(self.overview())),
+            Call::Drain(draining) => {
+                cx.draining = draining;
+                Ok(Reply::Done)
+            }
+            Call::GiveUp { host, given_up } => {
+                cx.cell.give_up(host, given_up);
+                Ok(Reply::Done)
+            }
+            Call::AcceptLoss(host) if !cx.cell.is_silent(cx.now, host) => {
+                Err(Refusal::Invalid(format!("host {host} is not lost: it is running")))
+            }
+            Call::AcceptLoss(host) => {
+                cx.cell.accept_loss(host);
+                cx.cell.give_up(host, true);
+                Ok(Reply::Done)
+            }
+        };
+        self.cx.out.reply(id, reply);
+    }
+
+    fn call_group(&mut self, group: GroupId, id: CallId, call: Call) {
+        let cx = &mut self.cx;
+        let is_held = self.replicas.wake(group).is_some();
+        if let Some(mut leading) = self.replicas.leading(group, cx) {
+            return leading.on_call(id, call);
+        }
+        let hint = cx.cell.last_leader(group);
+        // The group of an id being created exists, though word of it may still be on its way.
+        let may_be_bogus = matches!(call, Call::Inspect(_) | Call::End(_) | Call::Recording(_));
+        let refusal =
+            if may_be_bogus && !is_held && hint.is_none() && cx.cell.knows_every_group(cx.now) {
+                Refusal::NoSuchMatch
+            } else {
+                Refusal::NotLeader {
+                    hint: hint.filter(|&host| host != cx.me() && !cx.cell.is_silent(cx.now, host)),
+                }
+            };
+        cx.out.reply(id, Err(refusal));
+    }
+
+    pub(super) fn allocate(&mut self) {
+        while let Some(&(call, until)) = self.allocations.waiting.front() {
+            let open = self.fullest_open_group();
+            let reply = if self.is_full() {
+                Err(Refusal::Full)
+            } else if self.cx.should_not_lead() || self.cx.now >= until {
+                Err(Refusal::Unavailable)
+            } else if let Some(mut leading) =
+                open.and_then(|id| self.replicas.leading(id, &mut self.cx))
+            {
+                Ok(Reply::Id(leading.allocate()))
+            } else if self.found_enough_groups() {
+                return;
+            } else {
+                Err(Refusal::Unavailable)
+            };
+            self.allocations.waiting.pop_front();
+            self.cx.out.reply(call, reply);
+        }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        let stats = &self.cx.stats;
+        self.cx.wal.failing
+            || (stats.rooms_led + stats.rooms_followed) as usize >= self.cx.config.rooms_max
+    }
+
+    /// Groups for rooms that belong here. Others are only led here while their home host is away.
+    fn home_groups(&self) -> impl Iterator<Item = &Group> {
+        self.replicas.active().filter(|group| {
+            let consensus = &group.consensus;
+            consensus.members.home() == Some(self.cx.me()) && !consensus.log().checkpoint.directory
+        })
+    }
+
+    /// Filling one group before the next keeps entries, and so wake-ups and syncs, few.
+    fn fullest_open_group(&self) -> Option<GroupId> {
+        let cell = &self.cx.cell;
+        let is_full = |host| cell.get(host).is_some_and(|peer| peer.status.full);
+        let open = self.home_groups().filter_map(|group| {
+            let load = group.leader()?.load();
+            let is_open = load < self.cx.config.rooms_per_group
+                && !group.consensus.members.all().any(is_full);
+            is_open.then_some((load, group.consensus.group))
+        });
+        open.max().map(|(_, group)| group)
+    }
+
+    /// False if no group is on its way, and none can be founded.
+    fn found_enough_groups(&mut self) -> bool {
+        let (now, replicas) = (self.cx.now, &self.replicas);
+        let is_led = |id| {
+            replicas.get(id).and_then(Replica::active).is_some_and(|group| group.leader().is_some())
+        };
+        self.allocations.founding.retain(|&(id, until)| now < until && !is_led(id));
+        let wanted = self.allocations.waiting.len().div_ceil(self.cx.config.rooms_per_group.max(1));
+        while self.allocations.founding.len() < wanted.min(FOUNDING_MAX)
+            && let Some(id) = self.found_group(false)
+        {
+            self.allocations.founding.push((id, now + FOUNDING_TIMEOUT));
+        }
+        !self.allocations.founding.is_empty()
+    }
+
+    pub(super) fn found_group(&mut self, directory: bool) -> Option<GroupId> {
+        let mut rng = self.cx.rng.fork();
+        let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
+        let members = placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)?;
+        let id = GroupId(std::array::from_fn(|_| rng.u8(..)));
+        let group = Group::found(id, members, directory, &mut self.cx);
+        self.replicas.insert(id, Replica::Active(Box::new(group)));
+        Some(id)
+    }
+
+    fn list(&mut self, after: Option<MatchId>, search: &str, limit: usize) -> Vec<MatchStatus> {
+        let led = self.replicas.active().filter(|group| group.leader().is_some());
+        let rooms = led.flat_map(|group| group.state.rooms()).map(|(_, hosted)| hosted);
+        let mut ids: Vec<_> = rooms
+            .filter(|hosted| Some(hosted.id) > after)
+            .filter(|hosted| {
+                hosted.label.contains(search) || hosted.id.to_string().contains(search)
+            })
+            .map(|hosted| hosted.id)
+            .collect();
+        ids.sort_unstable();
+        let status = |id: MatchId| {
+            let leading = self.replicas.leading(id.group(), &mut self.cx)?;
+            Some(leading.status(leading.state.find(id).ok()?.1))
+        };
+        ids.into_iter().take(limit.min(LIST_MAX)).filter_map(status).collect()
+    }
+
+    fn overview(&self) -> Overview {
+        let cx = &self.cx;
+        let view = |(id, replica): (GroupId, &Replica)| match replica {
+            Replica::Active(group) => group.view(cx),
+            Replica::Recovering(recovery) => GroupView {
+                id,
+                role: Role::Recovering,
+                leader: None,
+                term: recovery.log().map_or(0, |log| log.ballot.term),
+                replicas: recovery
+                    .log()
+                    .map_or(Vec::new(), |log| log.possible_members().all().collect()),
+                rooms: 0,
+                waiting_for: recovery.waiting_for(cx).into_iter().collect(),
+            },
+        };
+        let mut groups: Vec<_> = self.replicas.iter().map(view).collect();
+        groups.sort_unstable_by_key(|group| group.id);
+        let directory = cx.cell.directory.and_then(|directory| cx.cell.last_leader(directory));
+        let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
+        let ready =
+            caught_up && directory.is_some() && cx.cell.is_connected(cx.now) && !cx.draining;
+        Overview { ready, hosts: cx.cell.views(cx.now), groups }
+    }
+}

@@ -1,0 +1,65 @@
+//! Messages from edges.
+
+use super::Host;
+use crate::{EdgeId, Effect};
+use ironfield_protocol::frame;
+use ironfield_protocol::trunk::{Closure, FeedId, ToEdge, ToHost};
+
+impl Host {
+    pub(super) fn on_edge_opened(&mut self, edge: EdgeId) {
+        self.cx.feeds.add_edge(edge);
+        for (group, term) in self.replicas.led() {
+            self.cx.out.edge(edge, &ToEdge::Leads { group, term });
+        }
+    }
+
+    pub(super) fn on_edge_closed(&mut self, edge: EdgeId) {
+        for feed in self.cx.feeds.remove_edge(edge) {
+            self.on_feed(edge, feed, ToHost::Close { feed });
+        }
+    }
+
+    pub(super) fn on_edge(&mut self, edge: EdgeId, body: &[u8]) {
+        let cx = &mut self.cx;
+        match frame::decode(body) {
+            Ok(ToHost::Ping) => {
+                cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
+            }
+            Ok(ToHost::Open { feed, room, from })
+                if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>
+            {
+                let hint = cx.cell.last_leader(room.group()).filter(|&leader| leader != cx.me());
+                self.replicas.wake(room.group());
+                match self.replicas.leading(room.group(), cx) {
+                    Some(mut leading) => leading.open_feed(edge, feed, room, from),
+                    None => cx
+                        .out
+                        .edge(edge, &ToEdge::Closed { feed, why: Closure::NotLeader { hint } }),
+                }
+            }
+            Ok(
+                message @ (ToHost::Act { feed, .. }
+                | ToHost::Close { feed }
+                | ToHost::Attach { feed, .. }
+                | ToHost::Detach { feed, .. }
+                | ToHost::Fetch { feed, .. }
+                | ToHost::FindSnapshot { feed, .. }
+                | ToHost::FetchSnapshot { feed, .. }),
+            ) => self.on_feed(edge, feed, message),
+            Ok(ToHost::Open { .. }) | Err(_) => {
+                cx.stats.frames_malformed += 1;
+                cx.out.push(Effect::CloseEdge(edge));
+                self.on_edge_closed(edge);
+            }
+        }
+    }
+
+    /// A feed that is not known has been closed, and the edge will hear of it.
+    fn on_feed(&mut self, edge: EdgeId, feed: FeedId, message: ToHost) {
+        if let Some((group, slot)) = self.cx.feeds.find(edge, feed)
+            && let Some(mut leading) = self.replicas.leading(group, &mut self.cx)
+        {
+            leading.on_feed(edge, feed, slot, message);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Messages from other hosts.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::log::Log;
+use crate::recovery::Recovery;
+use crate::wire::{GroupMessage, Holding, PeerMessage};
+use ironfield_protocol::{GroupId, NodeId, frame};
+
+impl Host {
+    pub(super) fn on_peer(&mut self, from: NodeId, body: &[u8]) {
+        let cx = &mut self.cx;
+        match frame::decode(body) {
+            Ok(PeerMessage::Group(group, message)) => self.on_group(from, group, message),
+            Ok(PeerMessage::Status(status)) => cx.cell.on_status(cx.now, from, status),
+            Ok(PeerMessage::Leads(groups)) => {
+                groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
+            }
+            Ok(PeerMessage::WantSegment(id)) => cx.segments.on_wanted(id, from, &mut cx.out),
+            Ok(PeerMessage::Segment(id, file)) => cx.segments.on_received(id, file, &mut cx.out),
+            Err(_) => cx.stats.frames_malformed += 1,
+        }
+    }
+
+    fn on_group(&mut self, from: NodeId, id: GroupId, message: GroupMessage) {
+        if !message.is_answer() {
+            self.dismiss_if_stray(from, id);
+        }
+        let cx = &mut self.cx;
+        match (message, self.replicas.wake(id)) {
+            (GroupMessage::Raft(message), Some(Replica::Active(group))) => {
+                group.on_raft(from, message, cx)
+            }
+            // This host is taken for a member, so its disk was wiped or the group is new to it.
+            (GroupMessage::Raft(message), None) if message.expects_a_member() => {
+                self.start_recovery(id)
+            }
+            (GroupMessage::Survey { nonce, member }, replica) => {
+                let is_unknown = replica.is_none();
+                let holding = replica.and_then(|replica| holding(replica, from));
+                cx.out.group(from, id, GroupMessage::Holds { nonce, holding });
+                if member && is_unknown {
+                    self.start_recovery(id);
+                }
+            }
+            (GroupMessage::Holds { nonce, holding }, Some(Replica::Recovering(recovery))) => {
+                recovery.on_holds(from, nonce, holding);
+            }
+            (GroupMessage::Borrow { nonce }, Some(replica)) => {
+                if let Some(log) = log_for(replica, from) {
+                    cx.out.group(
+                        from,
+                        id,
+                        GroupMessage::Lend { nonce, image: Box::new(log.image()) },
+                    );
+                }
+            }
+            (GroupMessage::Lend { nonce, image }, Some(Replica::Recovering(recovery))) => {
+                recovery.on_lend(nonce, *image, cx);
+                self.replicas.wake_next_borrower();
+            }
+            (GroupMessage::Behind { term }, Some(Replica::Active(group)))
+                if term == group.consensus.term() && group.consensus.leader() == Some(from) =>
+            {
+                let recovery = Recovery::behind(id, group.consensus.log().clone(), from, cx);
+                self.replicas.insert(id, Replica::Recovering(recovery));
+            }
+            // A log that goes beyond `index` may hold a later change that took this host back in.
+            (GroupMessage::Dismiss { index }, Some(replica))
+                if replica.log().is_none_or(|log| log.last().index <= index) =>
+            {
+                self.forget(id);
+            }
+            _ => {}
+        }
+    }
+
+    fn start_recovery(&mut self, id: GroupId) {
+        self.replicas.insert(id, Replica::Recovering(Recovery::new(id, None, &mut self.cx)));
+    }
+
+    fn dismiss_if_stray(&mut self, host: NodeId, id: GroupId) {
+        if let Some(leading) = self.replicas.leading(id, &mut self.cx)
+            && leading.may_dismiss(host)
+        {
+            let index = leading.consensus.committed();
+            self.cx.out.group(host, id, GroupMessage::Dismiss { index });
+        }
+    }
+
+    fn forget(&mut self, id: GroupId) {
+        tracing::info!(group = %id, "this host's replica has been replaced; dropping it");
+        let cx = &mut self.cx;
+        if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
+            group.resign(cx);
+        }
+        cx.borrowing.remove(&id);
+        cx.wal.forget(id);
+        cx.segments.delete(id, &mut cx.out, |_| true);
+    }
+}
+
+/// This replica's log, for a peer that is starting over.
+fn log_for(replica: &mut Replica, peer: NodeId) -> Option<&Log> {
+    if let Replica::Active(group) = replica {
+        group.consensus.forget_progress(peer);
+    }
+    replica.log()
+}
+
+fn holding(replica: &mut Replica, peer: NodeId) -> Option<Holding> {
+    let trusted = match replica {
+        Replica::Recovering(recovery) => recovery.is_trusted(),
+        Replica::Active(_) => true,
+    };
+    let log = log_for(replica, peer)?;
+    Some(Holding {
+        term: log.ballot.term,
+        last: log.last(),
+        members: log.possible_members(),
+        trusted,
+    })
+}

@@ -1,0 +1,168 @@
+//! The host's replicas, and when each next needs attention.
+
+use crate::context::Context;
+use crate::group::Group;
+use crate::leader::Leading;
+use crate::log::Log;
+use crate::recovery::{Progress, Recovery};
+use ironfield_protocol::{GroupId, Time};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const RECOVERY_EVERY: Duration = Duration::from_millis(50);
+
+/// A replica that is recovering has no Raft node, so it cannot vote, acknowledge or lead.
+pub enum Replica {
+    Recovering(Box<Recovery>),
+    Active(Box<Group>),
+}
+
+struct Scheduled {
+    replica: Replica,
+    wake: Time,
+}
+
+#[derive(Default)]
+pub struct Replicas {
+    /// This hasher has no random seed, so the order of iteration repeats from run to run.
+    all: FxHashMap<GroupId, Scheduled>,
+    timers: BTreeSet<(Time, GroupId)>,
+    /// To be ticked in the next pass, whatever their timers say.
+    pub woken: BTreeSet<GroupId>,
+    /// Recovering, and perhaps waiting their turn to borrow.
+    recovering: BTreeSet<GroupId>,
+}
+
+impl Replica {
+    pub fn log(&self) -> Option<&Log> {
+        match self {
+            Replica::Recovering(recovery) => recovery.log(),
+            Replica::Active(group) => Some(group.consensus.log()),
+        }
+    }
+
+    pub fn active(&self) -> Option<&Group> {
+        match self {
+            Replica::Recovering(_) => None,
+            Replica::Active(group) => Some(group),
+        }
+    }
+}
+
+impl Replicas {
+    pub fn insert(&mut self, id: GroupId, replica: Replica) {
+        self.remove(id);
+        if let Replica::Recovering(_) = replica {
+            self.recovering.insert(id);
+        }
+        self.all.insert(id, Scheduled { replica, wake: Time::NEVER });
+        self.woken.insert(id);
+    }
+
+    pub fn remove(&mut self, id: GroupId) -> Option<Replica> {
+        let Scheduled { replica, wake } = self.all.remove(&id)?;
+        self.timers.remove(&(wake, id));
+        self.recovering.remove(&id);
+        Some(replica)
+    }
+
+    pub fn get(&self, id: GroupId) -> Option<&Replica> {
+        self.all.get(&id).map(|scheduled| &scheduled.replica)
+    }
+
+    /// Whatever the caller does to it is followed up in the next pass.
+    pub fn wake(&mut self, id: GroupId) -> Option<&mut Replica> {
+        let scheduled = self.all.get_mut(&id)?;
+        self.woken.insert(id);
+        Some(&mut scheduled.replica)
+    }
+
+    /// For work that needs no follow-up, such as taking an input.
+    pub fn leading<'a>(&'a mut self, id: GroupId, cx: &'a mut Context) -> Option<Leading<'a>> {
+        match &mut self.all.get_mut(&id)?.replica {
+            Replica::Active(group) => group.leading(cx),
+            Replica::Recovering(_) => None,
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Replica)> {
+        self.all.iter().map(|(&id, scheduled)| (id, &scheduled.replica))
+    }
+
+    pub fn active(&self) -> impl Iterator<Item = &Group> {
+        self.iter().filter_map(|(_, replica)| replica.active())
+    }
+
+    /// The groups led from here, with their terms.
+    pub fn led(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        self.active().filter_map(|group| Some((group.consensus.group, group.leader()?.term)))
+    }
+
+    pub fn each_active(&mut self, mut visit: impl FnMut(&mut Group)) {
+        for (&id, scheduled) in &mut self.all {
+            if let Replica::Active(group) = &mut scheduled.replica {
+                visit(group);
+                self.woken.insert(id);
+            }
+        }
+    }
+
+    pub fn next_deadline(&self, now: Time) -> Time {
+        if self.woken.is_empty() {
+            self.timers.first().map_or(Time::NEVER, |timer| timer.0)
+        } else {
+            now
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        // Those whose time has come go first, longest overdue first.
+        let mut due: Vec<_> =
+            self.timers.iter().take_while(|timer| timer.0 <= cx.now).map(|timer| timer.1).collect();
+        let mut woken = std::mem::take(&mut self.woken);
+        due.iter().for_each(|id| _ = woken.remove(id));
+        due.extend(woken);
+        for id in due {
+            self.tick_one(id, cx);
+        }
+    }
+
+    fn tick_one(&mut self, id: GroupId, cx: &mut Context) {
+        let Some(scheduled) = self.all.get_mut(&id) else { return };
+        let wake = match &mut scheduled.replica {
+            Replica::Active(group) => {
+                group.tick(cx);
+                group.deadline(cx)
+            }
+            Replica::Recovering(recovery) => match recovery.tick(cx) {
+                Progress::Waiting => cx.now + RECOVERY_EVERY,
+                Progress::Recovered(log) => return self.activate(id, log, cx),
+                Progress::Unwanted => return drop(self.remove(id)),
+            },
+        };
+        if wake != scheduled.wake {
+            self.timers.remove(&(std::mem::replace(&mut scheduled.wake, wake), id));
+            self.timers.insert((wake, id));
+        }
+    }
+
+    fn activate(&mut self, id: GroupId, log: Log, cx: &mut Context) {
+        let replica = match Group::resume(id, log, cx) {
+            Some(group) => Replica::Active(Box::new(group)),
+            None => {
+                tracing::error!(group = %id, "a checkpoint cannot be read; asking the peers for theirs");
+                Replica::Recovering(Recovery::new(id, None, cx))
+            }
+        };
+        self.insert(id, replica);
+    }
+
+    /// A borrow has finished, so the next in line need not wait for its timer.
+    pub fn wake_next_borrower(&mut self) {
+        let waiting = self.recovering.iter().find(|id| {
+            matches!(self.get(**id), Some(Replica::Recovering(recovery)) if recovery.waits_to_borrow())
+        });
+        self.woken.extend(waiting.copied());
+    }
+}

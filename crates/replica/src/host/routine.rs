@@ -1,0 +1,151 @@
+//! What a host does by the clock: tell its cell how it is, and tidy its disk.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::cell::{STATUS_EVERY, Status};
+use crate::wire::PeerMessage;
+use crate::{Health, Stats};
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+/// How long the first host waits for the whole roster before a majority will do to found the cell.
+const FOUND_WITHOUT_ALL_AFTER: Duration = Duration::from_secs(3);
+
+/// Segments of a group that this host no longer knows are kept this long: if its log was damaged,
+/// the group will come back and want them.
+const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
+
+pub struct Routine {
+    started: Time,
+    next_status: Time,
+    next_tidy: Time,
+    next_orphan_sweep: Time,
+}
+
+impl Routine {
+    pub fn new(now: Time) -> Routine {
+        Routine {
+            started: now,
+            next_status: now,
+            next_tidy: now,
+            next_orphan_sweep: now + ORPHANS_KEPT_FOR,
+        }
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.next_status
+    }
+}
+
+impl Host {
+    pub(super) fn tick_routine(&mut self) {
+        let now = self.cx.now;
+        if now < self.routine.next_status {
+            return;
+        }
+        self.routine.next_status = now + STATUS_EVERY;
+        self.report_status();
+        self.found_directory_if_first();
+        if now >= self.routine.next_tidy {
+            self.routine.next_tidy = now + TIDY_EVERY;
+            let leads = PeerMessage::Leads(self.replicas.led().collect());
+            self.cx.cell.broadcast(&mut self.cx.out, &leads);
+            self.tidy_disk();
+        }
+    }
+
+    fn report_status(&mut self) {
+        let cx = &self.cx;
+        let mut stats = Stats {
+            groups_led: 0,
+            groups_followed: 0,
+            groups_recovering: 0,
+            groups_degraded: 0,
+            rooms_led: 0,
+            rooms_followed: 0,
+            rooms_unarchived: 0,
+            segments_missing: cx.segments.missing() as u64,
+            snapshot_cache_bytes: cx.snapshots.bytes() as u64,
+            ..cx.stats
+        };
+        let (mut load, mut turns_per_s, mut groups_leaderless) = (0, 0, 0);
+        for (_, replica) in self.replicas.iter() {
+            let Replica::Active(group) = replica else {
+                stats.groups_recovering += 1;
+                continue;
+            };
+            let (consensus, rooms) = (&group.consensus, group.state.len() as u64);
+            if let Some(leader) = group.leader() {
+                let is_short = consensus.members.voters.len() < crate::members::REPLICAS;
+                stats.groups_led += 1;
+                stats.groups_degraded +=
+                    u64::from(is_short || consensus.stragglers(cx).next().is_some());
+                stats.rooms_led += rooms;
+                stats.rooms_unarchived += leader.unarchived() as u64;
+                load += leader.load() as u32;
+                turns_per_s += leader.turns_per_s();
+            } else {
+                stats.groups_followed += 1;
+                stats.rooms_followed += rooms;
+                groups_leaderless += u32::from(consensus.leader().is_none());
+            }
+        }
+        (self.cx.stats, self.cx.turns_per_s) = (stats, turns_per_s);
+
+        let status = Status {
+            draining: self.cx.draining,
+            ailing: self.cx.is_ailing(),
+            full: self.is_full(),
+            rooms_led: load,
+            rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
+            groups_recovering: stats.groups_recovering as u32,
+            groups_leaderless,
+            directory: self.cx.cell.directory,
+        };
+        let cx = &mut self.cx;
+        cx.cell.on_status(cx.now, cx.config.id, status);
+        cx.cell.broadcast(&mut cx.out, &PeerMessage::Status(status));
+    }
+
+    /// The cell's first group holds its idempotency keys. The lowest host that is up founds it.
+    fn found_directory_if_first(&mut self) {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        if cell.directory.is_some() {
+            return;
+        }
+        let up: Vec<_> = cell
+            .hosts()
+            .map(|(id, _)| id)
+            .filter(|&id| cell.health(now, id) == Health::Up)
+            .collect();
+        let (known, waited) =
+            (cell.hosts().count(), now - self.routine.started >= FOUND_WITHOUT_ALL_AFTER);
+        if up.first() == Some(&cell.me) && (up.len() == known || waited && up.len() > known / 2) {
+            self.found_group(true);
+        }
+    }
+
+    fn tidy_disk(&mut self) {
+        let cx = &mut self.cx;
+        // A group that is idle or stuck takes no checkpoints, and would hold the shared log back.
+        let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.seal_every).collect();
+        for id in stale {
+            if let Some(log) =
+                self.replicas.get(id).and_then(Replica::log).filter(|_| !cx.wal.failing)
+            {
+                cx.wal.base(cx.now, id, log);
+            }
+        }
+        cx.wal.plan_trim();
+
+        if cx.now >= self.routine.next_orphan_sweep && cx.cell.knows_every_group(cx.now) {
+            self.routine.next_orphan_sweep = cx.now + ORPHANS_KEPT_FOR;
+            for id in cx.segments.groups().into_iter().filter(|&id| self.replicas.get(id).is_none())
+            {
+                cx.segments.delete(id, &mut cx.out, |_| true);
+            }
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The API's calls on a group. Each is answered only once an entry proposed after it is saved, so a
+//! leader that has been deposed and does not know it can answer none.
+
+use super::Leading;
+use super::feeds::Feed;
+use crate::command::Command;
+use crate::context::Context;
+use crate::state::{Hosted, Outcome};
+use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::trunk::{Closure, ToEdge};
+use ironfield_protocol::{Digest, MatchId, NodeId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A match takes a few turns to end, which at one turn a second is this long.
+const PATIENCE: Duration = Duration::from_secs(8);
+const WAITERS_MAX: usize = 16_384;
+
+/// Keys that the cell remembers: an hour of matches in the largest cell, several times over.
+const CLAIMS_MAX: usize = 500_000;
+
+/// How long an id holds its place in the group without being created.
+const RESERVATION: Duration = Duration::from_secs(5);
+
+enum Question {
+    Status(MatchId),
+    Ended(MatchId),
+    Recording(MatchId),
+    Claimed { key: Digest, request: Digest },
+}
+
+enum Asker {
+    Api(CallId, Question),
+    /// It asked for a room that does not seem to exist.
+    Edge(Feed),
+}
+
+struct Waiter {
+    asker: Asker,
+    until: Time,
+}
+
+#[derive(Default)]
+pub struct Waiters {
+    /// Those that will share the next `Barrier`.
+    unconfirmed: Vec<Waiter>,
+    /// In order of the entry that each waits for.
+    by_index: VecDeque<(u64, Waiter)>,
+    /// Those waiting for a match's last turn.
+    ending: Vec<Waiter>,
+}
+
+impl Waiter {
+    fn refuse(self, hint: Option<NodeId>, cx: &mut Context) {
+        match self.asker {
+            Asker::Api(call, _) => cx.out.reply(call, Err(Refusal::NotLeader { hint })),
+            Asker::Edge(feed) => close(feed, Closure::NotLeader { hint }, cx),
+        }
+    }
+}
+
+fn close(feed: Feed, why: Closure, cx: &mut Context) {
+    if cx.feeds.is_open(feed.edge) {
+        cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+    }
+}
+
+impl Waiters {
+    fn len(&self) -> usize {
+        self.unconfirmed.len() + self.by_index.len() + self.ending.len()
+    }
+
+    pub fn refuse_all(&mut self, hint: Option<NodeId>, cx: &mut Context) {
+        let Waiters { unconfirmed, by_index, ending } = std::mem::take(self);
+        let all = unconfirmed.into_iter().chain(by_index.into_iter().map(|(_, waiter)| waiter));
+        all.chain(ending).for_each(|waiter| waiter.refuse(hint, cx));
+    }
+}
+
+impl Leading<'_> {
+    pub fn allocate(&mut self) -> MatchId {
+        let id = MatchId::new(self.cx.config.cell, self.consensus.group, self.cx.rng.u64(..));
+        self.leader.reserved.insert(id, self.cx.now + RESERVATION);
+        id
+    }
+
+    pub fn on_call(&mut self, call_id: CallId, call: Call) {
+        if let Err(refusal) = self.try_call(call_id, &call) {
+            self.cx.out.reply(call_id, Err(refusal));
+        }
+    }
+
+    fn try_call(&mut self, call_id: CallId, call: &Call) -> Result<(), Refusal> {
+        if self.leader.waiters.len() >= WAITERS_MAX {
+            return Err(Refusal::Full);
+        }
+        let (command, question) = match *call {
+            Call::Claim { .. } if self.state.claims() >= CLAIMS_MAX => return Err(Refusal::Full),
+            Call::Claim { key, request, candidate } => (
+                Some(Command::Claim { key, request, candidate }),
+                Question::Claimed { key, request },
+            ),
+            Call::Create { id, ref spec, ref label, recorded } => {
+                spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
+                if label.len() > LABEL_BYTES_MAX {
+                    return Err(Refusal::Invalid(format!(
+                        "`label` is over {LABEL_BYTES_MAX} bytes"
+                    )));
+                }
+                (
+                    Some(Command::Create { id, spec: spec.clone(), label, recorded }),
+                    Question::Status(id),
+                )
+            }
+            Call::Preload { id, ref turns, last } => {
+                (Some(Command::Preload { id, turns, last }), Question::Status(id))
+            }
+            Call::End(id) => {
+                self.tell_referee(id, |referee, _| referee.request_end());
+                (None, Question::Ended(id))
+            }
+            Call::Inspect(id) => (None, Question::Status(id)),
+            Call::Recording(id) => (None, Question::Recording(id)),
+            _ => return Err(Refusal::Invalid("that call is not for a group".into())),
+        };
+        let waiter = Waiter { asker: Asker::Api(call_id, question), until: self.cx.now + PATIENCE };
+        match command {
+            Some(command) => {
+                let index = self.consensus.propose(&command, self.cx.now);
+                let index = index.ok_or(Refusal::NotLeader { hint: None })?;
+                self.leader.waiters.by_index.push_back((index, waiter));
+            }
+            None => self.leader.waiters.unconfirmed.push(waiter),
+        }
+        Ok(())
+    }
+
+    /// "No such match" is final for a client, so it too is said only by a confirmed leader.
+    pub(super) fn deny_once_confirmed(&mut self, feed: Feed) {
+        if self.leader.waiters.len() >= WAITERS_MAX {
+            return close(feed, Closure::Overloaded, self.cx);
+        }
+        let waiter = Waiter { asker: Asker::Edge(feed), until: self.cx.now + PATIENCE };
+        self.leader.waiters.unconfirmed.push(waiter);
+    }
+
+    pub(super) fn tick_calls(&mut self) {
+        let (waiters, now) = (&mut self.leader.waiters, self.cx.now);
+        if !waiters.unconfirmed.is_empty()
+            && let Some(index) = self.consensus.propose(&Command::Barrier, now)
+        {
+            waiters.by_index.extend(waiters.unconfirmed.drain(..).map(|waiter| (index, waiter)));
+        }
+        while let Some((_, waiter)) =
+            waiters.by_index.pop_front_if(|(_, waiter)| waiter.until <= now)
+        {
+            waiter.refuse(None, self.cx);
+        }
+        waiters
+            .ending
+            .extract_if(.., |waiter| waiter.until <= now)
+            .for_each(|w| w.refuse(None, self.cx));
+    }
+
+    pub(super) fn answer_waiters(&mut self, index: u64, outcome: &Outcome) {
+        for waiter in std::mem::take(&mut self.leader.waiters.ending) {
+            self.answer(waiter, &Outcome::Nothing);
+        }
+        while let Some((_, waiter)) =
+            self.leader.waiters.by_index.pop_front_if(|(at, _)| *at <= index)
+        {
+            self.answer(waiter, outcome);
+        }
+    }
+
+    fn answer(&mut self, waiter: Waiter, outcome: &Outcome) {
+        let (call, question) = match &waiter.asker {
+            Asker::Api(call, question) => (*call, question),
+            Asker::Edge(feed) => return close(*feed, Closure::NoSuchMatch, self.cx),
+        };
+        let reply = match outcome {
+            Outcome::Refused(refusal) => Err(refusal.clone()),
+            _ => self.reply_to(question),
+        };
+        match reply.transpose() {
+            Some(reply) => self.cx.out.reply(call, reply),
+            None => self.leader.waiters.ending.push(waiter),
+        }
+    }
+
+    /// `None` if it is too early to say.
+    fn reply_to(&self, question: &Question) -> Result<Option<Reply>, Refusal> {
+        let find = |id| self.state.find(id).map(|(_, hosted)| hosted);
+        let status = |hosted| Reply::Status(Box::new(self.status(hosted)));
+        Ok(Some(match *question {
+            Question::Status(id) => status(find(id)?),
+            Question::Ended(id) => match find(id)? {
+                hosted if hosted.loading => {
+                    return Err(Refusal::Invalid("the match is still loading".into()));
+                }
+                hosted if hosted.room.is_ended() => status(hosted),
+                _ => return Ok(None),
+            },
+            Question::Recording(id) => match find(id)? {
+                hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
+                _ => return Err(Refusal::NotEnded),
+            },
+            Question::Claimed { key, request } => match self.state.claim(key) {
+                Some(claim) if claim.request == request => Reply::Id(claim.id),
+                _ => return Err(Refusal::KeyReused),
+            },
+        }))
+    }
+
+    pub fn status(&self, hosted: &Hosted) -> MatchStatus {
+        MatchStatus {
+            id: hosted.id,
+            label: hosted.label.clone(),
+            spec: hosted.room.spec().clone(),
+            leader: Some(self.cx.me()),
+            replicas: self.consensus.members.voters.clone(),
+            room: hosted.room.status(),
+        }
+    }
+
+    pub(super) fn recording(&self, hosted: &Hosted) -> Box<Recording> {
+        let (segments, warm) = hosted.history.blocks_from(0);
+        let tail = warm.iter().map(|block| &block.turns[..]).chain([hosted.history.unsealed()]);
+        let tail = tail.collect::<Vec<_>>().concat().into();
+        Box::new(Recording { status: self.status(hosted), segments, tail })
+    }
+}

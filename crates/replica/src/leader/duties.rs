@@ -1,0 +1,66 @@
+//! What a room's referee cannot do for itself: ask for uploads, check them, read old reports.
+
+use super::pending::Purpose;
+use super::{Leading, Led};
+use crate::Job;
+use crate::command::Slot;
+use crate::state::Hosted;
+use ironfield_protocol::trunk::{ToEdge, Urgency};
+use ironfield_protocol::{MatchId, Time, TurnNumber};
+use ironfield_room::{Duty, Referee};
+
+impl Leading<'_> {
+    pub(super) fn do_duties(&mut self, slot: Slot) {
+        let Some(hosted) = self.state.get(slot) else { return };
+        let (room, term) = (hosted.id, self.leader.term);
+        while let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot)
+            && let Some(duty) = referee.poll(self.cx.now, &hosted.room)
+        {
+            match duty {
+                Duty::AskUpload { seat, turn } => {
+                    if let Some(feed) = audience.holder(seat) {
+                        self.cx
+                            .out
+                            .edge(feed.edge, &ToEdge::UploadWanted { feed: feed.id, seat, turn });
+                    }
+                }
+                Duty::Check { seat, header, packed } => {
+                    let packed = bytes::Bytes::from(packed);
+                    let purpose =
+                        Purpose::Check { room, term, seat, header, packed: packed.clone() };
+                    let token = self.cx.pending.begin(purpose);
+                    self.cx.out.job(Job::CheckSnapshot { token, header, packed });
+                }
+                Duty::Found { asker, before, turn } => {
+                    let header = turn.and_then(|turn| Some(self.cx.snapshots.get((room, turn))?.0));
+                    if let Some(feed) = audience.named(asker) {
+                        self.cx
+                            .out
+                            .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
+                    }
+                }
+                Duty::Recall { from } => self.recall(hosted, from),
+            }
+        }
+    }
+
+    /// If the disk is too busy, this does nothing and the referee asks again.
+    fn recall(&mut self, hosted: &Hosted, from: TurnNumber) {
+        let (segments, warm) = hosted.history.blocks_from(from);
+        let warm = warm.iter().map(|block| block.reports.to_vec()).collect();
+        let (room, term, urgency) = (hosted.id, self.leader.term, Urgency::Player);
+        if self.cx.pending.has_room(urgency) {
+            let token = self.cx.pending.begin(Purpose::Recall { room, term, from, warm });
+            self.cx.out.job(Job::Read { token, room, segments, urgency });
+        }
+    }
+
+    /// Tells a room's referee something, and then does whatever that leads to.
+    pub fn tell_referee(&mut self, room: MatchId, tell: impl FnOnce(&mut Referee, Time)) {
+        let Ok((slot, _)) = self.state.find(room) else { return };
+        if let Some(referee) = self.leader.led(slot).and_then(|led| led.referee.as_mut()) {
+            tell(referee, self.cx.now);
+            self.do_duties(slot);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The leader's side of a trunk: which edges want each room, and which connection holds each seat.
+
+use super::{Leading, Led};
+use crate::EdgeId;
+use crate::command::Slot;
+use crate::context::Context;
+use crate::history::{self, Found, History};
+use crate::state::SavedTurn;
+use ironfield_protocol::client::Action;
+use ironfield_protocol::limits::SEATS_MAX;
+use ironfield_protocol::trunk::{Closure, Epoch, FeedId, ToEdge, ToHost, Urgency};
+use ironfield_protocol::{GroupId, MatchId, Seat, TurnNumber, frame};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+
+/// What one room can cost its leader: a copy of each turn for each of this many edges.
+const FEEDS_PER_ROOM_MAX: usize = 256;
+
+/// The most old turns that are pushed down a new feed, or put in one page.
+pub const PAGE_BYTES: usize = 64 << 10;
+const SNAPSHOT_PART_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Feed {
+    pub edge: EdgeId,
+    pub id: FeedId,
+}
+
+/// Every open trunk and feed of the host.
+#[derive(Default)]
+pub struct Feeds {
+    edges: BTreeSet<EdgeId>,
+    rooms: FxHashMap<Feed, (GroupId, Slot)>,
+}
+
+impl Feeds {
+    pub fn edges(&self) -> impl Iterator<Item = EdgeId> + '_ {
+        self.edges.iter().copied()
+    }
+
+    pub fn is_open(&self, edge: EdgeId) -> bool {
+        self.edges.contains(&edge)
+    }
+
+    pub fn add_edge(&mut self, edge: EdgeId) {
+        self.edges.insert(edge);
+    }
+
+    /// Returns its feeds, which the caller must close.
+    pub fn remove_edge(&mut self, edge: EdgeId) -> Vec<FeedId> {
+        self.edges.remove(&edge);
+        self.rooms.keys().filter(|feed| feed.edge == edge).map(|feed| feed.id).collect()
+    }
+
+    pub fn find(&self, edge: EdgeId, id: FeedId) -> Option<(GroupId, Slot)> {
+        self.rooms.get(&Feed { edge, id }).copied()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Holder {
+    feed: Feed,
+    conn: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    holder: Option<Holder>,
+    /// Kept after its holder has gone, so that an older connection stays displaced.
+    epoch: Option<Epoch>,
+}
+
+#[derive(Default)]
+pub struct Audience {
+    /// Each with a name by which the referee can refer to it.
+    feeds: Vec<(Feed, u64)>,
+    places: [Place; SEATS_MAX as usize],
+}
+
+impl Audience {
+    pub fn send(&self, turn: &SavedTurn, cx: &mut Context) {
+        for (feed, _) in &self.feeds {
+            cx.out.edge(feed.edge, &ToEdge::Turn { feed: feed.id, bytes: turn.bytes() });
+        }
+    }
+
+    pub fn dismiss(self, why: Closure, cx: &mut Context) {
+        for (feed, _) in self.feeds {
+            cx.feeds.rooms.remove(&feed);
+            cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+        }
+    }
+
+    pub fn holder(&self, seat: Seat) -> Option<Feed> {
+        Some(self.places.get(seat.index())?.holder?.feed)
+    }
+
+    pub fn named(&self, name: u64) -> Option<Feed> {
+        self.feeds.iter().find(|(_, other)| *other == name).map(|(feed, _)| *feed)
+    }
+}
+
+impl Leading<'_> {
+    pub fn open_feed(&mut self, edge: EdgeId, id: FeedId, room: MatchId, from: Option<TurnNumber>) {
+        let feed = Feed { edge, id };
+        let Ok((slot, hosted)) = self.state.find(room) else {
+            return self.deny_once_confirmed(feed);
+        };
+        self.leader.serial += 1;
+        let name = self.leader.serial;
+        let has_place =
+            |led: &&mut Led| led.referee.is_some() && led.audience.feeds.len() < FEEDS_PER_ROOM_MAX;
+        let Some(led) = self.leader.led(slot).filter(has_place) else {
+            return self.cx.out.edge(edge, &ToEdge::Closed { feed: id, why: Closure::Overloaded });
+        };
+        led.audience.feeds.push((feed, name));
+        self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));
+
+        let head = hosted.history.len();
+        let missed =
+            from.and_then(|from| turns_in_memory(&hosted.history, from)).unwrap_or_default();
+        let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
+        let from = head - missed.len() as TurnNumber;
+        self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended });
+        for bytes in missed {
+            self.cx.out.edge(edge, &ToEdge::Turn { feed: id, bytes });
+        }
+    }
+
+    /// A message about a feed that is open.
+    pub fn on_feed(&mut self, edge: EdgeId, id: FeedId, slot: Slot, message: ToHost) {
+        let (feed, now) = (Feed { edge, id }, self.cx.now);
+        let Some(hosted) = self.state.get(slot) else { return };
+        let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot) else {
+            return;
+        };
+        match message {
+            ToHost::Act { seat, action, .. } if audience.holder(seat) == Some(feed) => {
+                referee.act(now, seat, action);
+                if matches!(action, Action::Input { .. } | Action::Report { .. }) {
+                    return;
+                }
+            }
+            ToHost::Attach { seat, conn, epoch, .. } if seat.0 < hosted.room.spec().seats => {
+                self.attach(slot, seat, Holder { feed, conn }, epoch);
+            }
+            ToHost::Attach { seat, conn, .. } => {
+                self.cx.out.edge(edge, &ToEdge::Displaced { feed: id, seat, conn });
+            }
+            ToHost::Detach { seat, conn, .. } => {
+                let place = audience.places.get_mut(seat.index());
+                if place
+                    .and_then(|place| place.holder.take_if(|h| *h == Holder { feed, conn }))
+                    .is_some()
+                {
+                    referee.detach(now, seat);
+                }
+            }
+            ToHost::Close { .. } => {
+                self.cx.feeds.rooms.remove(&feed);
+                audience.feeds.retain(|(other, _)| *other != feed);
+                for (seat, place) in (0..).zip(&mut audience.places) {
+                    if place.holder.take_if(|holder| holder.feed == feed).is_some() {
+                        referee.detach(now, Seat(seat));
+                    }
+                }
+            }
+            ToHost::Fetch { from, urgency, .. } => {
+                self.fetch(feed, hosted.id, &hosted.history, from, urgency)
+            }
+            ToHost::FindSnapshot { before, .. } => {
+                if let Some(&(_, name)) = audience.feeds.iter().find(|(other, _)| *other == feed) {
+                    referee.find_snapshot(now, &hosted.room, name, before);
+                }
+            }
+            ToHost::FetchSnapshot { turn, offset, .. } => {
+                let packed = self.cx.snapshots.get((hosted.id, turn)).map(|(_, packed)| packed);
+                let rest =
+                    packed.and_then(|packed| packed.get(offset as usize..)).unwrap_or_default();
+                let bytes = &rest[..rest.len().min(SNAPSHOT_PART_BYTES)];
+                self.cx.out.edge(edge, &ToEdge::SnapshotPart { feed: id, turn, offset, bytes });
+            }
+            ToHost::Act { .. } | ToHost::Open { .. } | ToHost::Ping => {}
+        }
+        self.do_duties(slot);
+    }
+
+    fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
+        self.leader.serial += 1;
+        let epoch = epoch.unwrap_or(Epoch { term: self.leader.term, count: self.leader.serial });
+        let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot) else {
+            return;
+        };
+        let place = &mut audience.places[seat.index()];
+        let loser = if Some(epoch) < place.epoch {
+            Some(holder)
+        } else {
+            let first_seq = referee.attach(self.cx.now, seat);
+            let Holder { feed, conn } = holder;
+            self.cx
+                .out
+                .edge(feed.edge, &ToEdge::Attached { feed: feed.id, seat, conn, epoch, first_seq });
+            place.epoch = Some(epoch);
+            place.holder.replace(holder).filter(|&old| old != holder)
+        };
+        if let Some(Holder { feed, conn }) = loser {
+            self.cx.out.edge(feed.edge, &ToEdge::Displaced { feed: feed.id, seat, conn });
+        }
+    }
+
+    fn fetch(
+        &mut self,
+        feed: Feed,
+        room: MatchId,
+        history: &History,
+        from: TurnNumber,
+        urgency: Urgency,
+    ) {
+        match history.find(from) {
+            Found::Memory(turns) => send_page(feed, from, turns, &mut self.cx.out),
+            Found::Segment(number) => {
+                super::pending::read_page(feed, room, number, from, urgency, self.cx)
+            }
+        }
+    }
+}
+
+pub fn send_page(feed: Feed, from: TurnNumber, turns: &[u8], out: &mut crate::outbox::Outbox) {
+    out.edge(
+        feed.edge,
+        &ToEdge::Page { feed: feed.id, from, turns: history::page(turns, PAGE_BYTES) },
+    );
+}
+
+/// Every turn from `from` on, if they are all in memory and come to a page at most.
+fn turns_in_memory(history: &History, from: TurnNumber) -> Option<Vec<&[u8]>> {
+    let (mut turns, mut bytes) = (Vec::new(), 0);
+    while from + (turns.len() as TurnNumber) < history.len() {
+        let Found::Memory(run) = history.find(from + turns.len() as TurnNumber) else {
+            return None;
+        };
+        bytes += run.len();
+        if run.is_empty() || bytes > PAGE_BYTES {
+            return None;
+        }
+        turns.extend(frame::each(run).flatten());
+    }
+    Some(turns)
+}

@@ -1,0 +1,125 @@
+//! Jobs that leaders have given to other threads, and the budgets that bound them.
+
+use super::feeds::{Feed, send_page};
+use crate::context::Context;
+use crate::{Block, Job, SegmentNumber, history};
+use bytes::Bytes;
+use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::trunk::Urgency;
+use ironfield_protocol::{MatchId, Seat, TurnNumber};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Reads out at once. Spectators are turned away long before players are.
+const READS_FOR_SPECTATORS_MAX: usize = 128;
+const READS_MAX: usize = 1024;
+
+/// Feeds that may share one read.
+const READERS_MAX: usize = 256;
+
+const ARCHIVING_MAX: usize = 16;
+
+/// What to do with a job's result. One that outlives its `term` is dropped.
+pub enum Purpose {
+    Page {
+        room: MatchId,
+        number: SegmentNumber,
+    },
+    /// `warm` are the reports that were still in memory, and follow those being read.
+    Recall {
+        room: MatchId,
+        term: u64,
+        from: TurnNumber,
+        warm: Vec<Vec<u8>>,
+    },
+    Check {
+        room: MatchId,
+        term: u64,
+        seat: Seat,
+        header: SnapshotHeader,
+        packed: Bytes,
+    },
+}
+
+#[derive(Default)]
+pub struct Pending {
+    next_token: u64,
+    purposes: BTreeMap<u64, Purpose>,
+    readers: BTreeMap<(MatchId, SegmentNumber), Vec<(Feed, TurnNumber)>>,
+    archiving: BTreeSet<MatchId>,
+}
+
+impl Purpose {
+    pub fn room(&self) -> MatchId {
+        let (Purpose::Page { room, .. }
+        | Purpose::Recall { room, .. }
+        | Purpose::Check { room, .. }) = self;
+        *room
+    }
+}
+
+impl Pending {
+    pub fn begin(&mut self, purpose: Purpose) -> u64 {
+        self.next_token += 1;
+        self.purposes.insert(self.next_token, purpose);
+        self.next_token
+    }
+
+    pub fn finish(&mut self, token: u64) -> Option<Purpose> {
+        self.purposes.remove(&token)
+    }
+
+    pub fn has_room(&self, urgency: Urgency) -> bool {
+        self.purposes.len()
+            < if urgency == Urgency::Player { READS_MAX } else { READS_FOR_SPECTATORS_MAX }
+    }
+
+    /// False if it is under way already, or must wait.
+    pub fn begin_archiving(&mut self, room: MatchId) -> bool {
+        self.archiving.len() < ARCHIVING_MAX && self.archiving.insert(room)
+    }
+
+    pub fn finish_archiving(&mut self, room: MatchId) {
+        self.archiving.remove(&room);
+    }
+}
+
+pub fn read_page(
+    feed: Feed,
+    room: MatchId,
+    number: SegmentNumber,
+    from: TurnNumber,
+    urgency: Urgency,
+    cx: &mut Context,
+) {
+    if let Some(block) = cx.blocks.get((room, number)) {
+        return send_page(feed, from, turns_from(block, from), &mut cx.out);
+    }
+    let has_room = cx.pending.has_room(urgency);
+    match cx.pending.readers.get_mut(&(room, number)) {
+        Some(readers) if readers.len() < READERS_MAX => readers.push((feed, from)),
+        None if has_room => {
+            cx.pending.readers.insert((room, number), vec![(feed, from)]);
+            let token = cx.pending.begin(Purpose::Page { room, number });
+            cx.out.job(Job::Read { token, room, segments: vec![number], urgency });
+        }
+        _ => send_page(feed, from, &[], &mut cx.out),
+    }
+}
+
+/// Saved turns are the same under any leader, so this needs no check of the term.
+pub fn page_read(room: MatchId, number: SegmentNumber, block: Option<Block>, cx: &mut Context) {
+    for (feed, from) in cx.pending.readers.remove(&(room, number)).unwrap_or_default() {
+        if cx.feeds.find(feed.edge, feed.id).is_some() {
+            let turns = block.as_ref().map_or(&[][..], |block| turns_from(block, from));
+            send_page(feed, from, turns, &mut cx.out);
+        }
+    }
+    if let Some(block) = block {
+        let bytes = block.turns.len() + block.reports.len() + size_of::<Block>();
+        cx.blocks.insert((room, number), block, bytes);
+    }
+}
+
+fn turns_from(block: &Block, from: TurnNumber) -> &[u8] {
+    from.checked_sub(block.first).map_or(&[], |count| history::skip(&block.turns, count))
+}

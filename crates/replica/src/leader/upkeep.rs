@@ -1,0 +1,239 @@
+//! A leader's slow chores: sealing, retiring ended matches, replacing replicas, and stepping aside.
+
+use super::Leading;
+use crate::command::{Command, Slot};
+use crate::context::Context;
+use crate::members::{Change, REPLICAS};
+use crate::state::Hosted;
+use crate::{Health, Job, placement};
+use ironfield_protocol::{MatchId, NodeId, Time};
+use std::time::Duration;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+
+/// A group seals early with this much in its log, which bounds its memory and its segments.
+const SEAL_BYTES: usize = 4 << 20;
+
+const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
+const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
+
+/// No turn closes during a handover. One takes three syncs; if it takes this long, it is off.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(150);
+const HANDOVER_RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Each handover makes edges reopen every room's feed, so they are spread out, by their rooms.
+const HANDOVER_PER_ROOM: Duration = Duration::from_micros(100);
+
+/// A group that is only going back to its home host is in no hurry.
+const HOMECOMING_SLOWER: u32 = 10;
+
+/// How far a room is from being let go.
+#[derive(Clone, Copy)]
+pub enum Retirement {
+    /// When the last of its recorded log arrived.
+    Loading(Time),
+    Live,
+    Ended {
+        at: Time,
+        try_archive_at: Time,
+    },
+    Archived {
+        ended_at: Time,
+    },
+    Released,
+}
+
+pub struct Upkeep {
+    next_review: Time,
+    last_seal: Time,
+    next_seal: Time,
+    /// The index of a `Seal` that is not yet saved.
+    sealing: u64,
+    handover_until: Option<Time>,
+    next_handover: Time,
+    pub unarchived: usize,
+}
+
+impl Upkeep {
+    pub fn new(cx: &mut Context) -> Upkeep {
+        Upkeep {
+            next_review: cx.now,
+            last_seal: cx.now,
+            // At a random phase, or a host's groups would all write their segments at once.
+            next_seal: cx.now + cx.config.seal_every * cx.rng.u32(100..1000) / 1000,
+            sealing: 0,
+            handover_until: None,
+            next_handover: cx.now,
+            unarchived: 0,
+        }
+    }
+}
+
+impl super::Leader {
+    pub fn unarchived(&self) -> usize {
+        self.upkeep.unarchived
+    }
+}
+
+impl Leading<'_> {
+    pub(super) fn tick_upkeep(&mut self, unsealed_bytes: usize) {
+        self.seal_if_due(unsealed_bytes);
+        self.step_aside_if_wanted();
+        if self.cx.now >= self.leader.upkeep.next_review {
+            self.leader.upkeep.next_review = self.cx.now + REVIEW_EVERY;
+            self.review_rooms();
+            if let Some(change) = self.next_change() {
+                self.consensus.propose_change(change);
+            }
+        }
+    }
+
+    fn seal_if_due(&mut self, unsealed_bytes: usize) {
+        let (upkeep, now) = (&mut self.leader.upkeep, self.cx.now);
+        let due = now >= upkeep.next_seal || unsealed_bytes >= SEAL_BYTES;
+        let is_idle = unsealed_bytes == 0 && self.state.is_empty();
+        if !due || is_idle || self.consensus.committed() < upkeep.sealing {
+            return;
+        }
+        // Time spent idle must not age what has only just arrived.
+        let elapsed = (now - upkeep.last_seal).min(2 * self.cx.config.seal_every);
+        let seal = Command::Seal { elapsed_s: elapsed.as_secs() as u32 };
+        if let Some(index) = self.consensus.propose(&seal, now) {
+            upkeep.sealing = index;
+            (upkeep.last_seal, upkeep.next_seal) = (now, now + self.cx.config.seal_every);
+        }
+    }
+
+    fn review_rooms(&mut self) {
+        let now = self.cx.now;
+        let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
+        for (slot, hosted) in self.state.rooms() {
+            if hosted.room.is_ended() {
+                // It closes no more turns, but a joiner may still be waiting for a snapshot.
+                self.do_duties(slot);
+            } else {
+                let hz = hosted.room.spec().turn_hz;
+                (live, turns_per_s, rates) =
+                    (live + 1, turns_per_s + u32::from(hz), rates | 1 << hz);
+            }
+            unarchived +=
+                usize::from(matches!(self.retire(slot, hosted), Some(Retirement::Ended { .. })));
+        }
+        let leader = &mut *self.leader;
+        (leader.live_rooms, leader.turns_per_s, leader.upkeep.unarchived) =
+            (live, turns_per_s, unarchived);
+        leader.paces.retain(|hz, _| rates & 1 << hz != 0);
+        leader.reserved.retain(|_, until| now < *until);
+    }
+
+    /// Moves a room one step towards being let go, which it never is before the archive has it.
+    fn retire(&mut self, slot: Slot, hosted: &Hosted) -> Option<Retirement> {
+        let now = self.cx.now;
+        let next = match self.leader.led(slot)?.retirement {
+            Retirement::Live if hosted.room.is_ended() => {
+                Retirement::Ended { at: now, try_archive_at: now }
+            }
+            Retirement::Ended { at, try_archive_at }
+                if now >= try_archive_at && self.cx.pending.begin_archiving(hosted.id) =>
+            {
+                let recording = self.recording(hosted);
+                self.cx.out.job(Job::Archive(recording));
+                Retirement::Ended { at, try_archive_at: now + ARCHIVE_RETRY_AFTER }
+            }
+            Retirement::Archived { ended_at } if now - ended_at >= self.cx.config.linger => {
+                self.release(hosted.id)?
+            }
+            Retirement::Loading(at) if now - at >= LOAD_GIVEN_UP_AFTER => {
+                self.release(hosted.id)?
+            }
+            unchanged => unchanged,
+        };
+        self.leader.led(slot)?.retirement = next;
+        Some(next)
+    }
+
+    fn release(&mut self, id: MatchId) -> Option<Retirement> {
+        self.consensus.propose(&Command::Release(id), self.cx.now).map(|_| Retirement::Released)
+    }
+
+    pub fn on_archived(&mut self, id: MatchId) {
+        if let Some(led) = self.state.find(id).ok().and_then(|(slot, _)| self.leader.led(slot))
+            && let Retirement::Ended { at, .. } = led.retirement
+        {
+            led.retirement = Retirement::Archived { ended_at: at };
+            self.cx.stats.matches_archived += 1;
+        }
+    }
+
+    /// A lost voter is replaced in three steps: add a learner, remove the voter, promote the learner.
+    /// That order never has four voters, of which a majority would be every survivor.
+    fn next_change(&mut self) -> Option<Change> {
+        let (members, cx) = (&self.consensus.members, &mut *self.cx);
+        if self.consensus.is_changing_members() {
+            return None;
+        }
+        let given_up =
+            |host: &NodeId| *host != cx.me() && cx.cell.health(cx.now, *host) == Health::GivenUp;
+        let lost = members.voters.iter().copied().find(given_up);
+        let short = members.voters.len() < REPLICAS;
+        match members.learners.first().copied() {
+            None if short || lost.is_some() => {
+                let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
+                placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())
+                    .map(Change::AddLearner)
+            }
+            None => None,
+            Some(learner) if given_up(&learner) || !short && lost.is_none() => {
+                Some(Change::Remove(learner))
+            }
+            Some(learner) if !self.consensus.keeps_up(learner, cx.now) => None,
+            Some(learner) if short => {
+                cx.stats.replicas_replaced += 1;
+                Some(Change::Promote(learner))
+            }
+            Some(_) => lost.map(Change::Remove),
+        }
+    }
+
+    fn step_aside_if_wanted(&mut self) {
+        let (upkeep, now) = (&mut self.leader.upkeep, self.cx.now);
+        if upkeep.handover_until.take_if(|until| now >= *until).is_some() {
+            self.consensus.abort_handover();
+        }
+        let urgent = self.cx.should_not_lead();
+        // Handing over just after a turn is saved leaves the rest of the period to do it in.
+        let between_turns = self.leader.unsaved.is_empty();
+        if now < upkeep.next_handover.max(self.cx.next_handover) || !between_turns {
+            return;
+        }
+        let (members, cell) = (&self.consensus.members, &self.cx.cell);
+        let is_fit = |&host: &NodeId| {
+            let well = if urgent {
+                cell.health(now, host) == Health::Up
+            } else {
+                cell.is_settled(now, host)
+            };
+            host != cell.me && well && self.consensus.keeps_up(host, now)
+        };
+        let candidates = members.voters.iter().copied().take(if urgent { usize::MAX } else { 1 });
+        let Some(successor) = { candidates }.find(is_fit) else { return };
+
+        self.consensus.hand_over(successor);
+        upkeep.handover_until = Some(now + HANDOVER_TIMEOUT);
+        upkeep.next_handover = now + HANDOVER_RETRY_AFTER;
+        let cost = HANDOVER_PER_ROOM * (self.state.len() as u32 + 1);
+        self.cx.next_handover = now + if urgent { cost } else { cost * HOMECOMING_SLOWER };
+    }
+
+    /// Whether a host that is no member may drop its copy: only once every member knows that it is
+    /// out, since until then a member recovering from an old disk may need its word.
+    pub fn may_dismiss(&self, host: NodeId) -> bool {
+        let (consensus, members) = (&self.consensus, &self.consensus.members);
+        let settled = members.voters.len() == REPLICAS && !consensus.is_changing_members();
+        let knows = |member| {
+            member == self.cx.me()
+                || consensus.has_saved(member, consensus.last_change, self.cx.now)
+        };
+        !members.contains(host) && settled && members.all().all(knows)
+    }
+}

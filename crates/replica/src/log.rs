@@ -1,0 +1,217 @@
+//! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
+
+use crate::SegmentNumber;
+use crate::members::{Change, Members};
+use bytes::Bytes;
+use ironfield_protocol::frame;
+use raft::eraftpb::{self, EntryType, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// Where a log ends. The derived order is Raft's "more up to date".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// What Raft calls hard state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub at: Position,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// An encoded `Command`, or nothing for the entry with which a leader opens its term.
+    Command(Bytes),
+    Members(Change),
+}
+
+/// The group's state as of a `Seal`, when every turn so far is in a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub at: Position,
+    pub members: Members,
+    /// Whether this is the group that holds the cell's idempotency keys.
+    pub directory: bool,
+    /// The segments that its rooms have turns in, in order.
+    pub segments: Vec<SegmentNumber>,
+    /// An encoded `State`.
+    pub state: Bytes,
+}
+
+/// A whole log as one value, to be written to disk or lent to a peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub ballot: Ballot,
+    pub checkpoint: Checkpoint,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Log {
+    pub ballot: Ballot,
+    pub checkpoint: Checkpoint,
+    /// Just before `entries`. It trails the checkpoint, so a follower a little behind can be served.
+    base: Position,
+    entries: VecDeque<Entry>,
+}
+
+impl Log {
+    /// `None` if the image contradicts itself.
+    pub fn from_image(image: Image) -> Option<Log> {
+        let Image { ballot, checkpoint, entries } = image;
+        let voters = &checkpoint.members.voters;
+        let ids: std::collections::BTreeSet<_> = checkpoint.members.all().collect();
+        let distinct = ids.len() == checkpoint.members.all().count();
+        let sound = distinct && !voters.is_empty() && ids.iter().all(|id| id.0 != 0);
+        let sound = sound && (1..u64::MAX / 2).contains(&checkpoint.at.index);
+        let mut log = Log { ballot, base: checkpoint.at, checkpoint, entries: VecDeque::new() };
+        (sound && log.append(ballot, entries)).then_some(log)
+    }
+
+    pub fn image(&self) -> Image {
+        let entries = self.after(self.checkpoint.at.index).cloned().collect();
+        Image { ballot: self.ballot, checkpoint: self.checkpoint.clone(), entries }
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or(self.base, |entry| entry.at)
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range(((index - self.base.index) as usize).min(self.entries.len())..)
+    }
+
+    /// Replaces the log from the first of `entries` on. False, with no change, if they do not fit.
+    #[must_use]
+    pub fn append(&mut self, ballot: Ballot, entries: Vec<Entry>) -> bool {
+        if let Some(first) = entries.first().map(|entry| entry.at.index) {
+            let fits = first > self.checkpoint.at.index && first <= self.last().index + 1;
+            if !fits || !entries.iter().zip(first..).all(|(entry, index)| entry.at.index == index) {
+                return false;
+            }
+            self.entries.truncate((first - self.base.index - 1) as usize);
+            self.entries.extend(entries);
+        }
+        let commit = ballot.commit.clamp(self.checkpoint.at.index, self.last().index);
+        self.ballot = Ballot { commit, ..ballot };
+        true
+    }
+
+    /// Drops the entries up to `index`, but none after the checkpoint.
+    pub fn compact(&mut self, index: u64) {
+        let index = index.min(self.checkpoint.at.index);
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.at.index <= index) {
+            self.base = entry.at;
+        }
+    }
+
+    /// Everyone who may be a member: changes not known to be committed only ever add to this.
+    pub fn possible_members(&self) -> Members {
+        let mut members = self.checkpoint.members.clone();
+        for entry in self.after(self.checkpoint.at.index) {
+            match entry.body {
+                Body::Members(Change::Remove(_)) if entry.at.index > self.ballot.commit => {}
+                Body::Members(change) => members.apply(change),
+                Body::Command(_) => {}
+            }
+        }
+        members
+    }
+}
+
+impl Entry {
+    /// A change of members travels through Raft in the entry's context, in our own encoding.
+    pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
+        let body = match frame::decode(&entry.context) {
+            Ok(change) if entry.entry_type == EntryType::EntryConfChange => Body::Members(change),
+            _ => Body::Command(entry.data.clone()),
+        };
+        Entry { at: Position { term: entry.term, index: entry.index }, body }
+    }
+
+    pub fn to_raft(&self) -> eraftpb::Entry {
+        let Position { term, index } = self.at;
+        let mut entry = eraftpb::Entry { term, index, ..Default::default() };
+        match &self.body {
+            Body::Command(command) => entry.data = command.clone(),
+            Body::Members(change) => {
+                entry.entry_type = EntryType::EntryConfChange;
+                entry.context = crate::wire::encode(change).into();
+            }
+        }
+        entry
+    }
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Ballot { term, vote, commit } = self.ballot;
+        let hard_state = HardState { term, vote, commit, ..Default::default() };
+        Ok(RaftState::new(hard_state, self.checkpoint.members.to_raft()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room = max_size.into().unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
+        for entry in self.after(low - 1).take((high - low) as usize).map(Entry::to_raft) {
+            let size = entry.data.len() as u64;
+            if size > room && !entries.is_empty() {
+                break;
+            }
+            room = room.saturating_sub(size);
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get(index) {
+            Some(entry) => Ok(entry.at.term),
+            None if index == self.base.index => Ok(self.base.term),
+            None if index < self.base.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// A follower that is too far behind needs segments too, so it goes through `recovery` instead.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

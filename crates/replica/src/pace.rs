@@ -1,0 +1,96 @@
+//! When turns close: on a grid, never faster, and never making up for lost time (P9).
+
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// How late a turn may close without moving the grid. The promise allows 5 ms.
+const SLACK: Duration = Duration::from_millis(4);
+
+/// The grid shared by those rooms of a group that have one rate.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    period: Duration,
+    due: Time,
+}
+
+impl Pace {
+    /// A grid for rooms whose last turn closed no later than `last_close`, on any leader.
+    pub fn after(last_close: Time, now: Time, period: Duration) -> Pace {
+        Pace { period, due: now.max(last_close + period) }
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    /// A turn closed at `now`, which must have been read after its last input arrived. Returns by
+    /// how much the grid moved.
+    pub fn closed(&mut self, now: Time) -> Duration {
+        assert!(now >= self.due, "a turn closed early");
+        let lost = (now - self.due).saturating_sub(SLACK);
+        self.due += lost + self.period;
+        lost
+    }
+}
+
+/// Keeps a host's groups from closing all at once.
+///
+/// A stall moves the grid of every overdue group to the same instant, and there they would stay: all
+/// turns in one burst each period, the last of them late for good. Holding each group back until the
+/// one before has had its share of time moves their grids apart again, once.
+#[derive(Default)]
+pub struct Spacer {
+    free_at: Time,
+}
+
+impl Spacer {
+    /// About what it takes an edge to send one room's turn to its players.
+    const PER_ROOM: Duration = Duration::from_micros(30);
+
+    pub fn free_at(&self) -> Time {
+        self.free_at
+    }
+
+    /// The gaps take up half of the time at most, however many turns a second the host closes.
+    pub fn closed(&mut self, now: Time, rooms: u32, turns_per_s: u32) {
+        let share = Duration::from_millis(500) * rooms / turns_per_s.max(1);
+        // Timers are coarser than a small group's gap, so let a few of those through together.
+        let from = self.free_at.max(now - Duration::from_millis(1));
+        self.free_at = from + share.min(Self::PER_ROOM * rooms);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_millis(100);
+
+    #[test]
+    fn no_run_of_turns_is_fast_however_late_each_one_is() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut pace = Pace::after(Time::ZERO, Time::ZERO, PERIOD);
+        let closes: Vec<Time> = (0..500)
+            .map(|_| {
+                let worst_us = if rng.u8(..) < 16 { 700_000 } else { 6_000 };
+                let now = pace.due() + Duration::from_micros(rng.u64(..worst_us));
+                pace.closed(now);
+                now
+            })
+            .collect();
+        for (n, &first) in closes.iter().enumerate() {
+            for (k, &later) in (0..).zip(&closes[n..]) {
+                assert!(later - first + SLACK >= PERIOD * k);
+            }
+        }
+    }
+
+    #[test]
+    fn jitter_within_the_slack_costs_no_time() {
+        let mut pace = Pace::after(Time::ZERO, Time::ZERO, PERIOD);
+        for _ in 0..100 {
+            assert_eq!(pace.closed(pace.due() + SLACK), Duration::ZERO);
+        }
+        assert_eq!(pace.due(), Time::ZERO + PERIOD * 101);
+    }
+}

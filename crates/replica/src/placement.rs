@@ -1,0 +1,118 @@
+//! Where new matches and new replicas go.
+
+use crate::cell::{Cell, Peer};
+use crate::members::{Members, REPLICAS};
+use crate::{Health, Refusal};
+use fastrand::Rng;
+use ironfield_protocol::{NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
+    cell.hosts().filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
+}
+
+/// The less loaded of two hosts drawn at random. Always taking the least loaded would send every
+/// match to whichever host has just come back.
+pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refusal> {
+    let rank = |peer: &Peer| (peer.status.groups_recovering > 0, peer.status.rooms_led);
+    let mut hosts: Vec<_> = with_room(cell, now).map(|(id, peer)| (rank(peer), id)).collect();
+    rng.shuffle(&mut hosts);
+    let Some(&(_, chosen)) = hosts.iter().take(2).min_by_key(|host| host.0) else {
+        let full = cell.hosts().any(|(_, peer)| peer.status.full);
+        return Err(if full { Refusal::Full } else { Refusal::Unavailable });
+    };
+    // Until its next status says so itself.
+    if let Some(peer) = cell.get_mut(chosen) {
+        peer.status.rooms_led += 1;
+    }
+    Ok(chosen)
+}
+
+/// Replicas for a group founded here. `siblings` are the other groups at home here: their
+/// successors are kept even, so that this host's load spreads over the cell when it dies.
+pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
+    let mut members = Members { voters: vec![cell.me], learners: Vec::new() };
+    for place in 1..REPLICAS {
+        let mut taken = BTreeMap::new();
+        for &host in siblings.iter().flat_map(|other| other.voters.iter().skip(1).take(place)) {
+            *taken.entry(host).or_insert(0) += 1;
+        }
+        let next = spare(cell, now, rng, &members.voters, |host| taken.get(&host).copied())?;
+        members.voters.push(next);
+    }
+    Some(members)
+}
+
+/// The best host to hold a replica beside those on `beside`.
+pub fn spare<K: Ord>(
+    cell: &Cell,
+    now: Time,
+    rng: &mut Rng,
+    beside: &[NodeId],
+    burden: impl Fn(NodeId) -> K,
+) -> Option<NodeId> {
+    let held: Vec<_> = beside.iter().filter_map(|&host| Some(&cell.get(host)?.member)).collect();
+    // A cell with fewer machines than replicas is someone's laptop, and has to share them.
+    let machines: BTreeSet<_> = cell.hosts().map(|(_, peer)| &peer.member.machine).collect();
+    let may_share = machines.len() < REPLICAS;
+    with_room(cell, now)
+        .filter(|(id, _)| !beside.contains(id))
+        .map(|(id, peer)| {
+            let machine = held.iter().any(|other| other.machine == peer.member.machine);
+            let zone = held.iter().any(|other| other.zone == peer.member.zone);
+            // The jitter keeps leaders that choose at the same moment from all choosing alike.
+            let load = u64::from(peer.status.rooms_held + 100) * rng.u64(100..150);
+            ((machine, zone, burden(id), load), id)
+        })
+        .filter(|((shares_machine, ..), _)| may_share || !shares_machine)
+        .min()
+        .map(|(_, id)| id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cell::Status;
+    use crate::{Config, Member};
+    use ironfield_protocol::CellId;
+
+    fn cell(hosts: &[(&str, &str)]) -> Cell {
+        let mut cell = Cell::new(&Config::new(NodeId(1), CellId(0), 0));
+        let member = |(id, &(machine, zone)): (u32, &(&str, &str))| Member {
+            id: NodeId(id),
+            machine: machine.into(),
+            zone: zone.into(),
+        };
+        cell.set_roster(Time::ZERO, (1..).zip(hosts).map(member).collect());
+        for id in 1..=hosts.len() as u32 {
+            cell.on_status(Time::ZERO, NodeId(id), Status::default());
+        }
+        cell
+    }
+
+    fn found(cell: &Cell, count: usize) -> Vec<Members> {
+        let (mut rng, mut groups) = (Rng::with_seed(1), Vec::new());
+        for _ in 0..count {
+            let next = members(cell, Time::ZERO, &mut rng, &groups.iter().collect::<Vec<_>>());
+            groups.push(next.unwrap());
+        }
+        groups
+    }
+
+    #[test]
+    fn replicas_keep_off_each_others_machines_and_zones() {
+        let cell = cell(&[("a", "x"), ("a", "y"), ("b", "x"), ("c", "y"), ("d", "z")]);
+        for group in found(&cell, 10) {
+            assert_eq!(group.all().map(|id| id.0).collect::<BTreeSet<_>>(), [1, 4, 5].into());
+        }
+    }
+
+    #[test]
+    fn a_dead_hosts_groups_would_spread_evenly() {
+        let groups = found(&cell(&[("a", ""), ("b", ""), ("c", ""), ("d", "")]), 30);
+        for successor in 2..=4 {
+            let inherited = groups.iter().filter(|group| group.voters[1] == NodeId(successor));
+            assert_eq!(inherited.count(), 10);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! How a replica earns the right to take part (P19).
+//!
+//! A disk that was rolled back looks healthy, so no start trusts its disk. A replica asks the others
+//! what they hold, and waits until it has heard from a majority without itself, which with three
+//! replicas is both. Anything that it ever acknowledged or voted for is then known to one of them.
+//! It copies the best log if that is not its own, fetches that log's segments, takes the highest
+//! term and gives up its vote in it. Until then it has no Raft node at all, so it cannot vote.
+//!
+//! The same steps serve a restart, a wiped disk, a power cut of all, a new group and a replacement.
+
+use crate::context::Context;
+use crate::log::{Image, Log, Position};
+use crate::members::Members;
+use crate::wire::{GroupMessage, Holding};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const BORROW_TIMEOUT: Duration = Duration::from_secs(5);
+const WARN_EVERY: Duration = Duration::from_secs(10);
+
+/// Logs borrowed at once. Each is a megabyte or two, and a lender has turns to close.
+const BORROWS_MAX: usize = 3;
+
+enum Step {
+    Asking {
+        answers: BTreeMap<NodeId, Option<Holding>>,
+        next_ask: Time,
+    },
+    /// `until` is `None` while it waits its turn to ask.
+    Borrowing {
+        lender: NodeId,
+        at_least: Position,
+        until: Option<Time>,
+    },
+    Fetching,
+}
+
+pub enum Progress {
+    Waiting,
+    Recovered(Log),
+    /// There is nothing here, and nothing should be.
+    Unwanted,
+}
+
+pub struct Recovery {
+    group: GroupId,
+    /// Tells answers to this survey from those to any earlier one.
+    nonce: u64,
+    log: Option<Log>,
+    /// The highest term heard of.
+    term: u64,
+    /// Set if this replica has been running all along, and only fell behind.
+    trusted: bool,
+    step: Step,
+    next_warning: Time,
+}
+
+impl Recovery {
+    pub fn new(group: GroupId, log: Option<Log>, cx: &mut Context) -> Box<Recovery> {
+        Box::new(Recovery {
+            group,
+            nonce: cx.rng.u64(..),
+            term: log.as_ref().map_or(0, |log| log.ballot.term),
+            log,
+            trusted: false,
+            step: Step::Asking { answers: BTreeMap::new(), next_ask: cx.now },
+            next_warning: cx.now + WARN_EVERY / 2,
+        })
+    }
+
+    /// For a running replica whose leader no longer has the entries that it lacks.
+    pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
+        let step = Step::Borrowing { lender: leader, at_least: log.last(), until: None };
+        Box::new(Recovery { trusted: true, step, ..*Recovery::new(group, Some(log), cx) })
+    }
+
+    pub fn log(&self) -> Option<&Log> {
+        self.log.as_ref()
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.trusted
+    }
+
+    pub fn waits_to_borrow(&self) -> bool {
+        matches!(self.step, Step::Borrowing { until: None, .. })
+    }
+
+    pub fn on_holds(&mut self, from: NodeId, nonce: u64, holding: Option<Holding>) {
+        if let (Step::Asking { answers, .. }, true) = (&mut self.step, nonce == self.nonce) {
+            answers.insert(from, holding);
+        }
+    }
+
+    pub fn on_lend(&mut self, nonce: u64, image: Image, cx: &mut Context) {
+        let (Step::Borrowing { at_least, .. }, true) = (&self.step, nonce == self.nonce) else {
+            return;
+        };
+        // The lender may itself have restarted since it answered, and hold less.
+        match Log::from_image(image).filter(|log| log.last() >= *at_least) {
+            Some(log) => self.adopt(log, cx),
+            None => self.give_up_borrowing(cx),
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) -> Progress {
+        if matches!(self.step, Step::Asking { .. }) && !self.survey(cx) {
+            return Progress::Unwanted;
+        }
+        self.borrow(cx);
+        if matches!(self.step, Step::Fetching) && !cx.segments.is_fetching(self.group) {
+            return self.log.take().map_or(Progress::Unwanted, Progress::Recovered);
+        }
+        Progress::Waiting
+    }
+
+    /// The fullest account of the group among the answers and this disk; `None` names this disk.
+    fn best(&self) -> Option<(Option<NodeId>, Position, Members)> {
+        let Step::Asking { answers, .. } = &self.step else { return None };
+        let theirs = answers.iter().filter_map(|(&host, holding)| {
+            holding.as_ref().map(|held| (Some(host), held.last, held.members.clone()))
+        });
+        let ours = self.log.as_ref().map(|log| (None, log.last(), log.possible_members()));
+        // The last of equals wins, which spares a copy.
+        theirs.chain(ours).max_by_key(|(_, last, _)| *last)
+    }
+
+    /// The hosts without whose answer it is not safe to go on.
+    pub fn waiting_for(&self, cx: &Context) -> BTreeSet<NodeId> {
+        let Step::Asking { answers, .. } = &self.step else { return BTreeSet::new() };
+        let members = self.best().map(|(.., members)| members).unwrap_or_default();
+        let held = |voter: &NodeId| answers.get(voter).and_then(Option::as_ref);
+        let trusted = members.voters.iter().filter_map(held).filter(|held| held.trusted).count();
+
+        // Any live host may know of a change of members that the others have missed.
+        let alive = |host: &NodeId| cx.cell.may_be_alive(cx.now, *host);
+        let mut needed: BTreeSet<_> = cx.cell.others().filter(alive).collect();
+        if trusted < members.majority() {
+            needed.extend(&members.voters);
+        }
+        // If no other replica holds anything, the group may have moved on to hosts that are down.
+        if !members.voters.iter().any(|voter| held(voter).is_some()) {
+            needed.extend(cx.cell.others());
+        }
+        needed.retain(|host| {
+            *host != cx.me() && !answers.contains_key(host) && !cx.cell.is_lost(*host)
+        });
+        needed
+    }
+
+    /// False if it turns out that this host has no part in the group.
+    fn survey(&mut self, cx: &mut Context) -> bool {
+        let (waiting_for, best) = (self.waiting_for(cx), self.best());
+        let Step::Asking { answers, next_ask } = &mut self.step else { return true };
+        if !waiting_for.is_empty() || cx.cell.get(cx.me()).is_none() {
+            if cx.now >= *next_ask {
+                *next_ask = cx.now + ASK_EVERY;
+                for &host in &waiting_for {
+                    let member = best.as_ref().is_some_and(|(.., members)| members.contains(host));
+                    cx.out.group(
+                        host,
+                        self.group,
+                        GroupMessage::Survey { nonce: self.nonce, member },
+                    );
+                }
+            }
+            if cx.now >= self.next_warning {
+                self.next_warning = cx.now + WARN_EVERY;
+                tracing::warn!(group = %self.group, ?waiting_for, "cannot recover until these hosts answer");
+            }
+            return true;
+        }
+
+        let terms = answers.values().flatten().map(|held| held.term);
+        self.term = terms.fold(self.term, u64::max);
+        match best {
+            Some((Some(lender), at_least, members)) if members.contains(cx.me()) => {
+                self.step = Step::Borrowing { lender, at_least, until: None };
+            }
+            Some((None, ..)) => self.log.take().into_iter().for_each(|log| self.adopt(log, cx)),
+            // Replaced while it was away. It keeps its copy until a leader dismisses it.
+            _ if self.log.is_some() => self.ask_again(cx.now + ASK_EVERY * 10, cx),
+            _ => return false,
+        }
+        true
+    }
+
+    fn borrow(&mut self, cx: &mut Context) {
+        let Step::Borrowing { lender, until, .. } = &mut self.step else { return };
+        if !cx.cell.may_be_alive(cx.now, *lender) || until.is_some_and(|until| cx.now >= until) {
+            self.give_up_borrowing(cx);
+        } else if until.is_none() && cx.borrowing.len() < BORROWS_MAX && !cx.wal.is_backed_up() {
+            cx.borrowing.insert(self.group);
+            *until = Some(cx.now + BORROW_TIMEOUT);
+            cx.out.group(*lender, self.group, GroupMessage::Borrow { nonce: self.nonce });
+        }
+    }
+
+    fn give_up_borrowing(&mut self, cx: &mut Context) {
+        cx.borrowing.remove(&self.group);
+        if self.trusted {
+            // Its own log is still good to vote with, and the group may need that vote.
+            self.step = Step::Fetching;
+        } else {
+            self.ask_again(cx.now, cx);
+        }
+    }
+
+    fn ask_again(&mut self, next_ask: Time, cx: &mut Context) {
+        self.nonce = cx.rng.u64(..);
+        self.step = Step::Asking { answers: BTreeMap::new(), next_ask };
+    }
+
+    fn adopt(&mut self, mut log: Log, cx: &mut Context) {
+        cx.borrowing.remove(&self.group);
+        // It may have voted in this term and forgotten. A vote for itself is one that nobody counts.
+        log.ballot.term = log.ballot.term.max(self.term);
+        log.ballot.vote = cx.me().0.into();
+        let holders: Vec<_> = log.possible_members().all().collect();
+        cx.segments.require(self.group, &log.checkpoint.segments, &holders);
+        self.log = Some(log);
+        self.step = Step::Fetching;
+    }
+}

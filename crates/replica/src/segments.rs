@@ -1,0 +1,155 @@
+//! Which segment files this host has, and getting the ones that it lacks from its peers.
+
+use crate::cell::Cell;
+use crate::outbox::Outbox;
+use crate::wire::PeerMessage;
+use crate::{Job, SegmentId, SegmentNumber};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// Repair's budget: segments being fetched, and being read for peers, at once.
+const FETCHES_MAX: usize = 8;
+const EXPORTS_MAX: usize = 128;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+struct Missing {
+    holders: Vec<NodeId>,
+    /// Those of `holders` that have not yet been asked in this round.
+    untried: Vec<NodeId>,
+    /// Set once a whole round has failed. A group need not wait for what nobody has.
+    retry_at: Option<Time>,
+}
+
+enum Fetch {
+    Asked { from: NodeId, until: Time },
+    Installing,
+}
+
+pub struct Segments {
+    present: BTreeSet<SegmentId>,
+    missing: BTreeMap<SegmentId, Missing>,
+    fetches: BTreeMap<SegmentId, Fetch>,
+    exports: usize,
+}
+
+fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
+    SegmentId { group, number: 0 }..=SegmentId { group, number: SegmentNumber::MAX }
+}
+
+impl Segments {
+    pub fn new(present: BTreeSet<SegmentId>) -> Segments {
+        Segments { present, missing: BTreeMap::new(), fetches: BTreeMap::new(), exports: 0 }
+    }
+
+    pub fn missing(&self) -> usize {
+        self.missing.len()
+    }
+
+    pub fn groups(&self) -> BTreeSet<GroupId> {
+        self.present.iter().map(|id| id.group).collect()
+    }
+
+    pub fn on_stored(&mut self, id: SegmentId) {
+        self.present.insert(id);
+        self.missing.remove(&id);
+        self.fetches.remove(&id);
+    }
+
+    pub fn on_damaged(&mut self, id: SegmentId) {
+        self.present.remove(&id);
+    }
+
+    /// Sees to it that these segments of a group are here, fetching from `holders` any that are not.
+    pub fn require(&mut self, group: GroupId, numbers: &[SegmentNumber], holders: &[NodeId]) {
+        for id in numbers.iter().map(|&number| SegmentId { group, number }) {
+            if !self.present.contains(&id) {
+                let new = Missing { holders: vec![], untried: holders.to_vec(), retry_at: None };
+                self.missing.entry(id).or_insert(new).holders = holders.to_vec();
+            }
+        }
+    }
+
+    /// Whether the group still lacks a segment that some peer may have.
+    pub fn is_fetching(&self, group: GroupId) -> bool {
+        self.missing.range(all_of(group)).any(|(_, missing)| missing.retry_at.is_none())
+    }
+
+    /// Deletes those segments of a group that `unneeded` picks.
+    pub fn delete(
+        &mut self,
+        group: GroupId,
+        out: &mut Outbox,
+        unneeded: impl Fn(SegmentNumber) -> bool,
+    ) {
+        let present = self.present.extract_if(all_of(group), |id| unneeded(id.number));
+        present.for_each(|id| out.job(Job::DeleteSegment(id)));
+        for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
+            self.fetches.remove(&id);
+            // It may be there, damaged.
+            out.job(Job::DeleteSegment(id));
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, cell: &Cell, out: &mut Outbox) {
+        self.fetches.retain(|_, fetch| match *fetch {
+            Fetch::Asked { from, until } => now < until && !cell.is_silent(now, from),
+            Fetch::Installing => true,
+        });
+        for (&id, missing) in &mut self.missing {
+            if self.fetches.len() >= FETCHES_MAX {
+                return;
+            }
+            if self.fetches.contains_key(&id) || missing.retry_at.is_some_and(|at| now < at) {
+                continue;
+            }
+            missing.untried.retain(|&host| host != cell.me && cell.may_be_alive(now, host));
+            // Followers come last in `holders`, and have more time to spare than the leader.
+            if let Some(from) = missing.untried.pop() {
+                out.peer(from, &PeerMessage::WantSegment(id));
+                self.fetches.insert(id, Fetch::Asked { from, until: now + FETCH_TIMEOUT });
+            } else {
+                missing.untried.clone_from(&missing.holders);
+                missing.retry_at = Some(now + RETRY_AFTER);
+            }
+        }
+    }
+
+    pub fn on_wanted(&mut self, id: SegmentId, to: NodeId, out: &mut Outbox) {
+        if !self.present.contains(&id) {
+            out.peer(to, &PeerMessage::Segment(id, &[]));
+        } else if self.exports < EXPORTS_MAX {
+            self.exports += 1;
+            out.job(Job::ExportSegment { id, to });
+        }
+    }
+
+    pub fn on_exported(&mut self, id: SegmentId, to: NodeId, file: &[u8], out: &mut Outbox) {
+        self.exports = self.exports.saturating_sub(1);
+        out.peer(to, &PeerMessage::Segment(id, file));
+    }
+
+    pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
+        if !self.missing.contains_key(&id)
+            || matches!(self.fetches.get(&id), Some(Fetch::Installing))
+        {
+            return;
+        }
+        if file.is_empty() {
+            self.fetches.remove(&id);
+        } else {
+            self.fetches.insert(id, Fetch::Installing);
+            out.job(Job::InstallSegment { id, file: file.to_vec() });
+        }
+    }
+
+    pub fn on_installed(&mut self, id: SegmentId, ok: bool) {
+        // If it is no longer wanted, its deletion was queued behind this.
+        if self.fetches.remove(&id).is_some() && ok {
+            self.on_stored(id);
+        }
+    }
+}

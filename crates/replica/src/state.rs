@@ -1,0 +1,200 @@
+//! What a group's log adds up to. Every replica applies the same commands and gets the same state.
+
+use crate::command::{self, Command, Slot};
+use crate::history::History;
+use crate::{Block, Refusal, SegmentNumber};
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{Digest, MatchId, MatchSpec, frame};
+use ironfield_room::Room;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+const CLAIM_LIFE_S: u32 = 3600;
+
+/// A released match is remembered for longer than its key, so a late retry cannot create it again.
+const RELEASED_LIFE_S: u32 = 2 * CLAIM_LIFE_S;
+
+/// A turn that a majority has saved. Only applying a committed entry makes one, and nothing else
+/// can be sent to an edge as a live turn (P1).
+pub struct SavedTurn<'a>(&'a [u8]);
+
+impl<'a> SavedTurn<'a> {
+    pub fn bytes(&self) -> &'a [u8] {
+        self.0
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Hosted {
+    pub id: MatchId,
+    pub label: String,
+    pub room: Room,
+    pub history: History,
+    pub loading: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Claim {
+    pub request: Digest,
+    pub id: MatchId,
+    made_s: u32,
+}
+
+/// What applying a command did, for those who must act on it.
+pub enum Outcome {
+    Nothing,
+    /// The room was created, or has loaded more of its recorded log.
+    Grown(Slot),
+    Released(Slot),
+    Refused(Refusal),
+    Sealed {
+        number: SegmentNumber,
+        blocks: Vec<Block>,
+    },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct State {
+    rooms: Vec<Option<Hosted>>,
+    slots: BTreeMap<MatchId, Slot>,
+    released: BTreeMap<MatchId, u32>,
+    claims: BTreeMap<Digest, Claim>,
+    next_segment: SegmentNumber,
+    /// The group's age by its leaders' monotonic clocks, so that no wall clock decides anything.
+    age_s: u32,
+}
+
+impl State {
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty() && self.released.is_empty() && self.claims.is_empty()
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<&Hosted> {
+        self.rooms.get(slot.0 as usize)?.as_ref()
+    }
+
+    pub fn find(&self, id: MatchId) -> Result<(Slot, &Hosted), Refusal> {
+        match self.slots.get(&id).and_then(|&slot| Some((slot, self.get(slot)?))) {
+            Some(found) => Ok(found),
+            None if self.released.contains_key(&id) => Err(Refusal::Archived),
+            None => Err(Refusal::NoSuchMatch),
+        }
+    }
+
+    pub fn rooms(&self) -> impl Iterator<Item = (Slot, &Hosted)> {
+        (0..).zip(&self.rooms).filter_map(|(slot, room)| Some((Slot(slot), room.as_ref()?)))
+    }
+
+    pub fn claim(&self, key: Digest) -> Option<Claim> {
+        self.claims.get(&key).copied()
+    }
+
+    pub fn claims(&self) -> usize {
+        self.claims.len()
+    }
+
+    pub fn segments(&self) -> Vec<SegmentNumber> {
+        let all = self.rooms().flat_map(|(_, hosted)| hosted.history.segments());
+        all.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Drops from memory the turns of segments below `number`.
+    pub fn cool(&mut self, number: SegmentNumber) {
+        self.rooms.iter_mut().flatten().for_each(|hosted| hosted.history.cool(number));
+    }
+
+    pub fn apply(&mut self, command: Command, mut saved: impl FnMut(Slot, SavedTurn)) -> Outcome {
+        match command {
+            Command::Records(records) => {
+                for (slot, record) in command::records(records) {
+                    if let Some(Some(hosted)) = self.rooms.get_mut(slot.0 as usize)
+                        && let Some(turn) = hosted.room.apply(record)
+                    {
+                        hosted.history.push(turn);
+                        saved(slot, SavedTurn(turn));
+                    }
+                }
+                Outcome::Nothing
+            }
+            Command::Create { id, spec, label, recorded } => self.create(id, spec, label, recorded),
+            Command::Preload { id, turns, last } => {
+                self.preload(id, turns, last).unwrap_or_else(Outcome::Refused)
+            }
+            Command::Release(id) => self.release(id),
+            Command::Claim { key, request, candidate } => {
+                let claim = Claim { request, id: candidate, made_s: self.age_s };
+                self.claims.entry(key).or_insert(claim);
+                Outcome::Nothing
+            }
+            Command::Seal { elapsed_s } => self.seal(elapsed_s),
+            Command::Barrier => Outcome::Nothing,
+        }
+    }
+
+    fn create(&mut self, id: MatchId, spec: MatchSpec, label: &str, loading: bool) -> Outcome {
+        if !matches!(self.find(id), Err(Refusal::NoSuchMatch)) || spec.check().is_err() {
+            return Outcome::Nothing;
+        }
+        let free = self.rooms.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.rooms.push(None);
+            self.rooms.len() - 1
+        });
+        let (room, history) = (Room::new(spec, loading), History::default());
+        self.rooms[free] = Some(Hosted { id, label: label.into(), room, history, loading });
+        self.slots.insert(id, Slot(free as u32));
+        Outcome::Grown(Slot(free as u32))
+    }
+
+    fn preload(&mut self, id: MatchId, turns: &[u8], last: bool) -> Result<Outcome, Refusal> {
+        let (slot, _) = self.find(id)?;
+        let Some(hosted) = self.rooms[slot.0 as usize].as_mut().filter(|hosted| hosted.loading)
+        else {
+            return Ok(Outcome::Nothing);
+        };
+        for turn in frame::each(turns) {
+            let next = hosted.history.len();
+            let invalid = |why: &dyn std::fmt::Display| {
+                Refusal::Invalid(format!("turn {next} of the recorded log: {why}"))
+            };
+            let turn = turn.and_then(Turn::parse).map_err(|why| invalid(&why))?;
+            if turn.number() >= next {
+                hosted.room.preload(turn.bytes()).map_err(|why| invalid(&why))?;
+                hosted.history.push(turn.bytes());
+            }
+        }
+        if last {
+            hosted.room.finish_loading();
+            hosted.loading = false;
+            debug_assert_ne!(hosted.room.status().phase, Phase::Loading);
+        }
+        Ok(Outcome::Grown(slot))
+    }
+
+    fn release(&mut self, id: MatchId) -> Outcome {
+        let Some(slot) = self.slots.remove(&id) else { return Outcome::Nothing };
+        // A load that was given up never reached the archive, and may be tried again.
+        if self.rooms[slot.0 as usize].take().is_some_and(|hosted| !hosted.loading) {
+            self.released.insert(id, self.age_s);
+        }
+        Outcome::Released(slot)
+    }
+
+    fn seal(&mut self, elapsed_s: u32) -> Outcome {
+        self.age_s = self.age_s.saturating_add(elapsed_s);
+        let age_s = self.age_s;
+        self.claims.retain(|_, claim| age_s - claim.made_s <= CLAIM_LIFE_S + elapsed_s);
+        self.released.retain(|_, at_s| age_s - *at_s <= RELEASED_LIFE_S);
+
+        let number = self.next_segment;
+        self.next_segment += 1;
+        let blocks = self.rooms.iter_mut().flatten().filter_map(|hosted| {
+            hosted.history.seal(number, hosted.id, hosted.room.take_reports().into())
+        });
+        Outcome::Sealed { number, blocks: blocks.collect() }
+    }
+}

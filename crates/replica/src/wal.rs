@@ -1,0 +1,165 @@
+//! What goes into the host's write-ahead log, and what is made of it at the next start.
+//!
+//! All groups share one log and one fsync. A group's `Base` makes everything before it obsolete, so
+//! the log, and the time to restart, stay bounded.
+
+use crate::log::{Ballot, Entry, Image, Log};
+use crate::outbox::Outbox;
+use crate::{BatchNumber, Effect, SegmentId};
+use ironfield_protocol::{GroupId, Time, frame};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// With this much waiting for the disk, a follower ignores new entries: a second at 64 MB/s.
+const UNLOGGED_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Record<'a> {
+    Base(GroupId, Box<Image>),
+    Append(GroupId, Ballot, std::borrow::Cow<'a, [Entry]>),
+    Forget(GroupId),
+}
+
+struct Unlogged {
+    batch: BatchNumber,
+    since: Time,
+    bytes: usize,
+    groups: Vec<GroupId>,
+}
+
+#[derive(Default)]
+pub struct Wal {
+    open: Vec<u8>,
+    open_groups: Vec<GroupId>,
+    issued: BatchNumber,
+    logged: BatchNumber,
+    unlogged: VecDeque<Unlogged>,
+    unlogged_bytes: usize,
+    bases: BTreeMap<GroupId, (BatchNumber, Time)>,
+    /// Trim before the first batch, once the second is logged.
+    trim: Option<(BatchNumber, BatchNumber)>,
+    pub failing: bool,
+}
+
+impl Wal {
+    pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
+        let batch = self.write(group, &Record::Base(group, Box::new(log.image())));
+        self.bases.insert(group, (batch, now));
+        batch
+    }
+
+    pub fn append(&mut self, group: GroupId, ballot: Ballot, entries: &[Entry]) -> BatchNumber {
+        self.write(group, &Record::Append(group, ballot, entries.into()))
+    }
+
+    pub fn forget(&mut self, group: GroupId) {
+        self.write(group, &Record::Forget(group));
+        self.bases.remove(&group);
+    }
+
+    fn write(&mut self, group: GroupId, record: &Record) -> BatchNumber {
+        frame::put(&mut self.open, record);
+        self.open_groups.push(group);
+        self.issued + 1
+    }
+
+    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        if !self.open.is_empty() {
+            self.issued += 1;
+            let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
+            let groups = std::mem::take(&mut self.open_groups);
+            self.unlogged_bytes += bytes.len();
+            self.unlogged.push_back(Unlogged { batch, since: now, bytes: bytes.len(), groups });
+            out.push(Effect::Log { batch, bytes });
+        }
+        if let Some((before, _)) = self.trim.take_if(|(_, after)| *after <= self.logged) {
+            out.push(Effect::Trim { before });
+        }
+    }
+
+    /// Adds to `waiting` the groups that had something in those batches.
+    pub fn on_logged(&mut self, batch: BatchNumber, waiting: &mut impl Extend<GroupId>) {
+        self.logged = self.logged.max(batch);
+        while let Some(done) = self.unlogged.pop_front_if(|unlogged| unlogged.batch <= batch) {
+            self.unlogged_bytes -= done.bytes;
+            waiting.extend(done.groups);
+        }
+    }
+
+    pub fn is_logged(&self, batch: BatchNumber) -> bool {
+        batch <= self.logged
+    }
+
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        self.unlogged.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.unlogged_bytes > UNLOGGED_BYTES_MAX
+    }
+
+    /// The groups whose last `Base` is from before `time`, and so holds the whole log back.
+    pub fn bases_before(&self, time: Time) -> impl Iterator<Item = GroupId> + '_ {
+        self.bases.iter().filter(move |(_, base)| base.1 < time).map(|(&group, _)| group)
+    }
+
+    /// Lets go of what every group has replaced, once those replacements are themselves on disk.
+    pub fn plan_trim(&mut self) {
+        let newest = self.issued + u64::from(!self.open.is_empty());
+        let oldest = self.bases.values().map(|base| base.0).min();
+        if let (None, Some(oldest)) = (self.trim, oldest) {
+            self.trim = Some((oldest, newest));
+        }
+    }
+}
+
+/// What a host finds on its disk. None of it is trusted until `recovery` has asked the peers, so
+/// damage needs no cleverness here: a group simply ends where its records stop fitting together.
+#[derive(Default)]
+pub struct Restored {
+    pub(crate) logs: BTreeMap<GroupId, Log>,
+    /// The groups with nothing missing since their last `Base`.
+    unbroken: BTreeSet<GroupId>,
+    pub(crate) segments: BTreeSet<SegmentId>,
+}
+
+impl Restored {
+    /// The next intact batch, oldest first.
+    pub fn batch(&mut self, bytes: &[u8]) {
+        for record in frame::each(bytes) {
+            match record.and_then(frame::decode) {
+                Ok(record) => self.record(record),
+                Err(_) => self.gap(),
+            }
+        }
+    }
+
+    /// Something is missing between the last batch and the next.
+    pub fn gap(&mut self) {
+        self.unbroken.clear();
+    }
+
+    pub fn segment(&mut self, id: SegmentId) {
+        self.segments.insert(id);
+    }
+
+    fn record(&mut self, record: Record) {
+        match record {
+            Record::Base(group, image) => {
+                self.unbroken.remove(&group);
+                if let Some(log) = Log::from_image(*image) {
+                    self.logs.insert(group, log);
+                    self.unbroken.insert(group);
+                }
+            }
+            Record::Append(group, ballot, entries) => {
+                let log = self.logs.get_mut(&group).filter(|_| self.unbroken.contains(&group));
+                if !log.is_some_and(|log| log.append(ballot, entries.into_owned())) {
+                    self.unbroken.remove(&group);
+                }
+            }
+            Record::Forget(group) => drop(self.logs.remove(&group)),
+        }
+    }
+}

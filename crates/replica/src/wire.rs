@@ -1,0 +1,151 @@
+//! What the hosts of a cell say to each other.
+
+use crate::SegmentId;
+use crate::cell::Status;
+use crate::log::{Entry, Image, Position};
+use crate::members::Members;
+use ironfield_protocol::{GroupId, NodeId, frame};
+use raft::eraftpb::{Message, MessageType};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerMessage<'a> {
+    Group(GroupId, GroupMessage),
+    Status(Status),
+    /// The sender leads these groups, in these terms.
+    Leads(Vec<(GroupId, u64)>),
+    WantSegment(SegmentId),
+    /// Empty if the sender has no good copy.
+    Segment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Raft(RaftMessage),
+    /// What do you hold of this group? `member`: the asker believes that you should hold it.
+    Survey {
+        nonce: u64,
+        member: bool,
+    },
+    Holds {
+        nonce: u64,
+        holding: Option<Holding>,
+    },
+    Borrow {
+        nonce: u64,
+    },
+    Lend {
+        nonce: u64,
+        image: Box<Image>,
+    },
+    /// From the leader: the entries that you need are gone, so borrow my log.
+    Behind {
+        term: u64,
+    },
+    /// From a replica that has no vote and hears from no leader: am I still wanted?
+    Stray,
+    /// From the leader: as of `index` you are no member, and every member knows it.
+    Dismiss {
+        index: u64,
+    },
+}
+
+/// One host's answer to a survey.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub term: u64,
+    pub last: Position,
+    pub members: Members,
+    /// Whether it has been through recovery since its own start.
+    pub trusted: bool,
+}
+
+/// The Raft messages that we use. The rest, such as forwarded proposals, cannot even be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Append,
+    Appended,
+    Heartbeat,
+    HeartbeatHeard,
+    AskPreVote,
+    PreVote,
+    AskVote,
+    Vote,
+    TakeOver,
+}
+
+const KINDS: [(Kind, MessageType); 9] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::Appended, MessageType::MsgAppendResponse),
+    (Kind::Heartbeat, MessageType::MsgHeartbeat),
+    (Kind::HeartbeatHeard, MessageType::MsgHeartbeatResponse),
+    (Kind::AskPreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVote, MessageType::MsgRequestPreVoteResponse),
+    (Kind::AskVote, MessageType::MsgRequestVote),
+    (Kind::Vote, MessageType::MsgRequestVoteResponse),
+    (Kind::TakeOver, MessageType::MsgTimeoutNow),
+];
+
+/// How the `raft` crate marks the votes of a handover.
+const HANDOVER: &[u8] = b"CampaignTransfer";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: Kind,
+    pub term: u64,
+    pub at: Position,
+    pub commit: Position,
+    /// A refusal, with where the sender's log may match.
+    pub reject: Option<u64>,
+    pub handover: bool,
+    pub entries: Vec<Entry>,
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: &Message) -> Option<RaftMessage> {
+        Some(RaftMessage {
+            kind: KINDS.iter().find(|(_, kind)| *kind == message.msg_type)?.0,
+            term: message.term,
+            at: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            reject: message.reject.then_some(message.reject_hint),
+            handover: message.context == HANDOVER,
+            entries: message.entries.iter().map(Entry::from_raft).collect(),
+        })
+    }
+
+    pub fn to_raft(&self, from: NodeId, to: NodeId) -> Message {
+        Message {
+            msg_type: KINDS[self.kind as usize].1,
+            from: from.0.into(),
+            to: to.0.into(),
+            term: self.term,
+            log_term: self.at.term,
+            index: self.at.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.reject.is_some(),
+            reject_hint: self.reject.unwrap_or(0),
+            context: if self.handover { HANDOVER.into() } else { Default::default() },
+            entries: self.entries.iter().map(Entry::to_raft).collect(),
+            ..Default::default()
+        }
+    }
+
+    pub fn expects_a_member(&self) -> bool {
+        matches!(self.kind, Kind::Append | Kind::Heartbeat | Kind::AskPreVote | Kind::AskVote)
+    }
+}
+
+impl GroupMessage {
+    /// Any host may send an answer. Only one that holds the group, or means to, sends the rest.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, GroupMessage::Holds { .. } | GroupMessage::Lend { .. })
+    }
+}
+
+pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::put_value(&mut bytes, value);
+    bytes
+}
