@@ -27,6 +27,8 @@ const BACKOFF_MAX: Duration = ms(750);
 const APPEAL: Duration = ms(10_000);
 /// For this long after a start, a `Hello` of the process before may still be on its way.
 const INHERITANCE: Duration = ms(30_000);
+/// No connection outlives an outage this long, so no `Hello` is on its way for longer.
+const STRAY_LIFE: Duration = ms(600_000);
 const STRAYS_MAX: u8 = 8;
 const EDGES_MAX: usize = 16;
 const SLACK_MIN: Duration = ms(50);
@@ -66,6 +68,7 @@ pub(crate) struct Route {
     attempts: Vec<Conn>,
     /// How many `Hello`s were abandoned. Each may yet arrive, and displace this very client.
     strays: u8,
+    strays_until: Time,
     inherits_until: Time,
     first_dismissal: Option<Time>,
     silence: Duration,
@@ -85,6 +88,7 @@ impl Route {
             current: None,
             attempts: Vec::new(),
             strays: 0,
+            strays_until: now,
             inherits_until: now + INHERITANCE,
             first_dismissal: None,
             silence: Duration::ZERO,
@@ -216,7 +220,7 @@ impl Route {
 
     /// Each stray explains one displacement, so two real rivals cannot fight for ever.
     fn blame_a_stray(&mut self, now: Time) -> bool {
-        if self.strays > 0 {
+        if self.strays > 0 && now < self.strays_until {
             self.strays -= 1;
             return true;
         }
@@ -323,6 +327,9 @@ impl Route {
         out.trace(now, || Trace::Dialed { node: conn.node });
         out.effects.push_back(Effect::Dial { conn: conn.id, edge });
         self.attempts.push(conn);
+        if now >= std::mem::replace(&mut self.strays_until, now + STRAY_LIFE) {
+            self.strays = 0;
+        }
         (self.next_edge, self.next_dial) = (at + 1, now + STAGGER);
     }
 }

@@ -2,9 +2,10 @@
 
 use super::resolver::Resolver;
 use super::stream::{Stream, Tcp};
-use super::tls::{Tls, Trust};
+use super::tls::Tls;
 use super::websocket::WebSocket;
 use ironfield_protocol::{EdgeAddress, Time};
+use ironfield_trust::Trust;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use std::net::{IpAddr, SocketAddr};

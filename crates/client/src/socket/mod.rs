@@ -7,7 +7,6 @@ mod tls;
 mod websocket;
 
 pub use dialer::{Dialer, Transport};
-pub use tls::Trust;
 
 use crate::{ConnId, Effect, Session};
 use dialer::Target;

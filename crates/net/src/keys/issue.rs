@@ -110,7 +110,9 @@ pub(super) fn trust_pem(dir: &Path) -> Result<String, KeysError> {
     let secret = read_secrets(&dir.join(DATAGRAM_FILE))?[0];
     let public = curve25519_dalek::MontgomeryPoint::mul_base_clamped(secret).to_bytes();
     let operators = read(&dir.join(PUBLIC_AUTHORITY_FILE)).map_or(String::new(), |pem| pem + "\n");
-    Ok(read(&dir.join(AUTHORITY_FILE))? + &operators + &block(trust::DATAGRAM_KEY_TAG, &public))
+    Ok(read(&dir.join(AUTHORITY_FILE))?
+        + &operators
+        + &block(ironfield_trust::DATAGRAM_KEY_TAG, &public))
 }
 
 fn block(tag: &str, bytes: &[u8]) -> String {

@@ -13,13 +13,13 @@
 
 mod issue;
 mod tls;
-mod trust;
 
+pub use ironfield_trust::Trust;
 pub use issue::{Kind, Stage, rotate};
-pub use trust::Trust;
 
 use crate::lock;
 use ironfield_protocol::ticket::TicketKeys;
+use ironfield_trust::NODE_NAME;
 use rustls::{ClientConfig, ServerConfig};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -36,9 +36,6 @@ const DATAGRAM_FILE: &str = "datagram.keys";
 const PUBLIC_FILE: &str = "public.pem";
 const PUBLIC_KEY_FILE: &str = "public.key";
 const PUBLIC_AUTHORITY_FILE: &str = "public-authority.pem";
-
-/// Every node's certificate bears this name. No public authority may certify one in `.invalid`.
-const NODE_NAME: &str = "node.ironfield.invalid";
 
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
@@ -101,7 +98,7 @@ impl Loaded {
             api: read_secrets(&dir.join(API_FILE))?,
             datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
             tls: tls::Configs::read(dir)?,
-            trust: Trust::from_pem(issue::trust_pem(dir)?.as_bytes())?,
+            trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
         })
     }
 }

@@ -2,20 +2,14 @@
 
 use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, at, read};
 use crate::clock;
-use rustls::crypto::CryptoProvider;
+use ironfield_trust::{PROVIDER, Trust};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
-
-// rustls frowns on ring for having no post-quantum key exchange. Nothing that we carry is still
-// secret years later, and ring builds anywhere with a C compiler alone.
-#[allow(deprecated)]
-pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+use std::sync::Arc;
 
 pub(super) struct Configs {
     pub public: Arc<ServerConfig>,
@@ -66,13 +60,17 @@ fn server(
     Ok(Arc::new(config))
 }
 
-pub(super) fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+pub(super) fn trust(pem: &str) -> std::io::Result<Trust> {
+    Trust::from_pem_with_clock(pem.as_bytes(), Arc::new(AnchoredClock))
+}
+
+fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
     ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(AnchoredClock))
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
 }
 
-pub(super) fn roots(pem: &[u8]) -> Result<RootCertStore, String> {
+fn roots(pem: &[u8]) -> Result<RootCertStore, String> {
     let mut roots = RootCertStore::empty();
     for certificate in CertificateDer::pem_slice_iter(pem) {
         roots.add(certificate.map_err(|e| e.to_string())?).map_err(|e| e.to_string())?;
