@@ -1,0 +1,69 @@
+// Requests to the server that the console came from, with the operator's key.
+
+const KEY_ITEM = "ironfield-key";
+/** A frozen host never answers. */
+const ANSWER_MS_MAX = 10_000;
+
+export class ApiError extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** The key lasts as long as the tab. */
+export function setKey(key: string | null): void {
+  if (key === null) sessionStorage.removeItem(KEY_ITEM);
+  else sessionStorage.setItem(KEY_ITEM, key);
+  dispatchEvent(new Event("keychange"));
+}
+
+export function hasKey(): boolean {
+  return sessionStorage.getItem(KEY_ITEM) !== null;
+}
+
+/** Takes the key out of a `#key=` link, so that it stays out of screenshots and shared links. */
+export function adoptKeyFromLink(): void {
+  const key = new URLSearchParams(location.hash.slice(1)).get("key");
+  if (key === null) return;
+  history.replaceState(null, "", "#/");
+  setKey(key);
+}
+
+export async function get<T>(path: string, query: Record<string, string> = {}): Promise<T> {
+  const given = new URLSearchParams(Object.entries(query).filter(([, value]) => value !== ""));
+  return (await request("GET", given.size > 0 ? `${path}?${given}` : path)).json();
+}
+
+export async function post<T>(path: string, body: object = {}): Promise<T> {
+  const text = await (await request("POST", path, JSON.stringify(body))).text();
+  return JSON.parse(text || "null");
+}
+
+export async function download(path: string): Promise<Uint8Array<ArrayBuffer>> {
+  return new Uint8Array(await (await request("GET", path)).arrayBuffer());
+}
+
+/** Fails unless the server takes `key`. */
+export async function checkKey(key: string): Promise<void> {
+  await request("GET", "/v1/cluster", undefined, key);
+}
+
+async function request(
+  method: string,
+  path: string,
+  body?: string,
+  key = sessionStorage.getItem(KEY_ITEM),
+): Promise<Response> {
+  const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
+  const patience = new AbortController();
+  const timer = setTimeout(() => patience.abort(), ANSWER_MS_MAX);
+  const response = await fetch(path, { method, headers, body, signal: patience.signal })
+    .catch(() => Promise.reject(new ApiError(0, "The server does not answer.")))
+    .finally(() => clearTimeout(timer));
+  if (response.ok) return response;
+  const problem = await response.json().catch(() => ({ message: response.statusText }));
+  throw new ApiError(response.status, problem.message);
+}

@@ -1,0 +1,35 @@
+// The cell that the console is looking at. It is polled on every page, so its history has no holes.
+
+import { createContext } from "preact";
+import { useContext, useMemo } from "preact/hooks";
+import { get } from "./api.js";
+import { withSample, type Sample } from "./history.js";
+import { useFetched, type Fetched } from "./hooks.js";
+import type { Cluster, Dev } from "./wire.js";
+
+export interface Cell {
+  cluster: Cluster;
+  history: Sample[];
+  /** `null` except under `ironfield dev`. */
+  dev: Dev | null;
+}
+
+const POLL_MS = 1000;
+
+export const CellContext = createContext<Cell>(null as never);
+export const useCell = () => useContext(CellContext);
+
+export function usePolledCell(cell: string): Fetched<Cell> {
+  const load = useMemo(() => cellLoader(cell), [cell]);
+  return useFetched(load, [load], POLL_MS);
+}
+
+function cellLoader(cell: string): () => Promise<Cell> {
+  let last: Cell | undefined;
+  return async () => {
+    const cluster = await get<Cluster>("/v1/cluster", { cell });
+    const history = withSample(last?.history ?? [], performance.now(), cluster.nodes);
+    const dev = last?.dev === null ? null : await get<Dev>("/dev").catch(() => last?.dev ?? null);
+    return (last = { cluster, history, dev });
+  };
+}

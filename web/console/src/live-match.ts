@@ -1,0 +1,98 @@
+// A match played or watched through the SDK, with what the page shows about it.
+
+import { Client, periodMs, Runner, SendError, type Notice, type Pass, type Turn } from "ironfield";
+import { referenceGame } from "../../game/game.js";
+import type { Point } from "../../game/map.js";
+import { encodeOrder, type Order } from "../../game/order.js";
+import { hashWorld } from "../../game/state.js";
+import type { Scene } from "../../game/view/units.js";
+import { step, type World } from "../../game/world.js";
+import { count } from "./format.js";
+import { linesOf, type Line } from "./story.js";
+
+const LINES_KEPT = 100;
+/** Half a frame at 60 Hz, so that the page stays alive while it catches up. */
+const ADVANCE_MS_MAX = 8;
+
+export class LiveMatch {
+  readonly client: Client;
+  lines: Line[] = [];
+  state: "joining" | "live" | "reconnecting" | "ended" | Error = "joining";
+  commandsSaved = 0;
+  /** From sending the last command until it came back in a turn. */
+  commandMs: number | null = null;
+  /** The hash after the turn that held `Ending`, which is the one that the seats compare. */
+  finalHash: bigint | null = null;
+  private readonly runner: Runner<World>;
+  private readonly sentAt = new Map<number, number>();
+  private before: Point[] = [];
+  private steppedAt = 0;
+
+  constructor(readonly pass: Pass) {
+    this.client = new Client(pass);
+    const game = { ...referenceGame, step: (world: World, turn: Turn) => this.step(world, turn) };
+    this.runner = new Runner(this.client, game);
+  }
+
+  advance(): void {
+    this.runner.advance(ADVANCE_MS_MAX);
+    for (let notice; (notice = this.client.nextNotice());) this.notice(notice);
+  }
+
+  scene(): Scene | null {
+    const [{ world }, { spec }] = [this.runner, this.client];
+    if (!world || !spec) return null;
+    const progress = Math.min((performance.now() - this.steppedAt) / periodMs(spec), 1);
+    return { world, before: this.before, progress };
+  }
+
+  give(order: Order): void {
+    try {
+      this.sentAt.set(this.client.send(encodeOrder(order)), performance.now());
+    } catch (error) {
+      if (!(error instanceof SendError)) throw error;
+      this.tell("warn", `Not sent: ${error.message}`);
+    }
+  }
+
+  private step(world: World, turn: Turn): void {
+    this.before = world.units.map((unit) => unit.at);
+    this.steppedAt = performance.now();
+    step(world, turn);
+    if (turn.items.some((item) => item.kind === "ending")) this.finalHash = hashWorld(world);
+    this.keep(linesOf(turn));
+  }
+
+  private notice(notice: Notice): void {
+    switch (notice.kind) {
+      case "connected":
+        this.state = "live";
+        return this.tell("info", `${notice.again ? "Moved" : "Connected"} to node ${notice.node}`);
+      case "interrupted":
+        this.state = "reconnecting";
+        return this.tell("warn", "The connection was lost");
+      case "input_saved":
+        this.commandsSaved += 1;
+        this.commandMs = performance.now() - (this.sentAt.get(notice.seq) ?? NaN);
+        return void this.sentAt.delete(notice.seq);
+      case "input_lost":
+        return void this.sentAt.delete(notice.seq);
+      case "snapshot_rejected":
+        return this.tell("warn", `Could not use the snapshot of turn ${count(notice.turn)}`);
+      case "out_of_sync":
+        return this.tell("bad", `This world is wrong since turn ${count(notice.turn)}`);
+      case "ended":
+        return void (this.state = "ended");
+      case "failed":
+        return void (this.state = notice.failure);
+    }
+  }
+
+  private tell(tone: Line["tone"], text: string): void {
+    this.keep([{ turn: this.client.playedTurns, tone, text }]);
+  }
+
+  private keep(lines: Line[]): void {
+    if (lines.length > 0) this.lines = [...this.lines, ...lines].slice(-LINES_KEPT);
+  }
+}

@@ -1,0 +1,116 @@
+// Watching a match as a spectator or, under `ironfield dev`, playing a seat against bots.
+// The field shows the reference game. For a match of another game only the events mean anything.
+
+import { formatHash, type Pass } from "ironfield";
+import { useEffect } from "preact/hooks";
+import { hashWorld } from "../../../game/state.js";
+import type { Field } from "../../../game/view/field.js";
+import { canUpgrade, LEVEL_MAX, upgradePrice, type Player } from "../../../game/world.js";
+import { post } from "../api.js";
+import { count, matchName, sentence } from "../format.js";
+import { useFetched, useTicks } from "../hooks.js";
+import { LiveMatch } from "../live-match.js";
+import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
+import { Events, FieldCanvas, Scores } from "../parts/battle.js";
+import { MatchFaults } from "../parts/dev.js";
+import { useMatch } from "./match.js";
+
+/** Also keeps the match going while the tab is hidden and gets no frames. */
+const PANEL_MS = 200;
+
+export function LivePage({ watch }: { watch?: string }) {
+  const join = async () => {
+    if (!watch) return new LiveMatch(await post<Pass>("/dev/matches"));
+    const { passes } = await post<{ passes: [Pass] }>(`/v1/matches/${watch}/passes`, VIEW);
+    return new LiveMatch(passes[0]);
+  };
+  const { value: live, error } = useFetched(join, []);
+  return live ? <Live live={live} /> : <Problem error={error} />;
+}
+
+const VIEW = { spectators: 1 };
+const STATE_TONES = { joining: "info", live: "good", reconnecting: "warn", ended: "idle" } as const;
+
+function Live({ live }: { live: LiveMatch }) {
+  const { match_id: id, seat } = live.pass;
+  const { value: match } = useMatch(id);
+  useTicks(PANEL_MS, () => live.advance());
+  useEffect(() => () => live.client.close(), []);
+  const [{ state }, world] = [live, live.scene()?.world];
+  const title = (
+    <>
+      {match ? matchName(match) : "Match"}
+      {state instanceof Error || <Badge tone={STATE_TONES[state]}>{sentence(state)}</Badge>}
+    </>
+  );
+  const frame = () => (live.advance(), live.scene());
+  const setUp = (field: Field) => seat !== null && field.control(seat, (order) => live.give(order));
+  return (
+    <>
+      <Heading title={title} about={seat === null ? "Watching as a spectator" : "Playing"}>
+        {state !== "ended" && <MatchFaults id={id} leader={match?.leader ?? null} />}
+        <a class="button" href={`#/matches/${id}`}>
+          Details
+        </a>
+        {state === "ended" && (
+          <a class="button primary" href={`#/replays/${id}`}>
+            Watch replay
+          </a>
+        )}
+      </Heading>
+      {state instanceof Error && <Problem error={state} />}
+      <div class="columns aside">
+        <Card>
+          <div class="field">
+            <FieldCanvas frame={frame} setUp={setUp} />
+            {!world && state === "joining" && <Empty title="Joining…" />}
+          </div>
+          <footer>
+            {seat !== null && world ? (
+              <Commands live={live} player={world.players[seat]!} />
+            ) : (
+              <span>Turns are played with the rules of the reference game.</span>
+            )}
+          </footer>
+        </Card>
+        <div class="stack">
+          <Connection live={live} />
+          {world && <Scores world={world} own={seat} />}
+          <Events lines={live.lines} turnHz={live.client.spec?.turnHz ?? 1} />
+        </div>
+      </div>
+    </>
+  );
+}
+
+function Commands({ live, player }: { live: LiveMatch; player: Player }) {
+  return (
+    <>
+      <span>Drag to select. Click the ground to march, or a mine to gather.</span>
+      <button disabled={!canUpgrade(player)} onClick={() => live.give({ kind: "upgrade" })}>
+        {player.level < LEVEL_MAX ? `Upgrade for ${count(upgradePrice(player))}` : "Fully upgraded"}
+      </button>
+    </>
+  );
+}
+
+function Connection({ live }: { live: LiveMatch }) {
+  const [{ client, finalHash }, world] = [live, live.scene()?.world];
+  const hash = finalHash ?? (world && hashWorld(world));
+  const facts = {
+    Turn: count(client.playedTurns),
+    [finalHash === null ? "Hash" : "Final hash"]: (
+      <span class="mono">{hash === undefined ? "–" : formatHash(hash)}</span>
+    ),
+    Edge: client.edge === null ? "–" : `Node ${client.edge}`,
+    ...(live.pass.seat !== null && {
+      "Commands saved": count(live.commandsSaved),
+      "Command to turn": live.commandMs === null ? "–" : `${count(live.commandMs)} ms`,
+    }),
+  };
+  return (
+    <Card>
+      <Facts facts={facts} />
+    </Card>
+  );
+}

@@ -1,0 +1,207 @@
+// One match: its seats and their lag, its snapshots, its divergences and its settings.
+
+import { download, get, post } from "../api.js";
+import { clock, count, matchName, plural, seatList, sentence } from "../format.js";
+import { useFetched } from "../hooks.js";
+import { Action, Badge, Card, Empty, Facts, Figure, Heading } from "../parts/basics.js";
+import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
+import { MatchFaults } from "../parts/dev.js";
+import type { Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
+
+const REFRESH_MS = 1000;
+/** The lag that fills a seat's bar. */
+const LAG_S_FULL = 5;
+
+export function useMatch(id: string) {
+  return useFetched(() => get<MatchStatus>(`/v1/matches/${id}`), [id], REFRESH_MS);
+}
+
+export function MatchPage({ id }: { id: string }) {
+  const { value: match, error } = useMatch(id);
+  if (!match) return <Problem error={error} />;
+  const { room, spec, leader } = match;
+  const title = (
+    <>
+      {matchName(match)} <PhaseBadge phase={room.phase} />
+    </>
+  );
+  return (
+    <>
+      <Heading title={title} about={<span class="mono">{id}</span>}>
+        {room.phase === "ended" ? <EndedActions id={id} /> : <LiveActions match={match} />}
+      </Heading>
+      <Problem error={error} />
+      <div class="columns four">
+        <Card>
+          <Figure name="Turns" note={`${spec.turn_hz} a second`}>
+            {count(room.turns)}
+          </Figure>
+        </Card>
+        <Card>
+          <Figure name="Length" note={room.end_reason ? `ended: ${room.end_reason}` : "so far"}>
+            {clock(room.turns / spec.turn_hz)}
+          </Figure>
+        </Card>
+        <Card>
+          <Figure name="Connected" note={`of ${spec.seats} seats`}>
+            {room.seats.filter((seat) => presenceOf(seat, room.phase).connected).length}
+          </Figure>
+        </Card>
+        <Card>
+          <Figure name="Leader" note={leader !== null && `replicas ${match.replicas.join(", ")}`}>
+            {leader === null ? "Archived" : `Host ${leader}`}
+          </Figure>
+        </Card>
+      </div>
+      <div class="columns aside">
+        <div class="stack">
+          <Seats match={match} />
+          <Divergences divergences={room.divergences} />
+        </div>
+        <div class="stack">
+          <Snapshots match={match} />
+          <Settings match={match} />
+        </div>
+      </div>
+    </>
+  );
+}
+
+function LiveActions({ match }: { match: MatchStatus }) {
+  const end = async () => {
+    if (confirm(`End ${matchName(match)} for everyone?`)) await post(`/v1/matches/${match.id}/end`);
+  };
+  return (
+    <>
+      <MatchFaults id={match.id} leader={match.leader} />
+      <Action run={end}>End match</Action>
+      <a class="button primary" href={`#/matches/${match.id}/watch`}>
+        Watch live
+      </a>
+    </>
+  );
+}
+
+function EndedActions({ id }: { id: string }) {
+  const save = async () => {
+    const href = URL.createObjectURL(new Blob([await download(`/v1/matches/${id}/replay`)]));
+    Object.assign(document.createElement("a"), { href, download: `${id}.replay` }).click();
+    URL.revokeObjectURL(href);
+  };
+  return (
+    <>
+      <Action run={save}>Download replay</Action>
+      <a class="button primary" href={`#/replays/${id}`}>
+        Watch replay
+      </a>
+    </>
+  );
+}
+
+export function presenceOf(seat: SeatStatus, phase: Phase) {
+  const tones = { expected: "idle", connected: "good", away: "warn", dropped: "bad", left: "idle" };
+  const connected = seat.presence === "connected" && phase !== "ended";
+  const as = (tone: string, words: string) => ({ tone: tone as Tone, words, connected });
+  if (phase === "ended") return as("idle", "Gone");
+  if (connected && seat.lagging) return as("warn", "Lagging");
+  return as(tones[seat.presence], sentence(seat.presence));
+}
+
+/** Seats report only every few turns, so lag counts from the newest turn that is due a report. */
+function lagSeconds({ room, spec }: MatchStatus, seat: SeatStatus): number {
+  const reportDue = seat.reported_turn === null ? 0 : seat.reported_turn + spec.hash_every_turns;
+  return Math.max(0, room.turns - 1 - reportDue) / spec.turn_hz;
+}
+
+function Seats({ match }: { match: MatchStatus }) {
+  const { room } = match;
+  const ended = room.phase === "ended";
+  return (
+    <Card title="Seats" note={!ended && "lag is how long a seat's next hash is overdue"}>
+      <Table columns={["Seat", "State", ended ? "Final hash" : "Lag", "#Last hash at turn"]}>
+        {room.seats.map((seat, index) => {
+          const [{ tone, words }, lag] = [presenceOf(seat, room.phase), lagSeconds(match, seat)];
+          return (
+            <tr key={index}>
+              <td>
+                <SeatName seat={index} />
+              </td>
+              <td>
+                <Badge tone={tone}>{words}</Badge>
+              </td>
+              {ended ? (
+                <td class="mono">{new Map(room.final_hashes).get(index) ?? "–"}</td>
+              ) : (
+                <td class="lag">
+                  <meter max={LAG_S_FULL} low={1} high={3} optimum={0} value={lag} />
+                  {lag.toFixed(1)} s
+                </td>
+              )}
+              <td class="number">
+                {seat.reported_turn === null ? "–" : count(seat.reported_turn)}
+              </td>
+            </tr>
+          );
+        })}
+      </Table>
+    </Card>
+  );
+}
+
+function Divergences({ divergences }: { divergences: Divergence[] }) {
+  return (
+    <Card title="Divergences">
+      {divergences.length === 0 && (
+        <Empty title="None">No two seats have reported different hashes for a turn.</Empty>
+      )}
+      {divergences.map(({ turn, minority, hashes }) => {
+        const odd = hashes.map(([seat]) => seat).filter((seat) => minority & (1 << seat));
+        return (
+          <div class="divergence">
+            <p>
+              <b>Turn {count(turn)}:</b>{" "}
+              {odd.length > 0 ? `${seatList(odd)} against the majority` : "there is no majority"}
+            </p>
+            <div>
+              {hashes.map(([seat, hash]) => (
+                <span class={odd.includes(seat) ? "odd" : ""}>
+                  <SeatName seat={seat} /> <span class="mono">{hash}</span>
+                </span>
+              ))}
+            </div>
+          </div>
+        );
+      })}
+    </Card>
+  );
+}
+
+function Snapshots({ match: { room, spec } }: { match: MatchStatus }) {
+  const rows = room.snapshots
+    .toSorted((a, b) => b - a)
+    .map((turn) => [`Turn ${count(turn)}`, `at ${clock(turn / spec.turn_hz)}`]);
+  return (
+    <Card title="Snapshots" note={rows.length > 0 && "vouched for by the players"}>
+      {rows.length > 0 ? (
+        <Facts facts={Object.fromEntries(rows)} />
+      ) : (
+        <Empty title="None yet">Whoever joins now starts from the seed.</Empty>
+      )}
+    </Card>
+  );
+}
+
+function Settings({ match: { spec } }: { match: MatchStatus }) {
+  const every = (turns: number) => (turns > 0 ? `every ${plural(turns, "turn")}` : "never");
+  const facts = {
+    Hashes: every(spec.hash_every_turns),
+    Snapshots: every(spec.snapshot_every_turns),
+    "Spectator delay": plural(spec.spectator_delay_turns, "turn"),
+    Setup: <span class="mono">{spec.setup || "–"}</span>,
+  };
+  return (
+    <Card title="Settings">
+      <Facts facts={facts} />
+    </Card>
+  );
+}

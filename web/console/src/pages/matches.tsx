@@ -1,0 +1,147 @@
+// The list of matches. The servers search and page, so the browser only ever holds one page.
+
+import { useEffect, useState } from "preact/hooks";
+import { get } from "../api.js";
+import { clock, count, matchName, plural, sentence } from "../format.js";
+import { pageParameter, useFetched } from "../hooks.js";
+import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
+import { PHASES, type MatchPage, type MatchStatus } from "../wire.js";
+import { presenceOf } from "./match.js";
+
+const PAGE_ROWS = 25;
+const REFRESH_MS = 2000;
+const TYPING_MS = 250;
+
+export function MatchesPage() {
+  const [typed, setTyped] = useState(pageParameter("search"));
+  const search = useSettled(typed.trim());
+  const [phase, setPhase] = useState("");
+  return (
+    <>
+      <Heading title="Matches" about="Every match that is not yet in the archive, in all cells">
+        <input
+          type="search"
+          placeholder="Search by label or id"
+          aria-label="Search"
+          value={typed}
+          onInput={(event) => setTyped(event.currentTarget.value)}
+        />
+        <select aria-label="Phase" onChange={(event) => setPhase(event.currentTarget.value)}>
+          <option value="">Any phase</option>
+          {PHASES.map((name) => (
+            <option value={name}>{sentence(name)}</option>
+          ))}
+        </select>
+      </Heading>
+      <Pages key={`${phase}/${search}`} search={search} phase={phase} />
+    </>
+  );
+}
+
+function useSettled(text: string): string {
+  const [settled, setSettled] = useState(text);
+  useEffect(() => {
+    const timer = setTimeout(() => setSettled(text), TYPING_MS);
+    return () => clearTimeout(timer);
+  }, [text]);
+  return settled;
+}
+
+function Pages({ search, phase }: { search: string; phase: string }) {
+  /** Where each page up to this one began. */
+  const [cursors, setCursors] = useState([""]);
+  const after = cursors.at(-1) ?? "";
+  const load = () => loadPage(search, phase, after);
+  const { value: page, error } = useFetched(load, [after], REFRESH_MS);
+  if (!page) return <Problem error={error} />;
+  const next = page.next === after ? null : page.next;
+  return (
+    <>
+      <Problem error={error} />
+      {page.unreachable.length > 0 && (
+        <div class="notice warn">
+          Host {page.unreachable.join(", ")} did not answer. Matches led there may be missing.
+        </div>
+      )}
+      <Card>
+        {page.matches.length > 0 ? (
+          <MatchTable matches={page.matches} />
+        ) : search || phase || after ? (
+          <Empty title="No match fits">
+            {search.length === 32 && <a href={`#/matches/${search}`}>Look in the archive</a>}
+          </Empty>
+        ) : (
+          <Empty title="No matches yet">
+            Your matchmaker creates one with <code>POST /v1/matches</code>.
+          </Empty>
+        )}
+        {(after || next) && (
+          <footer>
+            <span>Page {cursors.length}</span>
+            <button disabled={!after} onClick={() => setCursors(cursors.slice(0, -1))}>
+              Previous
+            </button>
+            <button disabled={!next} onClick={() => next && setCursors([...cursors, next])}>
+              Next
+            </button>
+          </footer>
+        )}
+      </Card>
+    </>
+  );
+}
+
+/** A server bounds its work for one request, so a rare search may need a few to fill a page. */
+const REQUESTS_PER_PAGE_MAX = 16;
+
+async function loadPage(search: string, phase: string, after: string): Promise<MatchPage> {
+  const page: MatchPage = { matches: [], next: after, unreachable: [] };
+  for (let asked = 0; asked < REQUESTS_PER_PAGE_MAX; asked++) {
+    const missing = PAGE_ROWS - page.matches.length;
+    if (page.next === null || missing <= 0) break;
+    const query = { search, phase, after: page.next, limit: String(missing) };
+    const more: MatchPage = await get("/v1/matches", query);
+    page.matches.push(...more.matches);
+    page.unreachable = [...new Set([...page.unreachable, ...more.unreachable])];
+    page.next = more.next;
+  }
+  return page;
+}
+
+export function MatchTable({ matches }: { matches: MatchStatus[] }) {
+  return (
+    <Table columns={["Match", "Id", "Phase", "Seats", "#Turns", "#Length", "#Leader", ""]}>
+      {matches.map(({ room, ...match }) => (
+        <tr key={match.id}>
+          <td class="clipped">
+            <a href={`#/matches/${match.id}`}>{matchName(match)}</a>
+          </td>
+          <td class="mono dim">{match.id}</td>
+          <td>
+            <PhaseBadge phase={room.phase} />
+            {room.divergences.length > 0 && <Badge tone="bad">Diverged</Badge>}
+          </td>
+          <td>
+            <span class="pips" role="img" aria-label={plural(room.seats.length, "seat")}>
+              {room.seats
+                .map((seat) => presenceOf(seat, room.phase))
+                .map(({ tone, words }) => (
+                  <i class={tone} title={words} />
+                ))}
+            </span>
+          </td>
+          <td class="number">{count(room.turns)}</td>
+          <td class="number">{clock(room.turns / match.spec.turn_hz)}</td>
+          <td class="number">{match.leader === null ? "–" : `Host ${match.leader}`}</td>
+          <td class="number">
+            {room.phase === "ended" ? (
+              <a href={`#/replays/${match.id}`}>Replay</a>
+            ) : (
+              <a href={`#/matches/${match.id}/watch`}>Watch</a>
+            )}
+          </td>
+        </tr>
+      ))}
+    </Table>
+  );
+}

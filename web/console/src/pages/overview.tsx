@@ -1,0 +1,171 @@
+// One cell at a glance: its load over time, its nodes and its groups.
+
+import { useCell } from "../cell.js";
+import { age, compact, count, mebibytes, plural, sentence, sum } from "../format.js";
+import type { Load } from "../history.js";
+import { Badge, Card, Empty, Figure, Heading, Swatch, Table, type Tone } from "../parts/basics.js";
+import { Chart, nodeColour, ranked } from "../parts/chart.js";
+import { HostSwitch } from "../parts/dev.js";
+import type { GroupStatus, NodeStatus } from "../wire.js";
+
+const PROBLEMS_SHOWN = 5;
+const GROUP_ROWS = 8;
+const GROUP_SQUARES_MAX = 2000;
+
+export function OverviewPage() {
+  const { cluster } = useCell();
+  const hosts = cluster.nodes.filter(isHost).length;
+  const gateways = cluster.nodes.length - hosts;
+  const about = [
+    `Cell ${cluster.cell}`,
+    plural(hosts, "host"),
+    ...(gateways > 0 ? [plural(gateways, "gateway")] : []),
+    plural(sum(cluster.groups.map((group) => group.rooms)), "match", "matches"),
+  ];
+  return (
+    <>
+      <Heading title="Overview" about={about.join(" · ")} />
+      {cluster.problems.slice(0, PROBLEMS_SHOWN).map((problem) => (
+        <div class="notice warn">{sentence(problem)}</div>
+      ))}
+      <div class="columns four">
+        <Trend name="Turns saved" measure="turnsPerS" unit="/s" />
+        <Trend
+          name="Time to save a turn"
+          measure="commitMs"
+          unit=" ms"
+          worst="mean, slowest host"
+        />
+        <Trend name="Clients" measure="clients" unit="" />
+        <Trend name="CPU" measure="cpuPercent" unit="%" worst="of a core, busiest node" />
+      </div>
+      <Nodes />
+      <Groups />
+    </>
+  );
+}
+
+function isHost(node: NodeStatus): boolean {
+  return node.info.trunk !== null;
+}
+
+/** The figure is the sum over the nodes or, if `worst` describes it, the highest of them. */
+function Trend(props: { name: string; measure: keyof Load; unit: string; worst?: string }) {
+  const { history } = useCell();
+  const values = ranked(history.at(-1), props.measure).map(({ value }) => value);
+  const figure = props.worst ? values[0]?.toFixed(1) : values.length > 0 && count(sum(values));
+  return (
+    <Card>
+      <Figure name={props.name} note={props.worst ?? "in this cell"}>
+        {figure || "–"}
+        {figure && <small>{props.unit}</small>}
+      </Figure>
+      <Chart history={history} measure={props.measure} unit={props.unit} />
+    </Card>
+  );
+}
+
+const NODE_TONES: Record<NodeStatus["state"], Tone> = {
+  ready: "good",
+  unready: "warn",
+  draining: "info",
+  unreachable: "bad",
+};
+
+function Nodes() {
+  const { cluster, history } = useCell();
+  const columns = ["#Matches led", "#Held", "#Clients", "#CPU", "#Memory", "#Up for"];
+  const figures = (node: NodeStatus) => {
+    if (node.state === "unreachable") return columns.map(() => "–");
+    const cpu = history.at(-1)?.loads.get(node.info.id)?.cpuPercent;
+    return [
+      ...[node.rooms_led, node.rooms_held].map((rooms) => (isHost(node) ? count(rooms) : "–")),
+      count(node.clients),
+      cpu === undefined ? "–" : `${cpu.toFixed(1)}%`,
+      mebibytes(node.rss_bytes),
+      age(node.uptime_s),
+    ];
+  };
+  return (
+    <Card title="Nodes">
+      <Table columns={["Node", "State", "Machine", ...columns, ""]}>
+        {cluster.nodes.map((node) => (
+          <tr key={node.info.id}>
+            <td>
+              <span class="named">
+                <Swatch colour={nodeColour(node.info.id)} />
+                {isHost(node) ? "Host" : "Gateway"} {node.info.id}
+              </span>
+            </td>
+            <td>
+              <Badge tone={NODE_TONES[node.state]}>{sentence(node.state)}</Badge>
+            </td>
+            <td class="dim">{[node.info.machine, node.info.zone].filter(Boolean).join(" · ")}</td>
+            {figures(node).map((figure) => (
+              <td class="number">{figure}</td>
+            ))}
+            <td class="number control">
+              <HostSwitch host={node.info.id} />
+            </td>
+          </tr>
+        ))}
+      </Table>
+    </Card>
+  );
+}
+
+function healthOf(group: GroupStatus): { rank: number; tone: Tone; words: string } {
+  if (group.leader === null) {
+    const awaited = group.waiting_for.join(", ");
+    return { rank: 0, tone: "bad", words: awaited ? `Waiting for host ${awaited}` : "No leader" };
+  }
+  if (group.behind.length > 0) {
+    return { rank: 1, tone: "warn", words: `Host ${group.behind.join(", ")} behind` };
+  }
+  return { rank: 2, tone: "good", words: "Healthy" };
+}
+
+function Groups() {
+  const groups = useCell()
+    .cluster.groups.map((group) => ({ ...group, ...healthOf(group) }))
+    .sort((a, b) => a.rank - b.rank || a.id.localeCompare(b.id));
+  if (groups.length === 0) {
+    return (
+      <Card title="Groups">
+        <Empty title="No groups yet">The first is founded when a match is created.</Empty>
+      </Card>
+    );
+  }
+  const healthy = groups.filter((group) => group.tone === "good").length;
+  const cut = groups.length > GROUP_ROWS;
+  const note = `${compact(healthy)} of ${compact(groups.length)} healthy`;
+  return (
+    <Card title="Groups" note={cut ? `${note} · the worst are listed first` : note}>
+      {cut && (
+        <div class="squares">
+          {groups.slice(0, GROUP_SQUARES_MAX).map(({ id, tone, words }) => (
+            <a class={tone} href={`#/matches?search=${id}`} title={`${id}: ${words}`} />
+          ))}
+        </div>
+      )}
+      <Table columns={["Group", "Health", "Leader", "Replicas", "#Term", "#Matches"]}>
+        {groups.slice(0, GROUP_ROWS).map((group) => (
+          <tr key={group.id}>
+            <td>
+              <a class="mono" href={`#/matches?search=${group.id}`}>
+                {group.id}
+              </a>
+            </td>
+            <td>
+              <Badge tone={group.tone}>{group.words}</Badge>
+            </td>
+            <td>{group.leader === null ? "–" : `Host ${group.leader}`}</td>
+            <td class="dim">{group.replicas.join(", ")}</td>
+            <td class="number">{group.term}</td>
+            <td class="number">{count(group.rooms)}</td>
+          </tr>
+        ))}
+      </Table>
+    </Card>
+  );
+}

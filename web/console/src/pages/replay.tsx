@@ -1,0 +1,135 @@
+// One replay, checked and played in the browser, with a bar to seek through it.
+
+import { formatHash, inputsOf, periodMs, readReplay, type Replay } from "ironfield";
+import { useMemo } from "preact/hooks";
+import { hashWorld } from "../../../game/state.js";
+import { Timeline } from "../../../game/timeline.js";
+import type { Scene } from "../../../game/view/units.js";
+import { download } from "../api.js";
+import { clock, count, matchName, sum } from "../format.js";
+import { useFetched, useTicks } from "../hooks.js";
+import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
+import { Events, FieldCanvas, Scores } from "../parts/battle.js";
+import { linesOf, type Line } from "../story.js";
+
+const SPEEDS = [1, 4, 16, 64];
+const PANEL_MS = 100;
+const MARKS_MAX = 200;
+
+export function ReplayPage({ id }: { id: string }) {
+  const load = async () => readReplay(await download(`/v1/matches/${id}/replay?codec=plain`));
+  const { value: replay, error } = useFetched(load, [id]);
+  if (replay) return <Viewer replay={replay} />;
+  return error ? <Problem error={error} /> : <Empty title="Loading the replay…" />;
+}
+
+/** Where the viewer is, in turns and parts of a turn. */
+class Playhead {
+  position = 0;
+  speed = 1;
+  playing = true;
+  scene: Scene;
+  private movedAt = performance.now();
+  private readonly timeline: Timeline;
+
+  constructor(private readonly replay: Replay) {
+    this.timeline = new Timeline(replay);
+    this.scene = { world: this.timeline.seek(0), before: [], progress: 1 };
+  }
+
+  advance(): Scene {
+    const [now, end] = [performance.now(), this.replay.turns.length];
+    const moved = this.playing
+      ? (this.speed * (now - this.movedAt)) / periodMs(this.replay.spec)
+      : 0;
+    [this.position, this.movedAt] = [Math.min(this.position + moved, end), now];
+    this.playing &&= this.position < end;
+    const turns = Math.ceil(this.position);
+    if (turns !== this.scene.world.turns) {
+      const before = this.timeline.seek(Math.max(turns - 1, 0)).units.map((unit) => unit.at);
+      this.scene = { world: this.timeline.seek(turns), before, progress: 0 };
+    }
+    this.scene.progress = 1 - (turns - this.position);
+    return this.scene;
+  }
+
+  toggle(): void {
+    if (this.position === this.replay.turns.length) this.position = 0;
+    this.playing = !this.playing;
+  }
+}
+
+function Viewer({ replay }: { replay: Replay }) {
+  const { matchId: id, label, spec, turns } = replay;
+  const head = useMemo(() => new Playhead(replay), []);
+  const lines = useMemo(() => turns.flatMap(linesOf), []);
+  const commands = useMemo(() => sum(turns.map((turn) => inputsOf(turn).length)), []);
+  useTicks(PANEL_MS);
+  const { world } = head.scene;
+  const title = (
+    <>
+      {matchName({ id, label })} <Badge tone="info">Replay</Badge>
+    </>
+  );
+  const facts = {
+    Turn: `${count(world.turns)} of ${count(turns.length)}`,
+    Hash: <span class="mono">{formatHash(hashWorld(world))}</span>,
+    "Commands in all": count(commands),
+  };
+  const marks = lines.filter(({ tone }) => tone !== "idle").slice(0, MARKS_MAX);
+  return (
+    <>
+      <Heading title={title} about="Every turn has been checked against the chain from the seed">
+        <a class="button" href={`#/matches/${id}`}>
+          Details
+        </a>
+      </Heading>
+      <div class="columns aside">
+        <Card>
+          <div class="field">
+            <FieldCanvas frame={() => head.advance()} />
+          </div>
+          <Transport head={head} replay={replay} marks={marks} />
+        </Card>
+        <div class="stack">
+          <Card>
+            <Facts facts={facts} />
+          </Card>
+          <Scores world={world} />
+          <Events lines={lines.filter(({ turn }) => turn < world.turns)} turnHz={spec.turnHz} />
+        </div>
+      </div>
+    </>
+  );
+}
+
+function Transport({ head, replay, marks }: { head: Playhead; replay: Replay; marks: Line[] }) {
+  const [end, { turnHz }] = [replay.turns.length, replay.spec];
+  return (
+    <footer>
+      <button class="transport" onClick={() => head.toggle()}>
+        {head.playing ? "Pause" : "Play"}
+      </button>
+      <div class="scrubber">
+        {marks.map(({ turn, tone, text }) => (
+          <i class={tone} title={text} style={{ left: `${(100 * turn) / end}%` }} />
+        ))}
+        <input
+          type="range"
+          aria-label="Turn"
+          max={end}
+          value={Math.ceil(head.position)}
+          onInput={(event) => (head.position = event.currentTarget.valueAsNumber)}
+        />
+      </div>
+      <output>
+        {clock(head.position / turnHz)} / {clock(end / turnHz)}
+      </output>
+      <select aria-label="Speed" onChange={(at) => (head.speed = Number(at.currentTarget.value))}>
+        {SPEEDS.map((speed) => (
+          <option value={speed}>{speed}×</option>
+        ))}
+      </select>
+    </footer>
+  );
+}

@@ -1,0 +1,67 @@
+// Finished matches, as the feed of results tells of them, and a way to open any other by its id.
+
+import { useMemo } from "preact/hooks";
+import { get } from "../api.js";
+import { useCell } from "../cell.js";
+import { useFetched } from "../hooks.js";
+import { Card, Empty, Heading, Problem } from "../parts/basics.js";
+import type { FeedPage, MatchStatus } from "../wire.js";
+import { MatchTable } from "./matches.js";
+
+const REFRESH_MS = 2000;
+const ROWS = 50;
+/** The feed reads only forwards, and a league's is too long to read to its end in a browser. */
+const EVENTS_MAX = 5000;
+
+export function ReplaysPage() {
+  const { cell } = useCell().cluster;
+  const follow = useMemo(() => feedFollower(cell), [cell]);
+  const { value, error } = useFetched(follow, [follow], REFRESH_MS);
+  const open = (event: SubmitEvent) => {
+    event.preventDefault();
+    location.hash = `#/replays/${new FormData(event.target as HTMLFormElement).get("id")}`;
+  };
+  return (
+    <>
+      <Heading title="Replays" about="Matches that have ended and gone to the archive">
+        <form class="actions" onSubmit={open}>
+          <input type="search" name="id" placeholder="Match id" pattern="[0-9a-f]{32}" required />
+          <button>Open</button>
+        </form>
+      </Heading>
+      <Problem error={error} />
+      {value?.gaveUp && (
+        <div class="notice info">
+          The archive is too large to list, so these are only a few. Open any other by its id.
+        </div>
+      )}
+      {value && (
+        <Card>
+          {value.matches.length > 0 ? (
+            <MatchTable matches={value.matches} />
+          ) : (
+            <Empty title="No replays yet">One appears here a few seconds after a match ends.</Empty>
+          )}
+        </Card>
+      )}
+    </>
+  );
+}
+
+function feedFollower(cell: number) {
+  let [cursor, read] = ["", 0];
+  let matches: MatchStatus[] = [];
+  return async () => {
+    while (read < EVENTS_MAX) {
+      const page: FeedPage = await get("/v1/feed", { cell: String(cell), cursor });
+      [cursor, read] = [page.cursor, read + page.events.length];
+      for (const event of page.events) {
+        if (event.kind !== "result") continue;
+        const others = matches.filter(({ id }) => id !== event.status.id);
+        matches = [event.status, ...others].slice(0, ROWS);
+      }
+      if (page.events.length === 0) break;
+    }
+    return { matches, gaveUp: read >= EVENTS_MAX };
+  };
+}

@@ -1,0 +1,153 @@
+// The small pieces that every page is made of.
+
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { sentence } from "../format.js";
+import { seatColour } from "../../../game/view/palette.js";
+import type { Phase } from "../wire.js";
+
+type Children = { children?: ComponentChildren };
+export type Tone = "good" | "warn" | "bad" | "info" | "idle";
+
+export function Logo() {
+  return (
+    <a class="logo" href="#/">
+      <svg viewBox="0 0 24 24" aria-hidden="true">
+        <path d="M6 4h16l-3 4H3zM6 10h12l-3 4H3zM6 16h8l-3 4H3z" />
+      </svg>
+      Ironfield
+    </a>
+  );
+}
+
+export function Heading(props: { title: ComponentChildren; about?: ComponentChildren } & Children) {
+  return (
+    <div class="heading">
+      <div>
+        <h1>{props.title}</h1>
+        <p>{props.about}</p>
+      </div>
+      <div class="actions">{props.children}</div>
+    </div>
+  );
+}
+
+export function Card(props: { title?: string; note?: ComponentChildren } & Children) {
+  return (
+    <section class="card">
+      {props.title && (
+        <header>
+          <h2>{props.title}</h2>
+          <span>{props.note}</span>
+        </header>
+      )}
+      {props.children}
+    </section>
+  );
+}
+
+export function Figure(props: { name: string; note?: ComponentChildren } & Children) {
+  return (
+    <div class="figure">
+      <span>{props.name}</span>
+      <strong>{props.children}</strong>
+      <span>{props.note}</span>
+    </div>
+  );
+}
+
+/** A column whose name begins with `#` holds numbers, and is set to the right. */
+export function Table({ columns, children }: { columns: string[] } & Children) {
+  return (
+    <div class="scrolls">
+      <table>
+        <thead>
+          <tr>
+            {columns.map((name) => (
+              <th class={name.startsWith("#") ? "number" : ""}>{name.replace("#", "")}</th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>{children}</tbody>
+      </table>
+    </div>
+  );
+}
+
+export function Facts({ facts }: { facts: Record<string, ComponentChildren> }) {
+  return (
+    <dl>
+      {Object.entries(facts).map(([name, value]) => (
+        <div>
+          <dt>{name}</dt>
+          <dd data-fact={name}>{value}</dd>
+        </div>
+      ))}
+    </dl>
+  );
+}
+
+export function Badge({ tone, children }: { tone: Tone } & Children) {
+  return <span class={`badge ${tone}`}>{children}</span>;
+}
+
+const PHASE_TONES: Record<Phase, Tone> = {
+  loading: "info",
+  waiting: "info",
+  playing: "good",
+  paused: "warn",
+  ending: "idle",
+  ended: "idle",
+};
+
+export function PhaseBadge({ phase }: { phase: Phase }) {
+  return <Badge tone={PHASE_TONES[phase]}>{sentence(phase)}</Badge>;
+}
+
+export function Swatch({ colour }: { colour: string }) {
+  return <i class="swatch" style={{ background: colour }} />;
+}
+
+export function SeatName({ seat }: { seat: number }) {
+  return (
+    <span class="named">
+      <Swatch colour={seatColour(seat)} />
+      Seat {seat}
+    </span>
+  );
+}
+
+export function Empty({ title, children }: { title: string } & Children) {
+  return (
+    <div class="empty">
+      <strong>{title}</strong>
+      {children && <p>{children}</p>}
+    </div>
+  );
+}
+
+export function Problem({ error }: { error?: Error }) {
+  if (!error) return null;
+  return (
+    <div class="notice bad" role="alert">
+      {sentence(error.message)}
+    </div>
+  );
+}
+
+/** A button that cannot be pressed again while it works, and that says so when it fails. */
+export function Action(props: { run: () => Promise<unknown>; class?: string } & Children) {
+  const [busy, setBusy] = useState(false);
+  const click = () => {
+    setBusy(true);
+    props
+      .run()
+      .catch((error: Error) => alert(sentence(error.message)))
+      .finally(() => setBusy(false));
+  };
+  return (
+    <button class={props.class} disabled={busy} onClick={click}>
+      {props.children}
+    </button>
+  );
+}

@@ -1,0 +1,45 @@
+// A turn's events, in sentences.
+
+import type { MatchEvent, Turn } from "ironfield";
+import { count, seatList, sentence } from "./format.js";
+import type { Tone } from "./parts/basics.js";
+
+export interface Line {
+  turn: number;
+  tone: Tone;
+  text: string;
+}
+
+export function linesOf(turn: Turn): Line[] {
+  return turn.items.flatMap((item) => {
+    const told = item.kind === "input" ? null : tell(item);
+    return told ? [{ turn: turn.number, tone: told[0], text: sentence(told[1]) }] : [];
+  });
+}
+
+function tell(event: MatchEvent): [Tone, string] | null {
+  switch (event.kind) {
+    case "started":
+      return ["idle", "the match started"];
+    case "joined":
+    case "left":
+      return ["idle", `seat ${event.seat} ${event.kind}`];
+    case "dropped":
+      return ["warn", `seat ${event.seat} was dropped`];
+    case "lagging":
+      return event.seats.length > 0 ? ["warn", `${seatList(event.seats)} lagging`] : null;
+    case "paused":
+    case "resumed":
+      return ["info", `the match was ${event.kind}`];
+    case "diverged": {
+      const who = event.minority.length > 0 ? seatList(event.minority) : "the seats";
+      return ["bad", `${who} diverged at turn ${count(event.turn)}`];
+    }
+    case "ending":
+      return ["idle", `the match ended: ${event.reason}`];
+    case "pause_asked":
+    case "snapshot_due":
+    case "ended":
+      return null;
+  }
+}

@@ -1,0 +1,94 @@
+// The parts of the HTTP API's JSON that the console reads. docs/openapi.json has all of it.
+
+import type { EdgeAddress } from "ironfield";
+
+export const PHASES = ["loading", "waiting", "playing", "paused", "ending", "ended"] as const;
+export type Phase = (typeof PHASES)[number];
+
+export interface MatchStatus {
+  id: string;
+  label: string;
+  spec: {
+    seats: number;
+    turn_hz: number;
+    setup: string;
+    spectator_delay_turns: number;
+    hash_every_turns: number;
+    snapshot_every_turns: number;
+  };
+  leader: number | null;
+  replicas: number[];
+  room: {
+    phase: Phase;
+    turns: number;
+    seats: SeatStatus[];
+    snapshots: number[];
+    divergences: Divergence[];
+    end_reason: string | null;
+    final_hashes: [seat: number, hash: string][];
+  };
+}
+
+export interface SeatStatus {
+  presence: "expected" | "connected" | "away" | "dropped" | "left";
+  lagging: boolean;
+  reported_turn: number | null;
+}
+
+export interface Divergence {
+  turn: number;
+  /** Bit `n` is seat `n`. */
+  minority: number;
+  hashes: [seat: number, hash: string][];
+}
+
+export interface MatchPage {
+  matches: MatchStatus[];
+  next: string | null;
+  unreachable: number[];
+}
+
+export interface Cluster {
+  cell: number;
+  cells: number[];
+  nodes: NodeStatus[];
+  groups: GroupStatus[];
+  problems: string[];
+}
+
+export interface NodeStatus {
+  info: { id: number; machine: string; zone: string; trunk: string | null; edge: EdgeAddress };
+  state: "ready" | "unready" | "draining" | "unreachable";
+  uptime_s: number;
+  clients: number;
+  rooms_led: number;
+  rooms_held: number;
+  groups_led: number;
+  groups_held: number;
+  rss_bytes: number;
+  // These count up from the node's start.
+  cpu_ms: number;
+  turns_saved: number;
+  commit_us: number;
+  commits: number;
+}
+
+export interface GroupStatus {
+  id: string;
+  leader: number | null;
+  term: number;
+  replicas: number[];
+  rooms: number;
+  behind: number[];
+  waiting_for: number[];
+}
+
+/** Only `ironfield dev` answers `GET /dev`. */
+export interface Dev {
+  hosts: { id: number; running: boolean }[];
+}
+
+export interface FeedPage {
+  events: ({ kind: "result"; status: MatchStatus } | { kind: "divergence" })[];
+  cursor: string;
+}

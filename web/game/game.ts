@@ -1,0 +1,13 @@
+// The reference game as the SDK sees it.
+
+import type { Game } from "ironfield";
+import { decodeWorld, encodeWorld, hashWorld } from "./state.js";
+import { newWorld, step, type World } from "./world.js";
+
+export const referenceGame: Game<World> = {
+  begin: newWorld,
+  step,
+  hash: hashWorld,
+  save: encodeWorld,
+  load: decodeWorld,
+};

@@ -1,0 +1,35 @@
+// What an input means. Only its first four bytes are an order; missing ones count as 0.
+
+import { MINES, type Point } from "./map.js";
+
+/** `units` has bit `n` set for the seat's unit number `n`. */
+export type Order =
+  | { kind: "march"; units: number; to: Point }
+  | { kind: "gather"; units: number; mine: number }
+  | { kind: "upgrade" | "idle" };
+
+export function decodeOrder([kind = 0, units = 0, a = 0, b = 0]: Uint8Array): Order {
+  switch (kind % 4) {
+    case 1:
+      return { kind: "march", units, to: { x: a * 4, y: b * 4 } };
+    case 2:
+      return { kind: "gather", units, mine: a % MINES.length };
+    case 3:
+      return { kind: "upgrade" };
+    default:
+      return { kind: "idle" };
+  }
+}
+
+export function encodeOrder(order: Order): Uint8Array {
+  switch (order.kind) {
+    case "idle":
+      return Uint8Array.of(0, 0, 0, 0);
+    case "march":
+      return Uint8Array.of(1, order.units, order.to.x >> 2, order.to.y >> 2);
+    case "gather":
+      return Uint8Array.of(2, order.units, order.mine, 0);
+    case "upgrade":
+      return Uint8Array.of(3, 0, 0, 0);
+  }
+}

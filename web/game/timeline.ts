@@ -1,0 +1,32 @@
+// A replay that can be sought: worlds are kept at intervals, so any turn is a short way from one.
+
+import type { Replay } from "ironfield";
+import { newWorld, step, type World } from "./world.js";
+
+/** A seek plays at most this many turns, and an hour's match keeps 144 worlds. */
+const KEYFRAME_TURNS = 250;
+
+export class Timeline {
+  private readonly keyframes: World[];
+  private world: World;
+
+  constructor(readonly replay: Replay) {
+    this.world = newWorld(replay.spec);
+    this.keyframes = [structuredClone(this.world)];
+  }
+
+  /** The world after this many turns. It is good until the next call. */
+  seek(turns: number): World {
+    const nearest = Math.min(Math.floor(turns / KEYFRAME_TURNS), this.keyframes.length - 1);
+    if (turns < this.world.turns || nearest * KEYFRAME_TURNS > this.world.turns) {
+      this.world = structuredClone(this.keyframes[nearest]!);
+    }
+    for (const turn of this.replay.turns.slice(this.world.turns, turns)) {
+      step(this.world, turn);
+      if (this.world.turns === this.keyframes.length * KEYFRAME_TURNS) {
+        this.keyframes.push(structuredClone(this.world));
+      }
+    }
+    return this.world;
+  }
+}

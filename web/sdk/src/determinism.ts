@@ -1,0 +1,40 @@
+// Finds, offline, the bugs that would split a match: run it on a replay before a game ships.
+
+import { equalBytes } from "./postcard.js";
+import { tryLoad, type Game } from "./runner.js";
+import type { MatchSpec } from "./spec.js";
+import type { Turn } from "./turn.js";
+
+/** It is prime, so that saves do not keep falling at the same point in a game's own cycles. */
+const RELOAD_EVERY_TURNS = 13;
+
+/**
+ * Plays `turns` in three worlds: two from the seed, and one that keeps being saved and loaded, as a
+ * late joiner's is. Throws at the first difference. Returns the final hash, to be compared between
+ * browsers and builds.
+ */
+export function checkDeterminism<World>(game: Game<World>, spec: MatchSpec, turns: Turn[]): bigint {
+  const [first, second] = [game.begin(spec), game.begin(spec)];
+  let joiner: World | null = null;
+  for (const [index, turn] of turns.entries()) {
+    const fail = (what: string) => new Error(`after turn ${turn.number}, ${what}`);
+    for (const world of [first, second, joiner]) if (world !== null) game.step(world, turn);
+    const hash = game.hash(first);
+    if (game.hash(second) !== hash) {
+      throw fail("two runs from one seed differ: look for clocks, Math.random and globals");
+    }
+    if (joiner !== null && game.hash(joiner) !== hash) {
+      throw fail("a loaded world differs: something that the game depends on is not saved");
+    }
+    if (index % RELOAD_EVERY_TURNS !== 0) continue;
+    const state = game.save(first);
+    if ([second, joiner ?? second].some((world) => !equalBytes(game.save(world), state))) {
+      throw fail("equal worlds save different bytes, so no snapshot could win its vote");
+    }
+    joiner = tryLoad(game, state);
+    if (joiner === null || game.hash(joiner) !== hash) {
+      throw fail("the saved state does not load, or not to the same hash");
+    }
+  }
+  return game.hash(first);
+}

@@ -1,0 +1,183 @@
+// What a client and an edge say to each other, one message to a frame. See docs/protocol.md.
+
+import { Reader, Writer } from "./postcard.js";
+import { readSpec, type MatchSpec } from "./spec.js";
+
+export const VERSION = 1;
+
+/** Where a stream of turns begins: at a turn, or after the newest snapshot older than one. */
+export type Start = { kind: "turn"; turn: number } | { kind: "snapshot"; before: number };
+
+/** What one seat says its state was after `turn`. */
+export interface SnapshotClaim {
+  turn: number;
+  hash: bigint;
+  /** The BLAKE3 of the state, before compression. */
+  digest: Uint8Array;
+  len: number;
+}
+
+export interface SnapshotHeader {
+  claim: SnapshotClaim;
+  /** The link of turn `claim.turn`, from which the client checks the chain. */
+  link: bigint;
+  packedLen: number;
+}
+
+export type Action =
+  | { kind: "input"; seq: number; payload: Uint8Array }
+  | { kind: "report"; turn: number; hash: bigint }
+  | { kind: "vouch"; claim: SnapshotClaim }
+  | { kind: "upload"; turn: number; packedLen: number; offset: number; bytes: Uint8Array }
+  | { kind: "cannot_upload"; turn: number }
+  | { kind: "want_pause"; pause: boolean }
+  | { kind: "ready" | "finish" | "leave" };
+
+export type ClientMessage =
+  | { kind: "hello"; version: number; ticket: string; start: Start }
+  | { kind: "ping"; token: number }
+  | Action;
+
+export interface Welcome {
+  spec: MatchSpec;
+  /** `null` for a spectator. */
+  seat: number | null;
+  /** The number of turns that this client may have now. */
+  head: number;
+  firstSeq: number;
+  /** The longest that a working edge stays silent. */
+  silenceMs: number;
+}
+
+/** Where clients reach one edge. This SDK uses only `websocket`, which is a URL. */
+export interface EdgeAddress {
+  node: number;
+  tcp?: string | null;
+  tls?: string | null;
+  websocket?: string | null;
+  udp?: string | null;
+}
+
+export type ServerMessage =
+  | { kind: "turn" | "chunk"; bytes: Uint8Array }
+  | { kind: "welcome"; welcome: Welcome }
+  | { kind: "snapshot"; header: SnapshotHeader }
+  | { kind: "refused"; seq: number; why: Refusal }
+  | { kind: "upload_wanted"; turn: number }
+  | { kind: "alive" }
+  | { kind: "pong"; token: number }
+  | { kind: "move"; edges: EdgeAddress[] }
+  | { kind: "bye"; why: Farewell; detail: string };
+
+// Each of these lists is in the order of its tags.
+const ACTIONS = [
+  ...["input", "report", "vouch", "upload", "cannot_upload"],
+  ...["ready", "want_pause", "finish", "leave"],
+] as const;
+const SERVER_MESSAGES = [
+  ...["turn", "welcome", "snapshot", "chunk", "refused"],
+  ...["upload_wanted", "alive", "pong", "move", "bye"],
+] as const;
+const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
+const FAREWELLS = [
+  ...["ended", "unreachable", "overloaded", "timed_out", "displaced"],
+  ...["malformed", "bad_version", "bad_ticket", "expired_ticket", "no_such_match"],
+] as const;
+
+export type Refusal = (typeof REFUSALS)[number];
+export type Farewell = (typeof FAREWELLS)[number];
+
+/** Whether connecting again, here or elsewhere, can help. */
+export function isTemporary(why: Farewell): boolean {
+  return why === "unreachable" || why === "overloaded" || why === "timed_out";
+}
+
+/** `message` as one frame. */
+export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
+  const to = new Writer();
+  if (message.kind === "hello") {
+    const { version, ticket, start } = message;
+    to.u32(0).u8(version).string(ticket);
+    if (start.kind === "turn") to.u32(0).u32(start.turn);
+    else to.u32(1).u32(start.before);
+  } else if (message.kind === "ping") {
+    to.u32(2).u32(message.token);
+  } else {
+    writeAction(to.u32(1), message);
+  }
+  return new Writer().bytes(to.finish()).finish();
+}
+
+function writeAction(to: Writer, action: Action): Writer {
+  to.u32(ACTIONS.indexOf(action.kind));
+  switch (action.kind) {
+    case "input":
+      return to.u32(action.seq).bytes(action.payload);
+    case "report":
+      return to.u32(action.turn).hash(action.hash);
+    case "vouch": {
+      const { turn, hash, digest, len } = action.claim;
+      return to.u32(turn).hash(hash).fixed(digest).u32(len);
+    }
+    case "upload":
+      return to.u32(action.turn).u32(action.packedLen).u32(action.offset).bytes(action.bytes);
+    case "cannot_upload":
+      return to.u32(action.turn);
+    case "want_pause":
+      return to.bool(action.pause);
+    case "ready":
+    case "finish":
+    case "leave":
+      return to;
+  }
+}
+
+/** Reads the body of one frame. */
+export function decode(body: Uint8Array): ServerMessage {
+  const from = new Reader(body);
+  return from.finish(readMessage(from));
+}
+
+function readMessage(from: Reader): ServerMessage {
+  const kind = from.oneOf(SERVER_MESSAGES);
+  switch (kind) {
+    case "turn":
+    case "chunk":
+      return { kind, bytes: from.bytes() };
+    case "welcome":
+      return { kind, welcome: readWelcome(from) };
+    case "snapshot":
+      return { kind, header: { claim: readClaim(from), link: from.hash(), packedLen: from.u32() } };
+    case "refused":
+      return { kind, seq: from.u32(), why: from.oneOf(REFUSALS) };
+    case "upload_wanted":
+      return { kind, turn: from.u32() };
+    case "alive":
+      return { kind };
+    case "pong":
+      return { kind, token: from.u32() };
+    case "move":
+      return { kind, edges: from.list(() => readEdge(from)) };
+    case "bye":
+      return { kind, why: from.oneOf(FAREWELLS), detail: from.string() };
+  }
+}
+
+function readWelcome(from: Reader): Welcome {
+  return {
+    spec: readSpec(from),
+    seat: from.option(() => from.u8()),
+    head: from.u32(),
+    firstSeq: from.u32(),
+    silenceMs: from.u32(),
+  };
+}
+
+function readClaim(from: Reader): SnapshotClaim {
+  return { turn: from.u32(), hash: from.hash(), digest: from.fixed(32), len: from.u32() };
+}
+
+function readEdge(from: Reader): EdgeAddress {
+  const address = () => from.option(() => from.string());
+  return { node: from.u32(), tcp: address(), tls: address(), websocket: address(), udp: address() };
+}

@@ -1,0 +1,68 @@
+// What a client tells its owner. A game may ignore all of it and still stay in step.
+
+import type { Farewell, Refusal } from "./messages.js";
+
+export type Notice =
+  | { kind: "connected"; node: number; again: boolean }
+  /** The connection closed or went silent. The client is looking for another. */
+  | { kind: "interrupted" }
+  /** The game has played every turn that the match had when it joined. */
+  | { kind: "caught_up" }
+  /** A turn that holds this input has arrived. */
+  | { kind: "input_saved"; seq: number }
+  /** One copy was refused. `input_saved` or `input_lost` is still to come. */
+  | { kind: "input_refused"; seq: number; why: Refusal }
+  /** This input is in no turn, and never will be. */
+  | { kind: "input_lost"; seq: number }
+  /** The client is falling back to an older snapshot, or to the seed. */
+  | { kind: "snapshot_rejected"; turn: number }
+  /** The state is over the match's `snapshotBytesMax`, so only its hash was reported. */
+  | { kind: "state_too_large"; turn: number }
+  /** This game's hash after `turn` is not the one that most players reported. */
+  | { kind: "out_of_sync"; turn: number }
+  /** The last turn has been played, or this client has left. */
+  | { kind: "ended" }
+  | { kind: "failed"; failure: Failure };
+
+export type Notify = (notice: Notice) => void;
+
+const FAILURES: Record<Farewell | "broken_chain" | "no_edges", string> = {
+  ended: "the match is over",
+  unreachable: "the edge cannot reach the match",
+  overloaded: "the edge is full",
+  timed_out: "the client was silent for too long",
+  displaced: "a newer connection took this seat",
+  malformed: "the client broke the protocol",
+  bad_version: "this protocol version is not supported",
+  bad_ticket: "the ticket is not valid",
+  expired_ticket: "the ticket has expired",
+  no_such_match: "there is no such match, or it has gone to the archive",
+  broken_chain: "no edge sends a turn that follows from the turns before it",
+  no_edges: "the pass lists no edge with a WebSocket address",
+};
+
+/** Why a client has stopped trying. `renew` starts it again. */
+export class Failure extends Error {
+  override name = "Failure";
+
+  constructor(readonly why: keyof typeof FAILURES) {
+    super(FAILURES[why]);
+  }
+}
+
+const SEND_ERRORS = {
+  not_joined: "the match has not been joined yet",
+  spectator: "a spectator cannot send inputs",
+  too_large: "the input is over 1,024 bytes",
+  backlog: "too many inputs are waiting for a turn",
+  over: "the match is over for this client",
+};
+
+/** The input was not queued, and will be in no turn. */
+export class SendError extends Error {
+  override name = "SendError";
+
+  constructor(readonly why: keyof typeof SEND_ERRORS) {
+    super(SEND_ERRORS[why]);
+  }
+}

@@ -1,0 +1,59 @@
+// The replay file of docs/replay.md. Browsers have no Zstandard, so ask for `?codec=plain`.
+
+import { blake3 } from "@noble/hashes/blake3.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { equalBytes, Malformed, Reader } from "./postcard.js";
+import { readSpec, type MatchSpec } from "./spec.js";
+import { follows, genesis, hasEvent, parseTurn, type Turn } from "./turn.js";
+
+export interface Replay {
+  matchId: string;
+  label: string;
+  spec: MatchSpec;
+  /** Consecutive from 0, and chained to the spec's seed. */
+  turns: Turn[];
+}
+
+const MAGIC = "IFREPLAY";
+const VERSION = 1;
+const CODEC_PLAIN = 0;
+const CHECKSUM_BYTES = 32;
+
+/** Checks a whole file. Throws `Malformed` if anything in it is wrong. */
+export function readReplay(file: Uint8Array): Replay {
+  const body = open(file);
+  const header = new Reader(body.bytes());
+  const replay: Replay = header.finish({
+    matchId: bytesToHex(header.fixed(16)),
+    label: header.string(),
+    spec: readSpec(header),
+    turns: [],
+  });
+  let [link, ended] = [genesis(replay.spec), false];
+  while (body.remaining > 0) {
+    const turn = parseTurn(body.bytes());
+    if (ended || turn.number !== replay.turns.length || !follows(turn, link)) {
+      throw new Malformed(`turn ${replay.turns.length} does not follow the turn before it`);
+    }
+    [link, ended] = [turn.link, hasEvent(turn, "ended")];
+    replay.turns.push(turn);
+  }
+  return replay;
+}
+
+function open(file: Uint8Array): Reader {
+  if (String.fromCharCode(...file.subarray(0, MAGIC.length)) !== MAGIC) {
+    throw new Malformed("this is not a replay file");
+  }
+  const content = file.subarray(0, -CHECKSUM_BYTES);
+  if (!equalBytes(blake3(content), file.subarray(-CHECKSUM_BYTES))) {
+    throw new Malformed("the replay's checksum is wrong: it is damaged or cut short");
+  }
+  const from = new Reader(content.subarray(MAGIC.length));
+  const [version, codec] = [from.u8(), from.u8()];
+  if (version !== VERSION) throw new Malformed(`this SDK cannot read replay version ${version}`);
+  if (codec !== CODEC_PLAIN) {
+    throw new Malformed("the replay is compressed: download it with ?codec=plain");
+  }
+  return from;
+}

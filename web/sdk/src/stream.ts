@@ -1,0 +1,85 @@
+// One attempt to follow a match: perhaps a snapshot, then turns. Nothing gets through unless it
+// follows from what came before. If a snapshot proves wrong, the client starts a new stream.
+
+import type { SnapshotHeader, Start, Welcome } from "./messages.js";
+import { packedLenMax, unpack } from "./packing.js";
+import { Playback } from "./playback.js";
+import { Malformed } from "./postcard.js";
+import type { MatchSpec } from "./spec.js";
+import { follows, genesis, type Turn } from "./turn.js";
+
+export class Stream {
+  readonly playback = new Playback();
+  /** `link` is that of the turn before `next`. `null` until the edge shows where it starts. */
+  private position: { next: number; link: bigint } | null = null;
+  private download: { header: SnapshotHeader; packed: Uint8Array; len: number } | null = null;
+
+  constructor(private readonly origin: Start) {}
+
+  get isFlowing(): boolean {
+    return this.position !== null;
+  }
+
+  /** The number of the next turn to arrive. */
+  get received(): number {
+    return this.position?.next ?? 0;
+  }
+
+  /** What a new connection should ask for. */
+  get start(): Start {
+    return this.position ? { kind: "turn", turn: this.position.next } : this.origin;
+  }
+
+  welcomed({ spec, head }: Welcome): void {
+    if (this.position) return;
+    [this.download, this.playback.goal] = [null, head];
+    // A match that has no turns yet waits for `ready`, so the game must begin without one.
+    if (head === 0 || this.origin.kind === "turn") this.beginFromSeed(spec);
+  }
+
+  /** Returns false if the snapshot is no good. */
+  header(header: SnapshotHeader, spec: MatchSpec): boolean {
+    const { origin } = this;
+    if (this.position || origin.kind !== "snapshot" || header.claim.turn >= origin.before) {
+      throw new Malformed("a snapshot that was not asked for");
+    }
+    const max = spec.snapshotBytesMax;
+    if (header.claim.len > max || header.packedLen > packedLenMax(max)) return false;
+    this.download = { header, packed: new Uint8Array(header.packedLen), len: 0 };
+    return true;
+  }
+
+  /** Returns the snapshot's turn if it is complete and no good. */
+  chunk(bytes: Uint8Array): number | null {
+    const { download } = this;
+    if (!download || download.len + bytes.length > download.packed.length) {
+      throw new Malformed("a chunk that is part of no snapshot");
+    }
+    download.packed.set(bytes, download.len);
+    download.len += bytes.length;
+    if (download.len < download.packed.length) return null;
+    this.download = null;
+    const { claim, link } = download.header;
+    const state = unpack(claim, download.packed);
+    if (!state) return claim.turn;
+    this.position = { next: claim.turn + 1, link };
+    this.playback.restore(claim, state);
+    return null;
+  }
+
+  /** Moves past `turn` if it is the next one. */
+  turn(turn: Turn, spec: MatchSpec): "next" | "repeat" | "broken" {
+    if (!this.position && turn.number === 0) this.beginFromSeed(spec);
+    if (!this.position) throw new Malformed("a turn with nothing to play it on");
+    const { next, link } = this.position;
+    if (turn.number < next) return "repeat";
+    if (turn.number > next || !follows(turn, link)) return "broken";
+    this.position = { next: next + 1, link: turn.link };
+    return "next";
+  }
+
+  private beginFromSeed(spec: MatchSpec): void {
+    [this.position, this.download] = [{ next: 0, link: genesis(spec) }, null];
+    this.playback.begin(spec);
+  }
+}
