@@ -1,0 +1,193 @@
+//! A few host cores on a perfect network and perfect disks, with one edge. Each story breaks one thing.
+
+use ironfield_protocol::trunk::{FeedId, ToEdge, ToHost};
+use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId, Time, frame};
+use ironfield_replica::*;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(1);
+const EDGE: EdgeId = EdgeId(1);
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    /// Each batch with its number in the current run, or 0 if it is from an earlier one.
+    pub batches: Vec<(BatchNumber, Vec<u8>)>,
+    pub segments: BTreeMap<SegmentId, Vec<Block>>,
+}
+
+#[derive(Default)]
+pub struct Cell {
+    pub now: Time,
+    pub disks: BTreeMap<NodeId, Disk>,
+    pub cut_off: BTreeSet<NodeId>,
+    /// Each turn that reached the edge, and when it first did.
+    pub turns: Vec<(Time, Vec<u8>)>,
+    hosts: BTreeMap<NodeId, Host>,
+    /// Stands in for a segment file's bytes, which only the store understands.
+    exported: Vec<Vec<Block>>,
+    replies: VecDeque<Result<Reply, Refusal>>,
+    watched: Option<MatchId>,
+    feeds: u64,
+}
+
+impl Cell {
+    pub fn new(hosts: u32) -> Cell {
+        let mut cell = Cell::default();
+        cell.disks.extend((1..=hosts).map(|id| (NodeId(id), Disk::default())));
+        (1..=hosts).for_each(|id| cell.start(NodeId(id)));
+        cell.run_ms(1000);
+        cell
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        let (disk, mut restored) = (self.disks.get_mut(&id).unwrap(), Restored::default());
+        for (number, bytes) in &mut disk.batches {
+            restored.batch(bytes);
+            *number = 0;
+        }
+        disk.segments.keys().for_each(|&segment| restored.segment(segment));
+        let config = Config {
+            seal_every: Duration::from_secs(2),
+            replace_after: Duration::from_secs(30),
+            ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
+        };
+        let mut host = Host::new(config, restored, self.now);
+        let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
+        host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
+        host.handle(self.now, Input::EdgeOpened(EDGE));
+        self.hosts.insert(id, host);
+    }
+
+    pub fn stop(&mut self, id: NodeId) {
+        self.hosts.remove(&id);
+    }
+
+    pub fn stats(&self, id: NodeId) -> Stats {
+        self.hosts[&id].stats()
+    }
+
+    pub fn call(&mut self, host: NodeId, call: Call) -> Result<Reply, Refusal> {
+        self.give(host, Input::Call(CallId(0), call));
+        loop {
+            self.run_ms(1);
+            if let Some(reply) = self.replies.pop_front() {
+                return reply;
+            }
+        }
+    }
+
+    /// Starts a match led by host 1, watches it, and returns its replicas in order of succession.
+    pub fn play(&mut self) -> (MatchId, [NodeId; 3]) {
+        let Ok(Reply::Id(id)) = self.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+        let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 3600, ..Default::default() };
+        let create = Call::Create { id, spec, label: String::new(), recorded: false };
+        let Ok(Reply::Status(status)) = self.call(NodeId(1), create) else { panic!("no match") };
+        self.watched = Some(id);
+        self.open(NodeId(1));
+        self.run_ms(1000);
+        (id, status.replicas.try_into().unwrap())
+    }
+
+    pub fn longest_gap_since(&self, turn: usize) -> Duration {
+        let times: Vec<_> = self.turns[turn - 1..].iter().map(|t| t.0).chain([self.now]).collect();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
+
+    pub fn run_ms(&mut self, ms: u32) {
+        for _ in 0..ms {
+            self.now += STEP;
+            let mut effects = Vec::new();
+            for (&id, host) in &mut self.hosts {
+                host.tick(self.now);
+                effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
+            }
+            effects.into_iter().for_each(|(from, effect)| self.perform(from, effect));
+        }
+    }
+
+    fn give(&mut self, to: NodeId, input: Input) {
+        if let Some(host) = self.hosts.get_mut(&to) {
+            host.handle(self.now, input);
+        }
+    }
+
+    /// Asks from one turn back, so that each new leader is checked against the last.
+    fn open(&mut self, leader: NodeId) {
+        let (Some(room), mut body) = (self.watched, Vec::new()) else { return };
+        self.feeds += 1;
+        let from = Some(self.turns.len().saturating_sub(1) as u32);
+        frame::put_value(&mut body, &ToHost::Open { feed: FeedId(self.feeds), room, from });
+        self.give(leader, Input::Edge { from: EDGE, frame: &body });
+    }
+
+    fn perform(&mut self, from: NodeId, effect: Effect) {
+        let disk = self.disks.get_mut(&from).unwrap();
+        match effect {
+            Effect::ToPeer { to, .. }
+                if self.cut_off.contains(&from) || self.cut_off.contains(&to) => {}
+            Effect::ToPeer { to, frames, .. } => {
+                frame::each(&frames)
+                    .flatten()
+                    .for_each(|frame| self.give(to, Input::Peer { from, frame }));
+            }
+            Effect::ToEdge { frames, .. } => {
+                frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
+            }
+            Effect::Log { batch, bytes } => {
+                disk.batches.push((batch, bytes));
+                self.give(from, Input::Logged(batch));
+            }
+            Effect::Trim { before } => disk.batches.retain(|batch| batch.0 >= before),
+            Effect::Job(job) => self.work(from, job),
+            Effect::Reply(_, reply) => self.replies.push_back(reply),
+            Effect::CloseEdge(_) => panic!("the edge was closed"),
+        }
+    }
+
+    fn at_edge(&mut self, from: NodeId, body: &[u8]) {
+        match frame::decode(body).unwrap() {
+            ToEdge::Leads { group, .. } if self.watched.is_some_and(|id| id.group() == group) => {
+                self.open(from)
+            }
+            ToEdge::Turn { bytes, .. } => {
+                let number =
+                    ironfield_protocol::turn::Turn::parse(bytes).unwrap().number() as usize;
+                if number == self.turns.len() {
+                    self.turns.push((self.now, bytes.to_vec()));
+                }
+                assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
+            }
+            _ => {}
+        }
+    }
+
+    fn work(&mut self, host: NodeId, job: Job) {
+        let segments = &mut self.disks.get_mut(&host).unwrap().segments;
+        let done = match job {
+            Job::WriteSegment { id, blocks } => {
+                segments.insert(id, blocks);
+                Done::SegmentWritten(id)
+            }
+            Job::ExportSegment { id, to } => {
+                self.exported.push(segments[&id].clone());
+                Done::SegmentExported {
+                    id,
+                    to,
+                    file: Some(self.exported.len().to_le_bytes().into()),
+                }
+            }
+            Job::InstallSegment { id, file } => {
+                segments.insert(
+                    id,
+                    self.exported[usize::from_le_bytes(file.try_into().unwrap()) - 1].clone(),
+                );
+                Done::SegmentInstalled { id, ok: true }
+            }
+            Job::DeleteSegment(id) => return drop(segments.remove(&id)),
+            Job::Archive(recording) => Done::Archived { room: recording.status.id, ok: true },
+            Job::Read { .. } | Job::CheckSnapshot { .. } => panic!("no story needs {job:?}"),
+        };
+        self.give(host, Input::Done(done));
+    }
+}
