@@ -99,7 +99,7 @@ export class Session {
   /** If the world came from a snapshot, starts again from before it. Returns whether it did. */
   distrustSnapshot(): boolean {
     const { origin } = this.stream.playback;
-    if (typeof origin === "string") return false;
+    if (typeof origin === "string" || this.stage === "ended") return false;
     this.reject(origin.claim.turn);
     return true;
   }

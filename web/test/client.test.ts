@@ -1,0 +1,203 @@
+// The client against scripted edges: what it does when they die, stall or lie.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Failure, SendError } from "../sdk/src/index.js";
+import type { ClientMessage, Start } from "../sdk/src/messages.js";
+import { claimOf, pack } from "../sdk/src/packing.js";
+import { Writer } from "../sdk/src/postcard.js";
+import { counting, framed, items, Log, scripted, SILENCE_MS } from "./support/script.js";
+
+const [DISPLACED, BAD_TICKET] = [4, 7];
+const NEWEST: Start = { kind: "snapshot", before: 2 ** 32 - 1 };
+
+const hello = (start: Start): ClientMessage => ({ kind: "hello", version: 1, ticket: "T", start });
+const from = (turn: number) => hello({ kind: "turn", turn });
+const input = (seq: number, ...payload: number[]): ClientMessage => {
+  return { kind: "input", seq, payload: Uint8Array.from(payload) };
+};
+
+test("a new edge is asked for the next turn, and gets what was not saved, in order", (t) => {
+  const { client, log, newest, play, wait } = scripted(t);
+  const first = newest().open().welcome({ firstSeq: 5 });
+  play();
+  assert.deepEqual(first.heard(), framed(hello(NEWEST), { kind: "ready" }));
+  const buffer = new Uint8Array(1);
+  for (const byte of [10, 11, 12]) client.send(buffer.fill(byte));
+  first.turns(log.add(items.input(0, 5, [10])));
+  assert.deepEqual(play("input_saved"), [{ kind: "input_saved", seq: 5 }]);
+
+  first.reset();
+  wait(20);
+  const second = newest().open().welcome({ head: 1, firstSeq: 900 });
+  const report = { kind: "report", turn: 0, hash: 1n } as const;
+  assert.equal(second.url, "b");
+  assert.deepEqual(
+    second.heard(),
+    framed(from(1), input(6, 11), input(7, 12), report, { kind: "ready" }),
+  );
+  second.turns(log.turns[0]!, log.add(items.input(0, 7, [12])), log.add(items.ended));
+  assert.deepEqual(play("input_saved", "input_lost", "ended"), [
+    { kind: "input_lost", seq: 6 },
+    { kind: "input_saved", seq: 7 },
+    { kind: "ended" },
+  ]);
+  assert.equal(client.playedTurns, 3);
+});
+
+test("silence starts a race of the other edges, and a false alarm costs no turn", (t) => {
+  const { client, dialed, log, newest, play, wait } = scripted(t);
+  const first = newest().open().welcome();
+  wait(SILENCE_MS);
+  assert.equal(dialed.length, 1);
+  wait(400);
+  assert.equal(dialed.map(({ url }) => url).join(""), "abc");
+  first.turns(log.add());
+  play();
+  assert.deepEqual([client.playedTurns, first.closed], [1, false]);
+  const third = newest().open().welcome({ head: 1 });
+  assert.equal(third.heard()[0], framed(from(1))[0]);
+  assert.deepEqual([client.edge, ...dialed.map(({ closed }) => closed)], [3, true, true, false]);
+});
+
+test("a turn off the chain never reaches the game, and fails the client in the end", (t) => {
+  const { client, log, newest, play, wait } = scripted(t);
+  const fork = new Log();
+  fork.add(items.paused);
+  fork.add();
+  log.add();
+  for (let attempt = 0; attempt < 4; attempt++) {
+    assert.equal(client.isOver, false);
+    assert.ok(newest().open().welcome().turns(log.turns[0]!, fork.turns[1]!).closed);
+    wait(100);
+  }
+  assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("broken_chain") }]);
+  assert.equal(client.playedTurns, 1);
+});
+
+test("bad snapshots give way to older ones, and then to the seed", (t) => {
+  const { log, newest, play, runner, wait } = scripted(t, null);
+  const links = Array.from({ length: 40 }, () => (log.add(), log.link));
+  const state = (turns: bigint) => counting.save({ turns });
+  const serve = (asked: Start, turn: number, hash: bigint, claimed: bigint, served: bigint) => {
+    const edge = newest().open();
+    assert.deepEqual(edge.heard(), framed(hello(asked)));
+    edge.welcome({ seat: null, head: 40 });
+    return edge.snapshot(claimOf(turn, hash, state(claimed)), links[turn]!, state(served));
+  };
+  const rejected = (turn: number) => {
+    assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn }]);
+    wait(20);
+  };
+  serve(NEWEST, 30, 31n, 31n, 99n); // Not the bytes that were vouched for.
+  rejected(30);
+  serve({ kind: "snapshot", before: 30 }, 20, 21n, 99n, 99n); // They load to another hash.
+  rejected(20);
+  // Colluders: it is whole, but the players' later hashes say otherwise.
+  log.add(items.diverged(30, [31n, 31n, 119n]));
+  serve({ kind: "snapshot", before: 20 }, 10, 99n, 99n, 99n).turns(...log.turns.slice(11));
+  rejected(10);
+  const last = newest().open();
+  assert.deepEqual(last.heard(), framed(from(0)));
+  last.welcome({ seat: null, head: 41 }).turns(...log.turns);
+  assert.deepEqual(play("caught_up", "out_of_sync"), [{ kind: "caught_up" }]);
+  assert.deepEqual(runner.world, { turns: 41n });
+});
+
+test("a player vouches when it is due, and uploads only what it still has", (t) => {
+  const { log, newest, play } = scripted(t);
+  const edge = newest().open().welcome();
+  play();
+  edge.heard();
+  edge.turns(log.add(items.snapshotDue));
+  play();
+  edge.say(new Writer().u32(5).u32(77)).say(new Writer().u32(5).u32(0));
+  const state = counting.save({ turns: 1n });
+  const bytes = pack(state);
+  assert.deepEqual(
+    edge.heard(),
+    framed(
+      { kind: "vouch", claim: claimOf(0, 1n, state) },
+      { kind: "cannot_upload", turn: 77 },
+      { kind: "upload", turn: 0, packedLen: bytes.length, offset: 0, bytes },
+      { kind: "ping", token: 1 },
+    ),
+  );
+});
+
+test("inputs beyond the window wait their turn, and beyond the backlog are refused", (t) => {
+  const { client, log, newest, play } = scripted(t);
+  assert.throws(() => client.send(new Uint8Array()), new SendError("not_joined"));
+  const edge = newest().open().welcome();
+  play();
+  edge.heard();
+  assert.throws(() => client.send(new Uint8Array(1025)), new SendError("too_large"));
+  for (let sent = 0; sent < 1024; sent++) client.send(new Uint8Array());
+  assert.throws(() => client.send(new Uint8Array()), new SendError("backlog"));
+  client.leave();
+  assert.equal(edge.heard().length, 256);
+  edge.turns(log.add(items.input(0, 1, [])));
+  assert.deepEqual(edge.heard(), framed(input(257)));
+});
+
+test("a pause that was granted is not asked for again after a failover", (t) => {
+  const { client, log, newest, wait } = scripted(t);
+  newest().open().welcome();
+  client.wantPause(true);
+  newest().reset();
+  wait(20);
+  const second = newest().open().welcome();
+  assert.deepEqual(second.heard(), framed(from(0), { kind: "want_pause", pause: true }));
+  second.turns(log.add(items.paused)).reset();
+  wait(20);
+  assert.deepEqual(newest().open().welcome().heard(), framed(from(1)));
+});
+
+test("a ticket fails only when every edge refuses it, and `renew` tries again", (t) => {
+  const { client, dialed, newest, play, wait } = scripted(t);
+  for (let refusals = 0; refusals < 3; refusals++) {
+    assert.deepEqual(play("failed"), []);
+    newest().open().bye(BAD_TICKET);
+    wait(20);
+  }
+  assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("bad_ticket") }]);
+  client.renew({ match_id: "", seat: 0, ticket: "T", edges: [] });
+  assert.deepEqual([dialed.length, client.isOver], [4, false]);
+});
+
+test("two rivals for a seat do not displace each other for ever", (t) => {
+  const { client, newest, play, wait } = scripted(t);
+  newest().open().welcome().bye(DISPLACED);
+  assert.equal(client.isOver, false, "the first may be a hello from before a reload");
+  wait(20);
+  newest().open().welcome().bye(DISPLACED);
+  assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("displaced") }]);
+});
+
+test("a game that stops playing holds a bounded number of turns, and misses none", (t) => {
+  const { client, dialed, log, newest, play, wait } = scripted(t, null, { fromSeed: true });
+  const edge = newest().open().welcome({ seat: null });
+  const large = items.input(1, 0, Array(200_000).fill(0));
+  while (!edge.closed && log.turns.length < 100) edge.turns(log.add(large));
+  wait(2000);
+  assert.deepEqual([edge.closed, dialed.length], [true, 1]);
+  play();
+  wait(20);
+  assert.equal(client.playedTurns, log.turns.length);
+  assert.deepEqual(newest().open().heard(), framed(from(log.turns.length)));
+});
+
+test("after a late turn, the next is held back so that the pace stays even", (t) => {
+  const { client, log, newest, play, wait } = scripted(t, 0, { jitterBuffer: true });
+  const edge = newest().open().welcome().turns(log.add());
+  wait(160);
+  edge.turns(log.add());
+  wait(40);
+  edge.turns(log.add());
+  wait(50);
+  play();
+  assert.equal(client.playedTurns, 2);
+  wait(10);
+  play();
+  assert.equal(client.playedTurns, 3);
+});

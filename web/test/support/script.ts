@@ -1,0 +1,147 @@
+// Edges that do only what a test tells them, on a clock that moves only when told.
+
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { TestContext } from "node:test";
+import { Client, Runner, type Game, type Notice, type Options } from "../../sdk/src/index.js";
+import { encode, type ClientMessage, type SnapshotClaim } from "../../sdk/src/messages.js";
+import { pack } from "../../sdk/src/packing.js";
+import { Reader, Writer } from "../../sdk/src/postcard.js";
+import { genesis, nextLink } from "../../sdk/src/turn.js";
+
+export const SILENCE_MS = 400;
+const SPEC = { seats: 3, seed: 7n, setup: "" };
+
+export function writeSpec(to: Writer): Writer {
+  to.u8(SPEC.seats).u8(10).u64(SPEC.seed).string(SPEC.setup);
+  for (const setting of [0, 10, 600, 1 << 20, 16384, 60, 30, 120, 300]) to.u32(setting);
+  return to;
+}
+
+/** The bytes of a turn's items. */
+export const items = {
+  input: (seat: number, seq: number, payload: number[]) =>
+    new Writer().u32(0).u8(seat).u32(seq).bytes(Uint8Array.from(payload)).finish(),
+  snapshotDue: Uint8Array.of(1, 8),
+  paused: Uint8Array.of(1, 6),
+  ended: Uint8Array.of(1, 11, 0),
+  diverged(turn: number, hashes: bigint[]) {
+    const to = new Writer().u32(1).u32(9).u32(turn).u8(0).u32(hashes.length);
+    hashes.forEach((hash, seat) => to.u8(seat).hash(hash));
+    return to.finish();
+  },
+};
+
+/** A chain of turns from the scripted match's seed. */
+export class Log {
+  readonly turns: Uint8Array[] = [];
+  link = genesis(SPEC);
+
+  add(...parts: Uint8Array[]): Uint8Array {
+    const to = new Writer().u32(this.turns.length);
+    for (const part of parts) to.fixed(part);
+    this.link = nextLink(this.link, to.finish());
+    this.turns.push(to.hash(this.link).finish());
+    return this.turns.at(-1)!;
+  }
+}
+
+/** The far end of one connection. */
+export class Edge extends EventTarget {
+  binaryType = "";
+  closed = false;
+  private frames: Uint8Array[] = [];
+
+  constructor(readonly url: string) {
+    super();
+  }
+
+  send(frame: Uint8Array): void {
+    this.frames.push(frame);
+  }
+
+  close(): void {
+    this.closed = true;
+  }
+
+  /** The frames that the client has sent since the last call, to compare with `framed`. */
+  heard(): string[] {
+    return this.frames.splice(0).map(bytesToHex);
+  }
+
+  open(): this {
+    this.dispatchEvent(new Event("open"));
+    return this;
+  }
+
+  reset(): void {
+    this.dispatchEvent(new Event("close"));
+  }
+
+  say(body: Writer): this {
+    const data = new Writer().bytes(body.finish()).finish().slice().buffer;
+    this.dispatchEvent(new MessageEvent("message", { data }));
+    return this;
+  }
+
+  welcome({ seat = 0 as number | null, head = 0, firstSeq = 1 } = {}): this {
+    const to = writeSpec(new Writer().u32(1));
+    if (seat === null) to.u8(0);
+    else to.u8(1).u8(seat);
+    return this.say(to.u32(head).u32(firstSeq).u32(SILENCE_MS));
+  }
+
+  turns(...turns: Uint8Array[]): this {
+    for (const turn of turns) this.say(new Writer().u32(0).bytes(turn));
+    return this;
+  }
+
+  snapshot({ turn, hash, digest, len }: SnapshotClaim, link: bigint, state: Uint8Array): this {
+    const packed = pack(state);
+    const header = new Writer().u32(2).u32(turn).hash(hash).fixed(digest).u32(len).hash(link);
+    return this.say(header.u32(packed.length)).say(new Writer().u32(3).bytes(packed));
+  }
+
+  bye(farewell: number): this {
+    return this.say(new Writer().u32(9).u32(farewell).string(""));
+  }
+}
+
+export function framed(...messages: ClientMessage[]): string[] {
+  return messages.map((message) => bytesToHex(encode(message)));
+}
+
+/** Its world is how many turns it has played, which is also its hash. */
+export const counting: Game<{ turns: bigint }> = {
+  begin: () => ({ turns: 0n }),
+  step: (world) => void world.turns++,
+  hash: (world) => world.turns,
+  save: (world) => new Writer().hash(world.turns).finish(),
+  load: (state) => ({ turns: new Reader(state).hash() }),
+};
+
+/** A client of `counting` with a pass for edges a, b and c. */
+export function scripted(t: TestContext, seat: number | null = 0, options: Options = {}) {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const dialed: Edge[] = [];
+  const dial = (url: string) => (dialed.push(new Edge(url)), dialed.at(-1) as never);
+  const edges = ["a", "b", "c"].map((websocket, index) => ({ node: index + 1, websocket }));
+  const pass = { match_id: "", seat, ticket: "T", edges };
+  const client = new Client(pass, { jitterBuffer: false, dial, ...options });
+  const runner = new Runner(client, counting);
+  return {
+    ...{ client, runner, dialed, log: new Log() },
+    newest: () => dialed.at(-1)!,
+    wait(ms: number) {
+      for (const until = now + ms; now < until; t.mock.timers.tick(1)) now += 1;
+    },
+    /** Plays what has arrived, and returns the notices of these kinds. */
+    play(...kinds: Notice["kind"][]): Notice[] {
+      runner.advance();
+      const notices = [];
+      for (let notice; (notice = client.nextNotice());) notices.push(notice);
+      return notices.filter(({ kind }) => kinds.includes(kind));
+    },
+  };
+}
