@@ -200,6 +200,14 @@ pub struct GroupStatus {
     pub waiting_for: Vec<NodeId>,
 }
 
+/// The body of `POST /v1/nodes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddNode {
+    /// The base URL of its API.
+    pub api: String,
+}
+
 /// The answer to `GET /v1/feed`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedPage {

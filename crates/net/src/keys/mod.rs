@@ -37,6 +37,8 @@ const PUBLIC_FILE: &str = "public.pem";
 const PUBLIC_KEY_FILE: &str = "public.key";
 const PUBLIC_AUTHORITY_FILE: &str = "public-authority.pem";
 
+const PEER_KEY_CONTEXT: &str = "Ironfield 2027-01 key for HTTP between servers";
+
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -82,6 +84,7 @@ struct Loaded {
     fingerprint: blake3::Hash,
     tickets: TicketKeys,
     api: Vec<Secret>,
+    peer: Vec<Secret>,
     datagram: Vec<Secret>,
     tls: tls::Configs,
     trust: Trust,
@@ -96,6 +99,7 @@ impl Loaded {
             fingerprint,
             tickets: TicketKeys::new(tickets[0], tickets[1..].to_vec()),
             api: read_secrets(&dir.join(API_FILE))?,
+            peer: tickets.iter().map(|key| blake3::derive_key(PEER_KEY_CONTEXT, key)).collect(),
             datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
             tls: tls::Configs::read(dir)?,
             trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
@@ -167,6 +171,17 @@ impl Keys {
         // Comparing with a `blake3::Hash` takes constant time.
         blake3::Hash::from_hex(offered)
             .is_ok_and(|offered| lock(&self.0.loaded).api.iter().any(|key| offered == *key))
+    }
+
+    /// What servers present to each other's HTTP API. It follows from the ticket key, which only
+    /// they have, and so it is rotated with that one.
+    pub fn peer_key(&self) -> String {
+        hex::encode(lock(&self.0.loaded).peer[0])
+    }
+
+    pub fn accepts_peer_key(&self, offered: &str) -> bool {
+        blake3::Hash::from_hex(offered)
+            .is_ok_and(|offered| lock(&self.0.loaded).peer.iter().any(|key| offered == *key))
     }
 
     /// The private X25519 keys that a datagram client may address.

@@ -1,0 +1,86 @@
+//! Reads the parts of a request within bounds, and words every failure as the API's own error.
+
+use crate::{Error, Result};
+use axum::body::Body;
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use futures_util::TryStreamExt;
+use ironfield_protocol::api::ProblemCode;
+use serde::de::DeserializeOwned;
+use std::fmt::Display;
+use std::str::FromStr;
+use std::time::Duration;
+
+/// A spec with the longest setup, every byte of it escaped, is 25 KiB.
+const JSON_BYTES_MAX: usize = 64 << 10;
+const BODY_TIME: Duration = Duration::from_secs(60);
+const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
+
+pub async fn body(body: Body, bytes_max: usize) -> Result<Vec<u8>> {
+    let read = async {
+        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.try_next().await.map_err(Error::bad_request)? {
+            if bytes.len() + chunk.len() > bytes_max {
+                let message = format!("the body is over {bytes_max} bytes");
+                return Err(Error::new(ProblemCode::TooLarge, message));
+            }
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes)
+    };
+    let late = |_| Error::bad_request("the body took too long to arrive");
+    tokio::time::timeout(BODY_TIME, read).await.map_err(late)?
+}
+
+/// Whatever the content type says. An empty body is `{}`.
+pub struct Json<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        let bytes = body(request.into_body(), JSON_BYTES_MAX).await?;
+        let json = if bytes.is_empty() { b"{}" } else { &bytes[..] };
+        serde_json::from_slice(json).map(Json).map_err(Error::bad_request)
+    }
+}
+
+pub struct Query<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Query(query.0)).map_err(|error| Error::bad_request(error.body_text()))
+    }
+}
+
+/// The `{id}` of a route.
+pub struct Id<T>(pub T);
+
+impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Id<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let text = axum::extract::Path::<String>::from_request_parts(parts, state).await;
+        let text = text.map_err(|error| Error::bad_request(error.body_text()))?.0;
+        text.parse().map(Id).map_err(|why| Error::bad_request(format_args!("not an id: {why}")))
+    }
+}
+
+pub struct IdempotencyKey(pub Option<Vec<u8>>);
+
+impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        match parts.headers.get("idempotency-key") {
+            Some(key) if !(1..=IDEMPOTENCY_KEY_BYTES_MAX).contains(&key.len()) => {
+                let most = IDEMPOTENCY_KEY_BYTES_MAX;
+                Err(Error::bad_request(format_args!("an idempotency key has 1 to {most} bytes")))
+            }
+            key => Ok(IdempotencyKey(key.map(|key| key.as_bytes().into()))),
+        }
+    }
+}

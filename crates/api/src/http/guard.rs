@@ -1,0 +1,86 @@
+//! Keys and budgets. Both are checked before a byte of a request's body is read.
+
+use super::Shared;
+use super::connection::Caller;
+use crate::{Error, Result};
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use ironfield_protocol::api::ProblemCode;
+use std::sync::Arc;
+use std::time::Instant;
+use tokio::sync::Semaphore;
+
+/// Each may hold a call at a core, which takes 2,048 from this node and its peers together.
+const REQUESTS_MAX: usize = 1024;
+
+/// Replays being received and unpacked: 64 MiB and 256 MiB each, at the very worst.
+const UPLOADS_MAX: usize = 4;
+
+/// Recorded turns waiting to be saved.
+pub const LOG_KIB_MAX: usize = 256 << 10;
+
+const DOWNLOADS_MAX: usize = 16;
+
+pub struct Budgets {
+    requests: Semaphore,
+    pub(super) uploads: Semaphore,
+    pub(super) log_kib: Semaphore,
+    pub(super) downloads: Semaphore,
+}
+
+impl Default for Budgets {
+    fn default() -> Budgets {
+        Budgets {
+            requests: Semaphore::new(REQUESTS_MAX),
+            uploads: Semaphore::new(UPLOADS_MAX),
+            log_kib: Semaphore::new(LOG_KIB_MAX),
+            downloads: Semaphore::new(DOWNLOADS_MAX),
+        }
+    }
+}
+
+fn check(request: &Request, accepts: impl Fn(&str) -> bool) -> Result<()> {
+    let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, key)) if scheme.eq_ignore_ascii_case("bearer") && accepts(key) => Ok(()),
+        _ => Err(Error::new(ProblemCode::Unauthorized, "send `Authorization: Bearer <API key>`")),
+    }
+}
+
+pub async fn callers_only(
+    State(node): Shared,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    check(&request, |key| node.keys.accepts_api_key(key))?;
+    caller.note_key();
+    Ok(next.run(request).await)
+}
+
+pub async fn peers_only(
+    State(node): Shared,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    check(&request, |key| node.keys.accepts_peer_key(key))?;
+    caller.note_peer();
+    caller.until_connected(&node.faults).await;
+    Ok(next.run(request).await)
+}
+
+pub async fn admit(State(node): Shared, request: Request, next: Next) -> Response {
+    let started = Instant::now();
+    let response = match node.budgets.requests.try_acquire() {
+        Ok(_slot) => next.run(request).await,
+        Err(_) => Error::overloaded("this node has too many requests in hand").into_response(),
+    };
+    let status = response.status().as_str().to_owned();
+    metrics::counter!("ironfield_api_requests_total", "status" => status).increment(1);
+    metrics::histogram!("ironfield_api_request_seconds").record(started.elapsed());
+    response
+}

@@ -1,0 +1,158 @@
+//! The control plane: the HTTP API for matchmakers and operators, the archive, and the feed.
+//!
+//! It all runs on one Tokio thread, beside the threads that carry turns and never in their way. Any
+//! node answers any request: what concerns another cell goes to a host of that cell, and what
+//! concerns a match goes on to its leader (see `question` and `leader`).
+
+mod admin;
+mod archive;
+mod client;
+mod cluster;
+mod copies;
+mod create;
+mod error;
+mod feed;
+mod http;
+mod leader;
+mod matches;
+mod members;
+mod passes;
+mod question;
+mod replays;
+mod roster;
+pub mod telemetry;
+
+pub use archive::Archive;
+pub use client::{Client, ClientError};
+pub use error::Error;
+pub use http::console;
+
+use error::Result;
+use ironfield_host::ArchiveJob;
+use ironfield_net::{Faults, Keys, Roster};
+use ironfield_protocol::NodeInfo;
+use ironfield_registry::Registry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use tokio::sync::mpsc;
+
+/// How long a backend may be down and still miss nothing.
+const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+
+/// The parts of a host or gateway process that the API speaks for.
+pub struct Config {
+    pub listener: std::net::TcpListener,
+    pub tls: bool,
+    pub keys: Keys,
+    pub faults: Faults,
+    pub registry: Registry,
+    pub roster: Roster,
+    pub metrics: telemetry::Metrics,
+    pub edge: Arc<ironfield_gateway::Handle>,
+    /// `None` for a gateway.
+    pub host: Option<HostConfig>,
+}
+
+pub struct HostConfig {
+    pub core: ironfield_host::Handle,
+    pub archive: Archive,
+    pub archive_jobs: mpsc::Receiver<ArchiveJob>,
+    /// How long replays are kept. `None` is for ever.
+    pub retention: Option<Duration>,
+}
+
+/// One host or gateway, as the control plane sees it.
+pub struct Node {
+    info: NodeInfo,
+    started: Instant,
+    keys: Keys,
+    faults: Faults,
+    registry: Registry,
+    metrics: telemetry::Metrics,
+    edge: Arc<ironfield_gateway::Handle>,
+    host: Option<Host>,
+    draining: AtomicBool,
+    peer_client: question::PeerClient,
+    liveness: members::Liveness,
+    leaders: leader::Leaders,
+    audiences: passes::Audiences,
+    budgets: http::Budgets,
+}
+
+struct Host {
+    core: ironfield_host::Handle,
+    archive: Archive,
+    feed: feed::Feed,
+}
+
+/// Serves for as long as the Tokio runtime that it is called in.
+pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
+    let Config { listener, tls, keys, faults, registry, roster, metrics, edge, host } = config;
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    let (host, chores) = host
+        .map(|HostConfig { core, archive, archive_jobs, retention }| {
+            (Host { core, archive, feed: feed::Feed::default() }, (archive_jobs, retention))
+        })
+        .unzip();
+    let node = Arc::new(Node {
+        info: roster.me(),
+        started: Instant::now(),
+        keys,
+        faults,
+        registry,
+        metrics,
+        edge,
+        host,
+        draining: AtomicBool::new(false),
+        peer_client: Default::default(),
+        liveness: Default::default(),
+        leaders: Default::default(),
+        audiences: Default::default(),
+        budgets: Default::default(),
+    });
+    node.spawn(|node| http::serve(node, listener, tls));
+    node.spawn(async |node| node.keep_greeting().await);
+    node.spawn(async |node| node.keep_roster(roster).await);
+    node.spawn(async |node| node.metrics.keep_tidy().await);
+    if let Some((jobs, retention)) = chores {
+        node.spawn(|node| node.keep_archiving(jobs));
+        node.spawn(async |node| node.keep_writing_feed().await);
+        node.spawn(async |node| node.keep_announcing_divergences().await);
+        node.spawn(async |node| node.keep_expiring("feed", FEED_RETENTION).await);
+        if let Some(retention) = retention {
+            node.spawn(async move |node| node.keep_expiring("replays", retention).await);
+        }
+    }
+    Ok(node)
+}
+
+impl Node {
+    fn host(&self) -> Result<&Host> {
+        self.host.as_ref().ok_or_else(|| Error::bad_request("that node is a gateway, not a host"))
+    }
+
+    fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::Relaxed)
+    }
+
+    /// Whether clients should be sent here.
+    fn is_serving(&self) -> bool {
+        !self.is_draining() && self.edge.is_ready()
+    }
+
+    fn spawn<F>(self: &Arc<Node>, chore: impl FnOnce(Arc<Node>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        tokio::spawn(chore(self.clone()));
+    }
+}
+
+/// The HTTP libraries make TLS settings of their own, for S3 and etcd, from the process's default.
+fn install_crypto() {
+    // See `ironfield_net::keys` for why it is ring.
+    #[allow(deprecated)]
+    let _already_installed = rustls::crypto::ring::default_provider().install_default();
+}

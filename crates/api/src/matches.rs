@@ -1,0 +1,134 @@
+//! Finding matches: one by its id, wherever it is by now, or many, a page at a time.
+
+use crate::archive::Name;
+use crate::leader::{AtCore, AtLeader, status_in};
+use crate::question::Question;
+use crate::{Error, Node, Result};
+use futures_util::future::join_all;
+use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus};
+use ironfield_protocol::{CellId, MatchId};
+use ironfield_replica::{Call, LABEL_BYTES_MAX, Refusal, Reply};
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+
+const PAGE_DEFAULT: usize = 100;
+const PAGE_MAX: usize = 1000;
+
+/// A search that finds little goes through cells this many at a time, for about this long.
+const CELLS_AT_ONCE: usize = 16;
+const SEARCH_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Inspect(pub MatchId);
+
+impl Question for Inspect {
+    const NAME: &str = "inspect";
+    type Answer = MatchStatus;
+
+    async fn answer(self, node: &Node) -> Result<MatchStatus> {
+        status_after(node, self.0, Call::Inspect(self.0)).await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct End(pub MatchId);
+
+impl Question for End {
+    const NAME: &str = "end";
+    type Answer = MatchStatus;
+
+    async fn answer(self, node: &Node) -> Result<MatchStatus> {
+        status_after(node, self.0, Call::End(self.0)).await
+    }
+}
+
+async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatus> {
+    let otherwise = match AtLeader(call).answer(node).await {
+        Ok(Ok(reply)) => return status_in(reply),
+        Ok(Err(refusal)) => gone(refusal),
+        Err(error) => error,
+    };
+    let json = node.find(&Name::Status(id)).await.found_or(otherwise)?;
+    serde_json::from_slice(&json).map_err(|error| Error::caused_by("the archived status", error))
+}
+
+/// What to say if the archive does not have a match either.
+pub fn gone(refusal: Refusal) -> Error {
+    match refusal {
+        Refusal::Archived => Error::unavailable("the match is archived, but no copy is at hand"),
+        other => other.into(),
+    }
+}
+
+impl Node {
+    /// An id begins with its cell, so the order of ids goes through the cells one by one.
+    pub(crate) async fn list(&self, query: MatchQuery) -> Result<MatchPage> {
+        let limit = query.limit.unwrap_or(PAGE_DEFAULT);
+        if !(1..=PAGE_MAX).contains(&limit) {
+            return Err(Error::bad_request(format_args!("`limit` must be from 1 to {PAGE_MAX}")));
+        }
+        let search = query.search.unwrap_or_default();
+        if search.len() > LABEL_BYTES_MAX {
+            return Err(Error::bad_request("`search` is longer than any label"));
+        }
+        let mut cells = query.cell.map_or_else(|| self.registry.read(|d| d.cells()), |c| vec![c]);
+        cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
+        let (question, started) = (List { after: query.after, search, limit }, Instant::now());
+        let (mut page, mut rest, mut width) = (MatchPage::default(), &cells[..], 1);
+        while !rest.is_empty() {
+            let some;
+            (some, rest) = rest.split_at(width.min(rest.len()));
+            for part in join_all(some.iter().map(|&cell| self.ask_cell(cell, &question))).await {
+                let part = part?;
+                page.matches.extend(part.matches);
+                page.unreachable.extend(part.unreachable);
+            }
+            if page.matches.len() >= limit {
+                page.matches.truncate(limit);
+                page.next = page.matches.last().map(|status| status.id);
+                break;
+            }
+            if started.elapsed() > SEARCH_TIME && !rest.is_empty() {
+                page.next = some.last().copied().map(last_id_of);
+                break;
+            }
+            width = CELLS_AT_ONCE.min(width * 4);
+        }
+        page.matches.retain(|status| query.phase.is_none_or(|phase| status.room.phase == phase));
+        Ok(page)
+    }
+}
+
+fn last_id_of(cell: CellId) -> MatchId {
+    MatchId::new(cell, ironfield_protocol::GroupId([0xff; 6]), u64::MAX)
+}
+
+/// The first `limit` matches of one cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct List {
+    after: Option<MatchId>,
+    search: String,
+    limit: usize,
+}
+
+impl Question for List {
+    const NAME: &str = "list";
+    type Answer = MatchPage;
+
+    async fn answer(self, node: &Node) -> Result<MatchPage> {
+        let List { after, search, limit } = self;
+        let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
+        let answers = node.ask_each(&hosts, &AtCore(Call::List { after, search, limit })).await;
+        for (host, answer) in hosts.iter().zip(answers) {
+            match answer {
+                Ok(Ok(Reply::Matches(matches))) => page.matches.extend(matches),
+                _ => page.unreachable.push(host.id),
+            }
+        }
+        // During a handover two hosts may both list a match. The one further along is right.
+        page.matches.sort_by_key(|status| (status.id, std::cmp::Reverse(status.room.turns)));
+        page.matches.dedup_by_key(|status| status.id);
+        page.matches.truncate(limit);
+        Ok(page)
+    }
+}

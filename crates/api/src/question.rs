@@ -1,0 +1,162 @@
+//! How nodes ask each other things: one type for each question, postcard over HTTP/2.
+//!
+//! A pair of nodes shares one connection. A dead machine is silent, so that connection is pinged
+//! while a question is out; an answer may then take as long as a failover without looking dead.
+//! Every question is safe to repeat.
+
+use crate::{Error, Node, Result};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use ironfield_net::{Keys, Traffic};
+use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::{CellId, NodeInfo, frame};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// How long a request may wait for a failover. One takes 2 s at most, and two may follow each other.
+pub const PATIENCE: Duration = Duration::from_secs(8);
+
+const PING_AFTER: Duration = Duration::from_millis(400);
+const SILENCE_MAX: Duration = Duration::from_millis(1100);
+
+/// Longer than the time between greetings, so only connections to other cells lapse.
+const IDLE_MAX: Duration = Duration::from_secs(15);
+
+/// Only a node that answers pings and nothing else gets this far.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
+
+pub trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+    /// Postcard does not describe itself, so a question that changes shape needs a new name.
+    const NAME: &str;
+    type Answer: Serialize + DeserializeOwned + Send;
+
+    fn answer(self, node: &Node) -> impl Future<Output = Result<Self::Answer>> + Send;
+}
+
+pub fn path<Q: Question>() -> String {
+    format!("/internal/{}", Q::NAME)
+}
+
+/// Connections to other nodes. They are made anew when the keys change.
+#[derive(Default)]
+pub struct PeerClient(Mutex<Option<(u64, reqwest::Client)>>);
+
+impl PeerClient {
+    fn get(&self, keys: &Keys) -> reqwest::Result<reqwest::Client> {
+        let (mut made, version) = (self.0.lock().unwrap(), keys.version());
+        if let Some((_, client)) = made.as_ref().filter(|(made_for, _)| *made_for == version) {
+            return Ok(client.clone());
+        }
+        let mut tls = (*keys.trust().tls()).clone();
+        tls.alpn_protocols = vec![b"h2".into()];
+        let client = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls)
+            .no_proxy()
+            .http2_prior_knowledge()
+            .connect_timeout(SILENCE_MAX)
+            .http2_keep_alive_interval(PING_AFTER)
+            .http2_keep_alive_timeout(SILENCE_MAX)
+            .pool_idle_timeout(IDLE_MAX)
+            .build()?;
+        Ok(made.insert((version, client)).1.clone())
+    }
+}
+
+/// The receiving half of [`Node::ask_at`].
+pub async fn serve<Q: Question>(node: &Node, body: Bytes) -> Vec<u8> {
+    let answer = match frame::decode::<Q>(&body) {
+        Ok(question) => question.answer(node).await,
+        Err(malformed) => Err(Error::bad_request(malformed)),
+    };
+    encode(&answer)
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::put_value(&mut bytes, value);
+    bytes
+}
+
+impl Node {
+    /// Asks one node, which may be this one.
+    pub(crate) async fn ask<Q: Question>(&self, to: &NodeInfo, question: &Q) -> Result<Q::Answer> {
+        if to.id == self.info.id {
+            return question.clone().answer(self).await;
+        }
+        let url = to.api.as_deref().ok_or_else(|| Error::unavailable("that node has no API"))?;
+        self.ask_at(url, question).await
+    }
+
+    pub(crate) async fn ask_at<Q: Question>(&self, url: &str, question: &Q) -> Result<Q::Answer> {
+        let sent = self.post(&format!("{url}{}", path::<Q>()), encode(question)).await;
+        self.liveness.note(url, sent.is_ok());
+        let body = sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
+        frame::decode(&body).map_err(|error| Error::caused_by(url, error))?
+    }
+
+    async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
+        if !self.faults.can_send(Traffic::Peer) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            anyhow::bail!("timed out");
+        }
+        let request = self.peer_client.get(&self.keys)?.post(url);
+        let request = request.bearer_auth(self.keys.peer_key()).body(body);
+        let response = request.timeout(ANSWER_TIME_MAX).send().await?.error_for_status()?;
+        Ok(response.bytes().await?)
+    }
+
+    /// Asks all of `nodes` at once. The answers are in their order.
+    pub(crate) async fn ask_each<Q: Question>(
+        &self,
+        nodes: &[NodeInfo],
+        question: &Q,
+    ) -> Vec<Result<Q::Answer>> {
+        join_all(nodes.iter().map(|node| self.ask(node, question))).await
+    }
+
+    /// Asks whichever host of `cell` answers: this one, if it is one.
+    pub(crate) async fn ask_cell<Q: Question>(
+        &self,
+        cell: CellId,
+        question: &Q,
+    ) -> Result<Q::Answer> {
+        if cell == self.info.cell && self.host.is_some() {
+            return question.clone().answer(self).await;
+        }
+        let deadline = Instant::now() + PATIENCE;
+        let mut last = Error::not_found(format_args!("cell {cell} is not known here"));
+        for url in self.ways_into(cell) {
+            match self.ask_at(&url, question).await {
+                Err(error) if error.code() == ProblemCode::Unavailable => last = error,
+                answer => return answer,
+            }
+            if Instant::now() > deadline {
+                break;
+            }
+        }
+        Err(last)
+    }
+
+    /// Each node keeps to its own favourite, so it needs one connection to a cell, and the cell's
+    /// hosts share the visitors.
+    fn ways_into(&self, cell: CellId) -> Vec<String> {
+        let mut urls: Vec<_> =
+            self.hosts_known_in(cell).into_iter().filter_map(|h| h.api).collect();
+        urls.extend(self.registry.read(|all| all.contacts(cell).cloned()).unwrap_or_default());
+        urls.sort_by_cached_key(|url| {
+            (
+                self.liveness.is_suspect(url),
+                rendezvous(&self.info.id.0.to_be_bytes(), url.as_bytes()),
+            )
+        });
+        urls.dedup();
+        urls
+    }
+}
+
+/// Sorting candidates by this gives each subject its own order, which survives changes to the list.
+pub fn rendezvous(subject: &[u8], candidate: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new().update(subject).update(candidate).finalize().into()
+}

@@ -1,0 +1,82 @@
+//! The process's Prometheus metrics. Other crates record theirs through the `metrics` facade.
+
+use crate::Node;
+use crate::cluster::Report;
+use crate::question::Question;
+use ironfield_protocol::api::NodeState;
+use metrics::gauge;
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use std::time::Duration;
+
+/// Histograms hold their samples until they are tidied or scraped.
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub struct Metrics(PrometheusHandle);
+
+impl Metrics {
+    /// Once in a process, before anything records.
+    pub fn install() -> anyhow::Result<Metrics> {
+        // Every histogram is of seconds: from 50 µs to 8 s, five steps to a decade.
+        let steps = [10, 16, 25, 40, 63];
+        let bounds = (0..6).flat_map(|decade| steps.map(|step| step * 10u64.pow(decade)));
+        let buckets: Vec<_> = bounds.skip(3).map(|micros| micros as f64 / 1e6).collect();
+        let handle = PrometheusBuilder::new().set_buckets(&buckets)?.install_recorder()?;
+        describe();
+        Ok(Metrics(handle))
+    }
+
+    pub(crate) async fn keep_tidy(&self) {
+        loop {
+            tokio::time::sleep(TIDY_EVERY).await;
+            self.0.run_upkeep();
+        }
+    }
+}
+
+fn describe() {
+    use metrics::{counter, describe_counter, describe_gauge, describe_histogram};
+    describe_gauge!("ironfield_ready", "1 if this node is in touch, caught up and not draining");
+    describe_gauge!("ironfield_registry_up", "1 if this node is following etcd");
+    describe_gauge!("ironfield_clock_skew_seconds", "How far the system clock has been stepped");
+    describe_counter!(
+        "ironfield_archive_failures_total",
+        "Attempts to archive a match that failed"
+    );
+    describe_counter!("ironfield_api_requests_total", "Requests under /v1, by status");
+    describe_histogram!("ironfield_api_request_seconds", "Time to answer a request under /v1");
+    describe_counter!("process_cpu_seconds_total", "User and system time");
+    describe_gauge!("process_resident_memory_bytes", "Resident memory");
+    counter!("ironfield_archive_failures_total").absolute(0);
+}
+
+impl Node {
+    pub(crate) async fn scrape(&self) -> String {
+        let report = Report.answer(self).await;
+        let is_ready = report.is_ok_and(|(status, _)| status.state == NodeState::Ready);
+        let usage = Usage::now();
+        gauge!("ironfield_ready").set(u8::from(is_ready));
+        gauge!("ironfield_clock_skew_seconds").set(ironfield_net::clock::skew_s() as f64);
+        gauge!("process_resident_memory_bytes").set(usage.rss_bytes as f64);
+        metrics::counter!("process_cpu_seconds_total").absolute(usage.cpu.as_secs());
+        self.metrics.0.render()
+    }
+}
+
+pub(crate) struct Usage {
+    pub cpu: Duration,
+    pub rss_bytes: u64,
+}
+
+impl Usage {
+    pub fn now() -> Usage {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `time` is valid for the one write that the call makes.
+        unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let rss = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
+        let rss_kib = rss.and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
+        let cpu = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+        Usage { cpu, rss_bytes: rss_kib.unwrap_or(0) << 10 }
+    }
+}

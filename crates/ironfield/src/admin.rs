@@ -1,0 +1,96 @@
+//! `ironfield admin`: each command is one request, and prints the cell's health afterwards.
+
+use crate::remote::Remote;
+use anyhow::Result;
+use ironfield_api::Client;
+use ironfield_protocol::api::{AddNode, Cluster};
+use ironfield_protocol::{CellId, NodeId};
+use reqwest::Method;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// [default: that of the node asked]
+    #[arg(long, global = true)]
+    cell: Option<CellId>,
+    /// Print the API's own answer
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the nodes, and what is wrong. Exits with 1 if anything is
+    Health,
+    /// Add a running node to the cell. One that names a member with --peer adds itself
+    Add {
+        /// The new node's API
+        api: reqwest::Url,
+    },
+    /// Move a node's leaderships and clients elsewhere, until it is restarted
+    Drain { node: NodeId },
+    /// Make a host's replicas anew on other hosts, without waiting for it
+    GiveUp {
+        host: NodeId,
+        /// Let it hold replicas again
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Forget a node that is stopped and that no group counts on
+    Remove { node: NodeId },
+    /// Let groups that wait for a host go on without it. Only if its disk is gone for good: turns
+    /// that no surviving disk holds are lost
+    AcceptLoss { host: NodeId },
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let client = args.remote.client()?;
+    let on =
+        |method, node: &NodeId, verb| client.request(method, &format!("/v1/nodes/{node}{verb}"));
+    let request = match &args.command {
+        Command::Health => client.request(Method::GET, "/v1/cluster"),
+        Command::Add { api } => {
+            client.request(Method::POST, "/v1/nodes").json(&AddNode { api: api.to_string() })
+        }
+        Command::Drain { node } => on(Method::POST, node, "/drain"),
+        Command::GiveUp { host, undo: false } => on(Method::POST, host, "/give-up"),
+        Command::GiveUp { host, undo: true } => on(Method::DELETE, host, "/give-up"),
+        Command::Remove { node } => on(Method::DELETE, node, ""),
+        Command::AcceptLoss { host } => on(Method::POST, host, "/accept-loss"),
+    };
+    let cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&cluster)?);
+    } else {
+        print(&cluster);
+    }
+    let is_unwell = matches!(args.command, Command::Health) && !cluster.problems.is_empty();
+    Ok(ExitCode::from(u8::from(is_unwell)))
+}
+
+fn print(cluster: &Cluster) {
+    let Cluster { cell, cells, nodes, groups, problems } = cluster;
+    let matches: u64 = groups.iter().map(|group| group.rooms).sum();
+    println!("Cell {cell} (of {}): {matches} matches in {} groups\n", cells.len(), groups.len());
+    println!(" node  kind     state         leads   holds  clients  machine       zone      api");
+    for node in nodes {
+        let info = &node.info;
+        println!(
+            "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<12}  {:<8}  {}",
+            info.id,
+            if info.trunk.is_some() { "host" } else { "gateway" },
+            format!("{:?}", node.state).to_lowercase(),
+            node.rooms_led,
+            node.rooms_held,
+            node.clients,
+            info.machine,
+            info.zone,
+            info.api.as_deref().unwrap_or_default(),
+        );
+    }
+    println!("\n{}", if problems.is_empty() { "All is well.".into() } else { problems.join("\n") });
+}

@@ -1,0 +1,200 @@
+//! Every setting of a host or a gateway.
+
+use clap::value_parser;
+use ironfield_protocol::{CellId, NodeId};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct HostArgs {
+    #[command(flatten)]
+    pub node: NodeArgs,
+    #[command(flatten)]
+    pub host: ReplicaArgs,
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// A TOML file with any of these settings, such as `rooms_per_group = 100`. Flags win
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Unique in the whole cluster, and above 0
+    #[arg(long, value_parser = node_id)]
+    pub id: NodeId,
+    /// The directory made by `ironfield keys new`
+    #[arg(long, value_name = "DIR")]
+    pub keys: PathBuf,
+    /// This node's own directory. A gateway keeps only its copy of the registry there
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// How many cores it may use [default: all, up to 16]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
+    pub threads: Option<u16>,
+    /// Of the log, on standard error. IRONFIELD_LOG sets its level
+    #[arg(long, default_value = "text")]
+    pub log_format: LogFormat,
+
+    /// The HTTP API, health and metrics
+    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    pub api: SocketAddr,
+    /// For clients, over TLS
+    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    pub tls: Option<SocketAddr>,
+    /// For clients, over encrypted datagrams
+    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    pub udp: Option<SocketAddr>,
+    /// For browsers
+    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    pub websocket: Option<SocketAddr>,
+    /// For clients, unencrypted: on loopback only, unless --plaintext
+    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    pub tcp: Option<SocketAddr>,
+    /// The name or address by which others reach this node, if not the one that it listens on
+    #[arg(long, value_name = "HOST", help_heading = "Listening")]
+    pub advertise: Option<String>,
+    /// The same for clients alone, if it differs
+    #[arg(long, value_name = "HOST", help_heading = "Listening")]
+    pub advertise_clients: Option<String>,
+    /// No TLS on trunks, the API and WebSockets. Anyone on the network can then read and forge them
+    #[arg(long, help_heading = "Listening")]
+    pub plaintext: bool,
+
+    /// A host of this cell; repeat it. The list may include this node. One is enough to join by
+    #[arg(long, value_name = "ID@TRUNK@API", help_heading = "Cluster")]
+    pub peer: Vec<Peer>,
+    /// The registry of a cluster with many cells
+    #[arg(long, value_name = "URL", value_delimiter = ',', help_heading = "Cluster")]
+    pub etcd: Vec<reqwest::Url>,
+    /// A PEM file with the authority that certified etcd
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    pub etcd_ca: Option<PathBuf>,
+    /// A PEM file with the certificate and key to show to etcd
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    pub etcd_identity: Option<PathBuf>,
+    /// The hosts and gateways that talk to each other: 3 to about 16 hosts
+    #[arg(long, default_value = "0", help_heading = "Cluster")]
+    pub cell: CellId,
+    /// Give nodes that share a machine the same name [default: a machine of its own]
+    #[arg(long, value_name = "NAME", help_heading = "Cluster")]
+    pub machine: Option<String>,
+    /// A group's replicas go to different zones, where there are enough
+    #[arg(long, value_name = "NAME", help_heading = "Cluster")]
+    pub zone: Option<String>,
+
+    /// Client connections, in all
+    #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
+    pub connections_max: Option<u32>,
+    /// For caches of turns and snapshots, and for slow clients
+    #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
+    pub edge_memory_mib: Option<u32>,
+    /// How often an edge thread wakes
+    #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
+    pub edge_tick_us: Option<u64>,
+    /// The least time between two writes of inputs to one trunk
+    #[arg(long, value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
+    pub trunk_batch_us: Option<u64>,
+
+    /// Let catching up compete with live turns, in order to measure what that costs
+    #[arg(long, help_heading = "Testing")]
+    pub no_budgets: bool,
+    /// Take orders to fail on this Unix socket
+    #[arg(long, value_name = "PATH", help_heading = "Testing")]
+    pub fault_socket: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct ReplicaArgs {
+    /// For other hosts and gateways
+    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    pub trunk: SocketAddr,
+
+    /// A folder, or s3://bucket/prefix with the usual AWS_* variables [default: DATA.archive]
+    #[arg(long, value_name = "PLACE", help_heading = "Storage")]
+    pub archive: Option<String>,
+    /// Delete archived matches after this long [default: never]
+    #[arg(long, value_name = "DAYS", value_parser = days, help_heading = "Storage")]
+    pub retention_days: Option<Duration>,
+    /// With less free space the host takes no new matches
+    #[arg(long, help_heading = "Storage")]
+    pub disk_reserve_mib: Option<u32>,
+
+    /// Rooms that share consensus, and so fail over together
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1000), help_heading = "Tuning")]
+    pub rooms_per_group: Option<u32>,
+    /// No new match is placed on a host that holds this many replicas
+    #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Tuning")]
+    pub rooms_max: Option<u32>,
+    /// A host that is silent this long has its replicas made elsewhere
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
+    pub replace_after_s: Option<Duration>,
+    /// How long turns stay in the shared log
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
+    pub seal_every_s: Option<Duration>,
+    /// How long an ended match stays on its replicas
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
+    pub linger_s: Option<Duration>,
+    /// The least time between two syncs of the log
+    #[arg(long, value_parser = value_parser!(u64).range(..=100_000), help_heading = "Tuning")]
+    pub sync_batch_us: Option<u64>,
+    /// Have every snapshot uploaded, and not only those that a joiner needs
+    #[arg(long, help_heading = "Tuning")]
+    pub periodic_uploads: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Clone)]
+pub struct Peer {
+    pub id: NodeId,
+    /// `None` for a gateway.
+    pub trunk: Option<String>,
+    pub api: String,
+}
+
+impl FromStr for Peer {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Peer, String> {
+        let has_port =
+            |text: &str| text.rsplit_once(':').is_some_and(|(_, p)| p.parse::<u16>().is_ok());
+        match text.split('@').collect::<Vec<_>>()[..] {
+            [id, trunk, api] if (trunk.is_empty() || has_port(trunk)) && has_port(api) => {
+                let trunk = (!trunk.is_empty()).then(|| trunk.into());
+                Ok(Peer { id: node_id(id)?, trunk, api: api.into() })
+            }
+            _ => {
+                Err("expected an id and two addresses, such as 2@10.0.0.2:7001@10.0.0.2:7000"
+                    .into())
+            }
+        }
+    }
+}
+
+fn node_id(text: &str) -> Result<NodeId, String> {
+    text.parse().ok().filter(|&id| id != NodeId(0)).ok_or("an id is a whole number above 0".into())
+}
+
+fn address(text: &str) -> Result<SocketAddr, String> {
+    let address = text.parse::<SocketAddr>().ok().filter(|address| address.port() != 0);
+    address.ok_or("expected an IP address and a fixed port, such as 127.0.0.1:7000".into())
+}
+
+fn span(text: &str, unit_s: f64) -> Result<Duration, String> {
+    let seconds = text.parse::<f64>().ok().map(|count| count * unit_s);
+    let seconds = seconds.filter(|seconds| (0.01..1e10).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("expected a number above 0".into())
+}
+
+fn seconds(text: &str) -> Result<Duration, String> {
+    span(text, 1.0)
+}
+
+fn days(text: &str) -> Result<Duration, String> {
+    span(text, 86_400.0)
+}

@@ -1,0 +1,167 @@
+//! `ironfield host` and `ironfield gateway`: starts the parts of a node, and stops them in order.
+
+mod args;
+mod settings;
+
+pub use args::{HostArgs, NodeArgs};
+
+use anyhow::{Context, Result};
+use args::{LogFormat, ReplicaArgs};
+use ironfield_api::telemetry::Metrics;
+use ironfield_api::{Archive, HostConfig};
+use ironfield_gateway::Addresses;
+use ironfield_net::{Faults, Keys, Roster, Seed};
+use ironfield_registry::Registry;
+use std::net::{SocketAddr, TcpListener};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::EnvFilter;
+
+/// They read and write the archive and unpack replays.
+const BLOCKING_THREADS_MAX: usize = 16;
+const BLOCKING_THREAD_NICENESS: i32 = 10;
+
+/// Each holds a whole replay. The thread that makes them waits when the queue is full.
+const ARCHIVE_QUEUE: usize = 16;
+
+const LOG_LINES_QUEUED_MAX: usize = 4096;
+
+pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
+    let _flush_on_exit = start_log(node.log_format);
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on descriptors")?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
+        .thread_name("api-blocking")
+        // SAFETY: no pointer is passed. On Linux it concerns the calling thread alone.
+        .on_thread_start(|| _ = unsafe { libc::nice(BLOCKING_THREAD_NICENESS) })
+        .build()?;
+    let result = runtime.block_on(serve(node, host));
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+/// A thread of its own writes the lines, and drops some sooner than let a stuck pipe stall a turn.
+fn start_log(format: LogFormat) -> WorkerGuard {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_QUEUED_MAX);
+    let (writer, guard) = queue.thread_name("logger").finish(std::io::stderr());
+    let filter =
+        EnvFilter::try_from_env("IRONFIELD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
+    match format {
+        LogFormat::Text => {
+            log.with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr())).init()
+        }
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+    guard
+}
+
+async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (me, etcd) = (args.describe(host_args)?, args.etcd()?);
+    let keys =
+        Keys::open(&args.keys).context("cannot read the keys (`ironfield keys new` makes them)")?;
+    let listener = listen("api", args.api)?;
+    let metrics = Metrics::install()?;
+    let faults = args.fault_socket.as_deref().map_or(Ok(Faults::none()), Faults::listen);
+    let faults = faults.context("cannot open the fault socket")?;
+    let roster = Roster::new(me.clone());
+    for peer in args.peers() {
+        peer.trunk.into_iter().for_each(|trunk| roster.seed(Seed { id: peer.id, trunk }));
+    }
+    if let Some(data) = &args.data {
+        std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
+    }
+    let host = host_args.map(|host| start_host(args, host, &roster, &keys, &faults)).transpose()?;
+    let core = host.as_ref().map(|host| host.core.clone());
+    let edge = Arc::new(start_edge(args, host.is_some(), &roster, &keys, &faults)?);
+    let cache = args.data.as_ref().map(|data| data.join("registry"));
+    let registry = Registry::open(me, args.peers(), cache);
+    etcd.into_iter().for_each(|etcd| registry.follow(etcd));
+    let (tls, edge_too) = (!args.plaintext, edge.clone());
+    let config = ironfield_api::Config {
+        listener,
+        tls,
+        keys,
+        faults,
+        registry,
+        roster,
+        metrics,
+        edge,
+        host,
+    };
+    let node = ironfield_api::start(config)?;
+    tracing::info!(id = %args.id, cell = %args.cell, api = %args.api, tls, "started");
+
+    let mut stop =
+        async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    stop().await;
+    tracing::info!("draining; signal again to stop at once");
+    tokio::select! {
+        drained = node.drain() => if let Err(error) = drained { tracing::warn!(%error, "stopping anyway") },
+        () = stop() => {}
+    }
+    // Off this thread, which must go on taking archive jobs until the host has stopped.
+    tokio::task::spawn_blocking(move || {
+        edge_too.stop();
+        core.inspect(|core| core.stop());
+    })
+    .await?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
+    ironfield_net::listen(address, false)
+        .with_context(|| format!("cannot listen on --{flag} {address}"))
+}
+
+fn start_host(
+    node: &NodeArgs,
+    host: &ReplicaArgs,
+    roster: &Roster,
+    keys: &Keys,
+    faults: &Faults,
+) -> Result<HostConfig> {
+    let data = node.data.clone().context("a host needs --data")?;
+    let place = host.archive(&data)?;
+    let archive = Archive::open(&place, node.cell, faults.clone());
+    let archive = archive.with_context(|| format!("cannot use the archive {place}"))?;
+    let config = ironfield_host::Config {
+        replica: host.replica(node),
+        data,
+        listener: listen("trunk", host.trunk)?,
+        roster: roster.clone(),
+        keys: (!node.plaintext).then(|| keys.clone()),
+        faults: faults.clone(),
+        tuning: host.tuning(node),
+    };
+    let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
+    // A job that cannot be sent is dropped, which reports it as failed.
+    let core = ironfield_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
+    Ok(HostConfig { core, archive, archive_jobs, retention: host.retention_days })
+}
+
+fn start_edge(
+    node: &NodeArgs,
+    is_host: bool,
+    roster: &Roster,
+    keys: &Keys,
+    faults: &Faults,
+) -> Result<ironfield_gateway::Handle> {
+    let config = ironfield_gateway::Config {
+        roster: roster.clone(),
+        keys: keys.clone(),
+        faults: faults.clone(),
+        threads: node.edge_threads(is_host),
+        listen: Addresses { tcp: node.tcp, tls: node.tls, websocket: node.websocket },
+        plaintext: node.plaintext,
+        tuning: node.edge_tuning(),
+    };
+    ironfield_gateway::start(config).context("cannot listen for clients")
+}

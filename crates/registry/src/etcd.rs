@@ -1,0 +1,135 @@
+//! The three calls that we make to etcd, through its JSON gateway.
+//!
+//! The gRPC client would put `protoc` on every build machine for the sake of these few lines.
+
+use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+
+/// etcd reports progress on an idle watch every ten minutes; one quiet for longer is dead.
+const WATCH_SILENCE_MAX: Duration = Duration::from_secs(25 * 60);
+
+/// One line of a watch. Our values are a few hundred bytes each.
+const LINE_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Clone)]
+pub struct Etcd {
+    http: reqwest::Client,
+    endpoints: Vec<String>,
+    current: Arc<AtomicUsize>,
+}
+
+/// A key, less the prefix asked for, and its value unless it was deleted.
+pub(crate) type Change = (String, Option<Vec<u8>>);
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Answer {
+    header: AnswerHeader,
+    kvs: Vec<Pair>,
+    events: Vec<Event>,
+    canceled: bool,
+}
+
+#[derive(Default, Deserialize)]
+struct AnswerHeader {
+    /// The gateway writes 64-bit numbers as strings.
+    revision: String,
+}
+
+#[derive(Deserialize)]
+struct Event {
+    kv: Pair,
+}
+
+#[derive(Deserialize)]
+struct Pair {
+    key: String,
+    value: Option<String>,
+}
+
+impl Pair {
+    fn into_change(self, prefix: &str) -> Result<Change> {
+        let key = String::from_utf8(BASE64.decode(self.key)?)?;
+        let name = key.strip_prefix(prefix).context("etcd sent a key that was not asked for")?;
+        Ok((name.into(), self.value.map(|value| BASE64.decode(value)).transpose()?))
+    }
+}
+
+impl Etcd {
+    /// `endpoints` are the base URLs of the members of one etcd cluster; there must be one or more.
+    pub fn new(http: reqwest::Client, endpoints: Vec<String>) -> Etcd {
+        assert!(!endpoints.is_empty());
+        Etcd { http, endpoints, current: Arc::new(AtomicUsize::new(fastrand::usize(..1024))) }
+    }
+
+    pub(crate) fn try_next_endpoint(&self) {
+        self.current.fetch_add(1, Ordering::Relaxed);
+    }
+
+    async fn post(&self, path: &str, body: Value) -> Result<reqwest::Response> {
+        let base = &self.endpoints[self.current.load(Ordering::Relaxed) % self.endpoints.len()];
+        let request = self.http.post(format!("{}/v3/{path}", base.trim_end_matches('/')));
+        // Without this a member that is cut off from its leader keeps a watch open and says nothing.
+        let request = request.header("grpc-metadata-hasleader", "true").json(&body);
+        Ok(tokio::time::timeout(ANSWER_TIME, request.send()).await??.error_for_status()?)
+    }
+
+    pub(crate) async fn put(&self, key: &str, value: &[u8]) -> Result<()> {
+        let body = json!({ "key": BASE64.encode(key), "value": BASE64.encode(value) });
+        self.post("kv/put", body).await.map(drop)
+    }
+
+    /// Everything under `prefix`, and a watch that goes on from exactly there.
+    pub(crate) async fn watch(&self, prefix: &str) -> Result<(Vec<Change>, Watch)> {
+        let mut range = range_of(prefix);
+        let response = self.post("kv/range", range.clone()).await?;
+        let answer: Answer = tokio::time::timeout(ANSWER_TIME, response.json()).await??;
+        range["start_revision"] = (answer.header.revision.parse::<u64>()? + 1).into();
+        range["progress_notify"] = true.into();
+        let response = self.post("watch", json!({ "create_request": range })).await?;
+        let present = answer.kvs.into_iter().map(|pair| pair.into_change(prefix));
+        let watch = Watch { response, prefix: prefix.into(), unread: Vec::new() };
+        Ok((present.collect::<Result<_>>()?, watch))
+    }
+}
+
+/// `prefix` ends with `/`, and `0` is the character after it.
+fn range_of(prefix: &str) -> Value {
+    let end = format!("{}0", prefix.trim_end_matches('/'));
+    json!({ "key": BASE64.encode(prefix), "range_end": BASE64.encode(end) })
+}
+
+pub(crate) struct Watch {
+    response: reqwest::Response,
+    prefix: String,
+    unread: Vec<u8>,
+}
+
+impl Watch {
+    /// Nothing is lost if the future is dropped.
+    pub(crate) async fn next(&mut self) -> Result<Vec<Change>> {
+        #[derive(Deserialize)]
+        struct Line {
+            result: Answer,
+        }
+        loop {
+            if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
+                let line: Vec<u8> = self.unread.drain(..=end).collect();
+                let Line { result } = serde_json::from_slice(&line).context("the watch failed")?;
+                ensure!(!result.canceled, "etcd cancelled the watch");
+                return result.events.into_iter().map(|e| e.kv.into_change(&self.prefix)).collect();
+            }
+            ensure!(self.unread.len() < LINE_BYTES_MAX, "etcd sent an endless line");
+            let chunk = tokio::time::timeout(WATCH_SILENCE_MAX, self.response.chunk()).await??;
+            self.unread.extend_from_slice(&chunk.context("etcd closed the watch")?);
+        }
+    }
+}
