@@ -1,0 +1,230 @@
+//! An open connection, the same at both ends and blind to keys and addresses: a sender, a receiver,
+//! and the rules for when a packet is worth its cost.
+
+use crate::Closed;
+use crate::receiver::Receiver;
+use crate::sender::{PathFlags, Plan, Sender};
+use crate::wire::{Body, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, Segment, URGENT};
+use ironfield_protocol::{Time, frame};
+use std::time::Duration;
+
+const SILENCE_MAX: Duration = Duration::from_secs(15);
+
+/// How long a closed connection may go on delivering what was written to it.
+const LINGER_MAX: Duration = Duration::from_secs(30);
+
+/// Keeps a NAT's mapping, and the server, from forgetting a client that has nothing to say.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
+
+/// A packet that is this much later than its successor counts as lost.
+const REORDERING_MAX: Duration = Duration::from_millis(60);
+
+/// How long one loss marks a path as lossy. At 1% a match loses a packet every ten seconds.
+const LOSSY_FOR: Duration = Duration::from_secs(60);
+
+/// On a shorter path a repair is as quick as a duplicate, and loss means that a machine is
+/// overloaded, which twice the packets would only make worse.
+const DUPLICATES_FROM: Duration = Duration::from_millis(10);
+
+/// The first few packets carry the hello and its answer, with no stream of turns to repair them.
+const HURRIED_PACKETS: u32 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Client,
+    Server,
+}
+
+impl Side {
+    /// A client's window fits its socket's default buffer, and gives 1.2 MB/s at 80 ms. A server's
+    /// holds two chunks of a snapshot.
+    fn window(self) -> usize {
+        if self == Side::Client { 96 << 10 } else { 32 << 10 }
+    }
+
+    /// Long enough for an acknowledgement to ride on the next input or hash, or on the next turn.
+    fn ack_delay(self) -> Duration {
+        Duration::from_millis(if self == Side::Client { 1000 } else { 120 })
+    }
+}
+
+pub struct Channel {
+    side: Side,
+    sender: Sender,
+    receiver: Receiver,
+    /// The highest packet number received, and when.
+    newest: (u32, Time),
+    /// When a packet was last sent.
+    spoke: Time,
+    ack_at: Time,
+    /// A packet number that was skipped, and when it will count as lost.
+    missing: Option<(u32, Time)>,
+    lossy_until: Time,
+    other_end_lossy: bool,
+    /// `NEVER` until this end closes.
+    linger_until: Time,
+    closed: Option<Closed>,
+}
+
+impl Channel {
+    pub fn new(now: Time, side: Side, round_trip: Duration) -> Channel {
+        let other = if side == Side::Client { Side::Server } else { Side::Client };
+        Channel {
+            side,
+            sender: Sender::new(other.window(), other.ack_delay(), round_trip),
+            receiver: Receiver::new(side.window()),
+            newest: (0, now),
+            spoke: now,
+            // A server does not believe in a client until it has sent something.
+            ack_at: if side == Side::Client { now } else { Time::NEVER },
+            missing: None,
+            lossy_until: Time::ZERO,
+            other_end_lossy: false,
+            linger_until: Time::NEVER,
+            closed: None,
+        }
+    }
+
+    pub fn closed(&self) -> Option<Closed> {
+        self.closed
+    }
+
+    pub fn fail(&mut self, why: Closed) {
+        self.closed.get_or_insert(why);
+    }
+
+    /// Ends the connection once all that was written has arrived.
+    pub fn close(&mut self, now: Time) {
+        self.linger_until = self.linger_until.min(now + LINGER_MAX);
+    }
+
+    /// Ends the connection with the next packet, or the one after if there are new bytes to send.
+    pub fn abort(&mut self, now: Time) {
+        self.linger_until = now;
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> usize {
+        self.sender.write(bytes)
+    }
+
+    pub fn room(&self) -> usize {
+        self.sender.room()
+    }
+
+    pub fn readable(&self) -> &[u8] {
+        self.receiver.readable()
+    }
+
+    pub fn consume(&mut self, len: usize) {
+        self.receiver.consume(len);
+        if self.receiver.has_new_room() {
+            self.ack_at = Time::ZERO;
+        }
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.sender.round_trip.smoothed
+    }
+
+    pub fn moved(&mut self, same_network: bool) {
+        self.sender.start_over(same_network);
+        self.ack_at = Time::ZERO;
+    }
+
+    /// Notes that authentic packet `number` has come, and says whether it is the newest so far.
+    pub fn heard(&mut self, now: Time, number: u32) -> bool {
+        match self.missing.take() {
+            Some((missing, _)) if missing == number => {}
+            Some((_, lost_at)) if lost_at <= now => self.lossy_until = now + LOSSY_FOR,
+            still_missing => self.missing = still_missing,
+        }
+        if number <= self.newest.0 {
+            return false;
+        }
+        if number - self.newest.0 > 1 {
+            self.missing.get_or_insert((number - 1, now + REORDERING_MAX));
+        }
+        self.newest = (number, now);
+        true
+    }
+
+    pub fn receive(&mut self, now: Time, number: u32, segment: &Segment, data: &[u8]) {
+        if self.closed.is_none()
+            && let Err(why) = self.try_receive(now, number, segment, data)
+        {
+            self.fail(why);
+        }
+    }
+
+    fn try_receive(
+        &mut self,
+        now: Time,
+        number: u32,
+        segment: &Segment,
+        data: &[u8],
+    ) -> Result<(), Closed> {
+        if self.heard(now, number) {
+            self.other_end_lossy = segment.flags & LOSSY != 0;
+            self.sender.acknowledged(now, &segment.ack)?;
+        }
+        let had_gap = self.receiver.has_gap();
+        self.receiver.insert(segment.offset, data)?;
+        if segment.flags & URGENT != 0 || !data.is_empty() && (had_gap || self.receiver.has_gap()) {
+            self.ack_at = Time::ZERO;
+        } else if !data.is_empty() {
+            self.ack_at = self.ack_at.min(now + self.side.ack_delay());
+        }
+        if segment.flags & LAST != 0 { Err(Closed::Finished) } else { Ok(()) }
+    }
+
+    fn keep_alive_at(&self) -> Time {
+        if self.side == Side::Client { self.spoke + KEEP_ALIVE_AFTER } else { Time::NEVER }
+    }
+
+    /// When [`transmit`](Self::transmit) is next needed, if it has just returned false.
+    pub fn deadline(&self) -> Time {
+        if self.closed.is_some() {
+            return Time::NEVER;
+        }
+        let ending = self.linger_until.min(self.newest.1 + SILENCE_MAX);
+        self.sender.deadline().min(self.ack_at).min(self.keep_alive_at()).min(ending)
+    }
+
+    /// Replaces `plain` with the body of packet `number`, if there is cause to send one.
+    pub fn transmit(&mut self, now: Time, number: u32, plain: &mut Vec<u8>) -> bool {
+        if now >= self.newest.1 + SILENCE_MAX {
+            self.fail(Closed::TimedOut);
+        }
+        if self.closed.is_some() {
+            return false;
+        }
+        let room = (PACKET_MAX - OVERHEAD_MAX - self.receiver.range_count() * RANGE_LEN_MAX) as u64;
+        let (closing, lossy) = (self.linger_until != Time::NEVER, now < self.lossy_until);
+        let far = self.sender.round_trip.least >= DUPLICATES_FROM;
+        let hurry = closing || number <= HURRIED_PACKETS;
+        let path = PathFlags { lossy: far && (lossy || self.other_end_lossy), hurry };
+
+        let mut flags = if lossy { LOSSY } else { 0 };
+        let plan = match self.sender.plan(now, number, room, path) {
+            Some(plan) => plan,
+            None if closing && (self.sender.is_drained() || now >= self.linger_until) => {
+                self.fail(Closed::Finished);
+                flags |= LAST;
+                Plan { bytes: self.sender.tail(room), urgent: false }
+            }
+            None if now >= self.keep_alive_at() => {
+                Plan { bytes: self.sender.tail(0), urgent: true }
+            }
+            None if now >= self.ack_at => Plan { bytes: self.sender.tail(0), urgent: false },
+            None => return false,
+        };
+        flags |= if plan.urgent { URGENT } else { 0 };
+        let delay_ms = (now - self.newest.1).as_millis().try_into().unwrap_or(u16::MAX);
+        let ack = self.receiver.acknowledge(self.newest.0, delay_ms);
+        (self.spoke, self.ack_at) = (now, Time::NEVER);
+        plain.clear();
+        frame::put_value(plain, &Body::Segment(Segment { flags, ack, offset: plan.bytes.start }));
+        self.sender.copy(plan.bytes, plain);
+        true
+    }
+}

@@ -1,0 +1,42 @@
+//! An encrypted, reliable, ordered byte stream over UDP, for small messages that must not be late.
+//!
+//! On TCP a lost packet holds up all behind it until the sender finds out. Here each packet repeats
+//! what is not yet acknowledged, so the next one repairs the loss, and acknowledgements can be rare.
+//! `docs/datagram.md` has the design and the wire format.
+//!
+//! [`Client`] and [`Server`] do no I/O and read no clock. They do draw keys from the system's random
+//! source, which changes the bytes of a packet but never its size or its timing.
+
+mod channel;
+mod cipher;
+mod client;
+mod congestion;
+mod receiver;
+mod sender;
+mod server;
+mod wire;
+
+pub use cipher::public_key;
+pub use client::Client;
+pub use server::{Event, Handle, Server, ServerConfig};
+pub use wire::{LANE_OFFSET, PACKET_MAX, ROUTED_KIND};
+
+/// Why a connection is over. Bytes that had arrived in order can still be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Closed {
+    #[error("the connection was closed")]
+    Finished,
+    #[error("the server no longer knows this connection")]
+    Reset,
+    #[error("the other end was silent for too long")]
+    TimedOut,
+    #[error("the other end broke the datagram protocol")]
+    Violation,
+}
+
+/// The layer under the encryption, where a fuzzer has to start if it is to get anywhere.
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::channel::{Channel, Side};
+    pub use crate::wire::Body;
+}

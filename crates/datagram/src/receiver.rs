@@ -1,0 +1,104 @@
+//! Puts the other end's stream back in order, in a window of fixed size.
+
+use crate::Closed;
+use crate::wire::Ack;
+
+/// Every run beyond a gap is acknowledged in every packet, so data that would make more is dropped.
+pub const RANGES_MAX: usize = 32;
+
+/// An idle connection keeps no more than this of a buffer that bulk data has grown.
+pub const BUFFER_KEPT: usize = 1024;
+
+pub struct Receiver {
+    window: usize,
+    /// The stream from offset `read` on starts at `bytes[start]`. Gaps hold zeros.
+    bytes: Vec<u8>,
+    start: usize,
+    read: u64,
+    through: u64,
+    /// Sorted, apart from each other, and beyond `through`.
+    ranges: Vec<(u64, u64)>,
+    /// `read` as the other end last heard it.
+    announced: u64,
+}
+
+impl Receiver {
+    pub fn new(window: usize) -> Receiver {
+        let (bytes, ranges) = (Vec::new(), Vec::new());
+        Receiver { window, bytes, start: 0, read: 0, through: 0, ranges, announced: 0 }
+    }
+
+    pub fn has_gap(&self) -> bool {
+        !self.ranges.is_empty()
+    }
+
+    pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<(), Closed> {
+        let end = offset.saturating_add(data.len() as u64);
+        if end > self.read + self.window as u64 {
+            return Err(Closed::Violation);
+        }
+        let from = offset.max(self.through);
+        if from >= end {
+            return Ok(());
+        }
+        let first = self.ranges.partition_point(|range| range.1 < from);
+        let last = self.ranges.partition_point(|range| range.0 <= end);
+        let touched = &self.ranges[first..last];
+        let run =
+            touched.iter().fold((from, end), |run, range| (run.0.min(range.0), run.1.max(range.1)));
+        if run.0 == self.through {
+            self.through = run.1;
+            self.ranges.drain(..last);
+        } else if touched.is_empty() && self.ranges.len() == RANGES_MAX {
+            return Ok(());
+        } else {
+            self.ranges.splice(first..last, [run]);
+        }
+        let index = |offset| self.start + (offset - self.read) as usize;
+        let place = index(from)..index(end);
+        self.bytes.resize(self.bytes.len().max(place.end), 0);
+        self.bytes[place].copy_from_slice(&data[(from - offset) as usize..]);
+        Ok(())
+    }
+
+    pub fn readable(&self) -> &[u8] {
+        &self.bytes[self.start..][..(self.through - self.read) as usize]
+    }
+
+    pub fn consume(&mut self, len: usize) {
+        let len = len.min(self.readable().len());
+        self.start += len;
+        self.read += len as u64;
+        if self.start * 2 >= self.bytes.len() {
+            self.bytes.drain(..std::mem::take(&mut self.start));
+            if self.bytes.is_empty() {
+                self.bytes.shrink_to(BUFFER_KEPT);
+            }
+        }
+    }
+
+    /// Whether enough has been read that a sender who is waiting for room should be told.
+    pub fn has_new_room(&self) -> bool {
+        self.read - self.announced >= self.window as u64 / 4
+    }
+
+    pub fn range_count(&self) -> usize {
+        self.ranges.len()
+    }
+
+    pub fn acknowledge(&mut self, newest: u32, delay_ms: u16) -> Ack {
+        self.announced = self.read;
+        let relative = |offset| (offset - self.through) as u32;
+        Ack {
+            newest,
+            delay_ms,
+            through: self.through,
+            unread: self.readable().len() as u32,
+            ranges: self
+                .ranges
+                .iter()
+                .map(|range| (relative(range.0), relative(range.1)))
+                .collect(),
+        }
+    }
+}

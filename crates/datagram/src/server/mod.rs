@@ -1,0 +1,375 @@
+//! The answering end of every connection on one socket.
+
+mod lobby;
+mod tokens;
+
+use crate::Closed;
+use crate::channel::{Channel, Side};
+use crate::cipher::{self, Cipher, Scratch};
+use crate::wire::{self, Answer, Body, ConnectionId, KeyHint, Opening, PACKET_MAX, Packet, Token};
+use ironfield_protocol::{Time, frame};
+use lobby::{Call, Lobby};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::net::SocketAddr;
+use tokens::Tokens;
+
+/// Answers to strangers that wait to be sent. Any more are dropped, as the network might have.
+const REPLIES_MAX: usize = 4096;
+
+pub struct ServerConfig {
+    /// The private keys that clients may address. There must be one.
+    pub secrets: Vec<[u8; 32]>,
+    /// Different for each server that has those keys, and the same after a restart.
+    pub node: u64,
+    /// Servers that share a port are its lanes, from 0. Each must be given the packets that carry
+    /// its number: see [`ROUTED_KIND`](crate::ROUTED_KIND).
+    pub lane: u8,
+    pub lanes: u8,
+    pub connections_max: usize,
+}
+
+/// Names a connection from [`Event::Opened`] until it is given to [`Server::close`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Handle(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Also means `Ready`.
+    Opened(Handle),
+    /// It has more to read, or room again after a short write, or it has closed.
+    Ready(Handle),
+}
+
+struct Connection {
+    id: ConnectionId,
+    /// The only address that is sent data: the last one that proved it can receive.
+    address: SocketAddr,
+    moves: u64,
+    cipher: Cipher,
+    channel: Channel,
+    /// The earliest entry that it has in `timers`.
+    alarm: Time,
+    announced: bool,
+    in_events: bool,
+    in_senders: bool,
+    wants_room: bool,
+    /// The application has closed it, and no longer knows its handle.
+    released: bool,
+}
+
+/// After anything is handed to it, drain [`next_event`](Server::next_event), give
+/// [`greet`](Server::greet) what time can be spared, and drain [`transmit`](Server::transmit).
+pub struct Server {
+    config: ServerConfig,
+    hints: Vec<KeyHint>,
+    tokens: Tokens,
+    lobby: Lobby,
+    connections: Slab<Connection>,
+    /// The keys are ours and random, so a fast hash is safe.
+    slots: FxHashMap<ConnectionId, usize>,
+    events: VecDeque<usize>,
+    /// Connections that may have something to send.
+    senders: VecDeque<usize>,
+    /// An entry may be early or stale. That is cheaper than moving one for every packet.
+    timers: BinaryHeap<Reverse<(Time, usize)>>,
+    replies: VecDeque<(SocketAddr, Vec<u8>)>,
+    opened: Box<Scratch>,
+    plain: Vec<u8>,
+}
+
+impl Server {
+    pub fn new(config: ServerConfig) -> std::io::Result<Server> {
+        let secret = config.secrets.first().ok_or(std::io::Error::other("no datagram key"))?;
+        Ok(Server {
+            tokens: Tokens::new(secret, config.node)?,
+            hints: hints(&config.secrets),
+            config,
+            lobby: Lobby::default(),
+            connections: Slab::new(),
+            slots: FxHashMap::default(),
+            events: VecDeque::new(),
+            senders: VecDeque::new(),
+            timers: BinaryHeap::new(),
+            replies: VecDeque::new(),
+            opened: Box::new([0; PACKET_MAX]),
+            plain: Vec::new(),
+        })
+    }
+
+    /// Open connections have their own keys, and carry on.
+    pub fn set_secrets(&mut self, secrets: Vec<[u8; 32]>) {
+        (self.hints, self.config.secrets) = (hints(&secrets), secrets);
+    }
+
+    pub fn connections(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        match Packet::parse(datagram) {
+            Some(Packet::Up { id, number, sealed }) => self.sealed(now, from, id, number, sealed),
+            Some(Packet::Init { hint, cookie, opening }) if self.hints.contains(&hint) => {
+                self.called(now, from, hint, cookie, opening);
+            }
+            _ => {}
+        }
+    }
+
+    fn reply(&mut self, to: SocketAddr, packet: Packet) {
+        if self.replies.len() < REPLIES_MAX {
+            let mut bytes = Vec::new();
+            packet.put(&mut bytes);
+            self.replies.push_back((to, bytes));
+        }
+    }
+
+    fn called(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        hint: KeyHint,
+        cookie: Token,
+        opening: &Opening,
+    ) {
+        let caller = (from, *opening);
+        if let Some(answer) = self.lobby.known(&caller) {
+            return answer.iter().for_each(|answer| self.reply(from, Packet::Accept(answer)));
+        }
+        let proven = cookie != [0; 16] && self.tokens.is_cookie(now, from, opening, cookie);
+        if proven || !self.lobby.wants_proof() {
+            self.lobby.enter(Call { caller, hint, proven });
+        } else {
+            let cookie = self.tokens.cookie(now, from, opening);
+            self.reply(from, Packet::Retry { echo: wire::prefix(opening), cookie });
+        }
+    }
+
+    /// Whether [`greet`](Self::greet) has work to do.
+    pub fn has_callers(&self) -> bool {
+        self.lobby.has_waiting()
+    }
+
+    /// Does one waiting handshake, if there is one. It costs as much as a thousand packets, which
+    /// is why the driver chooses when.
+    pub fn greet(&mut self, now: Time) -> bool {
+        let Some(call) = self.lobby.next() else { return false };
+        let outcome = self.handshake(&call);
+        if let Some((_, _, answer)) = &outcome {
+            self.reply(call.caller.0, Packet::Accept(answer));
+        }
+        self.lobby.record(now, call, outcome);
+        true
+    }
+
+    fn handshake(&mut self, call: &Call) -> Option<(ConnectionId, Cipher, Answer)> {
+        let secret = &self.config.secrets[self.hints.iter().position(|&hint| hint == call.hint)?];
+        let mut id = [self.config.lane; 8];
+        getrandom::fill(&mut id[1..]).ok()?;
+        if self.slots.contains_key(&id) || self.lobby.offer(id).is_some() {
+            return None;
+        }
+        let (cipher, answer) = cipher::respond(secret, &call.caller.1, id, self.tokens.reset(id))?;
+        Some((id, cipher, answer))
+    }
+
+    fn sealed(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        id: ConnectionId,
+        number: u32,
+        sealed: &[u8],
+    ) {
+        let (slot, len) = if let Some(&slot) = self.slots.get(&id) {
+            let cipher = &mut self.connections[slot].cipher;
+            let Some(plain) = cipher.open(number, sealed, &mut self.opened) else { return };
+            (slot, plain.len())
+        } else if let Some(offer) = self.lobby.offer(id) {
+            let Some(plain) = offer.cipher.open(number, sealed, &mut self.opened) else { return };
+            let len = plain.len();
+            let Some(slot) = self.admit(now, id) else { return };
+            (slot, len)
+        } else {
+            // Another lane's connection may well be alive.
+            if id[0] == self.config.lane || id[0] >= self.config.lanes {
+                self.reply(from, Packet::Reset(self.tokens.reset(id)));
+            }
+            return;
+        };
+        self.deliver(now, from, slot, number, len);
+    }
+
+    /// The caller has used the keys, so it did receive the answer at the address that it gave.
+    fn admit(&mut self, now: Time, id: ConnectionId) -> Option<usize> {
+        let offer = self.lobby.take(id)?;
+        if self.connections.len() >= self.config.connections_max {
+            self.reply(offer.address, Packet::Reset(self.tokens.reset(id)));
+            return None;
+        }
+        let slot = self.connections.insert(Connection {
+            id,
+            address: offer.address,
+            moves: 0,
+            cipher: offer.cipher,
+            channel: Channel::new(now, Side::Server, now - offer.made),
+            alarm: Time::NEVER,
+            announced: false,
+            in_events: false,
+            in_senders: false,
+            wants_room: false,
+            released: false,
+        });
+        self.slots.insert(id, slot);
+        Some(slot)
+    }
+
+    /// Acts on an authentic packet, whose `len` bytes are in `self.opened`.
+    fn deliver(&mut self, now: Time, from: SocketAddr, slot: usize, number: u32, len: usize) {
+        let connection = &mut self.connections[slot];
+        let Connection { id, address, moves, channel, cipher, .. } = connection;
+        let unread = channel.readable().len();
+        match Body::parse(&self.opened[..len]) {
+            Some((Body::Segment(segment), data)) => channel.receive(now, number, &segment, data),
+            Some((Body::Response(response), _)) => {
+                channel.heard(now, number);
+                if response == self.tokens.challenge(*id, from, *moves) {
+                    channel.moved(from.ip() == address.ip());
+                    (*address, *moves) = (from, *moves + 1);
+                }
+            }
+            _ => channel.fail(Closed::Violation),
+        }
+        if from != *address && number == cipher.newest() && self.replies.len() < REPLIES_MAX {
+            let (mut plain, mut packet) = (Vec::new(), Vec::new());
+            frame::put_value(
+                &mut plain,
+                &Body::Challenge(self.tokens.challenge(*id, from, *moves)),
+            );
+            if cipher.seal(None, &plain, &mut packet) {
+                self.replies.push_back((from, packet));
+            }
+        }
+        let more = channel.readable().len() > unread || channel.closed().is_some();
+        if more || !connection.announced || connection.wants_room && connection.channel.room() > 0 {
+            self.notify(slot);
+        }
+        self.stir(slot);
+    }
+
+    fn notify(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
+        if !connection.released && !std::mem::replace(&mut connection.in_events, true) {
+            connection.wants_room = false;
+            self.events.push_back(slot);
+        }
+    }
+
+    fn stir(&mut self, slot: usize) {
+        if !std::mem::replace(&mut self.connections[slot].in_senders, true) {
+            self.senders.push_back(slot);
+        }
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        loop {
+            let slot = self.events.pop_front()?;
+            if let Some(connection) = self.connections.get_mut(slot)
+                && std::mem::take(&mut connection.in_events)
+            {
+                let known = std::mem::replace(&mut connection.announced, true);
+                return Some(if known { Event::Ready } else { Event::Opened }(Handle(slot)));
+            }
+        }
+    }
+
+    /// What has arrived in order. The client is held back until it is [`consume`](Self::consume)d.
+    pub fn readable(&self, handle: Handle) -> &[u8] {
+        self.connections[handle.0].channel.readable()
+    }
+
+    pub fn consume(&mut self, handle: Handle, len: usize) {
+        self.connections[handle.0].channel.consume(len);
+        self.stir(handle.0);
+    }
+
+    /// Takes as much of `bytes` as there is room for. If that is not all, `Ready` will follow.
+    pub fn write(&mut self, handle: Handle, bytes: &[u8]) -> usize {
+        let connection = &mut self.connections[handle.0];
+        let taken = connection.channel.write(bytes);
+        connection.wants_room |= taken < bytes.len();
+        self.stir(handle.0);
+        taken
+    }
+
+    pub fn closed(&self, handle: Handle) -> Option<Closed> {
+        self.connections[handle.0].channel.closed()
+    }
+
+    pub fn address(&self, handle: Handle) -> SocketAddr {
+        self.connections[handle.0].address
+    }
+
+    /// Gives the handle back. What was written is still delivered, for a while.
+    pub fn close(&mut self, now: Time, handle: Handle) {
+        let connection = &mut self.connections[handle.0];
+        (connection.released, connection.in_events) = (true, false);
+        connection.channel.close(now);
+        self.stir(handle.0);
+    }
+
+    /// Appends one packet to `out` and says where it goes, if there is one to send. Connections
+    /// take turns by the packet, so that a snapshot does not hold up anybody else's turn.
+    pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
+        while let Some(&Reverse((alarm, slot))) = self.timers.peek().filter(|top| top.0.0 <= now) {
+            self.timers.pop();
+            if let Some(connection) = self.connections.get_mut(slot).filter(|c| c.alarm == alarm) {
+                connection.alarm = Time::NEVER;
+                self.stir(slot);
+            }
+        }
+        while let Some(slot) = self.senders.pop_front() {
+            let Connection { channel, cipher, address, .. } = &mut self.connections[slot];
+            if channel.transmit(now, cipher.next_number(), &mut self.plain) {
+                self.senders.push_back(slot);
+                if cipher.seal(None, &self.plain, out) {
+                    return Some(*address);
+                }
+            } else {
+                self.rest(slot);
+            }
+        }
+        self.lobby.expire(now);
+        let (to, packet) = self.replies.pop_front()?;
+        out.extend_from_slice(&packet);
+        Some(to)
+    }
+
+    /// The connection has nothing more to send for now.
+    fn rest(&mut self, slot: usize) {
+        let connection = &mut self.connections[slot];
+        connection.in_senders = false;
+        let deadline = connection.channel.deadline();
+        if deadline < connection.alarm {
+            connection.alarm = deadline;
+            self.timers.push(Reverse((deadline, slot)));
+        }
+        match (connection.channel.closed(), connection.released) {
+            (Some(_), true) => drop(self.slots.remove(&self.connections.remove(slot).id)),
+            (Some(Closed::TimedOut), false) => self.notify(slot),
+            _ => {}
+        }
+    }
+
+    /// When [`transmit`](Self::transmit) is next needed, if it has just returned `None`.
+    pub fn deadline(&self) -> Time {
+        let timer = self.timers.peek().map_or(Time::NEVER, |top| top.0.0);
+        if self.events.is_empty() { timer.min(self.lobby.deadline()) } else { Time::ZERO }
+    }
+}
+
+fn hints(secrets: &[[u8; 32]]) -> Vec<KeyHint> {
+    secrets.iter().map(|secret| wire::prefix(&cipher::public_key(secret))).collect()
+}

@@ -1,0 +1,56 @@
+//! Three things that a server can recognise without having stored them. Each is a keyed BLAKE3.
+
+use crate::wire::{self, ConnectionId, Opening, Token};
+use ironfield_protocol::Time;
+use std::net::{IpAddr, SocketAddr};
+use subtle::ConstantTimeEq;
+
+/// A cookie is good in the period in which it was made and in the next.
+const COOKIE_PERIOD_NANOS: u64 = 5_000_000_000;
+
+pub struct Tokens {
+    /// The same after a restart, and different on every node: or else any node would hand out the
+    /// token that ends another's connection.
+    lasting: [u8; 32],
+    fresh: [u8; 32],
+}
+
+impl Tokens {
+    pub fn new(secret: &[u8; 32], node: u64) -> std::io::Result<Tokens> {
+        let material = [&secret[..], &node.to_le_bytes()].concat();
+        let lasting = blake3::derive_key("ironfield 2027-01 datagram reset tokens", &material);
+        let mut fresh = [0; 32];
+        getrandom::fill(&mut fresh).map_err(|error| std::io::Error::other(error.to_string()))?;
+        Ok(Tokens { lasting, fresh })
+    }
+
+    /// Lets a server that has lost a connection's keys still convince the client that it is gone.
+    pub fn reset(&self, id: ConnectionId) -> Token {
+        wire::prefix(blake3::keyed_hash(&self.lasting, &id).as_bytes())
+    }
+
+    fn for_address(&self, purpose: u8, address: SocketAddr, serial: u64, of: &[u8]) -> Token {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let mut hasher = blake3::Hasher::new_keyed(&self.fresh);
+        hasher.update(&[purpose]).update(&ip.octets()).update(&address.port().to_le_bytes());
+        wire::prefix(hasher.update(&serial.to_le_bytes()).update(of).finalize().as_bytes())
+    }
+
+    /// Shows that whoever sends `opening` can receive at `from`.
+    pub fn cookie(&self, now: Time, from: SocketAddr, opening: &Opening) -> Token {
+        self.for_address(0, from, now.as_nanos() / COOKIE_PERIOD_NANOS, opening)
+    }
+
+    pub fn is_cookie(&self, now: Time, from: SocketAddr, opening: &Opening, cookie: Token) -> bool {
+        let earlier = Time::from_nanos(now.as_nanos().saturating_sub(COOKIE_PERIOD_NANOS));
+        [now, earlier].iter().any(|&made| self.cookie(made, from, opening).ct_eq(&cookie).into())
+    }
+
+    /// Shows that a connection which has moved `moves` times can receive at `to`.
+    pub fn challenge(&self, id: ConnectionId, to: SocketAddr, moves: u64) -> [u8; 8] {
+        wire::prefix(&self.for_address(1, to, moves, &id))
+    }
+}

@@ -1,0 +1,175 @@
+//! The bytes of each packet. No answer to an unproven address is longer than what it answers.
+
+use serde::{Deserialize, Serialize};
+
+/// With IPv6 and UDP headers this is under the 1,280 bytes that every IPv6 path carries.
+pub const PACKET_MAX: usize = 1199;
+
+/// A packet that starts with this byte belongs to the lane whose number is at [`LANE_OFFSET`].
+pub const ROUTED_KIND: u8 = UP;
+pub const LANE_OFFSET: usize = 1;
+
+// A later version of the protocol takes new kinds.
+const INIT: u8 = 1;
+const RETRY: u8 = 2;
+const ACCEPT: u8 = 3;
+const UP: u8 = 4;
+const DOWN: u8 = 5;
+const RESET: u8 = 6;
+
+pub const TAG_LEN: usize = 16;
+
+/// Padding makes an `Init` longer than either of its answers.
+const INIT_LEN: usize = 96;
+
+/// The longest header, the tag, and a [`Segment`] whose ranges and data are empty.
+pub const OVERHEAD_MAX: usize = 13 + TAG_LEN + 38;
+
+/// Two varints that are each below the window.
+pub const RANGE_LEN_MAX: usize = 6;
+
+/// A lane, and seven random bytes.
+pub type ConnectionId = [u8; 8];
+pub type Token = [u8; 16];
+/// The start of a public key, to tell which of its keys the server should use.
+pub type KeyHint = [u8; 4];
+/// Noise's first message: an ephemeral key and a tag.
+pub type Opening = [u8; 48];
+/// Noise's second: an ephemeral key, then the connection's id and reset token, sealed.
+pub type Answer = [u8; 72];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packet<'a> {
+    Init {
+        hint: KeyHint,
+        cookie: Token,
+        opening: &'a Opening,
+    },
+    /// `echo` is the start of the opening, which a forger off the path cannot know.
+    Retry {
+        echo: Token,
+        cookie: Token,
+    },
+    Accept(&'a Answer),
+    Up {
+        id: ConnectionId,
+        number: u32,
+        sealed: &'a [u8],
+    },
+    Down {
+        number: u32,
+        sealed: &'a [u8],
+    },
+    Reset(Token),
+}
+
+fn take<'a, const N: usize>(bytes: &mut &'a [u8]) -> Option<&'a [u8; N]> {
+    let (first, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(first)
+}
+
+impl<'a> Packet<'a> {
+    pub fn parse(datagram: &'a [u8]) -> Option<Packet<'a>> {
+        let (&kind, mut rest) = datagram.split_first().filter(|_| datagram.len() <= PACKET_MAX)?;
+        let rest = &mut rest;
+        let number = |rest: &mut &[u8]| take(rest).map(|bytes| u32::from_le_bytes(*bytes));
+        Some(match kind {
+            INIT if datagram.len() >= INIT_LEN => {
+                Packet::Init { hint: *take(rest)?, cookie: *take(rest)?, opening: take(rest)? }
+            }
+            RETRY => Packet::Retry { echo: *take(rest)?, cookie: *take(rest)? },
+            ACCEPT => Packet::Accept(take(rest)?),
+            UP if rest.len() > 12 + TAG_LEN => {
+                Packet::Up { id: *take(rest)?, number: number(rest)?, sealed: rest }
+            }
+            DOWN => Packet::Down { number: number(rest)?, sealed: rest },
+            RESET => Packet::Reset(*take(rest)?),
+            _ => return None,
+        })
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
+        match self {
+            Packet::Init { hint, cookie, opening } => {
+                put(&[&[INIT], hint, cookie, *opening]);
+                out.resize(start + INIT_LEN, 0);
+            }
+            Packet::Retry { echo, cookie } => put(&[&[RETRY], echo, cookie]),
+            Packet::Accept(answer) => put(&[&[ACCEPT], *answer]),
+            Packet::Up { id, number, sealed } => put(&[&[UP], id, &number.to_le_bytes(), sealed]),
+            Packet::Down { number, sealed } => put(&[&[DOWN], &number.to_le_bytes(), sealed]),
+            Packet::Reset(token) => put(&[&[RESET], token]),
+        }
+    }
+}
+
+pub fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    std::array::from_fn(|i| bytes[i])
+}
+
+/// What is sealed in an `Up` or a `Down`, as postcard. A segment's data fills the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    Segment(Segment),
+    /// To a client's new address, which must echo it before anything else is sent there.
+    Challenge([u8; 8]),
+    Response([u8; 8]),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub flags: u8,
+    pub ack: Ack,
+    /// Where in the stream the data begins.
+    pub offset: u64,
+}
+
+/// Acknowledge this at once.
+pub const URGENT: u8 = 1;
+/// The sender has lately missed a packet.
+pub const LOSSY: u8 = 1 << 1;
+/// The sender has forgotten the connection.
+pub const LAST: u8 = 1 << 2;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// The highest packet number received (they start at 1), and how long ago that was.
+    pub newest: u32,
+    pub delay_ms: u16,
+    /// Every byte before this offset has arrived.
+    pub through: u64,
+    /// How many of those have not been read, and so still take up the window.
+    pub unread: u32,
+    /// Every further run of bytes that has arrived, as start and end counted from `through`.
+    pub ranges: Vec<(u32, u32)>,
+}
+
+impl Body {
+    pub fn parse(plain: &[u8]) -> Option<(Body, &[u8])> {
+        postcard::take_from_bytes(plain).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_allowance_for_overhead_covers_the_largest_numbers() {
+        let ack = Ack {
+            newest: u32::MAX,
+            delay_ms: u16::MAX,
+            through: u64::MAX,
+            unread: u32::MAX,
+            ranges: vec![(1 << 20, 1 << 20)],
+        };
+        let body = Body::Segment(Segment { flags: 0xff, ack, offset: u64::MAX });
+        let sealed = [postcard::to_stdvec(&body).unwrap(), vec![0; TAG_LEN]].concat();
+        let mut packet = Vec::new();
+        Packet::Up { id: [0; 8], number: 1, sealed: &sealed }.put(&mut packet);
+        assert!(packet.len() <= OVERHEAD_MAX + RANGE_LEN_MAX);
+    }
+}
