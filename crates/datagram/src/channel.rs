@@ -178,7 +178,12 @@ impl Channel {
     }
 
     fn keep_alive_at(&self) -> Time {
-        if self.side == Side::Client { self.spoke + KEEP_ALIVE_AFTER } else { Time::NEVER }
+        match self.side {
+            Side::Server => Time::NEVER,
+            // The server may never have had the packet that completes the handshake.
+            Side::Client if self.newest.0 == 0 => self.spoke + self.sender.round_trip.timeout(),
+            Side::Client => self.spoke + KEEP_ALIVE_AFTER,
+        }
     }
 
     /// When [`transmit`](Self::transmit) is next needed, if it has just returned false.
@@ -215,7 +220,10 @@ impl Channel {
             None if now >= self.keep_alive_at() => {
                 Plan { bytes: self.sender.tail(0), urgent: true }
             }
-            None if now >= self.ack_at => Plan { bytes: self.sender.tail(0), urgent: false },
+            None if now >= self.ack_at => Plan {
+                bytes: self.sender.tail(0),
+                urgent: number == 1 && self.side == Side::Client,
+            },
             None => return false,
         };
         flags |= if plan.urgent { URGENT } else { 0 };

@@ -8,6 +8,7 @@ mod lookup;
 mod roster;
 mod stream;
 mod trunk;
+mod udp;
 
 pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
@@ -15,6 +16,7 @@ pub use lookup::Lookup;
 pub use roster::{Roster, Seed};
 pub use stream::{Stream, listen};
 pub use trunk::{LinkId, PEER_FRAME_MAX, Purpose, TrunkConfig, TrunkEvent, Trunks};
+pub use udp::{Steering, UdpSocket};
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

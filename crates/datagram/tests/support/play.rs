@@ -73,7 +73,9 @@ pub fn play<C: ClientEnd, S: ServerEnd>(
             if body.len() != TURN_LEN {
                 return may_upload = true;
             }
-            played.commands.extend(waiting.drain(..usize::from(body[0])).map(|sent: Time| *now - sent));
+            played
+                .commands
+                .extend(waiting.drain(..usize::from(body[0])).map(|sent: Time| *now - sent));
             played.gaps.extend(last_turn.replace(*now).map(|last| *now - last));
             if played.gaps.len() % 10 == 9 {
                 frame::put_bytes(&mut player.unsent, &[REPORT; 13]);

@@ -1,0 +1,296 @@
+//! A server's UDP socket, read and written many packets to a system call.
+
+use crate::{Faults, Traffic};
+use socket2::{Domain, SockAddr, Socket, Type};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+/// Packets to a system call. Past this the call's own cost no longer shows.
+const BATCH: usize = 64;
+
+/// Longer than any packet of ours, so one that was cut to this length is never taken for whole.
+const SLOT: usize = 1280;
+
+/// Asked for each way: a tick's worth of thousands of clients. The kernel grants a process without
+/// `CAP_NET_ADMIN` no more than `net.core.rmem_max` and `wmem_max`.
+const KERNEL_BUFFER: usize = 8 << 20;
+
+/// How the kernel tells which of a port's sockets a packet is for: one whose first byte is `kind`
+/// has the socket's number at `offset`. The rest are dealt out by their sender's address.
+#[derive(Clone, Copy)]
+pub struct Steering {
+    pub kind: u8,
+    pub offset: usize,
+}
+
+pub struct UdpSocket {
+    socket: mio::net::UdpSocket,
+    faults: Faults,
+    inbox: Box<[[u8; SLOT]]>,
+    outbox: Vec<u8>,
+    /// Where each packet in `outbox` goes, and where in it that packet ends.
+    outgoing: Vec<(SockAddr, usize)>,
+}
+
+impl UdpSocket {
+    /// Binds up to `count` sockets to one port. Only Linux can steer; elsewhere there is one.
+    pub fn bind(
+        mut address: SocketAddr,
+        count: usize,
+        steering: Steering,
+        faults: &Faults,
+    ) -> io::Result<Vec<UdpSocket>> {
+        let mut sockets = Vec::new();
+        if count > 1 && sys::STEERS {
+            // A shared bind would quietly join another process's sockets where it should fail.
+            address = std::net::UdpSocket::bind(address)?.local_addr()?;
+        }
+        for _ in 0..if sys::STEERS { count } else { 1 } {
+            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+            socket.set_nonblocking(true)?;
+            sys::prepare(&socket, count > 1)?;
+            socket.bind(&address.into())?;
+            if count > 1 && sockets.is_empty() {
+                sys::steer(&socket, steering)?;
+            }
+            sockets.push(UdpSocket {
+                socket: mio::net::UdpSocket::from_std(socket.into()),
+                faults: faults.clone(),
+                inbox: vec![[0; SLOT]; BATCH].into(),
+                outbox: Vec::new(),
+                outgoing: Vec::new(),
+            });
+        }
+        Ok(sockets)
+    }
+
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// For a poller. A busy thread does better to read on a timer, since a socket that is being
+    /// polled costs a callback for every packet in and out.
+    pub fn source(&mut self) -> &mut mio::net::UdpSocket {
+        &mut self.socket
+    }
+
+    /// Reads one batch, and says whether there may be more.
+    pub fn receive(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) -> bool {
+        let heard = self.faults.can_receive(Traffic::Client);
+        let received = sys::receive(&self.socket, &mut self.inbox, |from, packet| {
+            if heard {
+                each(from, packet);
+            }
+        });
+        received.is_ok_and(|count| count == BATCH)
+    }
+
+    /// Sends packets for as long as `next` appends one and says where it goes. Returns how many
+    /// the kernel refused. Those are lost, like any that the network drops.
+    pub fn send(&mut self, mut next: impl FnMut(&mut Vec<u8>) -> Option<SocketAddr>) -> usize {
+        let mut refused = 0;
+        loop {
+            self.outbox.clear();
+            self.outgoing.clear();
+            while self.outgoing.len() < BATCH
+                && let Some(to) = next(&mut self.outbox)
+            {
+                self.outgoing.push((to.into(), self.outbox.len()));
+            }
+            let mut done = 0;
+            while done < self.outgoing.len() && self.faults.can_send(Traffic::Client) {
+                let start = done.checked_sub(1).map_or(0, |last| self.outgoing[last].1);
+                let left = &self.outgoing[done..];
+                let (sent, lost) = match sys::send(&self.socket, &self.outbox, start, left) {
+                    Ok(sent) => (sent, 0),
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => (0, left.len()),
+                    // One address that cannot be reached must not cost the others their packets.
+                    Err(_) => (0, 1),
+                };
+                (done, refused) = (done + sent + lost, refused + lost);
+            }
+            if self.outgoing.len() < BATCH {
+                return refused;
+            }
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod sys {
+    use super::*;
+    use socket2::SockAddrStorage;
+    use std::os::fd::AsRawFd;
+
+    pub const STEERS: bool = true;
+
+    fn set_option<T>(socket: &Socket, name: libc::c_int, value: &T) -> io::Result<()> {
+        let (value, len) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
+        // SAFETY: `value` is readable for `len` bytes, and the kernel keeps no pointer to it.
+        count(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, name, value, len) })
+            .map(drop)
+    }
+
+    fn count(result: libc::c_int) -> io::Result<usize> {
+        result.try_into().map_err(|_| io::Error::last_os_error())
+    }
+
+    pub fn prepare(socket: &Socket, shared: bool) -> io::Result<()> {
+        socket.set_recv_buffer_size(KERNEL_BUFFER)?;
+        socket.set_send_buffer_size(KERNEL_BUFFER)?;
+        for forced in [libc::SO_RCVBUFFORCE, libc::SO_SNDBUFFORCE] {
+            set_option(socket, forced, &(KERNEL_BUFFER as libc::c_int)).ok();
+        }
+        socket.set_reuse_port(shared)
+    }
+
+    pub fn steer(socket: &Socket, Steering { kind, offset }: Steering) -> io::Result<()> {
+        use libc::{BPF_A, BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET};
+        let step = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut steps = [
+            step(BPF_LD | BPF_B | BPF_ABS, 0, 0),
+            step(BPF_JMP | BPF_JEQ | BPF_K, kind.into(), 2),
+            step(BPF_LD | BPF_B | BPF_ABS, offset as u32, 0),
+            step(BPF_RET | BPF_A, 0, 0),
+            // A number that no socket has leaves the choice to the kernel's hash.
+            step(BPF_RET | BPF_K, u32::MAX, 0),
+        ];
+        let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        set_option(socket, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+    }
+
+    fn blank() -> ([libc::mmsghdr; BATCH], [libc::iovec; BATCH]) {
+        // SAFETY: both are C structures of integers and pointers, for which zero is valid.
+        unsafe { std::mem::zeroed() }
+    }
+
+    pub fn receive(
+        socket: &mio::net::UdpSocket,
+        inbox: &mut [[u8; SLOT]],
+        mut each: impl FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<usize> {
+        let (mut headers, mut parts) = blank();
+        let mut senders: [_; BATCH] = std::array::from_fn(|_| SockAddrStorage::zeroed());
+        let slots = parts.iter_mut().zip(&mut senders).zip(&mut inbox[..BATCH]);
+        for (libc::mmsghdr { msg_hdr: header, .. }, ((part, sender), slot)) in
+            headers.iter_mut().zip(slots)
+        {
+            *part = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: SLOT };
+            (header.msg_iov, header.msg_iovlen) = (part, 1);
+            header.msg_namelen = sender.size_of();
+            header.msg_name = std::ptr::from_mut(sender).cast();
+        }
+        let (fd, no_timeout) = (socket.as_raw_fd(), std::ptr::null_mut());
+        // SAFETY: every header points at buffers of the stated sizes that outlive the call.
+        let received =
+            count(unsafe { libc::recvmmsg(fd, headers.as_mut_ptr(), BATCH as _, 0, no_timeout) })?;
+        for ((header, sender), slot) in headers[..received].iter().zip(senders).zip(inbox) {
+            // SAFETY: the kernel has written an address of that length.
+            let sender = unsafe { SockAddr::new(sender, header.msg_hdr.msg_namelen) };
+            if let Some(from) = sender.as_socket() {
+                each(from, &slot[..header.msg_len as usize]);
+            }
+        }
+        Ok(received)
+    }
+
+    /// Sends at least the first of `packets`, which begins at `start`, and says how many.
+    pub fn send(
+        socket: &mio::net::UdpSocket,
+        outbox: &[u8],
+        mut start: usize,
+        packets: &[(SockAddr, usize)],
+    ) -> io::Result<usize> {
+        let (mut headers, mut parts) = blank();
+        let slots = parts.iter_mut().zip(packets);
+        for (libc::mmsghdr { msg_hdr: header, .. }, (part, (to, end))) in
+            headers.iter_mut().zip(slots)
+        {
+            let packet = &outbox[std::mem::replace(&mut start, *end)..*end];
+            *part =
+                libc::iovec { iov_base: packet.as_ptr().cast_mut().cast(), iov_len: packet.len() };
+            (header.msg_iov, header.msg_iovlen) = (part, 1);
+            (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
+        }
+        let len = packets.len().min(BATCH) as _;
+        // SAFETY: the first `len` headers point at buffers that outlive the call and are only read.
+        count(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), len, 0) })
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod sys {
+    use super::*;
+
+    pub const STEERS: bool = false;
+
+    pub fn prepare(socket: &Socket, _shared: bool) -> io::Result<()> {
+        // These kernels refuse a size over their limit rather than lower it.
+        socket.set_recv_buffer_size(KERNEL_BUFFER / 4).ok();
+        Ok(())
+    }
+
+    pub fn steer(_: &Socket, _: Steering) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn receive(
+        socket: &mio::net::UdpSocket,
+        inbox: &mut [[u8; SLOT]],
+        mut each: impl FnMut(SocketAddr, &[u8]),
+    ) -> io::Result<usize> {
+        for slot in inbox {
+            match socket.recv_from(slot) {
+                Ok((len, from)) => each(from, &slot[..len]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(error),
+                // Windows reports here that an earlier packet was refused.
+                Err(_) => {}
+            }
+        }
+        Ok(BATCH)
+    }
+
+    pub fn send(
+        socket: &mio::net::UdpSocket,
+        outbox: &[u8],
+        start: usize,
+        packets: &[(SockAddr, usize)],
+    ) -> io::Result<usize> {
+        let (to, end) = &packets[0];
+        socket
+            .send_to(&outbox[start..*end], to.as_socket().ok_or(ErrorKind::InvalidInput)?)
+            .map(|_| 1)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packets_reach_the_socket_that_they_name_from_any_address_and_can_be_answered() {
+        let (steering, faults) = (Steering { kind: 9, offset: 1 }, Faults::none());
+        let mut lanes = UdpSocket::bind(([127, 0, 0, 1], 0).into(), 3, steering, &faults).unwrap();
+        let port = lanes[0].local_addr().unwrap();
+        assert!(UdpSocket::bind(port, 3, steering, &faults).is_err());
+        let callers: Vec<_> =
+            (0..100).map(|_| std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
+        for (index, caller) in callers.iter().enumerate() {
+            caller.send_to(&[9, 2, index as u8], port).unwrap();
+        }
+        let (mut heard, patience) = (Vec::new(), std::time::Instant::now());
+        while heard.len() < callers.len() {
+            assert!(patience.elapsed().as_secs() < 30, "{} reached their lane", heard.len());
+            lanes[2].receive(|from, packet| heard.push((from, packet[2])));
+        }
+        heard.insert(50, (([127, 0, 0, 1], 0).into(), 0));
+        let refused =
+            lanes[2].send(|out| heard.pop().inspect(|&(_, index)| out.push(index)).map(|h| h.0));
+        assert_eq!(refused, 1);
+        for (index, caller) in callers.iter().enumerate() {
+            let mut answer = [0; 9];
+            caller.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+            assert_eq!((caller.recv(&mut answer).unwrap(), answer[0]), (1, index as u8));
+        }
+    }
+}
