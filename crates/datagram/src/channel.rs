@@ -107,6 +107,11 @@ impl Channel {
         self.sender.write(bytes)
     }
 
+    /// If not, the packet just made was the last before the deadline.
+    pub fn has_more(&self) -> bool {
+        self.sender.has_more()
+    }
+
     pub fn room(&self) -> usize {
         self.sender.room()
     }

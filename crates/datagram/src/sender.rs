@@ -93,6 +93,11 @@ impl Sender {
         self.buffer.is_empty()
     }
 
+    /// Whether there are bytes that only the congestion window may be holding back.
+    pub fn has_more(&self) -> bool {
+        !self.lost.is_empty() || self.sent < self.written().min(self.limit)
+    }
+
     pub fn write(&mut self, bytes: &[u8]) -> usize {
         let taken = bytes.len().min(self.room());
         self.buffer.extend(&bytes[..taken]);

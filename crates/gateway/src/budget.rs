@@ -1,6 +1,6 @@
 //! How long each kind of work that can wait may hold a thread before live turns are looked at again.
 //!
-//! The budgets add up to 10 ms, which is thus the most that any crowd can add to a turn. A thread
+//! The budgets add up to 10 ms, or 13 with UDP, which is thus the most that any crowd can add to a turn. A thread
 //! with work left over does not sleep, so they limit nobody's throughput.
 
 use ironfield_edge::Lane;
@@ -14,6 +14,8 @@ pub enum Work {
     Accepting,
     /// TLS and WebSocket handshakes, and `Hello`.
     Greeting,
+    /// Datagram handshakes, and after them every packet but each client's first.
+    Datagrams,
 }
 
 pub struct Budget {
@@ -28,6 +30,7 @@ impl Budget {
             Work::Writing(Lane::Resuming) => 2000,
             Work::Accepting => 1000,
             Work::Greeting => 3000,
+            Work::Datagrams => 1500,
             Work::Writing(Lane::Watching) => 2500,
             Work::Writing(Lane::Joining) => 1500,
         };

@@ -2,9 +2,12 @@
 
 use crate::Config;
 use crate::budget::Budget;
+use crate::carrier::Carrier;
 use crate::config::Share;
+use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
 use crate::wire::{Scratch, Wire};
+use ironfield_datagram::Event as DatagramEvent;
 use ironfield_edge::{ConnId, Delivery, Edge};
 use ironfield_protocol::Time;
 use mio::event::Event;
@@ -12,7 +15,6 @@ use mio::{Registry, Token};
 use slab::Slab;
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::net::Shutdown;
 use std::time::Duration;
 
 /// What one client may have read from it before the others get their turn: 64 KiB.
@@ -56,7 +58,7 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(registry: Registry, share: Share) -> Clients {
+    pub fn new(registry: Registry, share: Share, udp: Option<Datagrams>) -> Clients {
         Clients {
             registry,
             clients: Slab::new(),
@@ -65,7 +67,7 @@ impl Clients {
             lingering: BTreeSet::new(),
             unsent_bytes: 0,
             share,
-            scratch: Scratch::new(),
+            scratch: Scratch::new(udp),
         }
     }
 
@@ -115,7 +117,13 @@ impl Clients {
     }
 
     fn add(&mut self, mut wire: Wire) -> io::Result<ConnId> {
-        wire.stream.register(&self.registry, Token(self.clients.vacant_key()))?;
+        let id = ConnId(self.clients.vacant_key());
+        match (&mut wire.carrier, &mut self.scratch.udp) {
+            (Carrier::Stream(stream), _) => stream.register(&self.registry, Token(id.0))?,
+            (Carrier::Datagram(handle), udp) => {
+                udp.iter_mut().for_each(|udp| udp.adopt(*handle, id))
+            }
+        }
         Ok(ConnId(self.clients.insert(Client {
             wire,
             phase: Phase::Unticketed,
@@ -141,9 +149,40 @@ impl Clients {
     pub fn ready(&mut self, now: Time, event: &Event, edge: &mut Edge) {
         let id = ConnId(event.token().0);
         let Some(client) = self.clients.get_mut(id.0) else { return };
-        client.wire.stream.ready(event);
+        let Carrier::Stream(stream) = &mut client.wire.carrier else { return };
+        stream.ready(event);
         client.hung_up |= event.is_read_closed();
         self.retry(now, id, edge);
+    }
+
+    pub fn udp(&mut self) -> Option<&mut Datagrams> {
+        self.scratch.udp.as_mut()
+    }
+
+    /// Does for datagram clients what `accept` and `ready` do for the others, and says whether
+    /// packets were left unread.
+    pub fn receive_datagrams(&mut self, now: Time, edge: &mut Edge) -> bool {
+        let unread = self.udp().is_some_and(|udp| udp.receive(now));
+        while let Some(udp) = self.udp()
+            && let Some(event) = udp.server.next_event()
+        {
+            let (DatagramEvent::Opened(handle) | DatagramEvent::Ready(handle)) = event;
+            let hung_up = udp.server.closed(handle).is_some();
+            let id = if event == DatagramEvent::Ready(handle) {
+                udp.owner(handle)
+            } else {
+                if self.clients.len() >= self.share.sockets_max {
+                    self.make_room(now, edge);
+                }
+                let added = self.add(Wire::new(Carrier::Datagram(handle), false));
+                let id = added.expect("a datagram client has no socket to register");
+                edge.accept(now, id);
+                id
+            };
+            self.clients[id.0].hung_up = hung_up;
+            self.retry(now, id, edge);
+        }
+        unread
     }
 
     /// Tries every socket again, for when a fault switch has changed what they may do.
@@ -156,7 +195,7 @@ impl Clients {
         self.queue(id);
         let wire = &mut self.clients[id.0].wire;
         if wire.is_full() {
-            let flushed = wire.flush();
+            let flushed = wire.flush(&mut self.scratch.udp);
             self.after_write(now, id, flushed, edge);
         }
     }
@@ -242,7 +281,7 @@ impl Clients {
         let is_full = client.wire.is_full();
         match (client.phase, std::mem::replace(&mut client.blocked, is_full), is_full) {
             (Phase::Lingering { .. }, _, false) => {
-                client.wire.stream.tcp().shutdown(Shutdown::Write).ok();
+                client.wire.carrier.finish(&mut self.scratch.udp)
             }
             (_, false, true) => edge.blocked(now, id),
             (_, true, false) => edge.unblocked(id),
@@ -264,7 +303,7 @@ impl Clients {
             self.lingering.remove(&(since, id));
         }
         self.unsent_bytes -= client.counted_bytes;
-        client.wire.stream.close(&self.registry);
+        client.wire.carrier.close(&self.registry, &mut self.scratch.udp);
         edge.closed(id);
     }
 }

@@ -1,7 +1,7 @@
 //! Starts the edge threads, and is the rest of the process's only hold on them.
 
 use crate::worker::Worker;
-use crate::{Addresses, Config, listeners, telemetry};
+use crate::{Addresses, Config, datagrams, listeners, telemetry};
 use ironfield_edge::Stats;
 use ironfield_protocol::{CellId, EdgeAddress};
 use std::collections::BTreeSet;
@@ -61,6 +61,9 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     }
     let share = config.share()?;
     let listeners = listeners::bind(&mut config.listen, config.threads)?;
+    // The surplus lets a full edge take a caller in, if only to send it elsewhere.
+    let mut udp =
+        datagrams::bind(&mut config, share.sockets_max + share.sockets_max / 32)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,
         shared: Vec::new(),
@@ -69,7 +72,8 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     };
     for (index, listeners) in listeners.into_iter().enumerate() {
         let shared = Arc::new(Shared::default());
-        let worker = Worker::new(config.clone(), share.clone(), listeners, shared.clone())?;
+        let worker =
+            Worker::new(config.clone(), share.clone(), listeners, udp.next(), shared.clone())?;
         let thread = std::thread::Builder::new().name(format!("edge-{index}"));
         lock(&handle.threads).push(thread.spawn(|| worker.run())?);
         handle.shared.push(shared);

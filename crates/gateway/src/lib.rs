@@ -5,8 +5,10 @@
 //! connections out among them, and they share nothing on a turn's path.
 
 mod budget;
+mod carrier;
 mod clients;
 mod config;
+mod datagrams;
 mod handle;
 mod listeners;
 mod telemetry;

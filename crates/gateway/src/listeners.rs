@@ -1,6 +1,7 @@
 //! The ports that clients call. Every thread has its own socket on each, and so its own backlog.
 
 use crate::Config;
+use crate::carrier::Carrier;
 use crate::wire::Wire;
 use ironfield_net::{Stream, Traffic};
 use mio::net::{TcpListener, TcpStream};
@@ -17,6 +18,7 @@ pub struct Addresses {
     pub tcp: Option<SocketAddr>,
     pub tls: Option<SocketAddr>,
     pub websocket: Option<SocketAddr>,
+    pub udp: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy)]
@@ -40,14 +42,14 @@ impl Listener {
             _ => Stream::tls_server(tcp, config.keys.public_tls())?,
         };
         let stream = stream.obeying(config.faults.clone(), Traffic::Client);
-        Ok(Wire::new(stream, matches!(self.transport, Transport::WebSocket)))
+        Ok(Wire::new(Carrier::Stream(stream), matches!(self.transport, Transport::WebSocket)))
     }
 }
 
 /// Returns each thread's listeners, and replaces any port 0 in `addresses` with the real one.
 pub fn bind(addresses: &mut Addresses, threads: usize) -> io::Result<Vec<Vec<Listener>>> {
     let mut listeners: Vec<Vec<Listener>> = (0..threads).map(|_| Vec::new()).collect();
-    let Addresses { tcp, tls, websocket } = addresses;
+    let Addresses { tcp, tls, websocket, udp: _ } = addresses;
     for (address, transport) in
         [(tcp, Transport::Tcp), (tls, Transport::Tls), (websocket, Transport::WebSocket)]
     {

@@ -1,41 +1,43 @@
 //! One client's byte stream, whatever carries it, and the bytes that its socket has yet to take.
 
+use crate::carrier::Carrier;
+use crate::datagrams::Datagrams;
 use crate::websocket::WebSocket;
-use ironfield_net::Stream;
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, SERVER_FRAME_MAX};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 
 /// The edge stops writing to a full socket, so only unread WebSocket pongs can add up to this.
 const UNSENT_BYTES_MAX: usize = 2 * SERVER_FRAME_MAX;
 
-/// One thread's buffers, which all its wires use in turn.
+/// One thread's buffers and UDP socket, which all its wires use in turn.
 pub struct Scratch {
     raw: Box<[u8]>,
     filtered: Vec<u8>,
+    pub udp: Option<Datagrams>,
 }
 
 impl Scratch {
-    pub fn new() -> Scratch {
-        Scratch { raw: vec![0; CLIENT_FRAME_MAX].into(), filtered: Vec::new() }
+    pub fn new(udp: Option<Datagrams>) -> Scratch {
+        Scratch { raw: vec![0; CLIENT_FRAME_MAX].into(), filtered: Vec::new(), udp }
     }
 }
 
 pub struct Wire {
-    pub stream: Stream,
+    pub carrier: Carrier,
     websocket: Option<Box<WebSocket>>,
     unsent: Vec<u8>,
 }
 
 impl Wire {
-    pub fn new(stream: Stream, is_websocket: bool) -> Wire {
+    pub fn new(carrier: Carrier, is_websocket: bool) -> Wire {
         let websocket = is_websocket.then(|| Box::new(WebSocket::new()));
-        Wire { stream, websocket, unsent: Vec::new() }
+        Wire { carrier, websocket, unsent: Vec::new() }
     }
 
     /// The client's next bytes, which may be none. `None` means that it must be waited for, and an
     /// error that it is gone.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Option<&'a [u8]>> {
-        let raw = match self.stream.read(&mut scratch.raw) {
+        let raw = match self.carrier.read(&mut scratch.raw, &mut scratch.udp) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(len) => &scratch.raw[..len],
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
@@ -44,7 +46,7 @@ impl Wire {
         let Some(websocket) = &mut self.websocket else { return Ok(Some(raw)) };
         scratch.filtered.clear();
         let unwrapped = websocket.unwrap(raw, &mut scratch.filtered, &mut self.unsent);
-        self.flush()?;
+        self.flush(&mut scratch.udp)?;
         match unwrapped {
             // What came before a close is still good. The next read fails in its turn.
             Err(error) if scratch.filtered.is_empty() => Err(error),
@@ -61,13 +63,14 @@ impl Wire {
                 &scratch.filtered
             }
         };
-        let taken = if self.unsent.is_empty() { self.stream.send(bytes)? } else { 0 };
+        let taken =
+            if self.unsent.is_empty() { self.carrier.send(bytes, &mut scratch.udp)? } else { 0 };
         self.unsent.extend_from_slice(&bytes[taken..]);
         Ok(())
     }
 
-    pub fn flush(&mut self) -> io::Result<()> {
-        let taken = self.stream.send(&self.unsent)?;
+    pub fn flush(&mut self, udp: &mut Option<Datagrams>) -> io::Result<()> {
+        let taken = self.carrier.send(&self.unsent, udp)?;
         self.unsent.drain(..taken);
         match self.unsent.len() {
             0 => self.unsent = Vec::new(),
@@ -82,6 +85,6 @@ impl Wire {
     }
 
     pub fn is_full(&self) -> bool {
-        !self.unsent.is_empty() || self.stream.has_unsent()
+        !self.unsent.is_empty() || self.carrier.has_unsent()
     }
 }

@@ -7,6 +7,7 @@ use crate::Config;
 use crate::budget::{Budget, Work};
 use crate::clients::Clients;
 use crate::config::Share;
+use crate::datagrams::Datagrams;
 use crate::handle::{Order, Shared};
 use crate::listeners::Listener;
 use ironfield_edge::{Edge, Lane, TrunkEffect};
@@ -18,10 +19,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A client's token is its id. These are far above any.
+const UDP_TOKEN: usize = 1 << 27;
 const FIRST_LISTENER_TOKEN: usize = 1 << 28;
 const FIRST_TRUNK_TOKEN: usize = 1 << 29;
 
 const EVENTS_MAX: usize = 8192;
+
+/// Datagrams go out after this many deliveries, so that a lane's budget counts their cost too.
+const DELIVERIES_PER_SEND: usize = 64;
 
 /// How long a thread that has no clients waits for one at a time.
 const IDLE_POLL: Duration = Duration::from_millis(25);
@@ -48,6 +53,7 @@ impl Worker {
         config: Config,
         share: Share,
         mut listeners: Vec<Listener>,
+        udp: Option<Datagrams>,
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
         let poll = Poll::new()?;
@@ -67,7 +73,7 @@ impl Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
             edge: Edge::new(share.edge.clone(), config.keys.tickets()),
-            clients: Clients::new(poll.registry().try_clone()?, share),
+            clients: Clients::new(poll.registry().try_clone()?, share, udp),
             trunks: Trunks::new(poll.registry(), trunks)?,
             out: Vec::new(),
             chores_due: Time::ZERO,
@@ -82,6 +88,9 @@ impl Worker {
         let mut events = Events::with_capacity(EVENTS_MAX);
         loop {
             let timeout = if self.clients.is_empty() { IDLE_POLL } else { Duration::ZERO };
+            if let Some(udp) = self.clients.udp() {
+                udp.watch(self.poll.registry(), Token(UDP_TOKEN), !timeout.is_zero());
+            }
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 outcome => outcome.expect("a poller fails only if it is misused"),
@@ -104,6 +113,7 @@ impl Worker {
     fn pass(&mut self, now: Time, events: &Events) -> bool {
         self.note_events(now, events);
         self.read_trunks(now);
+        let mut unfinished = self.clients.receive_datagrams(now, &mut self.edge);
         self.clients.read_admitted(now, &mut self.edge);
         self.edge.tick(now);
         self.write_trunks(now);
@@ -111,7 +121,6 @@ impl Worker {
 
         self.write_clients(now, Lane::Resuming);
         let budget = self.budget(Work::Accepting);
-        let mut unfinished = false;
         for listener in &mut self.listeners {
             unfinished |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);
         }
@@ -119,6 +128,11 @@ impl Worker {
         self.write_clients(now, Lane::Watching);
         self.write_clients(now, Lane::Joining);
         self.write_trunks(now);
+        let budgets = self.config.tuning.budgets;
+        if let Some(udp) = self.clients.udp() {
+            unfinished |= udp.greet(&Budget::start(Work::Datagrams, budgets));
+            unfinished |= udp.send_bulk(clock::now(), &Budget::start(Work::Datagrams, budgets));
+        }
 
         unfinished || self.edge.has_backlog() || self.trunks.deadline() <= now
     }
@@ -134,6 +148,7 @@ impl Worker {
                 token @ FIRST_LISTENER_TOKEN.. => {
                     self.listeners[token - FIRST_LISTENER_TOKEN].called = true;
                 }
+                UDP_TOKEN => {}
                 _ => self.clients.ready(now, event, &mut self.edge),
             }
         }
@@ -172,11 +187,22 @@ impl Worker {
 
     fn write_clients(&mut self, now: Time, lane: Lane) {
         let budget = self.budget(Work::Writing(lane));
-        while let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) {
+        for delivered in 1.. {
+            let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) else { break };
             self.clients.deliver(now, delivery, &self.out, &mut self.edge);
+            if delivered % DELIVERIES_PER_SEND == 0 {
+                self.send_datagrams(now);
+            }
             if budget.is_spent() {
                 break;
             }
+        }
+        self.send_datagrams(now);
+    }
+
+    fn send_datagrams(&mut self, now: Time) {
+        if let Some(udp) = self.clients.udp() {
+            udp.send_prompt(now);
         }
     }
 
@@ -186,6 +212,9 @@ impl Worker {
         let version = self.config.keys.version();
         if std::mem::replace(&mut self.keys_version, version) != version {
             self.edge.set_keys(self.config.keys.tickets());
+            if let Some(udp) = self.clients.udp() {
+                udp.server.set_secrets(self.config.keys.datagram_secrets());
+            }
         }
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());

@@ -1,14 +1,18 @@
 //! Turns an edge's address into a stream. It also holds what all of a thread's sessions share.
 
+use super::fallback::{Detour, Fallback};
 use super::resolver::Resolver;
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
+use super::udp::{Endpoint, Udp};
 use super::websocket::WebSocket;
 use ironfield_protocol::{EdgeAddress, Time};
 use ironfield_trust::Trust;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::{fmt, io};
 use tungstenite::http::Uri;
 
@@ -33,8 +37,16 @@ pub(super) struct Target {
     port: u16,
     tls: bool,
     websocket: Option<String>,
+    udp: Option<UdpTarget>,
     /// What `host` was resolved to.
     address: Option<IpAddr>,
+}
+
+/// What more it takes if `host` and `port` are for datagrams.
+struct UdpTarget {
+    key: [u8; 32],
+    /// TLS at the same edge, if it offers that.
+    fallback: Option<Box<Target>>,
 }
 
 impl fmt::Display for Target {
@@ -44,17 +56,19 @@ impl fmt::Display for Target {
 }
 
 pub struct Dialer {
-    registry: Registry,
+    registry: Arc<Registry>,
     transport: Transport,
     trust: Trust,
     resolver: Resolver,
+    fell_back: Arc<AtomicBool>,
     pub(super) buffer: Box<[u8]>,
 }
 
 impl Dialer {
     pub fn new(registry: &Registry, transport: Transport, trust: Trust) -> io::Result<Dialer> {
-        let (registry, buffer) = (registry.try_clone()?, vec![0; READ_BYTES].into());
-        Ok(Dialer { registry, transport, trust, resolver: Resolver::default(), buffer })
+        let (registry, buffer) = (Arc::new(registry.try_clone()?), vec![0; READ_BYTES].into());
+        let (resolver, fell_back) = Default::default();
+        Ok(Dialer { registry, transport, trust, resolver, fell_back, buffer })
     }
 
     pub(super) fn target(&self, edge: &EdgeAddress) -> io::Result<Target> {
@@ -63,7 +77,17 @@ impl Dialer {
         let target = match self.transport {
             Transport::Auto => tls.or_else(tcp),
             Transport::Tcp => tcp(),
-            Transport::Tls | Transport::Udp => tls,
+            Transport::Tls => tls,
+            Transport::Udp => {
+                let udp = edge.udp.as_deref().and_then(|address| socket_target(address, false));
+                match udp.zip(self.trust.datagram_key()) {
+                    Some((udp, key)) => Some(Target {
+                        udp: Some(UdpTarget { key, fallback: tls.map(Box::new) }),
+                        ..udp
+                    }),
+                    None => tls,
+                }
+            }
             Transport::WebSocket => edge.websocket.as_deref().and_then(websocket_target),
         };
         target.ok_or_else(|| {
@@ -81,6 +105,9 @@ impl Dialer {
     ) -> io::Result<Option<Box<dyn Stream>>> {
         target.address = self.resolver.resolve(now, &target.host)?;
         let Some(address) = target.address else { return Ok(None) };
+        if let Some(udp) = &target.udp {
+            return self.open_udp(now, SocketAddr::new(address, target.port), udp, token);
+        }
         let connecting = TcpStream::connect(SocketAddr::new(address, target.port));
         let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
         self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
@@ -94,6 +121,26 @@ impl Dialer {
             Some(url) => Box::new(WebSocket::new(stream, url)?),
             None => stream,
         }))
+    }
+
+    fn open_udp(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        target: &UdpTarget,
+        token: Token,
+    ) -> io::Result<Option<Box<dyn Stream>>> {
+        let endpoint = |address| Endpoint { registry: self.registry.clone(), token, address };
+        let udp = || Udp::new(now, endpoint(address), &target.key);
+        let Some(tls) = &target.fallback else { return Ok(Some(Box::new(udp()?))) };
+        let Some(tls_address) = self.resolver.resolve(now, &tls.host)? else { return Ok(None) };
+        let detour = Detour {
+            endpoint: endpoint(SocketAddr::new(tls_address, tls.port)),
+            host: tls.host.clone(),
+            trust: self.trust.clone(),
+            won_last: self.fell_back.clone(),
+        };
+        Ok(Some(Box::new(Fallback::new(now, udp().ok(), detour))))
     }
 
     /// A connection to it was given up before the other end accepted.
@@ -110,7 +157,14 @@ fn bare(host: &str) -> String {
 
 fn socket_target(address: &str, tls: bool) -> Option<Target> {
     let (host, port) = address.rsplit_once(':')?;
-    Some(Target { host: bare(host), port: port.parse().ok()?, tls, websocket: None, address: None })
+    Some(Target {
+        host: bare(host),
+        port: port.parse().ok()?,
+        tls,
+        websocket: None,
+        udp: None,
+        address: None,
+    })
 }
 
 fn websocket_target(url: &str) -> Option<Target> {
@@ -122,6 +176,7 @@ fn websocket_target(url: &str) -> Option<Target> {
         port,
         tls,
         websocket: Some(url.to_owned()),
+        udp: None,
         address: None,
     })
 }

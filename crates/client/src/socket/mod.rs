@@ -1,9 +1,11 @@
 //! Connects a session to real sockets under a `mio` poll. No call here blocks.
 
 mod dialer;
+mod fallback;
 mod resolver;
 mod stream;
 mod tls;
+mod udp;
 mod websocket;
 
 pub use dialer::{Dialer, Transport};

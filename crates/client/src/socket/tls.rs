@@ -16,6 +16,17 @@ impl Tls {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         Ok(Tls { tcp, tls: ClientConnection::new(trust.tls(), name).map_err(io::Error::other)? })
     }
+
+    /// Moves the handshake along, and says whether it is done. `read` would do as much in passing.
+    pub fn shake_hands(&mut self) -> io::Result<bool> {
+        if !self.tcp.is_connected()? {
+            return Ok(false);
+        }
+        match self.tls.complete_io(&mut self.tcp) {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
+            _ => Ok(!self.tls.is_handshaking()),
+        }
+    }
 }
 
 impl Stream for Tls {

@@ -73,6 +73,8 @@ pub struct Server {
     events: VecDeque<usize>,
     /// Connections that may have something to send.
     senders: VecDeque<usize>,
+    /// Those that have sent one packet and have more.
+    bulk: VecDeque<usize>,
     /// An entry may be early or stale. That is cheaper than moving one for every packet.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     replies: VecDeque<(SocketAddr, Vec<u8>)>,
@@ -92,6 +94,7 @@ impl Server {
             slots: FxHashMap::default(),
             events: VecDeque::new(),
             senders: VecDeque::new(),
+            bulk: VecDeque::new(),
             timers: BinaryHeap::new(),
             replies: VecDeque::new(),
             opened: Box::new([0; PACKET_MAX]),
@@ -312,17 +315,34 @@ impl Server {
         self.connections[handle.0].address
     }
 
+    /// Ends the connection once all that was written has arrived. `Ready` then follows.
+    pub fn finish(&mut self, now: Time, handle: Handle) {
+        self.connections[handle.0].channel.close(now);
+        self.stir(handle.0);
+    }
+
     /// Gives the handle back. What was written is still delivered, for a while.
     pub fn close(&mut self, now: Time, handle: Handle) {
         let connection = &mut self.connections[handle.0];
         (connection.released, connection.in_events) = (true, false);
-        connection.channel.close(now);
-        self.stir(handle.0);
+        self.finish(now, handle);
     }
 
-    /// Appends one packet to `out` and says where it goes, if there is one to send. Connections
-    /// take turns by the packet, so that a snapshot does not hold up anybody else's turn.
+    /// Appends one packet to `out` and says where it goes, if there is one to send.
     pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
+        if let Some(to) = self.transmit_prompt(now, out) {
+            return Some(to);
+        }
+        loop {
+            let slot = self.bulk.pop_front()?;
+            if let Some(to) = self.transmit_for(now, slot, out) {
+                return Some(to);
+            }
+        }
+    }
+
+    /// The same, but only each connection's first packet: a snapshot holds up nobody's turn.
+    pub fn transmit_prompt(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
         while let Some(&Reverse((alarm, slot))) = self.timers.peek().filter(|top| top.0.0 <= now) {
             self.timers.pop();
             if let Some(connection) = self.connections.get_mut(slot).filter(|c| c.alarm == alarm) {
@@ -331,20 +351,27 @@ impl Server {
             }
         }
         while let Some(slot) = self.senders.pop_front() {
-            let Connection { channel, cipher, address, .. } = &mut self.connections[slot];
-            if channel.transmit(now, cipher.next_number(), &mut self.plain) {
-                self.senders.push_back(slot);
-                if cipher.seal(None, &self.plain, out) {
-                    return Some(*address);
-                }
-            } else {
-                self.rest(slot);
+            if let Some(to) = self.transmit_for(now, slot, out) {
+                return Some(to);
             }
         }
         self.lobby.expire(now);
         let (to, packet) = self.replies.pop_front()?;
         out.extend_from_slice(&packet);
         Some(to)
+    }
+
+    fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<SocketAddr> {
+        let Connection { channel, cipher, address, .. } = &mut self.connections[slot];
+        let sent = channel.transmit(now, cipher.next_number(), &mut self.plain)
+            && cipher.seal(None, &self.plain, out);
+        let to = sent.then_some(*address);
+        if sent && channel.has_more() {
+            self.bulk.push_back(slot);
+        } else {
+            self.rest(slot);
+        }
+        to
     }
 
     /// The connection has nothing more to send for now.
@@ -358,7 +385,7 @@ impl Server {
         }
         match (connection.channel.closed(), connection.released) {
             (Some(_), true) => drop(self.slots.remove(&self.connections.remove(slot).id)),
-            (Some(Closed::TimedOut), false) => self.notify(slot),
+            (Some(_), false) => self.notify(slot),
             _ => {}
         }
     }
