@@ -11,6 +11,8 @@ import type { Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
 const REFRESH_MS = 1000;
 /** The lag that fills a seat's bar. */
 const LAG_S_FULL = 5;
+/** A client may hold a report this long, to send it along with an input. */
+const PROMPT_TURNS = 10;
 
 export function useMatch(id: string) {
   return useFetched(() => get<MatchStatus>(`/v1/matches/${id}`), [id], REFRESH_MS);
@@ -107,10 +109,10 @@ export function presenceOf(seat: SeatStatus, phase: Phase) {
   return as(tones[seat.presence], sentence(seat.presence));
 }
 
-/** Seats report only every few turns, so lag counts from the newest turn that is due a report. */
+/** Seats report only every few turns, so lag counts from when the next report was due. */
 function lagSeconds({ room, spec }: MatchStatus, seat: SeatStatus): number {
   const reportDue = seat.reported_turn === null ? 0 : seat.reported_turn + spec.hash_every_turns;
-  return Math.max(0, room.turns - 1 - reportDue) / spec.turn_hz;
+  return Math.max(0, room.turns - 1 - reportDue - PROMPT_TURNS) / spec.turn_hz;
 }
 
 function Seats({ match }: { match: MatchStatus }) {

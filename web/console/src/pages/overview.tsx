@@ -1,7 +1,7 @@
 // One cell at a glance: its load over time, its nodes and its groups.
 
 import { useCell } from "../cell.js";
-import { age, compact, count, mebibytes, plural, sentence, sum } from "../format.js";
+import { age, count, mebibytes, plural, sentence, sum } from "../format.js";
 import type { Load } from "../history.js";
 import { Badge, Card, Empty, Figure, Heading, Swatch, Table, type Tone } from "../parts/basics.js";
 import { Chart, nodeColour, ranked } from "../parts/chart.js";
@@ -10,7 +10,7 @@ import type { GroupStatus, NodeStatus } from "../wire.js";
 
 const PROBLEMS_SHOWN = 5;
 const GROUP_ROWS = 8;
-const GROUP_SQUARES_MAX = 2000;
+const GROUP_SQUARES_MAX = 4000;
 
 export function OverviewPage() {
   const { cluster } = useCell();
@@ -56,7 +56,7 @@ function Trend(props: { name: string; measure: keyof Load; unit: string; worst?:
   const figure = props.worst ? values[0]?.toFixed(1) : values.length > 0 && count(sum(values));
   return (
     <Card>
-      <Figure name={props.name} note={props.worst ?? "in this cell"}>
+      <Figure name={props.name} note={props.worst ?? "in all; a line for each node"}>
         {figure || "–"}
         {figure && <small>{props.unit}</small>}
       </Figure>
@@ -138,11 +138,11 @@ function Groups() {
   }
   const healthy = groups.filter((group) => group.tone === "good").length;
   const cut = groups.length > GROUP_ROWS;
-  const note = `${compact(healthy)} of ${compact(groups.length)} healthy`;
+  const note = `${count(healthy)} of ${count(groups.length)} healthy`;
   return (
     <Card title="Groups" note={cut ? `${note} · the worst are listed first` : note}>
       {cut && (
-        <div class="squares">
+        <div class={groups.length > 400 ? "squares dense" : "squares"}>
           {groups.slice(0, GROUP_SQUARES_MAX).map(({ id, tone, words }) => (
             <a class={tone} href={`#/matches?search=${id}`} title={`${id}: ${words}`} />
           ))}

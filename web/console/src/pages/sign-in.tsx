@@ -19,6 +19,7 @@ export function SignInPage() {
       <input
         id="key"
         type="password"
+        autocomplete="current-password"
         required
         autofocus
         onInput={(event) => setTyped(event.currentTarget.value)}

@@ -1,0 +1,88 @@
+// The SDK in Node, over wss, against real hosts.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import WebSocket from "ws";
+import { referenceGame } from "../game/game.js";
+import type { World } from "../game/world.js";
+import { checkDeterminism, Client, formatHash, hasEvent, inputsOf } from "../sdk/src/index.js";
+import { readReplay, Runner, type Notice, type Pass, type Turn } from "../sdk/src/index.js";
+import { startHosts, until, type Api } from "./support/server.js";
+
+/** A client that plays the reference game, and keeps what happened to it. */
+function join(t: TestContext, api: Api, pass: Pass) {
+  const client = new Client(pass, { dial: (url) => new WebSocket(url, { ca: api.ca }) });
+  const seen = { client, notices: [] as Notice[], sent: [] as number[], first: -1, hash: "" };
+  const step = (world: World, turn: Turn) => {
+    referenceGame.step(world, turn);
+    if (seen.first < 0) seen.first = turn.number;
+    if (hasEvent(turn, "ending")) seen.hash = formatHash(referenceGame.hash(world));
+  };
+  const runner = new Runner(client, { ...referenceGame, step });
+  const timer = setInterval(() => {
+    runner.advance();
+    for (let notice; (notice = client.nextNotice());) seen.notices.push(notice);
+  }, 10);
+  t.after(() => (clearInterval(timer), client.close()));
+  return seen;
+}
+
+test("players live through a frozen leader, and a latecomer joins from their snapshot", async (t) => {
+  const hosts = await startHosts(t);
+  const setup = "state_bytes=300000";
+  const spec = { seats: 3, turn_hz: 30, seed: 99, setup, snapshot_every_turns: 60 };
+  const { passes } = await hosts[0]!.api.json<{ passes: Pass[] }>("/v1/matches", { spec });
+  const id = passes[0]!.match_id;
+  const players = passes.map((pass) => join(t, hosts[0]!.api, pass));
+  const played = (more: number) => {
+    const goal = Math.max(...players.map(({ client }) => client.playedTurns)) + more;
+    return until(`turn ${goal}`, () => players.every(({ client }) => client.playedTurns >= goal));
+  };
+  await played(1);
+  const orders = setInterval(() => {
+    for (const { client, sent } of players) {
+      sent.push(client.send(Uint8Array.of(1, 7, sent.length, 128)));
+    }
+  }, 40);
+  t.after(() => clearInterval(orders));
+
+  await played(30);
+  const { leader } = await hosts[0]!.api.match(id);
+  const { api } = hosts.find((host) => host.id !== leader)!;
+  assert.ok(players.some(({ client }) => client.edge === leader));
+  hosts.find((host) => host.id === leader)!.process.kill("SIGSTOP");
+  await played(100);
+  clearInterval(orders);
+
+  await until("a snapshot has won", async () => (await api.match(id)).room.snapshots.length);
+  const view = await api.json<{ passes: Pass[] }>(`/v1/matches/${id}/passes`, { spectators: 1 });
+  const spectator = join(t, api, view.passes[0]!);
+  await until("the spectator plays", () => spectator.first >= 0);
+  assert.ok(spectator.first > 0, "it started from the seed");
+
+  await until("all is saved", () => players.every(({ client }) => !client.stats().inputsWaiting));
+  for (const { client } of players) client.finish();
+  await until("the end", () => [...players, spectator].every(({ client }) => client.isOver));
+  const replay = readReplay(await api.bytes(`/v1/matches/${id}/replay?codec=plain`));
+  const ending = replay.turns.findIndex((turn) => hasEvent(turn, "ending"));
+  const hash = formatHash(
+    checkDeterminism(referenceGame, replay.spec, replay.turns.slice(0, ending + 1)),
+  );
+  const { room } = await api.match(id);
+  assert.deepEqual(
+    [room.divergences, room.final_hashes],
+    [[], [0, 1, 2].map((seat) => [seat, hash])],
+  );
+  assert.equal(spectator.hash, hash);
+  players.forEach(({ sent, notices }, seat) => {
+    const logged = replay.turns.flatMap(inputsOf).filter((input) => input.seat === seat);
+    assert.deepEqual(
+      logged.map(({ seq }) => seq),
+      sent,
+    );
+    assert.deepEqual(
+      notices.flatMap((told) => (told.kind === "input_saved" ? [told.seq] : [])),
+      sent,
+    );
+  });
+});

@@ -1,0 +1,124 @@
+// Real `ironfield` processes on free ports and in a temporary folder, gone when the test ends.
+
+import { execFileSync, spawn, type ChildProcess } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import http from "node:http";
+import https from "node:https";
+import { createServer, type AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import type { MatchStatus } from "../../console/src/wire.js";
+
+/** Long enough that only a hang runs into it, however slow the machine. */
+export const PATIENCE_MS = 60_000;
+
+/** The program named by IRONFIELD, or else a debug build of this checkout. */
+export function binary(): string {
+  if (process.env.IRONFIELD) return process.env.IRONFIELD;
+  const cwd = fileURLToPath(new URL("../../..", import.meta.url));
+  const args = [
+    "build",
+    "--quiet",
+    "--bin",
+    "ironfield",
+    "--message-format=json-render-diagnostics",
+  ];
+  const lines = execFileSync("cargo", args, { cwd, encoding: "utf8", maxBuffer: Infinity });
+  const programs = lines
+    .trim()
+    .split("\n")
+    .map((line) => JSON.parse(line).executable);
+  return programs.findLast(Boolean);
+}
+
+/** Asks until the answer is truthy. */
+export async function until<T>(what: string, ask: () => T | Promise<T>): Promise<NonNullable<T>> {
+  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(20)) {
+    const answer = await ask();
+    if (answer) return answer;
+  }
+  throw new Error(`gave up waiting until ${what}`);
+}
+
+export class Api {
+  constructor(
+    readonly url: string,
+    readonly key: string,
+    readonly ca?: Buffer,
+  ) {}
+
+  /** Asks again while the server says that this is safe. */
+  async bytes(path: string, body?: object): Promise<Buffer> {
+    const answer = await until(`${path} is answered`, async () => {
+      const answer = await this.request(path, body).catch(() => null);
+      return answer?.status === 503 ? null : answer;
+    });
+    if (answer.status >= 300) throw new Error(`${path}: ${answer.status} ${answer.bytes}`);
+    return answer.bytes;
+  }
+
+  async json<T>(path: string, body?: object): Promise<T> {
+    return JSON.parse((await this.bytes(path, body)).toString());
+  }
+
+  match(id: string): Promise<MatchStatus> {
+    return this.json(`/v1/matches/${id}`);
+  }
+
+  private async request(path: string, body?: object) {
+    const headers = { authorization: `Bearer ${this.key}`, "content-type": "application/json" };
+    const options = { method: body ? "POST" : "GET", headers, ca: this.ca, agent: false };
+    const request = (this.ca ? https : http).request(this.url + path, options);
+    const [response] = await once(request.end(body && JSON.stringify(body)), "response");
+    return { status: response.statusCode as number, bytes: await buffer(response) };
+  }
+}
+
+export interface Host {
+  id: number;
+  api: Api;
+  process: ChildProcess;
+}
+
+/** Three hosts that speak only TLS: https, and wss. */
+export async function startHosts(t: TestContext): Promise<Host[]> {
+  const [program, folder] = [binary(), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
+  const keys = join(folder, "keys");
+  execFileSync(program, ["keys", "new", keys], { stdio: "ignore" });
+  const key = execFileSync(program, ["keys", "show", keys], { encoding: "utf8" }).trim();
+  const ca = readFileSync(join(keys, "trust.pem"));
+  const free = await freeAddresses(9);
+  const places = [1, 2, 3].map((id) => {
+    return { id, trunk: free.pop()!, api: free.pop()!, websocket: free.pop()! };
+  });
+  const peers = places.map(({ id, trunk, api }) => `--peer=${id}@${trunk}@${api}`);
+  const hosts = places.map((place) => {
+    const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
+    const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
+    const process = spawn(program, ["host", ...args, ...peers], { stdio: "ignore" });
+    return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process };
+  });
+  t.after(async () => {
+    await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));
+    rmSync(folder, { recursive: true });
+  });
+  for (const host of hosts) await host.api.bytes("/readyz");
+  return hosts;
+}
+
+async function stop(child: ChildProcess, signal: NodeJS.Signals): Promise<void> {
+  if (child.kill(signal)) await once(child, "exit");
+}
+
+async function freeAddresses(count: number): Promise<string[]> {
+  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const ports = servers.map((server) => (server.address() as AddressInfo).port);
+  await Promise.all(servers.map((server) => once(server.close(), "close")));
+  return ports.map((port) => `127.0.0.1:${port}`);
+}
