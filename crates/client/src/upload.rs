@@ -13,7 +13,8 @@ use std::time::Duration;
 
 /// 33 ms of a 2 Mbit/s uplink.
 const CHUNK_BYTES: usize = 8 * 1024;
-const WINDOW_MIN: usize = 1;
+/// However slow the answers, a chunk goes this often on average: a room wants 32 KiB a second.
+const CHUNK_EVERY_MAX: Duration = Duration::from_millis(125);
 /// 256 KiB a round trip, which is 3 MB/s at 80 ms.
 const WINDOW_MAX: usize = 32;
 /// What an upload may add to an input's journey.
@@ -48,18 +49,19 @@ impl Uploads {
         }
     }
 
-    pub fn answered(&mut self, now: Time, round_trip: Duration) {
+    pub fn answered(&mut self, now: Time, round_trip: Duration, jitter: Duration) {
         let Some(sent) = self.in_flight.pop_front() else { return };
-        let window = if now - sent <= round_trip + QUEUE_MAX {
+        let window = if now - sent <= round_trip + 2 * jitter + QUEUE_MAX {
             self.window + 1
         } else {
             self.window.saturating_sub(1)
         };
-        self.window = window.clamp(WINDOW_MIN, WINDOW_MAX);
+        let least = 1 + round_trip.div_duration_f32(CHUNK_EVERY_MAX) as usize;
+        self.window = window.max(least).min(WINDOW_MAX);
     }
 
     pub fn flush(&mut self, now: Time, conn: ConnId, vault: &Vault, out: &mut Outlet) {
-        while self.in_flight.len() < self.window.max(WINDOW_MIN) {
+        while self.in_flight.len() < self.window.max(1) {
             let Some(Transfer { turn, packed, offset }) = &mut self.transfer else {
                 let Some(turn) = self.requests.pop_front() else { return };
                 self.begin(now, conn, turn, vault, out);

@@ -5,8 +5,10 @@ use ironfield_protocol::{Digest, MatchSpec, StateHash, TurnNumber};
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
-/// The longest spectator delay, 108,000 turns, at the usual 600 turns a snapshot needs 182.
-const STATES_MAX: usize = 192;
+/// A room spaces its snapshots out so that no more than this fall within its spectator delay.
+const STATES_MAX: usize = 256;
+/// The longest that a vote stays open: 3 s at 60 turns a second.
+const VOTE_TURNS: TurnNumber = 180;
 const BYTES_MAX: u64 = 256 << 20;
 
 /// A world's canonical bytes, or a way to make them again.
@@ -45,7 +47,8 @@ pub fn claim(turn: TurnNumber, hash: StateHash, state: &[u8]) -> SnapshotClaim {
 
 /// How many turns back a snapshot may still be wanted: by a delayed spectator, with one to spare.
 pub(crate) fn useful_turns(spec: &MatchSpec) -> TurnNumber {
-    spec.spectator_delay_turns.saturating_add(spec.snapshot_every_turns.saturating_mul(2))
+    let apart = spec.snapshot_every_turns.max(spec.spectator_delay_turns / (STATES_MAX as u32 / 2));
+    spec.spectator_delay_turns.max(VOTE_TURNS).saturating_add(apart.saturating_mul(2))
 }
 
 #[derive(Default)]

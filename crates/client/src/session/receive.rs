@@ -73,7 +73,7 @@ impl Session {
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
             ServerMessage::Pong { token: CHUNK_TOKEN } => {
-                self.uploads.answered(now, self.route.round_trip());
+                self.uploads.answered(now, self.route.round_trip(), self.jitter.mean);
             }
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
             ServerMessage::Move { edges } => self.route.moved(now, conn, edges, &mut self.out),

@@ -1,0 +1,147 @@
+use crate::rig::{Rig, SEAT, SILENCE_MS, edge, pass};
+use ironfield_client::{Failure, Notice, Trace};
+use ironfield_protocol::client::{Action, Farewell, ServerMessage, Start};
+use ironfield_protocol::turn::Event;
+
+#[test]
+fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
+    let mut rig = Rig::playing(100);
+    let seqs = [b"a", b"b", b"c"].map(|payload| rig.send(payload));
+    rig.turn(0, &[(seqs[0], b"a")], &[]);
+    rig.session.want_pause(rig.now, true);
+    let died_ms = rig.now_ms();
+    rig.wait(600);
+
+    assert_eq!((rig.conns.len(), rig.conns[1].node), (2, 2));
+    assert!((SILENCE_MS.into()..500).contains(&(rig.conns[1].dialed_ms - died_ms)));
+    assert_eq!(rig.conns[1].start(), Start::Turn(101));
+    assert!(rig.conns[0].open && rig.notices.contains(&Notice::Interrupted));
+
+    rig.welcome(1);
+    assert!(!rig.conns[0].open);
+    assert_eq!(rig.conns[1].input_seqs(), seqs[1..]);
+    assert_eq!(rig.conns[1].reported_turns(), [70, 80, 90, 100]);
+    assert!(rig.conns[1].actions().ends_with(&[Action::Ready, Action::WantPause(true)]));
+}
+
+#[test]
+fn a_false_alarm_costs_no_turn_and_plays_none_twice() {
+    let mut rig = Rig::playing(5);
+    rig.wait(500);
+    rig.live(0, 3);
+    assert_eq!((rig.conns.len(), rig.played.len()), (2, 8));
+    rig.bye(0, Farewell::Displaced);
+    rig.welcome(1);
+    rig.deliver(1, 5);
+    rig.live(1, 2);
+    assert_eq!(rig.played, (0..10).collect::<Vec<_>>());
+    let repeats =
+        rig.traces.iter().filter(|trace| matches!(trace, Trace::Turn { repeat: true, .. }));
+    assert_eq!(repeats.count(), 3);
+}
+
+#[test]
+fn a_frozen_edge_is_raced_and_its_late_hello_is_not_fatal() {
+    let mut rig = Rig::playing(400);
+    rig.hang_up(0);
+    rig.wait(260);
+    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 250);
+    rig.welcome(2);
+    assert!(!rig.conns[1].open);
+
+    rig.live(2, 200);
+    rig.bye(2, Farewell::Displaced);
+    rig.welcome(3);
+    rig.live(3, 5);
+    assert_eq!(rig.played.len(), 605);
+
+    // No abandoned attempt is left to blame, so this is a real rival.
+    rig.bye(3, Farewell::Displaced);
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::Dismissed(Farewell::Displaced))));
+    rig.wait(5000);
+    assert_eq!(rig.conns.len(), 4);
+}
+
+#[test]
+fn an_edge_that_is_waiting_out_an_election_is_not_raced_at_once() {
+    let mut rig = Rig::playing(5);
+    rig.hang_up(0);
+    let mut conns_after = |alives| {
+        for _ in 0..alives {
+            rig.wait(200);
+            rig.say(1, ServerMessage::Alive);
+        }
+        rig.conns.len()
+    };
+    assert_eq!(conns_after(6), 2);
+    assert_eq!(conns_after(2), 3);
+}
+
+#[test]
+fn through_a_long_outage_every_edge_is_tried_each_second_and_not_much_more() {
+    let mut rig = Rig::playing(5);
+    for _ in 0..6000 {
+        while let Some(open) = rig.conns.iter().position(|conn| conn.open) {
+            rig.hang_up(open);
+        }
+        rig.wait(10);
+    }
+    for node in 1..=3 {
+        let dials: Vec<_> = rig.conns[1..].iter().filter(|conn| conn.node == node).collect();
+        assert!((60..150).contains(&dials.len()), "{} dials", dials.len());
+        assert!(dials.windows(2).all(|pair| pair[1].dialed_ms - pair[0].dialed_ms <= 1000));
+    }
+    assert!(!rig.session.is_over());
+}
+
+#[test]
+fn a_move_is_made_with_no_interruption() {
+    let mut rig = Rig::playing(5);
+    rig.say(0, ServerMessage::Move { edges: vec![edge(9)] });
+    assert_eq!(rig.conns[1].node, 9);
+    rig.live(0, 2);
+    rig.welcome(1);
+    rig.deliver(1, 5);
+    rig.live(1, 20);
+    assert_eq!((rig.conns.len(), rig.conns[0].open, rig.played.len()), (2, false, 27));
+    assert!(!rig.notices.contains(&Notice::Interrupted));
+}
+
+#[test]
+fn a_ticket_is_given_up_only_when_every_edge_refuses_it() {
+    let mut rig = Rig::new(Some(SEAT));
+    for conn in 0..3 {
+        assert!(!rig.session.is_over());
+        rig.bye(conn, Farewell::ExpiredTicket);
+    }
+    assert_eq!(rig.notices, [Notice::Failed(Failure::Dismissed(Farewell::ExpiredTicket))]);
+
+    rig.session.renew(rig.now, pass(Some(SEAT)));
+    rig.settle();
+    rig.welcome(3);
+    rig.live(3, 1);
+    assert_eq!(rig.played, [0]);
+}
+
+#[test]
+fn a_pause_that_was_granted_is_not_asked_for_again() {
+    let mut rig = Rig::playing(5);
+    rig.session.want_pause(rig.now, true);
+    rig.turn(0, &[], &[Event::Paused]);
+    rig.turn(0, &[], &[Event::Resumed]);
+    rig.hang_up(0);
+    rig.welcome(1);
+    assert!(rig.conns[0].actions().contains(&Action::WantPause(true)));
+    assert!(!rig.conns[1].actions().contains(&Action::WantPause(true)));
+}
+
+#[test]
+fn a_client_that_is_not_reading_does_not_blame_the_edge_and_pings_when_silent() {
+    let mut rig = Rig::playing(0);
+    let before = rig.conns[0].messages().len();
+    rig.session.hold_reading(rig.now, true);
+    rig.wait(11_000);
+    rig.session.hold_reading(rig.now, false);
+    rig.wait(300);
+    assert_eq!((rig.conns.len(), rig.conns[0].messages().len() - before), (1, 2));
+}

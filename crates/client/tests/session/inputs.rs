@@ -1,0 +1,79 @@
+use crate::rig::{FIRST_SEQ, Rig, SEAT};
+use ironfield_client::{Notice, SendError};
+use ironfield_protocol::client::{Action, Refusal, ServerMessage};
+use ironfield_protocol::limits::{WINDOW_BYTES, WINDOW_INPUTS};
+use ironfield_protocol::turn::Event;
+
+#[test]
+fn an_input_is_acknowledged_only_by_its_own_bytes() {
+    let mut rig = Rig::playing(1);
+    let [skipped, replaced, saved, late] =
+        [b"a", b"b", b"c", b"d"].map(|payload| rig.send(payload));
+    assert_eq!(skipped, FIRST_SEQ);
+    rig.notices.clear();
+    rig.turn(0, &[(replaced, b"another process's"), (saved, b"c")], &[]);
+    rig.turn(0, &[], &[Event::Ended { hashes: vec![] }]);
+    let lost = |seq| Notice::InputLost { seq };
+    let expected = [
+        lost(skipped),
+        lost(replaced),
+        Notice::InputSaved { seq: saved },
+        lost(late),
+        Notice::Ended,
+    ];
+    assert_eq!(rig.notices, expected);
+}
+
+#[test]
+fn a_flood_keeps_within_the_window_and_then_gets_an_error() {
+    for (len, window) in [(1, WINDOW_INPUTS), (1024, WINDOW_BYTES / 1024)] {
+        let (mut rig, payload) = (Rig::playing(1), vec![7; len]);
+        (0..4 * window).for_each(|_| _ = rig.send(&payload));
+        assert_eq!(rig.session.send(rig.now, &payload), Err(SendError::Backlog));
+        rig.session.leave(rig.now);
+        rig.turn(0, &[(FIRST_SEQ, &payload), (FIRST_SEQ + 1, &payload)], &[]);
+        assert_eq!(rig.conns[0].input_seqs(), (FIRST_SEQ..).take(window + 2).collect::<Vec<_>>());
+        assert!(!rig.conns[0].actions().contains(&Action::Leave));
+    }
+}
+
+#[test]
+fn inputs_that_cannot_be_sent_say_why() {
+    let send = |mut rig: Rig, len| rig.session.send(rig.now, &vec![0; len]);
+    assert_eq!(send(Rig::new(Some(SEAT)), 1), Err(SendError::NotJoined));
+    assert_eq!(send(Rig::new(None), 1), Err(SendError::Spectator));
+    assert_eq!(send(Rig::playing(1), 1025), Err(SendError::TooLarge));
+}
+
+#[test]
+fn refused_inputs_go_again_unless_a_later_one_was_taken() {
+    let mut rig = Rig::playing(1);
+    let [a, b, c, d] = [b"a", b"b", b"c", b"d"].map(|payload| rig.send(payload));
+    for seq in [a, c, d] {
+        rig.say(0, ServerMessage::Refused { seq, why: Refusal::WindowFull });
+    }
+    let e = rig.send(b"e");
+    rig.live(0, 3);
+    assert_eq!(rig.conns[0].input_seqs(), [a, b, c, d, c, d, e]);
+}
+
+#[test]
+fn no_input_leaves_while_a_snapshot_could_still_skip_its_turn() {
+    let mut rig = Rig::new(Some(SEAT));
+    rig.close(&[], &[]);
+    rig.welcome(0);
+    let seq = rig.send(b"a");
+    assert_eq!(rig.conns[0].input_seqs(), []);
+    rig.deliver(0, 0);
+    assert_eq!(rig.conns[0].input_seqs(), [seq]);
+}
+
+#[test]
+fn leaving_ends_when_a_turn_says_so() {
+    let mut rig = Rig::playing(1);
+    rig.session.leave(rig.now);
+    rig.live(0, 1);
+    assert!(rig.conns[0].actions().contains(&Action::Leave) && !rig.session.is_over());
+    rig.turn(0, &[], &[Event::Left { seat: SEAT }]);
+    assert!(rig.session.is_over() && !rig.conns[0].open);
+}

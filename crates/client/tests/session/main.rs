@@ -1,0 +1,7 @@
+//! A session against scripted edges, in simulated time.
+
+mod failover;
+mod inputs;
+mod rig;
+mod snapshots;
+mod turns;

@@ -1,0 +1,135 @@
+use crate::rig::{Rig, SEAT};
+use ironfield_client::{Notice, Trace, claim};
+use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
+use ironfield_protocol::turn::{Divergence, Event};
+use ironfield_protocol::{Seat, SeatSet, StateHash};
+
+fn spectator() -> Rig {
+    let mut rig = Rig::new(None);
+    (0..100).for_each(|seq| _ = rig.close(&[(seq, b"order")], &[]));
+    rig
+}
+
+/// Serves `state` on the newest connection under a claim of `hash` and of the bytes `claimed`.
+fn serve(rig: &mut Rig, turn: usize, hash: StateHash, claimed: &[u8], state: &[u8]) {
+    let (conn, packed) = (rig.newest(), lz4_flex::block::compress(state));
+    let (claim, link) = (claim(turn as u32, hash, claimed), rig.link_before(turn + 1));
+    rig.welcome(conn);
+    rig.say(
+        conn,
+        ServerMessage::Snapshot(SnapshotHeader { claim, link, packed_len: packed.len() as u32 }),
+    );
+    packed.chunks(16_384).for_each(|chunk| rig.say(conn, ServerMessage::Chunk(chunk)));
+    rig.deliver(conn, turn + 1);
+}
+
+fn flag(rig: &Rig, turn: usize) -> Event {
+    let hash = rig.world_after(turn).hash();
+    let hashes = vec![(Seat(0), hash), (Seat(1), StateHash([9; 8])), (Seat(2), hash)];
+    Event::Diverged(Divergence { turn: turn as u32, minority: SeatSet(0b010), hashes })
+}
+
+#[test]
+fn a_joiner_plays_on_from_a_snapshot() {
+    let mut rig = spectator();
+    let world = rig.world_after(80);
+    rig.playing = false;
+    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
+    rig.playing = true;
+    rig.settle();
+    rig.turn(0, &[], &[flag(&rig, 90)]);
+    assert_eq!((rig.played[0], &rig.world), (81, &Some(rig.world_after(100))));
+    assert!(rig.notices.contains(&Notice::CaughtUp) && rig.conns[0].messages().len() == 1);
+    assert!(matches!(rig.traces[2], Trace::Snapshot { hash, .. } if hash == Some(world.hash())));
+}
+
+#[test]
+fn each_kind_of_bad_snapshot_leads_to_an_older_one_and_then_to_the_log() {
+    let mut rig = spectator();
+    let worlds = |rig: &Rig, turn| {
+        let (true_world, mut forged) = (rig.world_after(turn), rig.world_after(turn));
+        forged.corrupt();
+        (true_world, forged)
+    };
+    let (world, forged) = worlds(&rig, 80);
+    serve(&mut rig, 80, world.hash(), &world.encode(), &forged.encode());
+    assert_eq!((rig.conns[1].start(), &rig.world), (Start::Snapshot { before: 80 }, &None));
+
+    let (world, forged) = worlds(&rig, 60);
+    serve(&mut rig, 60, world.hash(), &forged.encode(), &forged.encode());
+    assert_eq!((rig.conns[2].start(), rig.played.len()), (Start::Snapshot { before: 60 }, 0));
+
+    // This one is sound in itself. Only a later hash gives it away.
+    let (_, forged) = worlds(&rig, 40);
+    serve(&mut rig, 40, forged.hash(), &forged.encode(), &forged.encode());
+    rig.turn(2, &[], &[flag(&rig, 90)]);
+    assert_eq!(rig.conns[3].start(), Start::Turn(0));
+
+    rig.welcome(3);
+    rig.deliver(3, 0);
+    assert_eq!(rig.world, Some(rig.world_after(100)));
+}
+
+#[test]
+fn a_snapshot_larger_than_the_match_allows_is_not_downloaded() {
+    let mut rig = spectator();
+    rig.spec.snapshot_bytes_max = 1000;
+    serve(&mut rig, 80, StateHash::default(), &[0; 1001], &[0; 1001]);
+    assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
+    assert!(!rig.traces.iter().any(|trace| matches!(trace, Trace::Snapshot { .. })));
+}
+
+#[test]
+fn a_game_that_went_wrong_by_itself_is_told_so() {
+    let mut rig = Rig::playing(5);
+    rig.world.as_mut().unwrap().corrupt();
+    rig.live(0, 10);
+    rig.turn(0, &[], &[flag(&rig, 10)]);
+    assert_eq!((rig.notices.last(), rig.conns.len()), (Some(&Notice::OutOfSync { turn: 10 }), 1));
+}
+
+#[test]
+fn an_upload_is_paced_by_its_answers_and_lets_inputs_pass() {
+    let mut rig = Rig::playing(5);
+    rig.turn(0, &[], &[Event::SnapshotDue]);
+    rig.say(0, ServerMessage::UploadWanted { turn: 5 });
+    let uploaded = |rig: &Rig| -> Vec<u8> {
+        let bytes =
+            |action| if let Action::Upload { bytes, .. } = action { bytes } else { &[][..] };
+        rig.conns[0].actions().into_iter().flat_map(bytes).copied().collect()
+    };
+    // Slow answers mean a queue on the way, so only one chunk may be ahead of an input.
+    for answered in 0..5 {
+        let seq = rig.send(b"a");
+        assert_eq!(uploaded(&rig).len(), (answered + 1) * 8192);
+        assert_eq!(rig.conns[0].input_seqs().last(), Some(&seq));
+        rig.wait(100);
+        rig.say(0, ServerMessage::Pong { token: 1 });
+    }
+    for answered in 5.. {
+        let messages = rig.conns[0].messages();
+        if messages.iter().filter(|sent| matches!(sent, ClientMessage::Ping { .. })).count()
+            == answered
+        {
+            break;
+        }
+        rig.say(0, ServerMessage::Pong { token: 1 });
+    }
+    let state = rig.world_after(5).encode();
+    assert_eq!(lz4_flex::block::decompress(&uploaded(&rig), state.len()).unwrap(), state);
+}
+
+#[test]
+fn snapshots_are_kept_for_as_long_as_a_delayed_spectator_could_want_them() {
+    let mut rig = Rig::new(Some(SEAT));
+    (rig.spec.snapshot_every_turns, rig.spec.spectator_delay_turns) = (100, 300);
+    rig.welcome(0);
+    for _ in 0..10 {
+        rig.turn(0, &[], &[Event::SnapshotDue]);
+        rig.live(0, 99);
+    }
+    rig.say(0, ServerMessage::UploadWanted { turn: 300 });
+    assert_eq!(rig.conns[0].actions().last(), Some(&Action::CannotUpload { turn: 300 }));
+    rig.say(0, ServerMessage::UploadWanted { turn: 400 });
+    assert!(matches!(rig.conns[0].actions().last(), Some(Action::Upload { turn: 400, .. })));
+}

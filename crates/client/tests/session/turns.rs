@@ -1,0 +1,109 @@
+use crate::rig::{Rig, SEAT};
+use ironfield_client::{Failure, Notice};
+use ironfield_protocol::client::{Action, ServerMessage};
+use ironfield_protocol::frame;
+use ironfield_protocol::turn::{EndReason, Event};
+
+#[test]
+fn a_match_with_no_turns_yet_is_begun_and_told_ready() {
+    let rig = Rig::playing(0);
+    assert!(rig.world.is_some());
+    assert_eq!(rig.conns[0].actions(), [Action::Ready]);
+}
+
+#[test]
+fn a_stream_may_be_cut_anywhere() {
+    for piece in [1, 2, 7, 300] {
+        let (mut rig, mut wire) = (Rig::playing(0), Vec::new());
+        for seq in 0..20 {
+            let number = rig.close(&[(seq, &[9; 200])], &[]);
+            frame::put(&mut wire, &ServerMessage::Turn(&rig.log[number]));
+        }
+        wire.chunks(piece).for_each(|bytes| rig.feed(0, bytes));
+        assert_eq!(rig.world, Some(rig.world_after(19)));
+    }
+}
+
+#[test]
+fn a_gap_or_a_fork_never_reaches_the_game() {
+    let mut rig = Rig::playing(3);
+    rig.close(&[], &[]);
+    rig.close(&[], &[]);
+    rig.deliver(0, 4);
+    assert!(!rig.conns[0].open);
+
+    rig.log.truncate(2);
+    rig.close(&[(1, b"another history")], &[]);
+    rig.close(&[], &[]);
+    for _ in 0..3 {
+        rig.wait(100);
+        rig.welcome(rig.newest());
+        rig.deliver(rig.newest(), 3);
+    }
+    assert_eq!(rig.played, [0, 1, 2]);
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 3 })));
+}
+
+#[test]
+fn a_report_rides_on_an_input_but_does_not_wait_long_or_at_the_end() {
+    let mut rig = Rig::playing(3);
+    assert_eq!(rig.conns[0].reported_turns(), []);
+    rig.send(b"a");
+    assert_eq!(rig.conns[0].reported_turns(), [0]);
+    rig.live(0, 14);
+    assert_eq!(rig.conns[0].reported_turns(), [0]);
+    rig.live(0, 1);
+    assert_eq!(rig.conns[0].reported_turns(), [0, 10]);
+    rig.turn(0, &[], &[Event::Ending { reason: EndReason::Requested }]);
+    assert_eq!(rig.conns[0].reported_turns(), [0, 10, 18]);
+}
+
+#[test]
+fn a_replay_reports_and_vouches_only_for_its_end() {
+    let mut rig = Rig::new(Some(SEAT));
+    for number in 0..6010 {
+        rig.close(&[], &[Event::SnapshotDue][..usize::from(number % 600 == 0)]);
+    }
+    rig.welcome(0);
+    rig.deliver(0, 0);
+    let vouch = |action| if let Action::Vouch(claim) = action { Some(claim.turn) } else { None };
+    let vouched: Vec<_> = rig.conns[0].actions().into_iter().filter_map(vouch).collect();
+    assert_eq!(
+        (vouched, rig.conns[0].reported_turns()),
+        (vec![4800, 5400, 6000], vec![5970, 5980, 5990])
+    );
+    assert_eq!(rig.conns[0].actions().last(), Some(&Action::Ready));
+}
+
+#[test]
+fn a_slow_game_stops_reading_keeps_its_edge_and_still_reports() {
+    let mut rig = Rig::playing(0);
+    rig.playing = false;
+    while rig.session.wants_bytes() {
+        rig.turn(0, &[(0, &[0; 1000])], &[]);
+    }
+    rig.wait(3000);
+    rig.playing = true;
+    rig.settle();
+    rig.live(0, 10);
+    assert_eq!(rig.conns.len(), 1);
+    assert!(rig.conns[0].reported_turns().starts_with(&[0, 10, 20]));
+}
+
+#[test]
+fn no_bytes_from_an_edge_cause_a_panic_or_a_wrong_turn() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..2000 {
+        let (mut rig, mut wire) = (Rig::playing(2), Vec::new());
+        for seq in 0..4 {
+            let number = rig.close(&[(seq, b"order")], &[Event::Joined { seat: SEAT }]);
+            frame::put(&mut wire, &ServerMessage::Turn(&rig.log[number]));
+        }
+        for _ in 0..rng.usize(1..4) {
+            let at = rng.usize(..wire.len());
+            wire[at] = if rng.bool() { rng.u8(..12) } else { rng.u8(..) };
+        }
+        rig.feed(0, &wire);
+        assert_eq!(rig.world, Some(rig.world_after(rig.played.len() - 1)));
+    }
+}
