@@ -1,0 +1,87 @@
+//! True time, what is due to happen in it, and the one source of chance.
+
+use crate::fault::{Planned, Undo};
+use crate::machine::Chore;
+use crate::matchmaker::Errand;
+use crate::net::Socket;
+use fastrand::Rng;
+use ironfield_protocol::Time;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+use std::time::Duration;
+
+pub enum Event {
+    /// The oldest packet on its way to this socket is due.
+    Arrival(Socket),
+    /// For the process that a machine runs, unless it has been restarted since.
+    Chore {
+        machine: usize,
+        start: u32,
+        chore: Chore,
+    },
+    Bot(usize),
+    Matchmaker(usize, Errand),
+    /// The rounds: trunks are redialled and timed out, and the operator looks at the cell.
+    Rounds,
+    Fault(Planned),
+    Undo(Undo),
+    Heal,
+}
+
+pub struct Agenda {
+    pub now: Time,
+    pub rng: Rng,
+    /// When, in what order among equals, and where in `events`.
+    due: BinaryHeap<Reverse<(Time, u32, u32)>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<u32>,
+    pub planned: u32,
+}
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+impl Agenda {
+    pub fn new(seed: u64) -> Agenda {
+        let (due, events, vacant) = Default::default();
+        Agenda { now: Time::ZERO, rng: Rng::with_seed(seed), due, events, vacant, planned: 0 }
+    }
+
+    pub fn at(&mut self, time: Time, event: Event) {
+        let slot = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() as u32 - 1
+        });
+        self.events[slot as usize] = Some(event);
+        self.planned += 1;
+        self.due.push(Reverse((time.max(self.now), self.planned, slot)));
+    }
+
+    pub fn after(&mut self, wait: Duration, event: Event) {
+        self.at(self.now + wait, event);
+    }
+
+    /// Moves time on to the next event.
+    pub fn advance(&mut self) -> Option<Event> {
+        let Reverse((time, _, slot)) = self.due.pop()?;
+        self.now = time;
+        self.vacant.push(slot);
+        self.events[slot as usize].take()
+    }
+
+    pub fn one_in(&mut self, chances: u32) -> bool {
+        self.rng.u32(..chances) == 0
+    }
+
+    /// Some time in this range of milliseconds.
+    pub fn some_ms(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_micros(self.rng.u64(range.start * 1000..range.end * 1000))
+    }
+
+    /// From `typical` to half as long again.
+    pub fn about(&mut self, typical: Duration) -> Duration {
+        typical + Duration::from_nanos(self.rng.u64(..=typical.as_nanos() as u64 / 2))
+    }
+}

@@ -1,0 +1,273 @@
+//! The faults, and how each is undone.
+//!
+//! One rule limits them, because no system of three replicas could survive breaking it: a disk is
+//! damaged only while no other is still being made good.
+
+use crate::agenda::{Event, ms};
+use crate::disk::Damage;
+use crate::edge::{self, UNIX_S};
+use crate::host::{Caller, HostChore};
+use crate::machine::node;
+use crate::net::{OUTSIDE, Presence};
+use crate::sim::{Sim, World};
+use ironfield_replica::Call;
+use std::time::Duration;
+
+/// How long a host that is asked to leave has before it is stopped.
+const DRAIN_TIME: Duration = ms(1500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill,
+    PowerLoss,
+    Freeze,
+    Isolate,
+    /// Clients still reach it.
+    IsolateFromServers,
+    /// It hears others, and is not heard.
+    Mute,
+    Deafen,
+    /// Only its way to one other machine is cut.
+    CutOneLink,
+    /// It and about half the machines lose touch with the rest.
+    Split,
+    /// It loses power, and returns with this damage.
+    Damage(Damage),
+    SlowDisk,
+    DiskFull,
+    ClockJump,
+    /// It is asked to leave, is stopped, and returns: a step of a rolling upgrade.
+    Drain,
+    /// It loses power and never returns.
+    Destroy,
+    PowerCutOfAll,
+    ArchiveDown,
+    /// Connections all over the cell stall or break.
+    PacketLoss,
+    /// P19's experiment. Of the target's group, C is cut off while A and B save turns. Then A
+    /// stops, B returns with this damage, and C is let back in.
+    Ambush(Damage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Machine(usize),
+    /// Of this match's group, 0 is the leader.
+    Replica {
+        room: usize,
+        rank: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Planned {
+    pub at: Duration,
+    pub lasts: Duration,
+    pub target: Target,
+    pub fault: Fault,
+}
+
+#[derive(Debug)]
+pub enum Undo {
+    Start(usize),
+    Thaw(usize),
+    Mend(Vec<(usize, usize)>),
+    Disk(usize),
+    Archive,
+    /// The second half of a drain.
+    Stop(usize),
+    Disturb {
+        left: u32,
+    },
+}
+
+impl Fault {
+    fn name(self) -> &'static str {
+        match self {
+            Fault::Kill => "faults: kill",
+            Fault::PowerLoss => "faults: power loss",
+            Fault::Freeze => "faults: freeze",
+            Fault::Isolate | Fault::IsolateFromServers | Fault::Split => "faults: partition",
+            Fault::Mute | Fault::Deafen | Fault::CutOneLink => "faults: one-way partition",
+            Fault::Damage(Damage::Wipe) => "faults: wipe",
+            Fault::Damage(Damage::Rollback) => "faults: rollback",
+            Fault::Damage(Damage::Corruption) => "faults: corruption",
+            Fault::SlowDisk | Fault::DiskFull => "faults: slow or full disk",
+            Fault::ClockJump => "faults: clock jump",
+            Fault::Drain => "faults: drain",
+            Fault::Destroy => "faults: machine destroyed",
+            Fault::PowerCutOfAll => "faults: power cut of all",
+            Fault::ArchiveDown => "faults: archive down",
+            Fault::PacketLoss => "faults: packet loss",
+            Fault::Ambush(_) => "faults: P19's experiment",
+        }
+    }
+}
+
+impl Sim<'_> {
+    fn replicas(&self, target: Target) -> Vec<usize> {
+        let (first, group) = match target {
+            Target::Machine(machine) => (machine, None),
+            Target::Replica { room, .. } => (0, self.matchmakers[room].id.map(|id| id.group())),
+        };
+        let known = group.and_then(|group| self.world.operator.replicas(group));
+        let mut replicas = known.unwrap_or_else(|| vec![first]);
+        replicas.extend((0..3).filter(|host| !replicas.contains(host)).collect::<Vec<_>>());
+        replicas
+    }
+
+    pub fn inject(&mut self, Planned { fault, target, lasts, .. }: Planned) {
+        let replicas = self.replicas(target);
+        let at = replicas[if let Target::Replica { rank, .. } = target { rank } else { 0 }];
+        let harms_disk = matches!(fault, Fault::Damage(_) | Fault::Destroy);
+        if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
+            return;
+        }
+        tracing::warn!("{fault:?} on node {} for {lasts:?}", node(at));
+        self.world.oracle.tally.add(fault.name(), 1);
+        self.world.oracle.pace.disturbed(self.world.agenda.now, fault == Fault::Drain);
+        self.world.operator.disturbed_at = self.world.agenda.now;
+        if let Fault::Ambush(damage) = fault {
+            return self.ambush(damage, &replicas, lasts);
+        }
+        let undo = self.strike(fault, at, lasts);
+        undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
+    }
+
+    fn undo_after(&mut self, wait: Duration, undo: Undo) {
+        let World { agenda, .. } = &mut self.world;
+        agenda.at((agenda.now + wait).min(self.heal_at), Event::Undo(undo));
+    }
+
+    fn strike(&mut self, fault: Fault, at: usize, lasts: Duration) -> Vec<Undo> {
+        let (machine, world) = (&mut self.machines[at], &mut self.world);
+        match fault {
+            Fault::Kill | Fault::PowerLoss | Fault::Damage(_) | Fault::Destroy => {
+                let loud = fault == Fault::Kill && !machine.gone;
+                machine.stop(if loud { Presence::Empty } else { Presence::Off }, world);
+                if let Fault::Damage(damage) = fault {
+                    machine.disk.suffer(damage, &mut world.agenda.rng);
+                }
+                machine.gone |= fault == Fault::Destroy;
+                vec![Undo::Start(at)]
+            }
+            Fault::PowerCutOfAll => {
+                self.machines.iter_mut().for_each(|machine| machine.stop(Presence::Off, world));
+                for machine in 0..self.machines.len() {
+                    let wait = lasts + self.world.agenda.some_ms(0..2000);
+                    self.undo_after(wait, Undo::Start(machine));
+                }
+                Vec::new()
+            }
+            Fault::Freeze => {
+                machine.freeze(world);
+                vec![Undo::Thaw(at)]
+            }
+            Fault::SlowDisk | Fault::DiskFull => {
+                self.set_disk(at, fault == Fault::SlowDisk, fault == Fault::DiskFull);
+                vec![Undo::Disk(at)]
+            }
+            Fault::ClockJump => {
+                let unix_s = if world.agenda.one_in(2) { UNIX_S + 3600 } else { UNIX_S - 3600 };
+                machine.edge.iter_mut().for_each(|edge| edge.core.set_unix_s(unix_s));
+                Vec::new()
+            }
+            Fault::Drain => {
+                let others = world.scenario.edges.iter().filter(|&&other| other != at);
+                let others: Vec<_> = others.copied().map(edge::address).collect();
+                machine.edge.iter_mut().for_each(|edge| edge.core.drain(others.clone()));
+                self.tell(at, Call::Drain(true));
+                self.undo_after(DRAIN_TIME, Undo::Stop(at));
+                self.undo_after(DRAIN_TIME + lasts, Undo::Start(at));
+                Vec::new()
+            }
+            Fault::ArchiveDown => {
+                world.archive_down = true;
+                vec![Undo::Archive]
+            }
+            Fault::PacketLoss => {
+                self.undo(Undo::Disturb { left: lasts.as_millis() as u32 / 50 });
+                Vec::new()
+            }
+            _ => {
+                let links = self.links(fault, at);
+                self.world.net.cut(&links);
+                vec![Undo::Mend(links)]
+            }
+        }
+    }
+
+    /// The links that a partition cuts, each in one direction.
+    fn links(&mut self, fault: Fault, at: usize) -> Vec<(usize, usize)> {
+        let rng = &mut self.world.agenda.rng;
+        let servers = (0..self.machines.len()).filter(|&other| other != at);
+        let (mut near, mut far): (Vec<_>, Vec<_>) =
+            servers.partition(|_| fault == Fault::Split && rng.bool());
+        near.push(at);
+        match fault {
+            Fault::CutOneLink => far = rng.choice(far).into_iter().collect(),
+            Fault::Isolate | Fault::Mute | Fault::Deafen => far.push(OUTSIDE),
+            _ => {}
+        }
+        let out = near.iter().flat_map(|&from| far.iter().map(move |&to| (from, to)));
+        let back = out.clone().map(|(from, to)| (to, from));
+        match fault {
+            Fault::Mute | Fault::CutOneLink => out.collect(),
+            Fault::Deafen => back.collect(),
+            _ => out.chain(back).collect(),
+        }
+    }
+
+    fn ambush(&mut self, damage: Damage, replicas: &[usize], lasts: Duration) {
+        let (a, b, c) = (replicas[0], replicas[1], replicas[2]);
+        let (head_start, at) = (self.world.agenda.some_ms(500..3000), Duration::ZERO);
+        for (wait, lasts, machine, fault) in [
+            (Duration::ZERO, head_start + ms(100), c, Fault::IsolateFromServers),
+            (head_start, lasts + ms(2000), a, Fault::PowerLoss),
+            (head_start, ms(50), b, Fault::Damage(damage)),
+        ] {
+            let planned = Planned { at, lasts, target: Target::Machine(machine), fault };
+            if self.world.agenda.now + wait < self.heal_at {
+                self.world.agenda.after(wait, Event::Fault(planned));
+            }
+        }
+    }
+
+    fn set_disk(&mut self, at: usize, slow: bool, full: bool) {
+        let machine = &mut self.machines[at];
+        (machine.disk.slow, machine.disk.full) = (slow, full);
+        if let Some(host) = &machine.host {
+            host.later(ms(10), HostChore::DiskChanged, &mut self.world);
+        }
+    }
+
+    /// An operator's call to one host, if it is up.
+    pub fn tell(&mut self, at: usize, call: Call) {
+        if let Some(host) = &self.machines[at].host {
+            let caller = Caller::Operator { asked_at: self.world.agenda.now };
+            host.later(Duration::ZERO, HostChore::Call(caller, call), &mut self.world);
+        }
+    }
+
+    pub fn undo(&mut self, undo: Undo) {
+        tracing::warn!("{undo:?}");
+        let world = &mut self.world;
+        world.operator.disturbed_at = world.agenda.now;
+        world.oracle.pace.undone(world.agenda.now);
+        match undo {
+            Undo::Start(at) => self.machines[at].start(world),
+            Undo::Stop(at) if self.machines[at].is_up() => {
+                self.machines[at].stop(Presence::Empty, world)
+            }
+            Undo::Thaw(at) => self.machines[at].thaw(world),
+            Undo::Mend(links) => world.net.mend(&links, &mut world.agenda),
+            Undo::Disk(at) => self.set_disk(at, false, false),
+            Undo::Archive => world.archive_down = false,
+            Undo::Disturb { left } if left > 0 && world.agenda.now < self.heal_at => {
+                world.net.disturb(&mut world.agenda);
+                self.undo_after(ms(50), Undo::Disturb { left: left - 1 });
+            }
+            Undo::Disturb { .. } | Undo::Stop(_) => {}
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! Drives one real [`Host`], as its thread, its log writer and its job pool would.
+
+use crate::agenda::{Event, ms};
+use crate::disk::Disk;
+use crate::machine::{Chore, Process, machine_of, node};
+use crate::matchmaker::Errand;
+use crate::net::{Owner, Packet, Socket};
+use crate::sim::World;
+use bytes::Bytes;
+use ironfield_protocol::{Time, frame};
+use ironfield_replica::{
+    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Member,
+    Recording, Refusal, Reply, Stats,
+};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const SLOW_SYNC: Duration = ms(500);
+
+/// Who is waiting for a reply.
+#[derive(Clone, Copy)]
+pub enum Caller {
+    Matchmaker { room: usize, attempt: u32 },
+    Operator { asked_at: Time },
+}
+
+pub enum HostChore {
+    Synced(BatchNumber),
+    /// The oldest job that writes is done.
+    Wrote,
+    Finish(Job),
+    Call(Caller, Call),
+    DiskChanged,
+    Scrub,
+}
+
+pub struct HostDriver {
+    process: Process,
+    core: Host,
+    /// The connections that this host dialled, to each machine on each lane.
+    peers: Vec<[Option<Socket>; 2]>,
+    wake_at: Time,
+    syncing: bool,
+    writes: VecDeque<Job>,
+    callers: BTreeMap<CallId, Caller>,
+    calls: u64,
+}
+
+impl HostDriver {
+    pub fn start(process: Process, disk: &mut Disk, world: &mut World) -> HostDriver {
+        let (id, seed) = (node(process.machine), world.agenda.rng.u64(..));
+        let config = Config { id, seed, ..world.scenario.config.clone() };
+        let now = process.now(world);
+        let mut core = Host::new(config, disk.restore(), now);
+        let hosts = 0..world.scenario.hosts;
+        let member = |at| Member { id: node(at), machine: format!("m{at}"), zone: String::new() };
+        core.handle(now, Input::Roster(hosts.clone().map(member).collect()));
+        let (peers, writes, callers) =
+            (vec![[None; 2]; hosts.len()], VecDeque::new(), BTreeMap::new());
+        let (wake_at, syncing) = (Time::NEVER, false);
+        let host = HostDriver { process, core, peers, wake_at, syncing, writes, callers, calls: 0 };
+        host.later(Duration::ZERO, HostChore::DiskChanged, world);
+        host.later(world.agenda.some_ms(0..6000), HostChore::Scrub, world);
+        host
+    }
+
+    pub fn later(&self, wait: Duration, chore: HostChore, world: &mut World) {
+        self.process.later(wait, Chore::Host(Box::new(chore)), world);
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.core.stats()
+    }
+
+    pub fn crash(mut self, power_lost: bool, disk: &mut Disk, world: &mut World) {
+        world.oracle.count(self.stats());
+        let World { agenda, oracle, .. } = world;
+        disk.crash(power_lost, &mut agenda.rng, |batch| oracle.disks.synced(batch));
+        if let Some(job) = self.writes.pop_front().filter(|_| !disk.full && agenda.one_in(2)) {
+            self.perform(job, disk, world);
+        }
+    }
+
+    pub fn redial(&mut self, world: &mut World) {
+        let me = self.process.machine;
+        for (peer, sockets) in self.peers.iter_mut().enumerate() {
+            for (socket, lane) in sockets.iter_mut().zip([Lane::Live, Lane::Bulk]) {
+                if socket.is_none() && peer != me && world.net.reaches(me, peer) {
+                    let delay = world.scenario.trunk_delay * (1 + 3 * lane as u32);
+                    let (from, to) = (Owner::Peer(me, lane), Owner::Peer(peer, lane));
+                    *socket = Some(world.net.dial(from, to, delay, &mut world.agenda));
+                }
+            }
+        }
+    }
+
+    pub fn on_packet(
+        &mut self,
+        socket: Socket,
+        packet: Packet,
+        disk: &mut Disk,
+        world: &mut World,
+    ) {
+        let (now, edge) = (self.process.now(world), EdgeId(socket.0 as u64));
+        match (world.net.owner(socket.far()), packet) {
+            (Owner::Peer(peer, _), Packet::Bytes(bytes)) => {
+                for frame in frames(&bytes) {
+                    self.core.handle(now, Input::Peer { from: node(peer), frame });
+                }
+            }
+            (Owner::Peer(peer, lane), Packet::Closed) if socket.is_dialler() => {
+                self.peers[peer][lane as usize] = None;
+            }
+            (Owner::Peer(peer, Lane::Live), Packet::Closed) => {
+                self.core.handle(now, Input::PeerClosed(node(peer)));
+            }
+            (Owner::Peer(..), _) => return,
+            (_, Packet::Opened) => self.core.handle(now, Input::EdgeOpened(edge)),
+            (_, Packet::Closed) => self.core.handle(now, Input::EdgeClosed(edge)),
+            (_, Packet::Bytes(bytes)) => {
+                frames(&bytes)
+                    .for_each(|frame| self.core.handle(now, Input::Edge { from: edge, frame }));
+            }
+        }
+        self.pass(disk, world);
+    }
+
+    pub fn on_chore(&mut self, chore: HostChore, disk: &mut Disk, world: &mut World) {
+        let now = self.process.now(world);
+        match chore {
+            HostChore::Synced(_) | HostChore::Wrote if disk.full => {
+                return self.later(ms(100), chore, world);
+            }
+            HostChore::Synced(batch) => {
+                self.syncing = false;
+                disk.sync(batch, |batch| world.oracle.disks.synced(batch));
+                self.core.handle(now, Input::Logged(batch));
+            }
+            HostChore::Wrote => {
+                let job = self.writes.pop_front().expect("one chore for each write");
+                if !self.writes.is_empty() {
+                    self.later(disk_time(disk, world), HostChore::Wrote, world);
+                }
+                return self.on_chore(HostChore::Finish(job), disk, world);
+            }
+            HostChore::Finish(job) => {
+                if let Some(done) = self.perform(job, disk, world) {
+                    self.core.handle(now, Input::Done(done));
+                }
+            }
+            HostChore::Call(caller, call) => {
+                self.calls += 1;
+                self.callers.insert(CallId(self.calls), caller);
+                self.core.handle(now, Input::Call(CallId(self.calls), call));
+            }
+            HostChore::DiskChanged => self.core.handle(now, Input::DiskFailing(disk.full)),
+            HostChore::Scrub => {
+                disk.damaged_segments()
+                    .for_each(|id| self.core.handle(now, Input::SegmentDamaged(id)));
+                self.later(ms(6000), HostChore::Scrub, world);
+            }
+        }
+        self.pass(disk, world);
+    }
+
+    pub fn wake(&mut self, disk: &mut Disk, world: &mut World) {
+        if world.agenda.now >= self.wake_at {
+            self.wake_at = Time::NEVER;
+            self.pass(disk, world);
+        }
+    }
+
+    /// The end of a pass of the driver's loop.
+    fn pass(&mut self, disk: &mut Disk, world: &mut World) {
+        let now = self.process.now(world);
+        self.core.tick(now);
+        while let Some(effect) = self.core.poll() {
+            self.carry_out(effect, disk, world);
+        }
+        if let Some(batch) = disk.newest_unsynced().filter(|_| !self.syncing) {
+            self.syncing = true;
+            self.later(disk_time(disk, world), HostChore::Synced(batch), world);
+        }
+        // A poll's timeout is in whole milliseconds, and now and then the core is busy elsewhere.
+        let due = world.agenda.now + (self.core.next_deadline() - now);
+        if due + ms(1) < self.wake_at {
+            let late_ms = if world.agenda.one_in(100) { 12 } else { 1 };
+            self.wake_at = due + world.agenda.some_ms(0..late_ms);
+            self.process.later(self.wake_at - world.agenda.now, Chore::WakeHost, world);
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect, disk: &mut Disk, world: &mut World) {
+        match effect {
+            Effect::ToPeer { to, lane, frames } => {
+                if let Some(socket) = self.peers[machine_of(to)][lane as usize] {
+                    world.net.send(socket, frames, &mut world.agenda);
+                }
+            }
+            Effect::ToEdge { to, frames } => {
+                world.net.send(Socket(to.0 as usize), frames, &mut world.agenda);
+            }
+            Effect::CloseEdge(_) => world.oracle.fail("protocol", "a host refused an edge's frame"),
+            Effect::Log { batch, bytes } => {
+                let bytes = Bytes::from(bytes);
+                world.oracle.disks.written(world.agenda.now, self.process.machine, bytes.clone());
+                disk.append(batch, bytes);
+            }
+            Effect::Trim { before } => disk.trim(before, &mut world.agenda.rng),
+            Effect::Job(
+                job @ (Job::WriteSegment { .. }
+                | Job::InstallSegment { .. }
+                | Job::DeleteSegment(_)),
+            ) => {
+                if self.writes.is_empty() {
+                    self.later(disk_time(disk, world), HostChore::Wrote, world);
+                }
+                self.writes.push_back(job);
+            }
+            Effect::Job(job) => {
+                self.later(world.agenda.some_ms(0..30), HostChore::Finish(job), world)
+            }
+            Effect::Reply(id, reply) => self.reply(id, reply, world),
+        }
+    }
+
+    fn reply(&mut self, id: CallId, reply: Result<Reply, Refusal>, world: &mut World) {
+        let machine = self.process.machine;
+        match (self.callers.remove(&id), reply) {
+            (Some(Caller::Matchmaker { room, attempt }), reply) => {
+                let errand = Errand::Reply { attempt, reply: Box::new(reply) };
+                world.agenda.after(ms(1), Event::Matchmaker(room, errand));
+            }
+            (Some(Caller::Operator { asked_at }), Ok(Reply::Overview(overview))) => {
+                world.operator.on_overview(machine, asked_at, overview);
+            }
+            (Some(Caller::Operator { .. }), _) => {}
+            (None, _) => world.oracle.fail("protocol", "a call was answered twice"),
+        }
+    }
+
+    fn perform(&self, job: Job, disk: &mut Disk, world: &mut World) -> Option<Done> {
+        Some(match job {
+            Job::WriteSegment { id, blocks } => {
+                disk.write_segment(id, blocks);
+                Done::SegmentWritten(id)
+            }
+            Job::Read { token, room, segments, .. } => {
+                Done::Read { token, blocks: disk.read(room, &segments) }
+            }
+            Job::ExportSegment { id, to } => {
+                Done::SegmentExported { id, to, file: disk.export(id) }
+            }
+            Job::InstallSegment { id, file } => {
+                Done::SegmentInstalled { id, ok: disk.install(id, &file) }
+            }
+            Job::DeleteSegment(id) => {
+                disk.delete_segment(id);
+                return None;
+            }
+            Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
+                token,
+                ok: ironfield_room::check_snapshot(&header, &packed),
+            },
+            Job::Archive(recording) => {
+                let room = recording.status.id;
+                let replay = read_replay(&recording, disk).filter(|_| !world.archive_down);
+                let ok = replay.is_some();
+                replay.into_iter().for_each(|turns| world.oracle.on_archived(room, &turns));
+                Done::Archived { room, ok }
+            }
+        })
+    }
+}
+
+/// An ended match's framed turns, unless a segment is damaged.
+pub fn read_replay(recording: &Recording, disk: &Disk) -> Option<Vec<u8>> {
+    let blocks = disk.read(recording.status.id, &recording.segments).ok()?;
+    let parts = blocks.iter().map(|block| &block.turns[..]).chain([&recording.tail[..]]);
+    Some(parts.collect::<Vec<_>>().concat())
+}
+
+fn disk_time(disk: &Disk, world: &mut World) -> Duration {
+    if disk.slow { SLOW_SYNC } else { world.agenda.about(world.scenario.sync_time) }
+}
+
+pub fn frames(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    frame::each(bytes).map(|frame| frame.expect("a core writes whole frames"))
+}

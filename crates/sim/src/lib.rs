@@ -1,0 +1,49 @@
+//! A whole cell in one thread: the real hosts, edges, SDK and game, on a simulated network, disks
+//! and clocks. A seed picks the cluster, the matches, the cheats and the faults, and the same seed
+//! always plays out the same way.
+//!
+//! Faults are injected for a while and then all undone, after which every match must go on, end
+//! and reach the archive. Throughout, the `oracle` checks the promises from the outside: it sees
+//! what clients send and get, and the bytes that disks hold, and never looks inside a core.
+//!
+//! Not simulated: sockets, TLS, HTTP, the registry, and the store's file formats.
+
+mod agenda;
+mod bot;
+mod disk;
+mod edge;
+mod fault;
+mod host;
+mod machine;
+mod matchmaker;
+mod net;
+mod operator;
+mod oracle;
+mod scenario;
+mod sim;
+mod tally;
+
+pub use bot::Conduct;
+pub use disk::Damage;
+pub use fault::{Fault, Planned, Target};
+pub use oracle::Violation;
+pub use scenario::{MatchPlan, Scenario, Weather};
+pub use tally::Tally;
+
+use std::panic::{self, AssertUnwindSafe};
+
+/// Plays a scenario out. A panic anywhere is a violation like any other.
+pub fn run(scenario: &Scenario) -> Result<Tally, Violation> {
+    panic::catch_unwind(AssertUnwindSafe(|| sim::Sim::new(scenario).run())).unwrap_or_else(
+        |cause| {
+            let text = cause.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(cause.downcast_ref::<&str>().copied()).unwrap_or_default();
+            Err(Violation { promise: "panic", what: text.to_owned() })
+        },
+    )
+}
+
+/// The command that plays this seed again and tells its story.
+pub fn repeat_command(seed: u64) -> String {
+    format!("cargo run --profile sim -p ironfield-sim -- --first {seed} --count 1 --verbose")
+}

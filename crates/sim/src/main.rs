@@ -1,0 +1,67 @@
+//! Runs a range of seeds on every core, and prints the failures and what the seeds exercised.
+
+use clap::Parser;
+use ironfield_sim::{Scenario, Tally, repeat_command, run};
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+#[derive(Parser)]
+#[command(about = "Checks Ironfield's promises under seeded, simulated faults")]
+struct Args {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// How many seeds.
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// Stop after this many have failed.
+    #[arg(long, default_value_t = 20)]
+    failures_max: u64,
+    /// The default is one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Print the scenario, and then what happens. Meant for one seed.
+    #[arg(long)]
+    verbose: bool,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if args.verbose {
+        let log = tracing_subscriber::fmt().without_time().with_target(false);
+        log.with_max_level(tracing::Level::DEBUG).init();
+    }
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let (taken, failed, total) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::default());
+    let began = Instant::now();
+    std::thread::scope(|threads| {
+        for _ in 0..args.threads.unwrap_or(cores) {
+            threads.spawn(|| work(&args, &taken, &failed, &total));
+        }
+    });
+    let (total, failed) = (total.into_inner().expect("no worker panics"), failed.into_inner());
+    print!("{total}");
+    println!("{} passed and {failed} failed in {:.0?}", total.get("seeds"), began.elapsed());
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>) {
+    loop {
+        let offset = taken.fetch_add(1, Relaxed);
+        if offset >= args.count || failed.load(Relaxed) >= args.failures_max {
+            return;
+        }
+        let scenario = Scenario::from_seed(args.first.wrapping_add(offset));
+        tracing::info!("{scenario:?}");
+        match run(&scenario) {
+            Ok(tally) => total.lock().expect("no worker panics").merge(&tally),
+            Err(violation) => {
+                failed.fetch_add(1, Relaxed);
+                let seed = scenario.seed;
+                println!("seed {seed}: {violation}\n    {}", repeat_command(seed));
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Checks the promises, from what clients send and get and from the bytes on disks.
+//!
+//! It keeps its own history and shares no logic with the server, so that one mistake cannot be
+//! made in both. P19 has no check of its own: a stale replica that takes part loses or changes a
+//! turn, which P2 and P18 catch.
+
+mod book;
+mod disks;
+mod flags;
+mod pace;
+mod snapshots;
+mod witness;
+
+pub use witness::Witness;
+
+use crate::bot::Conduct;
+use crate::host::frames;
+use crate::scenario::Weather;
+use crate::tally::Tally;
+use book::Book;
+use disks::Disks;
+use ironfield_protocol::{MatchId, MatchSpec, Seat, Time};
+use ironfield_replica::Stats;
+use pace::Pace;
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// As numbered in `audit/PROMISES.md`, or a word for what is not among those.
+    pub promise: &'static str,
+    pub what: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.promise, self.what)
+    }
+}
+
+type Verdict = Result<(), Violation>;
+
+fn require<T: Into<String>>(promise: &'static str, holds: bool, or: impl FnOnce() -> T) -> Verdict {
+    if holds { Ok(()) } else { Err(Violation { promise, what: or().into() }) }
+}
+
+pub struct Oracle {
+    pub now: Time,
+    /// One for each match of the scenario.
+    pub books: Vec<Book>,
+    pub disks: Disks,
+    pub pace: Pace,
+    pub tally: Tally,
+    witnesses: u32,
+    first_violation: Option<Violation>,
+}
+
+impl Oracle {
+    pub fn new(weather: Weather) -> Oracle {
+        Oracle {
+            now: Time::ZERO,
+            books: Vec::new(),
+            disks: Disks::default(),
+            pace: Pace::new(weather),
+            tally: Tally::default(),
+            witnesses: 0,
+            first_violation: None,
+        }
+    }
+
+    pub fn open_book(&mut self, spec: &MatchSpec, recorded: &[Vec<u8>]) {
+        self.books.push(Book::new(spec, recorded));
+    }
+
+    /// Follows one session, from its start.
+    pub fn witness(&mut self, room: usize, seat: Option<Seat>, conduct: Conduct) -> Witness {
+        self.witnesses += 1;
+        Witness::new(self.witnesses, room, seat, conduct)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.first_violation.is_some()
+    }
+
+    fn judge(&mut self, verdict: Verdict) {
+        if let (Err(Violation { promise, what }), None) = (verdict, &self.first_violation) {
+            let what = format!("{what} (at {} ms)", (self.now - Time::ZERO).as_millis());
+            self.first_violation = Some(Violation { promise, what });
+        }
+    }
+
+    pub fn fail(&mut self, promise: &'static str, what: impl Into<String>) {
+        self.expect(promise, false, || what);
+    }
+
+    pub fn expect<T: Into<String>>(
+        &mut self,
+        promise: &'static str,
+        holds: bool,
+        or: impl FnOnce() -> T,
+    ) {
+        self.judge(require(promise, holds, or));
+    }
+
+    /// A replay must have every turn that anyone has received, and end with the last (P18).
+    pub fn on_replay(&mut self, room: usize, turns: &[u8]) {
+        let book = &mut self.books[room];
+        let turns: Vec<_> = frames(turns).collect();
+        let read = turns.iter().enumerate().try_for_each(|(at, turn)| {
+            require("P18", book.read(turn, &self.disks)? as usize == at, || "a replay has a gap")
+        });
+        let whole = book.is_complete() && turns.len() == book.turns() as usize;
+        let short = || format!("a replay of match {room} has only {} turns", turns.len());
+        self.judge(read.and(require("P18", whole, short)));
+        self.tally.add("replays checked", 1);
+    }
+
+    pub fn on_archived(&mut self, id: MatchId, turns: &[u8]) {
+        if let Some(room) = self.books.iter().position(|book| book.id == Some(id)) {
+            self.on_replay(room, turns);
+            self.books[room].archived = true;
+        }
+    }
+
+    /// What a host did, when its process ends.
+    pub fn count(&mut self, stats: Stats) {
+        self.expect("protocol", stats.frames_malformed == 0, || "a host got a malformed frame");
+        self.tally.add("elections", stats.elections);
+        self.tally.add("handovers", stats.handovers);
+        self.tally.add("replicas replaced", stats.replicas_replaced);
+        self.tally.add("segments repaired", stats.segments_repaired);
+        self.tally.add("uploads rejected", stats.snapshots_rejected);
+    }
+
+    /// Makes the checks that need a match's whole history.
+    pub fn verdict(mut self) -> Result<Tally, Violation> {
+        if let Some(violation) = self.first_violation {
+            return Err(violation);
+        }
+        for book in &self.books {
+            self.tally.add("turns", book.turns().into());
+            book.check_delay()?;
+            flags::check(book, &mut self.tally)?;
+            snapshots::check(book, &mut self.tally)?;
+        }
+        Ok(self.tally)
+    }
+}

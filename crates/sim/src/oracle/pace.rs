@@ -1,0 +1,55 @@
+//! How long a steady player may wait for a turn (P8, P10, P11). Only calm runs are held to it.
+
+use super::{Verdict, require};
+use crate::agenda::ms;
+use crate::scenario::Weather;
+use crate::tally::Tally;
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// Each beyond one period.
+const QUIET: Duration = ms(250);
+const HANDOVER: Duration = ms(200);
+const FAILOVER: Duration = ms(2000);
+
+pub struct Pace {
+    weather: Weather,
+    /// When a machine failed or returned, and whether that was part of a drain.
+    upsets: Vec<(Time, bool)>,
+}
+
+impl Pace {
+    pub fn new(weather: Weather) -> Pace {
+        Pace { weather, upsets: Vec::new() }
+    }
+
+    pub fn disturbed(&mut self, at: Time, planned: bool) {
+        self.upsets.push((at, planned));
+    }
+
+    pub fn undone(&mut self, at: Time) {
+        self.disturbed(at, self.upsets.last().is_some_and(|&(_, planned)| planned));
+    }
+
+    pub(super) fn check(
+        &self,
+        from: Time,
+        to: Time,
+        period: Duration,
+        tally: &mut Tally,
+    ) -> Verdict {
+        let late = (to - from).saturating_sub(period);
+        if self.weather == Weather::Storm || late <= ms(50) {
+            return Ok(());
+        }
+        let near = || self.upsets.iter().filter(|&&(at, _)| at < to && from < at + FAILOVER);
+        let (promise, limit, peak) = match near().filter(|(_, planned)| !planned).count() as u32 {
+            0 if near().count() > 0 => ("drain", HANDOVER, "ms late at most, in a drain"),
+            0 => ("P10", QUIET, "ms late at most, with no fault"),
+            1 => ("P8", FAILOVER, "ms late at most, in a failover"),
+            upsets => ("P8", FAILOVER * upsets, "ms late at most, in a failover and a return"),
+        };
+        tally.peak(peak, late.as_millis() as u64);
+        require(promise, late <= limit, || format!("a steady player's turn was {late:?} late"))
+    }
+}

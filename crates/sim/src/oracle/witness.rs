@@ -1,0 +1,187 @@
+//! Follows one session: all that it sends, receives and computes goes past the oracle here.
+
+use super::book::Report;
+use super::{Oracle, Verdict, require, snapshots};
+use crate::bot::Conduct;
+use ironfield_client::{Failure, Notice, SavedTurn, Trace};
+use ironfield_protocol::client::{Farewell, SnapshotClaim};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{InputSeq, Seat, StateHash, Time, TurnNumber};
+use std::fmt;
+
+pub struct Witness {
+    session: u32,
+    pub room: usize,
+    seat: Option<Seat>,
+    conduct: Conduct,
+    next_to_arrive: TurnNumber,
+    next_to_play: TurnNumber,
+    newest_seq: Option<InputSeq>,
+    /// When the turn with its newest acknowledged input closed.
+    acknowledged: Time,
+    /// When its last turn arrived, if it is level with its match and that was not paused.
+    last_arrival: Option<Time>,
+    level: bool,
+    /// It started from a forged snapshot. Whether that should have been served is P16's question.
+    misled: bool,
+    ending: bool,
+}
+
+impl fmt::Display for Witness {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Witness { session, room, seat, conduct, next_to_arrive, .. } = self;
+        write!(
+            f,
+            "session {session} (match {room}, {seat:?}, {conduct:?}, at turn {next_to_arrive})"
+        )
+    }
+}
+
+impl Witness {
+    pub(super) fn new(session: u32, room: usize, seat: Option<Seat>, conduct: Conduct) -> Witness {
+        Witness {
+            session,
+            room,
+            seat,
+            conduct,
+            next_to_arrive: 0,
+            next_to_play: 0,
+            newest_seq: None,
+            acknowledged: Time::ZERO,
+            last_arrival: None,
+            level: false,
+            misled: false,
+            ending: false,
+        }
+    }
+
+    /// Whether a player has had an input saved since `time`, or a spectator is level with the match.
+    pub fn is_lively(&self, time: Time, oracle: &Oracle) -> bool {
+        let book = &oracle.books[self.room];
+        let behind = book.spec.spectator_delay_turns + u32::from(book.spec.turn_hz);
+        match self.seat {
+            Some(_) => self.acknowledged > time,
+            None => self.level && self.next_to_play + behind >= book.turns(),
+        }
+    }
+
+    pub fn saw(&mut self, at: Time, trace: Trace, oracle: &mut Oracle) {
+        let verdict = self.check(at, trace, oracle);
+        self.judge(verdict, oracle);
+    }
+
+    fn judge(&self, mut verdict: Verdict, oracle: &mut Oracle) {
+        if let Err(violation) = &mut verdict {
+            violation.what = format!("{}; {self}", violation.what);
+        }
+        oracle.judge(verdict);
+    }
+
+    fn check(&mut self, at: Time, trace: Trace, oracle: &mut Oracle) -> Verdict {
+        let (book, session) = (&mut oracle.books[self.room], self.session);
+        match (trace, self.seat) {
+            (Trace::Turn { turn, repeat }, _) => return self.arrived(at, &turn, repeat, oracle),
+            (Trace::Sent { seq, payload }, Some(seat)) if Some(seq) > self.newest_seq => {
+                self.newest_seq = Some(seq);
+                book.sent.entry((seat, seq)).or_default().push((session, payload));
+            }
+            (Trace::Reported { turn, hash }, Some(seat)) => {
+                book.reports.push(Report { seat, turn, hash, session, after_seq: self.newest_seq });
+            }
+            (Trace::Snapshot { turn, digest, hash }, _) => {
+                snapshots::check_attested(book, turn, digest)?;
+                book.served.push((turn, digest));
+                book.watched.extend(self.seat.is_none().then_some((at, turn)));
+                self.misled = book.hash(turn) != hash;
+                self.next_to_arrive = turn + 1;
+            }
+            (Trace::Restarted, _) => {
+                (self.next_to_arrive, self.misled) = (0, false);
+                (self.level, self.last_arrival) = (false, None);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn arrived(
+        &mut self,
+        at: Time,
+        saved: &SavedTurn,
+        repeat: bool,
+        oracle: &mut Oracle,
+    ) -> Verdict {
+        let book = &mut oracle.books[self.room];
+        let n = book.read(saved.bytes(), &oracle.disks)?;
+        if repeat {
+            return Ok(());
+        }
+        require("P3", n == self.next_to_arrive, || format!("turn {n} arrived"))?;
+        self.next_to_arrive += 1;
+        if self.seat.is_none() {
+            book.watched.push((at, n));
+            return Ok(());
+        }
+        let mut paused = false;
+        for event in saved.turn().events() {
+            paused |= event == Event::Paused;
+            self.ending |= matches!(event, Event::Ending { .. });
+        }
+        let steady = self.conduct == Conduct::Honest && self.level && n >= book.fresh && !paused;
+        match std::mem::replace(&mut self.last_arrival, steady.then_some(at)) {
+            Some(before) => oracle.pace.check(before, at, book.spec.period(), &mut oracle.tally),
+            None => Ok(()),
+        }
+    }
+
+    pub fn heard(&mut self, notice: Notice, oracle: &mut Oracle) {
+        let book = &oracle.books[self.room];
+        let landed = |seq| {
+            let at = self.seat.and_then(|seat| book.landed.get(&(seat, seq)));
+            at.filter(|(_, session)| *session == self.session).map(|(turn, _)| *turn)
+        };
+        let verdict = match notice {
+            Notice::InputSaved { seq } => {
+                self.acknowledged = landed(seq).map_or(Time::ZERO, |turn| book.closed(turn));
+                require("P4", landed(seq).is_some(), || format!("saved input {seq} is in no turn"))
+            }
+            // Only what is sent as the match ends may be lost: nothing here is invalid.
+            Notice::InputLost { seq } => {
+                let fair = self.ending && landed(seq).is_none();
+                require("P7", fair, || format!("input {seq} was lost"))
+            }
+            Notice::CaughtUp => {
+                self.level = true;
+                Ok(())
+            }
+            Notice::Ended => {
+                let whole = book.is_complete() && self.next_to_play == book.turns();
+                require("P3", whole, || "a session ended before the last turn")
+            }
+            Notice::Failed(Failure::Dismissed(Farewell::NoSuchMatch)) if book.archived => Ok(()),
+            Notice::Failed(failure) => require("P3", false, || format!("gave up: {failure}")),
+            _ => Ok(()),
+        };
+        self.judge(verdict, oracle);
+    }
+
+    /// The game has made or loaded a world, whose next turn is this.
+    pub fn began(&mut self, next: TurnNumber) {
+        self.next_to_play = next;
+    }
+
+    pub fn played(&mut self, n: TurnNumber, hash: StateHash, oracle: &mut Oracle) {
+        let in_order = require("P3", n == self.next_to_play, || format!("turn {n} was played"));
+        self.next_to_play = n + 1;
+        let excused = self.misled || self.conduct == Conduct::Diverging;
+        let same = excused || oracle.books[self.room].hash(n) == Some(hash);
+        self.judge(
+            in_order.and(require("P14", same, || format!("wrong hash at turn {n}"))),
+            oracle,
+        );
+    }
+
+    pub fn vouched(&self, claim: SnapshotClaim, oracle: &mut Oracle) {
+        oracle.books[self.room].vouches.extend(self.seat.map(|seat| (seat, claim)));
+    }
+}

@@ -1,0 +1,213 @@
+//! What a seed stands for: a cluster, its matches and their players, and a list of faults.
+//!
+//! A seed picks the mix of faults as well as the faults, so that some runs hammer on one thing.
+//! Timers that are a minute long in production are seconds here, so that a short run seals
+//! segments, replaces hosts and lets go of archived matches.
+
+use crate::agenda::ms;
+use crate::bot::Conduct;
+use crate::disk::Damage;
+use crate::fault::{Fault, Planned, Target};
+use fastrand::Rng;
+use ironfield_protocol::{CellId, MatchSpec, NodeId};
+use ironfield_replica::Config;
+use std::time::Duration;
+
+/// By now the cell has formed, and its first matches are under way.
+const FIRST_FAULT: Duration = ms(5000);
+
+/// In a calm run, the time from one fault's undoing to the next fault.
+const CALM_BETWEEN: Duration = ms(5000);
+
+const ONE_MACHINE: [Fault; 13] = [
+    Fault::Kill,
+    Fault::PowerLoss,
+    Fault::Freeze,
+    Fault::Isolate,
+    Fault::IsolateFromServers,
+    Fault::Mute,
+    Fault::Damage(Damage::Wipe),
+    Fault::Damage(Damage::Rollback),
+    Fault::Damage(Damage::Corruption),
+    Fault::SlowDisk,
+    Fault::DiskFull,
+    Fault::ClockJump,
+    Fault::Drain,
+];
+
+const WIDER: [Fault; 10] = [
+    Fault::Deafen,
+    Fault::CutOneLink,
+    Fault::Split,
+    Fault::Destroy,
+    Fault::PowerCutOfAll,
+    Fault::ArchiveDown,
+    Fault::PacketLoss,
+    Fault::Ambush(Damage::Wipe),
+    Fault::Ambush(Damage::Rollback),
+    Fault::Ambush(Damage::Corruption),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// One machine fails at a time, so the promises about time are checked too.
+    Calm,
+    /// Faults overlap freely.
+    Storm,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub weather: Weather,
+    /// The first machines are hosts.
+    pub hosts: usize,
+    /// The machines with an edge. One that is not a host is a gateway.
+    pub edges: Vec<usize>,
+    pub config: Config,
+    pub trunk_delay: Duration,
+    pub sync_time: Duration,
+    pub matches: Vec<MatchPlan>,
+    pub faults: Vec<Planned>,
+    /// Whatever is still broken is mended now.
+    pub heal_at: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct MatchPlan {
+    pub spec: MatchSpec,
+    pub created_at: Duration,
+    /// It is created from a recorded log of this many turns.
+    pub recorded_turns: u32,
+    pub players: Vec<Conduct>,
+    /// When players begin to misbehave.
+    pub mischief_at: Duration,
+    pub spectators_at: Vec<Duration>,
+    pub pause_at: Option<Duration>,
+    /// If `None`, it is ended once it has shown that it outlived the faults.
+    pub end_at: Option<Duration>,
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+fn some_time(rng: &mut Rng, before: Duration) -> Duration {
+    ms(rng.u64(..before.as_millis() as u64))
+}
+
+impl Scenario {
+    pub fn from_seed(seed: u64) -> Scenario {
+        let rng = &mut Rng::with_seed(seed).fork();
+        let hosts = pick(rng, &[3, 3, 4, 4, 5]);
+        let mut edges: Vec<_> = (0..=hosts).collect();
+        rng.shuffle(&mut edges);
+        edges.truncate(rng.usize(2..=3));
+        let heal_at = FIRST_FAULT + ms(rng.u64(6000..22_000));
+        let mut scenario = Scenario {
+            seed,
+            weather: if rng.u32(..4) == 0 { Weather::Calm } else { Weather::Storm },
+            hosts,
+            edges,
+            config: Config {
+                rooms_per_group: pick(rng, &[1, 2, 100]),
+                replace_after: ms(pick(rng, &[2000, 4000, 60_000])),
+                seal_every: ms(pick(rng, &[700, 2000, 5000, 30_000])),
+                linger: ms(pick(rng, &[4000, 60_000])),
+                snapshot_cache_bytes: pick(rng, &[50_000, 1 << 20]),
+                periodic_uploads: rng.u32(..4) == 0,
+                ..Config::new(NodeId(1), CellId(0), 0)
+            },
+            trunk_delay: Duration::from_micros(pick(rng, &[100, 500, 2000, 8000])),
+            sync_time: Duration::from_micros(pick(rng, &[200, 2000, 15_000])),
+            matches: (0..rng.usize(1..=3)).map(|at| MatchPlan::draw(at, heal_at, rng)).collect(),
+            faults: Vec::new(),
+            heal_at,
+        };
+        scenario.faults = scenario.draw_faults(rng);
+        scenario
+    }
+
+    pub fn machines(&self) -> usize {
+        self.edges.iter().map(|edge| edge + 1).fold(self.hosts, usize::max)
+    }
+
+    fn draw_faults(&self, rng: &mut Rng) -> Vec<Planned> {
+        let calm = self.weather == Weather::Calm;
+        let mut kinds = [&ONE_MACHINE[..], if calm { &[] } else { &WIDER }].concat();
+        rng.shuffle(&mut kinds);
+        kinds.truncate(pick(rng, &[2, 4, 8, 30]));
+        let (spacing, longest) =
+            (ms(pick(rng, &[600, 2000, 5000])), ms(pick(rng, &[800, 3000, 8000])));
+        let mut at = if calm || rng.bool() { FIRST_FAULT } else { Duration::ZERO };
+        let mut faults = Vec::new();
+        loop {
+            at += some_time(rng, spacing);
+            let lasts = some_time(rng, longest);
+            if at >= self.heal_at || (calm && at + ms(2000) >= self.heal_at) {
+                return faults;
+            }
+            let target = if rng.u32(..3) == 0 {
+                Target::Machine(rng.usize(..self.machines()))
+            } else {
+                Target::Replica {
+                    room: rng.usize(..self.matches.len()),
+                    rank: pick(rng, &[0, 0, 1, 2]),
+                }
+            };
+            faults.push(Planned { at, lasts, target, fault: pick(rng, &kinds) });
+            if calm {
+                at += lasts + CALM_BETWEEN;
+            }
+        }
+    }
+}
+
+impl MatchPlan {
+    fn draw(index: usize, heal_at: Duration, rng: &mut Rng) -> MatchPlan {
+        let turn_hz = pick(rng, &[10, 10, 10, 10, 10, 20, 20, 5, 5, 30, 60, 1]);
+        let players = draw_players(rng);
+        let spec = MatchSpec {
+            seats: players.len() as u8,
+            turn_hz,
+            seed: rng.u64(..),
+            setup: ironfield_game::setup(pick(rng, &[0, 0, 0, 40_000])),
+            spectator_delay_turns: pick(rng, &[0, 0, 25]),
+            hash_every_turns: pick(rng, &[1, 5, 10, 10, 20]),
+            snapshot_every_turns: pick(rng, &[2, 4, 7]) * u32::from(turn_hz.max(10)),
+            seat_bytes_per_s: pick(rng, &[2048, 16 << 10]),
+            start_timeout_s: pick(rng, &[3, 20]),
+            drop_after_s: pick(rng, &[2, 30]),
+            pause_limit_s: 4,
+            ..MatchSpec::default()
+        };
+        let mut maybe = |one_in| Some(some_time(rng, heal_at)).filter(|_| rng.u32(..one_in) == 0);
+        MatchPlan {
+            created_at: maybe(2).filter(|_| index > 0).unwrap_or_default(),
+            mischief_at: maybe(1).unwrap_or_default(),
+            spectators_at: [maybe(1), maybe(2), maybe(3)].into_iter().flatten().collect(),
+            pause_at: maybe(5),
+            end_at: maybe(3).filter(|_| index > 0),
+            recorded_turns: pick(rng, &[0, 0, 0, 150, 700]),
+            players,
+            spec,
+        }
+    }
+}
+
+/// At least one seat is honest, and at least two beside a pair of colluders.
+fn draw_players(rng: &mut Rng) -> Vec<Conduct> {
+    use Conduct::*;
+    let mut players = match rng.u32(..8) {
+        0 => vec![Honest, Honest, Diverging, Diverging],
+        1 | 2 => vec![Honest, Honest],
+        _ => {
+            let odd =
+                [Diverging, Fickle, BadBytes, Silent, Slow, Flaky, Restarting, Flooding, Garbling];
+            vec![Honest, pick(rng, &odd)]
+        }
+    };
+    players.extend(pick(rng, &[None, None, Some(Honest), Some(Restarting), Some(Slow)]));
+    rng.shuffle(&mut players);
+    players
+}

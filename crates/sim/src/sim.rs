@@ -1,0 +1,209 @@
+//! The run itself: events in order of time, first under faults and then until all is well.
+
+use crate::agenda::{Agenda, Event, ms};
+use crate::bot::{Bot, Conduct};
+use crate::machine::{Machine, node};
+use crate::matchmaker::{Matchmaker, Stage};
+use crate::net::{Net, Owner, Packet, Socket};
+use crate::operator::Operator;
+use crate::oracle::{Oracle, Violation};
+use crate::scenario::Scenario;
+use crate::tally::Tally;
+use ironfield_protocol::{Seat, Time};
+use ironfield_replica::Call;
+use std::time::Duration;
+
+const ROUNDS_EVERY: Duration = ms(100);
+const ROUNDS_PER_OVERVIEW: u32 = 5;
+const ROUNDS_PER_BACKUP: u32 = 20;
+
+/// After the faults, turns must flow again within this (P8).
+const RESUME_WITHIN: Duration = Duration::from_secs(30);
+
+/// And within this, every match has ended and is in the archive, and the cell is whole.
+const FINISH_WITHIN: Duration = Duration::from_secs(90);
+
+/// A hundred times what a run needs: something is spinning.
+const EVENTS_MAX: u32 = 10_000_000;
+
+/// What machines, bots and matchmakers share.
+pub struct World<'a> {
+    pub scenario: &'a Scenario,
+    pub agenda: Agenda,
+    pub net: Net,
+    pub oracle: Oracle,
+    pub operator: Operator,
+    pub archive_down: bool,
+}
+
+pub struct Sim<'a> {
+    pub world: World<'a>,
+    pub machines: Vec<Machine>,
+    pub matchmakers: Vec<Matchmaker>,
+    pub heal_at: Time,
+    bots: Vec<Bot>,
+    /// Who has yet to join which match, and when: a seat, or a spectator.
+    arrivals: Vec<(Time, usize, Option<Seat>)>,
+    rounds: u32,
+    finished: bool,
+}
+
+impl<'a> Sim<'a> {
+    pub fn new(scenario: &'a Scenario) -> Sim<'a> {
+        let mut world = World {
+            scenario,
+            agenda: Agenda::new(scenario.seed),
+            net: Net::default(),
+            oracle: Oracle::new(scenario.weather),
+            operator: Operator::default(),
+            archive_down: false,
+        };
+        let heal_at = Time::ZERO + scenario.heal_at;
+        let mut machines: Vec<_> = (0..scenario.machines()).map(Machine::new).collect();
+        machines.iter_mut().for_each(|machine| machine.start(&mut world));
+        let mut arrivals = Vec::new();
+        for (room, plan) in scenario.matches.iter().enumerate() {
+            arrivals.extend((0..plan.spec.seats).map(|seat| (Time::ZERO, room, Some(Seat(seat)))));
+            let watching = plan.spectators_at.iter().chain([&scenario.heal_at]);
+            arrivals.extend(watching.map(|&at| (Time::ZERO + at, room, None)));
+        }
+        for &planned in &scenario.faults {
+            world.agenda.after(planned.at, Event::Fault(planned));
+        }
+        world.agenda.at(Time::ZERO, Event::Rounds);
+        world.agenda.at(heal_at + ms(1), Event::Heal);
+        let matchmakers = (0..scenario.matches.len()).map(|room| Matchmaker::new(room, &mut world));
+        let (matchmakers, bots) = (matchmakers.collect(), Vec::new());
+        Sim { world, machines, matchmakers, heal_at, bots, arrivals, rounds: 0, finished: false }
+    }
+
+    pub fn run(mut self) -> Result<Tally, Violation> {
+        while !self.finished && !self.world.oracle.has_failed() {
+            let event = self.world.agenda.advance().expect("the rounds never stop");
+            let (agenda, oracle) = (&self.world.agenda, &mut self.world.oracle);
+            oracle.now = agenda.now;
+            oracle.expect("progress", agenda.planned < EVENTS_MAX, || "something is spinning");
+            let _span = tracing::info_span!("", ms = agenda.now.as_nanos() / 1_000_000).entered();
+            self.handle(event);
+        }
+        let World { mut oracle, agenda, .. } = self.world;
+        self.machines
+            .iter()
+            .flat_map(|machine| &machine.host)
+            .for_each(|h| oracle.count(h.stats()));
+        oracle.tally.add("seeds", 1);
+        oracle.tally.add("events", agenda.planned.into());
+        oracle.tally.add("simulated seconds", (agenda.now - Time::ZERO).as_secs());
+        oracle.verdict()
+    }
+
+    fn handle(&mut self, event: Event) {
+        let world = &mut self.world;
+        match event {
+            Event::Arrival(socket) => {
+                while let Some(packet) = self.world.net.receive(socket, &mut self.world.agenda) {
+                    self.deliver(socket, packet);
+                }
+            }
+            Event::Chore { machine, start, chore } => {
+                let _span = tracing::info_span!("", node = node(machine).0).entered();
+                self.machines[machine].on_chore(start, chore, world);
+            }
+            Event::Bot(bot) => self.bots[bot].wake(world),
+            Event::Matchmaker(room, errand) => {
+                self.matchmakers[room].on_errand(errand, &self.machines, world);
+            }
+            Event::Rounds => self.make_rounds(),
+            Event::Fault(planned) => self.inject(planned),
+            Event::Undo(undo) => self.undo(undo),
+            Event::Heal => self.machines.iter_mut().for_each(|machine| machine.start(world)),
+        }
+    }
+
+    fn deliver(&mut self, socket: Socket, packet: Packet) {
+        match self.world.net.owner(socket) {
+            Owner::Bot(bot) => self.bots[bot].on_packet(socket, packet, &mut self.world),
+            owner => {
+                let _span = tracing::info_span!("", node = node(owner.place()).0).entered();
+                self.machines[owner.place()].on_packet(socket, packet, &mut self.world);
+            }
+        }
+    }
+
+    fn make_rounds(&mut self) {
+        self.rounds += 1;
+        self.world.agenda.after(ROUNDS_EVERY, Event::Rounds);
+        for socket in self.world.net.timed_out(self.world.agenda.now) {
+            self.world.net.close(socket, &mut self.world.agenda);
+            self.deliver(socket, Packet::Closed);
+        }
+        self.machines.iter_mut().for_each(|machine| machine.make_rounds(&mut self.world));
+        self.admit_bots();
+        if self.rounds.is_multiple_of(ROUNDS_PER_BACKUP) {
+            self.machines.iter_mut().for_each(|machine| machine.disk.back_up());
+        }
+        if self.rounds.is_multiple_of(ROUNDS_PER_OVERVIEW) {
+            self.look_after_the_cell();
+        }
+    }
+
+    fn admit_bots(&mut self) {
+        let world = &mut self.world;
+        self.arrivals.retain(|&(at, room, seat)| {
+            let due = Some(&self.matchmakers[room]).filter(|_| at <= world.agenda.now);
+            let Some(pass) = due.and_then(|matchmaker| matchmaker.pass(seat, world)) else {
+                return true;
+            };
+            self.bots.push(Bot::new(self.bots.len(), room, pass, world));
+            false
+        });
+    }
+
+    fn look_after_the_cell(&mut self) {
+        let (hosts, healed) = (self.world.scenario.hosts, self.world.agenda.now > self.heal_at);
+        let ailment = self.world.operator.ailment(&self.machines[..hosts]);
+        let gone = self.machines[..hosts].iter().position(|machine| machine.gone);
+        if ailment.is_none() && gone.is_none() {
+            self.world.operator.damaged = None;
+        }
+        for at in 0..hosts {
+            self.tell(at, Call::Overview);
+            if let Some(host) = gone.filter(|_| healed).map(node) {
+                self.tell(at, Call::GiveUp { host, given_up: true });
+                self.tell(at, Call::AcceptLoss(host));
+            }
+        }
+        if healed {
+            self.demand_progress(ailment);
+        }
+    }
+
+    /// Ends each match once it has shown that it lives, and the run once nothing is left undone.
+    fn demand_progress(&mut self, ailment: Option<String>) {
+        let (now, oracle) = (self.world.agenda.now, &mut self.world.oracle);
+        let mut undone = ailment.map(|ailment| format!("the cell is not whole: {ailment}"));
+        for (room, matchmaker) in self.matchmakers.iter_mut().enumerate() {
+            let bots = || self.bots.iter().filter(|bot| bot.witness.room == room);
+            if matchmaker.end_at == Time::NEVER {
+                let mut honest = bots().filter(|bot| bot.conduct == Conduct::Honest);
+                let stuck = honest.find(|bot| !bot.witness.is_lively(self.heal_at, oracle));
+                if matchmaker.id.is_some() && stuck.is_none() {
+                    matchmaker.end_at = now;
+                } else if now > self.heal_at + RESUME_WITHIN {
+                    let who = stuck
+                        .map_or(format!("{:?}", matchmaker.stage), |bot| bot.witness.to_string());
+                    oracle.fail("P8", format!("match {room} has not resumed: {who}; {undone:?}"));
+                }
+            }
+            if matchmaker.stage != Stage::Done || !oracle.books[room].archived {
+                undone = Some(format!("match {room} is not archived, in {:?}", matchmaker.stage));
+            } else if let Some(bot) = bots().find(|bot| !bot.session.is_over()) {
+                undone = Some(format!("{} never got the last turn", bot.witness));
+            }
+        }
+        match undone {
+            Some(what) if now > self.heal_at + FINISH_WITHIN => oracle.fail("progress", what),
+            undone => self.finished = undone.is_none(),
+        }
+    }
+}
