@@ -22,7 +22,7 @@ impl Metrics {
         let bounds = (0..6).flat_map(|decade| steps.map(|step| step * 10u64.pow(decade)));
         let buckets: Vec<_> = bounds.skip(3).map(|micros| micros as f64 / 1e6).collect();
         let handle = PrometheusBuilder::new().set_buckets(&buckets)?.install_recorder()?;
-        describe();
+        metrics::counter!("ironfield_archive_failures_total").absolute(0);
         Ok(Metrics(handle))
     }
 
@@ -34,20 +34,31 @@ impl Metrics {
     }
 }
 
-fn describe() {
-    use metrics::{counter, describe_counter, describe_gauge, describe_histogram};
-    describe_gauge!("ironfield_ready", "1 if this node is in touch, caught up and not draining");
-    describe_gauge!("ironfield_registry_up", "1 if this node is following etcd");
-    describe_gauge!("ironfield_clock_skew_seconds", "How far the system clock has been stepped");
-    describe_counter!(
-        "ironfield_archive_failures_total",
-        "Attempts to archive a match that failed"
-    );
-    describe_counter!("ironfield_api_requests_total", "Requests under /v1, by status");
-    describe_histogram!("ironfield_api_request_seconds", "Time to answer a request under /v1");
-    describe_counter!("process_cpu_seconds_total", "User and system time");
-    describe_gauge!("process_resident_memory_bytes", "Resident memory");
-    counter!("ironfield_archive_failures_total").absolute(0);
+/// Adds each metric's help, and shows counters of microseconds in seconds, as Prometheus prefers:
+/// the facade's counters are whole numbers.
+fn present(text: &str) -> String {
+    let mut out = String::new();
+    for line in text.lines() {
+        let renamed = line.replace("_us_total", "_seconds_total");
+        if let Some(name) = renamed.strip_prefix("# TYPE ").and_then(|rest| rest.split(' ').next())
+            && let Some(help) = help_for(name)
+        {
+            out += &format!("# HELP {name} {help}\n");
+        }
+        let sample = renamed.rsplit_once(' ').filter(|_| renamed != line);
+        out += &match sample.and_then(|(name, value)| Some((name, value.parse::<f64>().ok()?))) {
+            Some((name, micros)) => format!("{name} {}\n", micros / 1e6),
+            None => format!("{renamed}\n"),
+        };
+    }
+    out
+}
+
+/// The table in the documentation is the help, so the two cannot drift apart.
+fn help_for(name: &str) -> Option<&'static str> {
+    include_str!("../../../docs/metrics.md").lines().find_map(|row| {
+        row.strip_prefix("| `")?.strip_prefix(name)?.strip_prefix("` | ")?.strip_suffix(" |")
+    })
 }
 
 impl Node {
@@ -58,8 +69,8 @@ impl Node {
         gauge!("ironfield_ready").set(u8::from(is_ready));
         gauge!("ironfield_clock_skew_seconds").set(ironfield_net::clock::skew_s() as f64);
         gauge!("process_resident_memory_bytes").set(usage.rss_bytes as f64);
-        metrics::counter!("process_cpu_seconds_total").absolute(usage.cpu.as_secs());
-        self.metrics.0.render()
+        metrics::counter!("process_cpu_us_total").absolute(usage.cpu.as_micros() as u64);
+        present(&self.metrics.0.render())
     }
 }
 

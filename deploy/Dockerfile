@@ -1,0 +1,20 @@
+# This file has not been built or run yet. From the repository's root:
+#
+#   docker build -f deploy/Dockerfile -t ironfield .
+#   docker run --network host --stop-timeout 35 --ulimit nofile=1048576 \
+#     -v /etc/ironfield:/etc/ironfield:ro -v ironfield:/var/lib/ironfield ironfield
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --release --locked -p ironfield
+
+FROM debian:bookworm-slim
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --system --uid 7000 --create-home --home-dir /var/lib/ironfield ironfield
+COPY --from=build /src/target/release/ironfield /usr/local/bin/
+USER ironfield
+VOLUME /var/lib/ironfield
+ENTRYPOINT ["ironfield"]
+CMD ["host", "--config", "/etc/ironfield/host.toml"]
