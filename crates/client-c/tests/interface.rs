@@ -1,0 +1,48 @@
+use ironfield_c::*;
+use std::ffi::CStr;
+use std::mem::MaybeUninit;
+use std::path::Path;
+use std::ptr::null;
+
+#[test]
+fn the_header_is_what_the_code_generates() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let config = cbindgen::Config::from_file(root.join("cbindgen.toml")).unwrap();
+    let builder = cbindgen::Builder::new().with_config(config).with_src(root.join("src/lib.rs"));
+    let (mut generated, path) = (Vec::new(), root.join("include/ironfield.h"));
+    builder.generate().unwrap().write(&mut generated);
+    if std::env::var_os("BLESS").is_some() {
+        std::fs::write(&path, &generated).unwrap();
+    }
+    assert!(std::fs::read(path).unwrap() == generated, "run again with BLESS=1");
+}
+
+#[test]
+fn bad_arguments_give_an_error_that_says_why() {
+    let pass =
+        cr#"{"match_id":"00000000000000000000000000000000","seat":0,"ticket":"","edges":[]}"#;
+    let options = |transport, trust_pem| IronfieldOptions {
+        transport,
+        trust_pem,
+        no_jitter_buffer: false,
+        from_seed: false,
+    };
+    // SAFETY: every string is null or a literal, and the client is used only until it is closed.
+    unsafe {
+        let error = || CStr::from_ptr(ironfield_error()).to_str().unwrap().to_owned();
+        for (pass, options, complaint) in [
+            (null(), None, "the pass"),
+            (c"{".as_ptr(), None, "the pass"),
+            (pass.as_ptr(), Some(options(c"pigeon".as_ptr(), null())), "the transport"),
+            (pass.as_ptr(), Some(options(null(), c"".as_ptr())), "trust_pem"),
+        ] {
+            assert!(ironfield_connect(pass, options.as_ref()).is_null());
+            assert!(error().starts_with(complaint), "{}", error());
+        }
+        let client = ironfield_connect(pass.as_ptr(), None);
+        assert!(ironfield_next_notice(&mut *client, &mut MaybeUninit::uninit()));
+        assert_eq!(error(), "the pass lists no edge");
+        assert_eq!(ironfield_send(&mut *client, null(), 0, None), IronfieldSend::Over);
+        ironfield_close(client);
+    }
+}

@@ -1,0 +1,193 @@
+"""A small client over TCP, after sections 4 to 10 of docs/protocol.md. It shares no code with the SDK.
+
+    python3 client.py PASS_JSON INPUTS
+
+Its game is a running hash of every input. A player sends INPUTS of them, one a turn, and then goes
+on until the match is ended. To stay short it tries edges one at a time, and blocks while it connects.
+"""
+
+import json
+import socket
+import sys
+import time
+
+import wire
+from primitives import blake3, lz4_pack, lz4_unpack
+
+TEMPORARY = {"Unreachable", "Overloaded", "TimedOut"}
+PIECE = 16_384
+
+
+class Reconnect(Exception):
+    pass
+
+
+class Game:
+    """Its state is a 64-bit FNV-1a, which is its hash too."""
+
+    def __init__(self, state):
+        self.value = int.from_bytes(state, "big")
+
+    def play(self, items):
+        for name, item in items:
+            if name == "Input":
+                for byte in bytes([item["seat"]]) + item["payload"]:
+                    self.value = (self.value ^ byte) * 0x100000001B3 % 2**64
+
+    def state(self):
+        return self.value.to_bytes(8, "big")
+
+    hash = state
+
+
+class Client:
+    def __init__(self, pass_, inputs):
+        self.ticket, self.seat, self.edges = pass_["ticket"], pass_["seat"], pass_["edges"]
+        self.inputs_left = inputs if self.seat is not None else 0
+        self.game = self.next = self.link = self.seq = self.goal = None
+        self.before = 2**32 - 1
+        self.unsettled, self.kept, self.reports = [], {}, []
+        self.ready = self.over = False
+        self.strays = 0
+
+    def run(self):
+        while not self.over:
+            host, port = self.edges[0]["tcp"].rsplit(":", 1)
+            self.edges = self.edges[1:] + self.edges[:1]
+            self.welcomed = False
+            try:
+                with socket.create_connection((host.strip("[]"), int(port)), timeout=0.5) as self.socket:
+                    self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    self.converse()
+            except (OSError, wire.Malformed, Reconnect):
+                self.strays += not self.welcomed
+                time.sleep(0.05)
+
+    def converse(self):
+        self.send(wire.hello(self.ticket, *((0, self.next) if self.game else (1, self.before))))
+        stream = b""
+        while not self.over:
+            if taken := wire.take_message(stream):
+                (name, message), stream = taken
+                getattr(self, "on_" + name, lambda **_: None)(**message)
+                self.speak()
+            elif data := self.socket.recv(65536):
+                stream += data
+            else:
+                raise Reconnect()
+
+    def send(self, data):
+        self.last_sent = time.monotonic()
+        self.socket.sendall(data)
+
+    def speak(self):
+        if self.seat is None or not self.welcomed or self.over:
+            return
+        if self.game and not self.ready and self.next >= self.goal:
+            self.ready = True
+            self.send(wire.READY)
+        if time.monotonic() - self.last_sent >= 5:
+            self.send(wire.ping(0))
+
+    def on_Welcome(self, spec, seat, head, first_seq, silence_ms):
+        self.welcomed, self.spec = True, spec
+        self.socket.settimeout(silence_ms / 1000 + 0.2)
+        if self.seq is None:
+            self.seq, self.goal = first_seq, head
+        if not self.game and min(head, self.before) == 0:
+            self.begin()
+        again = [wire.input_(seq, payload) for seq, payload in self.unsettled] + self.reports
+        self.send(b"".join(again + [wire.READY] * self.ready))
+        say("connected")
+
+    def begin(self):
+        self.game = Game(self.spec["seed"].to_bytes(8, "big"))
+        self.next, self.link = 0, wire.genesis(self.spec)
+
+    def on_Snapshot(self, **header):
+        self.header, self.packed = header, b""
+        if header["claim"]["len"] > self.spec["snapshot_bytes_max"]:
+            self.fall_back()
+
+    def on_Chunk(self, piece):
+        self.packed += piece
+        if len(self.packed) < self.header["packed_len"]:
+            return
+        claim = self.header["claim"]
+        state = lz4_unpack(self.packed, claim["len"])
+        if state is None or blake3(state) != claim["digest"] or Game(state).hash() != claim["hash"]:
+            self.fall_back()
+        self.game, self.next, self.link = Game(state), claim["turn"] + 1, self.header["link"]
+        say("restored", claim["turn"])
+
+    def fall_back(self):
+        self.before = self.header["claim"]["turn"]
+        raise Reconnect()
+
+    def on_Turn(self, turn):
+        number, items = wire.parse_turn(turn)
+        if not self.game:
+            self.begin()
+        if number < self.next:
+            return
+        if number > self.next or wire.link(self.link, turn) != turn[-8:]:
+            sys.exit(f"turn {number} does not follow")
+        self.next, self.link = number + 1, turn[-8:]
+        self.settle(items)
+        self.game.play(items)
+        say("turn", number)
+        names = {name for name, _ in items}
+        if "Ended" in names:
+            self.over = True
+            say("ended", self.game.hash().hex())
+        elif self.seat is not None:
+            self.answer(number, names)
+
+    def settle(self, items):
+        for name, item in items:
+            own = name == "Input" and item["seat"] == self.seat
+            while own and self.unsettled and self.unsettled[0][0] <= item["seq"]:
+                seq, payload = self.unsettled.pop(0)
+                say("saved" if (seq, payload) == (item["seq"], item["payload"]) else "lost", payload.decode())
+
+    def answer(self, number, names):
+        # All is noted before any is sent, since sending may fail.
+        out = []
+        if "SnapshotDue" in names:
+            self.kept = dict([*self.kept.items(), (number, self.game.state())][-256:])
+            out.append(wire.vouch(number, self.game.hash(), self.game.state()))
+        elif "Ending" in names or number % self.spec["hash_every_turns"] == 0 and number + 40 >= self.goal:
+            out.append(wire.report(number, self.game.hash()))
+        self.reports = (self.reports + out)[-32:]
+        if self.ready and self.inputs_left and len(self.unsettled) < 256:
+            self.unsettled.append((self.seq, str(self.inputs_left).encode()))
+            out.append(wire.input_(*self.unsettled[-1]))
+            self.seq, self.inputs_left = self.seq + 1, self.inputs_left - 1
+        if out:
+            self.send(b"".join(out))
+
+    def on_UploadWanted(self, turn):
+        if turn not in self.kept:
+            return self.send(wire.cannot_upload(turn))
+        packed = lz4_pack(self.kept[turn])
+        for offset in range(0, len(packed), PIECE):
+            self.send(wire.upload(turn, len(packed), offset, packed[offset:offset + PIECE]))
+
+    def on_Move(self, edges):
+        self.edges = edges + [edge for edge in self.edges if edge not in edges]
+        raise Reconnect()
+
+    def on_Bye(self, why, detail):
+        if why == "Displaced" and self.strays:
+            self.strays -= 1
+        elif why not in TEMPORARY:
+            sys.exit(f"dismissed: {why} {detail}")
+        raise Reconnect()
+
+
+def say(*words):
+    print(*words, flush=True)
+
+
+if __name__ == "__main__":
+    Client(json.loads(sys.argv[1]), int(sys.argv[2])).run()
