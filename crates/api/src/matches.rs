@@ -5,7 +5,7 @@ use crate::leader::{AtCore, AtLeader, status_in};
 use crate::question::Question;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
-use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus};
+use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase};
 use ironfield_protocol::{CellId, MatchId};
 use ironfield_replica::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use serde::{Deserialize, Serialize};
@@ -73,7 +73,8 @@ impl Node {
         }
         let mut cells = query.cell.map_or_else(|| self.registry.read(|d| d.cells()), |c| vec![c]);
         cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
-        let (question, started) = (List { after: query.after, search, limit }, Instant::now());
+        let (question, started) =
+            (List { after: query.after, search, phase: query.phase, limit }, Instant::now());
         let (mut page, mut rest, mut width) = (MatchPage::default(), &cells[..], 1);
         while !rest.is_empty() {
             let some;
@@ -94,7 +95,6 @@ impl Node {
             }
             width = CELLS_AT_ONCE.min(width * 4);
         }
-        page.matches.retain(|status| query.phase.is_none_or(|phase| status.room.phase == phase));
         Ok(page)
     }
 }
@@ -108,6 +108,7 @@ fn last_id_of(cell: CellId) -> MatchId {
 pub struct List {
     after: Option<MatchId>,
     search: String,
+    phase: Option<Phase>,
     limit: usize,
 }
 
@@ -116,9 +117,10 @@ impl Question for List {
     type Answer = MatchPage;
 
     async fn answer(self, node: &Node) -> Result<MatchPage> {
-        let List { after, search, limit } = self;
+        let List { after, search, phase, limit } = self;
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
-        let answers = node.ask_each(&hosts, &AtCore(Call::List { after, search, limit })).await;
+        let answers =
+            node.ask_each(&hosts, &AtCore(Call::List { after, search, phase, limit })).await;
         for (host, answer) in hosts.iter().zip(answers) {
             match answer {
                 Ok(Ok(Reply::Matches(matches))) => page.matches.extend(matches),

@@ -6,7 +6,7 @@
 
 use crate::SegmentNumber;
 use bytes::Bytes;
-use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{Digest, GroupId, MatchId, MatchSpec, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub enum Call {
     /// `Reply::Recording`, for an ended match that the replicas still hold.
     Recording(MatchId),
     /// Matches led from here whose id or label contains `search`, in order of id. `Reply::Matches`.
-    List { after: Option<MatchId>, search: String, limit: usize },
+    List { after: Option<MatchId>, search: String, phase: Option<Phase>, limit: usize },
     /// `Reply::Overview`.
     Overview,
     /// Hand over every leadership and take no new ones, or stop doing so. `Reply::Done` comes at

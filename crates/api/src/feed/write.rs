@@ -111,7 +111,7 @@ impl Node {
     async fn announce_divergences(&self) -> Result<()> {
         let (host, mut after) = (self.host()?, None);
         loop {
-            let list = Call::List { after, search: String::new(), limit: SCAN_PAGE };
+            let list = Call::List { after, search: String::new(), phase: None, limit: SCAN_PAGE };
             let Reply::Matches(page) = host.core.call(list).await? else {
                 return Err(unexpected());
             };

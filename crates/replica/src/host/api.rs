@@ -4,7 +4,7 @@ use super::Host;
 use super::replicas::Replica;
 use crate::group::Group;
 use crate::{Call, CallId, GroupView, Overview, Refusal, Reply, Role, placement};
-use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{GroupId, MatchId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -43,8 +43,8 @@ impl Host {
             | Call::Inspect(room)
             | Call::End(room)
             | Call::Recording(room) => return self.call_group(room.group(), id, call),
-            Call::List { after, search, limit } => {
-                Ok(Reply::Matches(self.list(after, &search, limit)))
+            Call::List { after, search, phase, limit } => {
+                Ok(Reply::Matches(self.list(after, &search, phase, limit)))
             }
             Call::Overview => Ok(Reply::Overview(self.overview())),
             Call::Drain(draining) => {
@@ -161,11 +161,18 @@ impl Host {
         Some(id)
     }
 
-    fn list(&mut self, after: Option<MatchId>, search: &str, limit: usize) -> Vec<MatchStatus> {
+    fn list(
+        &mut self,
+        after: Option<MatchId>,
+        search: &str,
+        phase: Option<Phase>,
+        limit: usize,
+    ) -> Vec<MatchStatus> {
         let led = self.replicas.active().filter(|group| group.leader().is_some());
         let rooms = led.flat_map(|group| group.state.rooms()).map(|(_, hosted)| hosted);
         let mut ids: Vec<_> = rooms
             .filter(|hosted| Some(hosted.id) > after)
+            .filter(|hosted| phase.is_none_or(|phase| hosted.room.phase() == phase))
             .filter(|hosted| {
                 hosted.label.contains(search) || hosted.id.to_string().contains(search)
             })
