@@ -159,7 +159,12 @@ fn start_edge(
         keys: keys.clone(),
         faults: faults.clone(),
         threads: node.edge_threads(is_host),
-        listen: Addresses { tcp: node.tcp, tls: node.tls, websocket: node.websocket },
+        listen: Addresses {
+            tcp: node.tcp,
+            tls: node.tls,
+            websocket: node.websocket,
+            udp: node.udp,
+        },
         plaintext: node.plaintext,
         tuning: node.edge_tuning(),
     };
