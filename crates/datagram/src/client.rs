@@ -69,7 +69,8 @@ impl Client {
 
     /// Whether packets are known to get through both ways, if only to a busy server.
     pub fn is_answered(&self) -> bool {
-        matches!(&self.stage, Stage::Calling(calling) if calling.cookie != [0; 16]) || self.is_connected()
+        matches!(&self.stage, Stage::Calling(calling) if calling.cookie != [0; 16])
+            || self.is_connected()
     }
 
     pub fn closed(&self) -> Option<Closed> {

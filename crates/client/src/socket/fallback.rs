@@ -62,14 +62,19 @@ impl Fallback {
 
     fn race(&mut self, now: Time) -> io::Result<()> {
         match self.udp.as_mut().map(|udp| udp.advance(now).and_then(|()| udp.is_connected())) {
-            Some(Ok(true)) => { self.decide(false); return Ok(()); }
+            Some(Ok(true)) => {
+                self.decide(false);
+                return Ok(());
+            }
             Some(Err(error)) if self.tls.is_none() && self.tls_at == Time::NEVER => {
                 return Err(error);
             }
             Some(Err(_)) if self.tls.is_none() => (self.udp, self.tls_at) = (None, now),
             Some(Err(_)) => self.udp = None,
             // The edge is busy, not out of reach, and a second handshake would only add to that.
-            Some(Ok(false)) if self.udp.as_ref().is_some_and(Udp::is_answered) => self.tls_at = Time::NEVER,
+            Some(Ok(false)) if self.udp.as_ref().is_some_and(Udp::is_answered) => {
+                self.tls_at = Time::NEVER
+            }
             Some(Ok(false)) | None => {}
         }
         match self.advance_tls(now) {

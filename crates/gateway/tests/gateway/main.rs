@@ -2,6 +2,7 @@
 
 mod fake_host;
 mod peer;
+mod udp;
 
 use fake_host::{FakeHost, OLD_TURNS};
 use ironfield_gateway::{Addresses, Config, Handle, Tuning};

@@ -49,6 +49,10 @@ impl Peer {
         Peer { carrier, received: Vec::new() }
     }
 
+    pub fn over(stream: impl Read + Write + 'static) -> Peer {
+        Peer { carrier: Carrier::Stream(Box::new(stream)), received: Vec::new() }
+    }
+
     pub fn say(&mut self, message: &ClientMessage) {
         let mut bytes = Vec::new();
         frame::put(&mut bytes, message);
