@@ -119,6 +119,9 @@ impl Sim<'_> {
     pub fn inject(&mut self, Planned { fault, target, lasts, .. }: Planned) {
         let replicas = self.replicas(target);
         let at = replicas[if let Target::Replica { rank, .. } = target { rank } else { 0 }];
+        // With two hosts left, a cell rightly takes no new match.
+        let no_spare = self.world.scenario.hosts <= 3;
+        let fault = if fault == Fault::Destroy && no_spare { Fault::PowerLoss } else { fault };
         let harms_disk = matches!(fault, Fault::Damage(_) | Fault::Destroy);
         if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
             return;
@@ -250,7 +253,9 @@ impl Sim<'_> {
     }
 
     pub fn undo(&mut self, undo: Undo) {
-        tracing::warn!("{undo:?}");
+        if !matches!(undo, Undo::Disturb { .. }) {
+            tracing::warn!("{undo:?}");
+        }
         let world = &mut self.world;
         world.operator.disturbed_at = world.agenda.now;
         world.oracle.pace.undone(world.agenda.now);

@@ -3,7 +3,7 @@
 use crate::agenda::{Event, ms};
 use crate::edge::{self, UNIX_S};
 use crate::host::{Caller, HostChore, read_replay};
-use crate::machine::{Machine, machine_of};
+use crate::machine::{Machine, machine_of, node};
 use crate::net::OUTSIDE;
 use crate::scenario::MatchPlan;
 use crate::sim::World;
@@ -72,13 +72,6 @@ impl Matchmaker {
         match errand {
             Errand::Call { attempt } if attempt == self.attempt => self.call(machines, world),
             Errand::Reply { attempt, reply } if attempt == self.attempt => {
-                tracing::debug!(
-                    "match {}: {:?} at machine {}: {:?}",
-                    self.room,
-                    self.stage,
-                    self.host,
-                    reply.as_ref().as_ref().err()
-                );
                 let wait = match *reply {
                     Ok(reply) => self.on_reply(reply, machines, world),
                     Err(refusal) => self.on_refusal(refusal, world),
@@ -161,6 +154,7 @@ impl Matchmaker {
                 Stage::Preload(id, from + TURNS_PER_PRELOAD)
             }
             (Stage::Create(id) | Stage::Preload(id, _), Reply::Status(_)) => {
+                tracing::info!("match {} is {id}, on node {}", self.room, node(self.host));
                 self.id = Some(id);
                 world.oracle.books[self.room].id = Some(id);
                 Stage::Live(id)
@@ -183,6 +177,7 @@ impl Matchmaker {
     }
 
     fn on_refusal(&mut self, refusal: Refusal, world: &mut World) -> Duration {
+        let refuser = node(self.host);
         self.host = world.agenda.rng.usize(..world.scenario.hosts);
         match refusal {
             Refusal::NotLeader { hint: Some(leader) } => {
@@ -196,8 +191,7 @@ impl Matchmaker {
             }
             Refusal::Archived if world.oracle.books[self.room].archived => self.stage = Stage::Done,
             refusal => {
-                let what =
-                    format!("match {} was refused in {:?}: {refusal}", self.room, self.stage);
+                let what = format!("node {refuser} refused {:?}: {refusal}", self.stage);
                 world.oracle.fail("P18", what);
             }
         }
