@@ -155,12 +155,14 @@ impl Cell {
         calm && self.health(now, host) == Health::Up
     }
 
-    /// Whether every group of the cell must by now have been heard of.
+    /// Whether every group of the cell must by now have been heard of. One host may have been given
+    /// up. With two, and a third that has lost its disk, a whole group could be out of sight.
     pub fn knows_every_group(&self, now: Time) -> bool {
-        self.hosts().all(|(host, peer)| {
-            let gone = self.health(now, host) == Health::GivenUp;
-            gone || self.is_settled(now, host) && peer.status.groups_leaderless == 0
-        })
+        let mut doubtful = self.hosts().filter(|&(host, peer)| {
+            !self.is_settled(now, host) || peer.status.groups_leaderless > 0
+        });
+        doubtful.next().is_none_or(|(host, _)| self.health(now, host) == Health::GivenUp)
+            && doubtful.next().is_none()
     }
 
     pub fn give_up(&mut self, host: NodeId, given_up: bool) {

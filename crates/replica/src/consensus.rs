@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::election::{ElectionTimer, HEARTBEAT_EVERY, QUORUM_TIMEOUT};
 use crate::log::{Ballot, Entry, Log};
 use crate::members::{Change, Members};
+use crate::pace::Arrivals;
 use crate::wire::{self, GroupMessage, Kind, RaftMessage};
 use ironfield_protocol::{GroupId, NodeId, Time};
 use raft::eraftpb::{Message, MessageType};
@@ -44,8 +45,7 @@ pub struct Consensus {
     newest_batch: BatchNumber,
     timer: ElectionTimer,
     last_leader: Option<NodeId>,
-    /// Every command in this log was proposed before this time.
-    pub last_command_at: Time,
+    pub arrivals: Arrivals,
     /// Whether the current or last election here was asked for by the old leader.
     pub handed_over: bool,
     /// Only while leading: since when, when it last spoke, and when each follower last answered.
@@ -82,7 +82,7 @@ impl Consensus {
             newest_batch,
             timer: ElectionTimer::new(cx.now),
             last_leader: None,
-            last_command_at: cx.now,
+            arrivals: Arrivals::new(cx.now),
             handed_over: false,
             leading_since: None,
             last_sent: cx.now,
@@ -350,8 +350,8 @@ impl Consensus {
         let state = self.node.raft.hard_state();
         let ballot = Ballot { term: state.term, vote: state.vote, commit: state.commit };
         let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
-        if ready.entries().iter().any(|entry| !entry.data.is_empty()) {
-            self.last_command_at = cx.now;
+        if let Some(first) = entries.first() {
+            self.arrivals.note(first.at.index, cx.now);
         }
         if ready.must_sync() {
             self.newest_batch = cx.wal.append(self.group, ballot, &entries);

@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::leader::{Leader, Leading};
 use crate::log::{Ballot, Body, Checkpoint, Entry, Image, Log, Position};
 use crate::members::Members;
+use crate::pace::Closings;
 use crate::sealing::Sealing;
 use crate::state::{Outcome, SavedTurn, State};
 use crate::wire::{self, RaftMessage};
@@ -20,6 +21,7 @@ pub struct Group {
     pub state: State,
     pub sealing: Sealing,
     applied: Position,
+    closings: Closings,
     /// The size of the commands applied since the last `Seal`.
     unsealed_bytes: usize,
     /// Present once this replica leads and has applied everything from earlier terms.
@@ -41,10 +43,11 @@ impl Group {
     /// `None` if the checkpoint cannot be read.
     pub fn resume(id: GroupId, log: Log, cx: &mut Context) -> Option<Group> {
         let state = frame::decode(&log.checkpoint.state).ok()?;
-        cx.cell.note_directory(log.checkpoint.directory.then_some(id));
+
         Some(Group {
             applied: log.checkpoint.at,
             consensus: Consensus::new(id, log, cx),
+            closings: Closings::new(cx.now),
             state,
             sealing: Sealing::default(),
             unsealed_bytes: 0,
@@ -94,7 +97,8 @@ impl Group {
             self.resign(cx);
         }
         if self.leader.is_none() && term == Some(self.applied.term) {
-            self.leader = Some(Box::new(Leader::new(&self.consensus, &self.state, cx)));
+            self.leader =
+                Some(Box::new(Leader::new(&self.consensus, &self.state, &self.closings, cx)));
         }
     }
 
@@ -114,6 +118,7 @@ impl Group {
             let entry = self.consensus.log().get(self.applied.index + 1).cloned();
             let Entry { at, body } = entry.expect("committed entries are in the log");
             self.applied = at;
+            let arrived = self.consensus.arrivals.take(at.index);
             let outcome = match body {
                 Body::Members(change) => {
                     self.consensus.apply_change(at.index, change);
@@ -126,6 +131,9 @@ impl Group {
                         .map_or(Outcome::Nothing, |command| self.run(command, cx))
                 }
             };
+            if let Outcome::Closed { rates } = outcome {
+                self.closings.note(rates, arrived);
+            }
             if let Some(mut leading) = self.leading(cx) {
                 leading.on_applied(at.index, &outcome);
             }

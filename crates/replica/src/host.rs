@@ -37,7 +37,7 @@ impl Host {
         for (group, log) in restored.logs {
             // Written out again at once, so that the old files, whatever their state, can go.
             cx.wal.base(now, group, &log);
-            cx.cell.note_directory(log.checkpoint.directory.then_some(group));
+            cx.cell.note_directory(log.is_directory().then_some(group));
             replicas.insert(group, Replica::Recovering(Recovery::new(group, Some(log), &mut cx)));
         }
         let (allocations, routine) = (Allocations::default(), Routine::new(now));

@@ -13,7 +13,7 @@ pub use pending::{Pending, Purpose, page_read};
 use crate::command::{self, Command, Slot};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::pace::Pace;
+use crate::pace::{Closings, Pace};
 use crate::state::{Hosted, Outcome, SavedTurn, State};
 use crate::wire::PeerMessage;
 use calls::Waiters;
@@ -68,7 +68,12 @@ pub struct Leading<'a> {
 }
 
 impl Leader {
-    pub fn new(consensus: &Consensus, state: &State, cx: &mut Context) -> Leader {
+    pub fn new(
+        consensus: &Consensus,
+        state: &State,
+        closings: &Closings,
+        cx: &mut Context,
+    ) -> Leader {
         let (group, term) = (consensus.group, consensus.term());
         let mut leader = Leader {
             term,
@@ -85,7 +90,7 @@ impl Leader {
         for (slot, hosted) in state.rooms() {
             // Whoever closed the log's last turn did so before this replica received it. So after a
             // silent failure the next turn is due at once, and after a handover on the old beat.
-            leader.take_on(slot, hosted, consensus.last_command_at, cx);
+            leader.take_on(slot, hosted, closings.last(hosted.room.spec().turn_hz), cx);
         }
 
         if consensus.handed_over {
@@ -228,7 +233,7 @@ impl Leading<'_> {
                     led.audience.dismiss(Closure::NoSuchMatch, self.cx);
                 }
             }
-            Outcome::Nothing | Outcome::Refused(_) | Outcome::Sealed { .. } => {}
+            _ => {}
         }
         self.answer_waiters(index, outcome);
     }

@@ -85,6 +85,28 @@ impl Log {
         Image { ballot: self.ballot, checkpoint: self.checkpoint.clone(), entries }
     }
 
+    /// Whether this is the cell's directory, and a majority has saved it. Until then it may vanish
+    /// with its founder, so nobody must be told of it.
+    pub fn is_directory(&self) -> bool {
+        self.checkpoint.directory && self.ballot.commit > 1
+    }
+
+    /// This log, but from the checkpoint of `older` if that one's entries reach ours. Applying them
+    /// cuts the segments in between afresh, of which the lender's damaged copy may be the only one.
+    pub fn grafted_onto(mut self, older: &Log) -> Log {
+        let joint = self.checkpoint.at;
+        if joint.index > older.checkpoint.at.index
+            && older.get(joint.index).is_some_and(|entry| entry.at == joint)
+        {
+            let ours = self.after(joint.index);
+            let theirs =
+                older.after(older.checkpoint.at.index).take_while(|entry| entry.at <= joint);
+            self.entries = theirs.chain(ours).cloned().collect();
+            (self.checkpoint, self.base) = (older.checkpoint.clone(), older.checkpoint.at);
+        }
+        self
+    }
+
     pub fn base(&self) -> Position {
         self.base
     }

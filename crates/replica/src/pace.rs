@@ -1,6 +1,7 @@
 //! When turns close: on a grid, never faster, and never making up for lost time (P9).
 
 use ironfield_protocol::Time;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// How late a turn may close without moving the grid. The promise allows 5 ms.
@@ -30,6 +31,58 @@ impl Pace {
         let lost = (now - self.due).saturating_sub(SLACK);
         self.due += lost + self.period;
         lost
+    }
+}
+
+/// When the entries not yet applied reached this replica. Each was proposed before that.
+pub struct Arrivals {
+    /// The time of the entries up to the first in `later`.
+    current: Time,
+    /// The first index of each later run of entries, and its time.
+    later: VecDeque<(u64, Time)>,
+}
+
+impl Arrivals {
+    pub fn new(now: Time) -> Arrivals {
+        Arrivals { current: now, later: VecDeque::new() }
+    }
+
+    /// The log was written from `first` on, replacing whatever was there.
+    pub fn note(&mut self, first: u64, now: Time) {
+        while self.later.pop_back_if(|run| run.0 >= first).is_some() {}
+        self.later.push_back((first, now));
+    }
+
+    /// Entries must be taken in order.
+    pub fn take(&mut self, index: u64) -> Time {
+        while let Some((_, time)) = self.later.pop_front_if(|run| run.0 <= index) {
+            self.current = time;
+        }
+        self.current
+    }
+}
+
+/// For each rate, a time by which the group's newest turn at that rate had closed. A new leader
+/// goes on from there, so that a slow match does not wait a period after every call or faster turn.
+pub struct Closings {
+    started: Time,
+    by_rate: BTreeMap<u32, Time>,
+}
+
+impl Closings {
+    pub fn new(now: Time) -> Closings {
+        Closings { started: now, by_rate: BTreeMap::new() }
+    }
+
+    pub fn note(&mut self, mut rates: u64, by: Time) {
+        while rates != 0 {
+            self.by_rate.insert(rates.trailing_zeros(), by);
+            rates &= rates - 1;
+        }
+    }
+
+    pub fn last(&self, turn_hz: u8) -> Time {
+        self.by_rate.get(&turn_hz.into()).copied().unwrap_or(self.started)
     }
 }
 

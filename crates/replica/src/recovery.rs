@@ -17,7 +17,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-const BORROW_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A log lent just after a start is often lost, the lender not having dialled the bulk lane yet. So
+/// the first wait is short, and doubles for a log that really takes longer.
+const BORROW_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const BORROW_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Logs borrowed at once. Each is a megabyte or two, and a lender has turns to close.
@@ -54,6 +59,7 @@ pub struct Recovery {
     /// Set if this replica has been running all along, and only fell behind.
     trusted: bool,
     step: Step,
+    patience: Duration,
     next_warning: Time,
 }
 
@@ -66,6 +72,7 @@ impl Recovery {
             log,
             trusted: false,
             step: Step::Asking { answers: BTreeMap::new(), next_ask: cx.now },
+            patience: BORROW_TIMEOUT_MIN,
             next_warning: cx.now + WARN_EVERY / 2,
         })
     }
@@ -73,7 +80,9 @@ impl Recovery {
     /// For a running replica whose leader no longer has the entries that it lacks.
     pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
         let step = Step::Borrowing { lender: leader, at_least: log.last(), until: None };
-        Box::new(Recovery { trusted: true, step, ..*Recovery::new(group, Some(log), cx) })
+        // It gets one try, on a lane that is already up.
+        let patience = BORROW_TIMEOUT_MAX;
+        Box::new(Recovery { trusted: true, step, patience, ..*Recovery::new(group, Some(log), cx) })
     }
 
     pub fn log(&self) -> Option<&Log> {
@@ -100,7 +109,10 @@ impl Recovery {
         };
         // The lender may itself have restarted since it answered, and hold less.
         match Log::from_image(image).filter(|log| log.last() >= *at_least) {
-            Some(log) => self.adopt(log, cx),
+            Some(log) => match self.log.take() {
+                Some(own) => self.adopt(log.grafted_onto(&own), cx),
+                None => self.adopt(log, cx),
+            },
             None => self.give_up_borrowing(cx),
         }
     }
@@ -193,7 +205,8 @@ impl Recovery {
             self.give_up_borrowing(cx);
         } else if until.is_none() && cx.borrowing.len() < BORROWS_MAX && !cx.wal.is_backed_up() {
             cx.borrowing.insert(self.group);
-            *until = Some(cx.now + BORROW_TIMEOUT);
+            *until = Some(cx.now + self.patience);
+            self.patience = BORROW_TIMEOUT_MAX.min(2 * self.patience);
             cx.out.group(*lender, self.group, GroupMessage::Borrow { nonce: self.nonce });
         }
     }

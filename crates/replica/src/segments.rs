@@ -31,6 +31,8 @@ enum Fetch {
 
 pub struct Segments {
     present: BTreeSet<SegmentId>,
+    /// On disk but of no use. They are remembered so that they are deleted like any other.
+    damaged: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
     fetches: BTreeMap<SegmentId, Fetch>,
     exports: usize,
@@ -42,7 +44,8 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        Segments { present, missing: BTreeMap::new(), fetches: BTreeMap::new(), exports: 0 }
+        let (damaged, missing, fetches) = Default::default();
+        Segments { present, damaged, missing, fetches, exports: 0 }
     }
 
     pub fn missing(&self) -> usize {
@@ -50,17 +53,20 @@ impl Segments {
     }
 
     pub fn groups(&self) -> BTreeSet<GroupId> {
-        self.present.iter().map(|id| id.group).collect()
+        self.present.union(&self.damaged).map(|id| id.group).collect()
     }
 
     pub fn on_stored(&mut self, id: SegmentId) {
         self.present.insert(id);
+        self.damaged.remove(&id);
         self.missing.remove(&id);
         self.fetches.remove(&id);
     }
 
     pub fn on_damaged(&mut self, id: SegmentId) {
-        self.present.remove(&id);
+        if self.present.remove(&id) {
+            self.damaged.insert(id);
+        }
     }
 
     /// Sees to it that these segments of a group are here, fetching from `holders` any that are not.
@@ -85,11 +91,13 @@ impl Segments {
         out: &mut Outbox,
         unneeded: impl Fn(SegmentNumber) -> bool,
     ) {
-        let present = self.present.extract_if(all_of(group), |id| unneeded(id.number));
-        present.for_each(|id| out.job(Job::DeleteSegment(id)));
+        for files in [&mut self.present, &mut self.damaged] {
+            let unneeded = files.extract_if(all_of(group), |id| unneeded(id.number));
+            unneeded.for_each(|id| out.job(Job::DeleteSegment(id)));
+        }
         for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
             self.fetches.remove(&id);
-            // It may be there, damaged.
+            // It may be on its way to the disk.
             out.job(Job::DeleteSegment(id));
         }
     }

@@ -44,6 +44,10 @@ pub struct Claim {
 /// What applying a command did, for those who must act on it.
 pub enum Outcome {
     Nothing,
+    /// Rooms got turns. Bit `n` is set if any of them has `n` turns a second.
+    Closed {
+        rates: u64,
+    },
     /// The room was created, or has loaded more of its recorded log.
     Grown(Slot),
     Released(Slot),
@@ -111,15 +115,17 @@ impl State {
     pub fn apply(&mut self, command: Command, mut saved: impl FnMut(Slot, SavedTurn)) -> Outcome {
         match command {
             Command::Records(records) => {
+                let mut rates = 0;
                 for (slot, record) in command::records(records) {
                     if let Some(Some(hosted)) = self.rooms.get_mut(slot.0 as usize)
                         && let Some(turn) = hosted.room.apply(record)
                     {
                         hosted.history.push(turn);
+                        rates |= 1 << hosted.room.spec().turn_hz;
                         saved(slot, SavedTurn(turn));
                     }
                 }
-                Outcome::Nothing
+                Outcome::Closed { rates }
             }
             Command::Create { id, spec, label, recorded } => self.create(id, spec, label, recorded),
             Command::Preload { id, turns, last } => {

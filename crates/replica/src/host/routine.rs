@@ -111,8 +111,12 @@ impl Host {
 
     /// The cell's first group holds its idempotency keys. The lowest host that is up founds it.
     fn found_directory_if_first(&mut self) {
+        let logs = || self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
+        self.cx
+            .cell
+            .note_directory(logs().filter(|(_, log)| log.is_directory()).map(|(id, _)| id).min());
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        if cell.directory.is_some() {
+        if cell.directory.is_some() || logs().any(|(_, log)| log.checkpoint.directory) {
             return;
         }
         let up: Vec<_> = cell

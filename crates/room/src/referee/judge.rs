@@ -79,7 +79,7 @@ impl Judge {
             owed: BTreeSet::new(),
             unjudged: None,
             unjudged_saved: room.ledger.unjudged,
-            recall: Recall::default(),
+            recall: Recall::new(room.spec().period()),
             filed: room.ledger.filed,
             hash_every: room.spec().hash_every_turns,
             window: ledger::window_turns(room.spec()),
@@ -219,7 +219,7 @@ impl Judge {
         if self.recall.expire(now) {
             self.prune(self.pruned_at.max(room.turns()));
         }
-        self.recall.poll(now, room, from, self.filed).then_some(Duty::Recall { from })
+        self.recall.poll(now, room, from, self.filed).map(|from| Duty::Recall { from })
     }
 
     pub fn recalled(&mut self, from: TurnNumber, sealed: &[Vec<u8>], turns: TurnNumber) {

@@ -5,16 +5,18 @@ use ironfield_protocol::{Time, TurnNumber};
 use std::time::Duration;
 
 /// A recall reads the disk, and any seat can cause one. A slow or restarted player needs one or
-/// two a minute; a hostile one gets a few at once and then one in this long.
-const SPACING: Duration = Duration::from_secs(2);
+/// two a minute. A hostile one gets a few at once, and then one in half the time that a flag has.
+const SPACING_TURNS: u32 = 20;
 const BURST: u32 = 4;
 
-/// An unanswered recall is made again after this long.
-const TIMEOUT: Duration = Duration::from_secs(3);
+/// A recall that is not answered is repeated for this long. Then it is begun afresh, which lets
+/// the judge forget what has piled up meanwhile.
+const PATIENCE: Duration = Duration::from_secs(60);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Recall {
     state: State,
+    spacing: Duration,
     /// When the recalls so far would have been done, had they been evenly spaced.
     paid_until: Time,
 }
@@ -25,29 +27,44 @@ enum State {
     Idle,
     /// The judge may have forgotten any of the first `filed` filings, so they must be saved first.
     Wanted { filed: u64 },
-    /// `unsealed` was copied when asking: a seal may move it before the answer comes.
-    Asked { from: TurnNumber, unsealed: Vec<u8>, until: Time },
+    /// `unsealed` was copied when first asking: a seal may move it before the answer comes.
+    Asked { from: TurnNumber, unsealed: Vec<u8>, again: Time, until: Time },
 }
 
 impl Recall {
+    pub fn new(period: Duration) -> Recall {
+        Recall { state: State::Idle, spacing: period * SPACING_TURNS, paid_until: Time::ZERO }
+    }
+
     /// While it is not, the judge must forget nothing: the answer may lack the newest filings.
     pub fn is_idle(&self) -> bool {
         matches!(self.state, State::Idle)
     }
 
-    /// Moves a recall of the filings about `from` and later along. Returns whether to ask now.
-    pub fn poll(&mut self, now: Time, room: &Room, from: TurnNumber, filed: u64) -> bool {
-        if self.is_idle() && self.paid_until < now + BURST * SPACING {
+    /// Moves a recall of the filings about `from` and later along. Returns what to ask for now.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        room: &Room,
+        from: TurnNumber,
+        filed: u64,
+    ) -> Option<TurnNumber> {
+        if self.is_idle() && self.paid_until < now + BURST * self.spacing {
             self.state = State::Wanted { filed };
         }
-        match self.state {
-            State::Wanted { filed } if room.ledger.filed >= filed => {
+        match &mut self.state {
+            State::Wanted { filed } if room.ledger.filed >= *filed => {
+                let (again, until) = (now + self.spacing, now + PATIENCE);
                 let unsealed = room.unsealed_reports().to_vec();
-                self.state = State::Asked { from, unsealed, until: now + TIMEOUT };
-                self.paid_until = self.paid_until.max(now) + SPACING;
-                true
+                self.state = State::Asked { from, unsealed, again, until };
+                self.paid_until = self.paid_until.max(now) + self.spacing;
+                Some(from)
             }
-            _ => false,
+            State::Asked { from, again, .. } if now >= *again => {
+                *again = now + self.spacing;
+                Some(*from)
+            }
+            _ => None,
         }
     }
 
