@@ -2,12 +2,13 @@
 //!
 //! After a late turn the next ones are held back by as much, so the next late one causes no hitch.
 //! The delay then drains away. On a steady link it is zero, and it needs no clock but the client's.
+//! A stall too long to hide, such as a lost TCP packet causes, is not worth any delay afterwards.
 
 use ironfield_protocol::Time;
 use std::time::Duration;
 
 /// With a period of 100 ms, this keeps a command under the 250 ms that players notice.
-pub(crate) const DELAY_MAX: Duration = Duration::from_millis(120);
+const DELAY_MAX: Duration = Duration::from_millis(120);
 
 /// Turns are released faster than the match's pace by one part in this, which nobody can see.
 const DRAIN: u32 = 64;
@@ -16,6 +17,8 @@ const DRAIN: u32 = 64;
 pub(crate) struct Jitter {
     last_arrival: Option<Time>,
     last_release: Time,
+    /// The turns now arriving were held up by a stall.
+    stalled: bool,
     /// The mean distance of a gap between turns from the period.
     pub mean: Duration,
 }
@@ -30,7 +33,9 @@ impl Jitter {
         let stray = (now - last_arrival).abs_diff(period).min(DELAY_MAX);
         self.mean = (self.mean * 15 + stray) / 16;
         let on_pace = self.last_release + (period - period / DRAIN);
-        self.last_release = on_pace.clamp(now, now + DELAY_MAX);
+        let in_burst = self.stalled && now - last_arrival < period * 3 / 4;
+        self.stalled = in_burst || now > on_pace + DELAY_MAX;
+        self.last_release = if self.stalled { now } else { on_pace.clamp(now, now + DELAY_MAX) };
         self.last_release
     }
 }
@@ -54,6 +59,12 @@ mod tests {
         for pair in turns[1..].windows(2) {
             assert!((pair[1].1 - pair[0].1).abs_diff(PERIOD) < Duration::from_millis(10));
         }
+    }
+
+    #[test]
+    fn a_long_stall_leaves_no_delay_behind() {
+        let turns = run([0, 0, 280, 180, 80, 0, 0, 0].into_iter());
+        assert!(turns.iter().all(|(arrival, release)| arrival == release));
     }
 
     #[test]
