@@ -1,0 +1,115 @@
+//! One process of a local cluster: its addresses, its folders and its command line.
+
+use super::{Launch, Ports};
+use crate::workload::{Transport, word};
+use anyhow::Result;
+use ironfield_protocol::NodeId;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Host,
+    /// A gateway on a host's machine.
+    Sidecar,
+    Gateway,
+    Registry,
+}
+
+#[derive(Clone, Debug)]
+pub struct Node {
+    pub id: NodeId,
+    pub role: Role,
+    /// What fails together. A machine is named after its first node.
+    pub machine: NodeId,
+    /// A base URL.
+    pub api: String,
+    pub api_address: SocketAddr,
+    pub trunk: SocketAddr,
+    /// Where clients connect, with the cluster's transport.
+    pub edge: SocketAddr,
+    pub data: PathBuf,
+    pub log: PathBuf,
+    pub fault_socket: PathBuf,
+}
+
+pub fn lay_out(launch: &Launch, ports: &mut Ports, sockets: &Path) -> Result<Vec<Node>> {
+    let shape = launch.shape;
+    let hosts = (1..=shape.hosts as u32).map(NodeId);
+    let roles = (hosts.clone().map(|_| (Role::Host, None)))
+        .chain(hosts.flat_map(|host| vec![(Role::Sidecar, Some(host)); shape.sidecars]))
+        .chain(vec![(Role::Gateway, None); shape.gateways])
+        .chain(launch.etcd.then_some((Role::Registry, None)));
+    let node = |((role, machine), id): ((Role, Option<NodeId>), NodeId)| {
+        let api_address = ports.claim()?;
+        let plain = launch.is_plaintext() || role == Role::Registry;
+        let name = format!("{role:?}-{id}").to_lowercase();
+        Ok(Node {
+            id,
+            role,
+            machine: machine.unwrap_or(id),
+            api: format!("{}://{api_address}", if plain { "http" } else { "https" }),
+            api_address,
+            trunk: ports.claim()?,
+            edge: ports.claim()?,
+            data: launch.dir.join("data").join(&name),
+            log: launch.dir.join("logs").join(format!("{name}.log")),
+            fault_socket: sockets.join(name),
+        })
+    };
+    roles.zip((1..).map(NodeId)).map(node).collect()
+}
+
+impl Node {
+    pub(super) fn command(&self, launch: &Launch, nodes: &[Node]) -> Result<Command> {
+        let mut command = match self.role {
+            Role::Registry => self.etcd(),
+            _ => self.server(launch, nodes),
+        };
+        let log = std::fs::File::options().create(true).append(true).open(&self.log)?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    fn server(&self, launch: &Launch, nodes: &[Node]) -> Command {
+        let mut command = Command::new(&launch.binary);
+        if self.role == Role::Host {
+            command.args(["host", "--trunk", &self.trunk.to_string()]);
+            command.arg("--archive").arg(launch.dir.join("archive"));
+        } else {
+            command.arg("gateway");
+        }
+        command.arg("--data").arg(&self.data).arg("--keys").arg(launch.dir.join("keys"));
+        command.arg("--fault-socket").arg(&self.fault_socket);
+        command.arg(format!("--id={}", self.id)).arg(format!("--api={}", self.api_address));
+        command.arg(format!("--machine=machine-{}", self.machine));
+        command.arg(format!("--threads={}", launch.shape.threads));
+        command.arg(format!("--{}={}", word(launch.shape.transport), self.edge));
+        if launch.shape.transport == Transport::Udp {
+            // The SDK falls back to TLS where datagrams do not get through.
+            command.arg(format!("--tls={}", self.edge));
+        }
+        command.args(launch.is_plaintext().then_some("--plaintext"));
+        command.args(nodes.iter().filter_map(|it| match it.role {
+            Role::Registry => Some(format!("--etcd={}", it.api)),
+            Role::Host if !launch.etcd => {
+                Some(format!("--peer={}@{}@{}", it.id, it.trunk, it.api_address))
+            }
+            _ => None,
+        }));
+        let is_host = self.role == Role::Host;
+        command.args(if is_host { &launch.host_flags } else { &launch.gateway_flags });
+        command
+    }
+
+    fn etcd(&self) -> Command {
+        let peer = format!("http://{}", self.trunk);
+        let mut command = Command::new("etcd");
+        command.arg("--data-dir").arg(&self.data);
+        command.args(["--listen-client-urls", &self.api, "--advertise-client-urls", &self.api]);
+        command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
+        command.args(["--initial-cluster", &format!("default={peer}")]);
+        command
+    }
+}

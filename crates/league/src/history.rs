@@ -1,0 +1,198 @@
+//! Writes the record that `audit/HISTORY.md` defines. A thread of its own does the writing, so a
+//! slow disk never shows in a bot's times.
+
+use crate::plan::MatchKey;
+use crossbeam_channel::{Sender, bounded};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{Digest, InputSeq, Seat, StateHash, Time, TurnNumber};
+use serde::{Deserialize, Serialize};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::thread::JoinHandle;
+
+/// Some seconds of the busiest record. Beyond it, bots wait for the disk.
+const BATCHES_QUEUED_MAX: usize = 1 << 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Clock {
+    pub name: String,
+    pub err_ms: f64,
+    /// The moment that the record calls 0.
+    pub origin_ns: u64,
+}
+
+/// `[seat, seq, payload digest]`.
+pub type InputId = (u8, InputSeq, String);
+
+#[derive(Serialize)]
+#[serde(tag = "e", rename_all = "snake_case")]
+pub enum Line<'a> {
+    Begin { clock: &'a str, err: f64, files: u32 },
+    Done,
+    Fault { t: f64, until: f64, machines: usize, majority: bool, rooms: Vec<String>, kind: &'a str },
+    Outage { t: f64, until: f64, room: &'a str },
+    Room { t: f64, room: &'a str, rate: u8, seats: u8, preloaded: TurnNumber, id: String },
+    Start { t: f64, room: &'a str },
+    End { t: f64, room: &'a str },
+}
+
+#[derive(Serialize)]
+#[serde(tag = "e", rename_all = "snake_case")]
+pub enum ClientLine {
+    Join {
+        role: &'static str,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        seat: Option<Seat>,
+        slow: bool,
+        cheat: bool,
+    },
+    Send {
+        input: InputId,
+    },
+    Ack {
+        input: InputId,
+    },
+    Refuse {
+        input: InputId,
+    },
+    Turn {
+        n: TurnNumber,
+        digest: String,
+        inputs: Vec<InputId>,
+    },
+    Hash {
+        n: TurnNumber,
+        hash: StateHash,
+    },
+    Report {
+        n: TurnNumber,
+        hash: StateHash,
+    },
+    Upload {
+        n: TurnNumber,
+        digest: String,
+    },
+    Snapshot {
+        n: TurnNumber,
+        digest: String,
+        hash: String,
+    },
+    Flag {
+        n: TurnNumber,
+    },
+    Leave {
+        early: bool,
+    },
+}
+
+#[derive(Serialize)]
+struct Stamped<'a> {
+    #[serde(flatten)]
+    line: &'a ClientLine,
+    t: f64,
+    room: &'a str,
+    c: &'a str,
+}
+
+/// One file of the record. An empty batch tells its thread to finish.
+#[derive(Clone)]
+pub struct History {
+    batches: Sender<Vec<u8>>,
+    origin_ns: u64,
+}
+
+pub struct Writing(History, JoinHandle<io::Result<()>>);
+
+/// Writes one client's lines.
+pub struct Pen {
+    history: History,
+    room: String,
+    client: String,
+    batch: Vec<u8>,
+}
+
+impl History {
+    /// A name that ends in `.zst` gets a compressed file. `files` is 0 where it is not yet known.
+    pub fn create(path: &Path, clock: &Clock, files: u32) -> io::Result<(History, Writing)> {
+        let file = std::fs::File::create(path)?;
+        let mut out: Box<dyn Write + Send> = match path.extension() {
+            Some(it) if it == "zst" => Box::new(zstd::Encoder::new(file, 6)?.auto_finish()),
+            _ => Box::new(BufWriter::new(file)),
+        };
+        let (batches, queue) = bounded::<Vec<u8>>(BATCHES_QUEUED_MAX);
+        let thread = std::thread::spawn(move || {
+            queue.iter().take_while(|it| !it.is_empty()).try_for_each(|it| out.write_all(&it))?;
+            out.flush()
+        });
+        let history = History { batches, origin_ns: clock.origin_ns };
+        history.write(&Line::Begin { clock: &clock.name, err: clock.err_ms, files });
+        Ok((history.clone(), Writing(history, thread)))
+    }
+
+    /// Milliseconds, to a tenth.
+    pub fn t(&self, time: Time) -> f64 {
+        ((time.as_nanos() as i64 - self.origin_ns as i64) / 100_000) as f64 / 10.0
+    }
+
+    pub fn write(&self, line: &Line) {
+        let mut batch = Vec::new();
+        append(&mut batch, line);
+        self.submit(batch);
+    }
+
+    fn submit(&self, batch: Vec<u8>) {
+        // If the thread has failed, `finish` says why.
+        let _ = self.batches.send(batch);
+    }
+
+    pub fn pen(&self, key: MatchKey, client: String) -> Pen {
+        Pen { history: self.clone(), room: key.to_string(), client, batch: Vec::new() }
+    }
+}
+
+impl Writing {
+    pub fn finish(self) -> io::Result<()> {
+        self.0.write(&Line::Done);
+        self.0.submit(Vec::new());
+        self.1.join().map_err(|_| io::Error::other("the history's thread failed"))?
+    }
+}
+
+impl Pen {
+    pub fn write(&mut self, time: Time, line: ClientLine) {
+        let (t, room, c) = (self.history.t(time), &self.room, &self.client);
+        append(&mut self.batch, &Stamped { line: &line, t, room, c });
+    }
+
+    /// The turn, and the flags that it carries.
+    pub fn turn(&mut self, time: Time, turn: &Turn) {
+        let inputs = turn.inputs().map(|it| input_id(it.seat, it.seq, it.payload)).collect();
+        let digest = short(Digest::of(turn.bytes()), 12);
+        self.write(time, ClientLine::Turn { n: turn.number(), digest, inputs });
+        for event in turn.events() {
+            if let Event::Diverged(divergence) = event {
+                self.write(time, ClientLine::Flag { n: divergence.turn });
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        if !self.batch.is_empty() {
+            self.history.submit(std::mem::take(&mut self.batch));
+        }
+    }
+}
+
+fn append(batch: &mut Vec<u8>, line: &impl Serialize) {
+    serde_json::to_writer(&mut *batch, line).expect("a line is plain data, and a Vec takes it");
+    batch.push(b'\n');
+}
+
+pub fn input_id(seat: Seat, seq: InputSeq, payload: &[u8]) -> InputId {
+    (seat.0, seq, short(Digest::of(payload), 8))
+}
+
+/// Digests are most of a record's size, and nobody is searching for collisions.
+pub fn short(digest: Digest, hex_digits: usize) -> String {
+    format!("{digest:.hex_digits$}")
+}

@@ -1,0 +1,103 @@
+//! Shards as child processes, because one process may not hold a socket for every bot.
+//!
+//! A worker reads two lines: its assignment, and later the start of the measured time. It prints
+//! its status as it goes, and leaves its tally in a file.
+
+use crate::cluster::Tethered;
+use crate::lock;
+use crate::shard::{self, Assignment, Stage, Status};
+use crate::tally::{self, Tally};
+use anyhow::{Context, Result, ensure};
+use ironfield_protocol::Time;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{ChildStdin, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+pub const FOLDER: &str = "tallies";
+const STATUS_EVERY: Duration = Duration::from_millis(200);
+
+pub struct Workers(Vec<Worker>);
+
+struct Worker {
+    process: Mutex<Tethered>,
+    orders: ChildStdin,
+    status: Arc<Mutex<Option<Status>>>,
+    tally: PathBuf,
+}
+
+impl Workers {
+    pub fn start(assignments: &[Assignment], out: &Path) -> Result<Workers> {
+        std::fs::create_dir_all(out.join(FOLDER))?;
+        let start =
+            |it: &Assignment| Worker::start(it, out.join(FOLDER).join(it.index.to_string()));
+        assignments.iter().map(start).collect::<Result<_>>().map(Workers)
+    }
+
+    pub fn begin_at(&mut self, start: Time) -> Result<()> {
+        Ok(self.0.iter_mut().try_for_each(|it| writeln!(it.orders, "{}", start.as_nanos()))?)
+    }
+
+    /// The sum, and whether every worker is in it.
+    pub fn status(&self) -> Result<(Status, bool)> {
+        let (mut sum, mut all_heard) = (Status::default(), true);
+        for worker in &self.0 {
+            let exit = lock(&worker.process).0.try_wait()?;
+            ensure!(exit.is_none_or(|it| it.success()), "a process of bots failed ({exit:?})");
+            match &*lock(&worker.status) {
+                Some(status) => sum.add(status),
+                None => all_heard = false,
+            }
+        }
+        Ok((sum, all_heard))
+    }
+
+    pub fn have_finished(&self) -> bool {
+        self.0.iter().all(|worker| !lock(&worker.process).is_running())
+    }
+
+    pub fn tallies(&self) -> Result<Vec<Tally>> {
+        self.0.iter().map(|worker| tally::read_packed(&worker.tally)).collect()
+    }
+}
+
+impl Worker {
+    fn start(assignment: &Assignment, tally: PathBuf) -> Result<Worker> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["league", "worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut process = Tethered::spawn(command).context("cannot start a process of bots")?;
+        let pipes = process.0.stdin.take().zip(process.0.stdout.take());
+        let (mut orders, reports) = pipes.expect("both were piped");
+        writeln!(orders, "{}", serde_json::to_string(&(assignment, &tally))?)?;
+        let status = Arc::new(Mutex::new(None));
+        let newest = status.clone();
+        std::thread::spawn(move || {
+            for line in BufReader::new(reports).lines().map_while(Result::ok) {
+                *lock(&newest) = serde_json::from_str(&line).ok();
+            }
+        });
+        Ok(Worker { process: Mutex::new(process), orders, status, tally })
+    }
+}
+
+/// The worker's side.
+pub fn work() -> Result<()> {
+    let read_line =
+        || std::io::stdin().lines().next().context("the league has gone")?.context("no orders");
+    let (assignment, file): (Assignment, PathBuf) = serde_json::from_str(&read_line()?)?;
+    let (stage, history) = Stage::new(assignment)?;
+    let stage = Arc::new(stage);
+    let (listener, speaker) = (stage.clone(), stage.clone());
+    std::thread::spawn(move || {
+        listener.timetable.begin_at(Time::from_nanos(read_line()?.parse()?));
+        anyhow::Ok(())
+    });
+    std::thread::spawn(move || -> Result<()> {
+        loop {
+            writeln!(std::io::stdout(), "{}", serde_json::to_string(&speaker.progress.status())?)?;
+            std::thread::sleep(STATUS_EVERY);
+        }
+    });
+    tally::write_packed(&file, &shard::run(&stage, history)?)
+}

@@ -1,0 +1,200 @@
+//! `ironfield league merge`: one report and one history from many shards, and from a list of the
+//! faults that were injected from outside.
+
+use crate::history::Clock;
+use crate::placement::{Layout, Placement};
+use crate::plan::{MatchKey, Plan};
+use crate::remote::{HISTORY_FILE, ShardFile, TALLY_FILE};
+use crate::report::{self, Evening, Machines, Shard, Strike};
+use crate::tally::{self, Violations};
+use crate::workload::Workload;
+use anyhow::{Context, Result, ensure};
+use ironfield_protocol::NodeId;
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The shards' folders, or folders that hold them at any depth
+    #[arg(required = true, value_name = "DIR")]
+    shards: Vec<PathBuf>,
+    /// The folder for the report and the history
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The faults that were injected: see deploy/league/README.md
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Faults {
+    /// Covers the injector's clock, and the time that injecting one fault takes.
+    err_ms: f64,
+    fault: Vec<Fault>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Fault {
+    kind: String,
+    at_unix_s: f64,
+    until_unix_s: Option<f64>,
+    /// Each is a shard's index, and holds the host whose id is one more.
+    #[serde(default)]
+    machines: Vec<u32>,
+    /// The hosts and gateways of one machine that has no shard.
+    #[serde(default)]
+    nodes: Vec<NodeId>,
+}
+
+impl Default for Faults {
+    fn default() -> Faults {
+        Faults { err_ms: 50.0, fault: Vec::new() }
+    }
+}
+
+pub fn run(options: &Options) -> Result<bool> {
+    let faults = options.faults.as_deref().map(read_faults).transpose()?.unwrap_or_default();
+    let mut found = BTreeMap::new();
+    options.shards.iter().try_for_each(|folder| find_shards(folder, &mut found))?;
+    let (_, first) = found.values().next().context("no shard's tally was found")?;
+    let (layout, start_unix_s) = (first.layout.clone(), first.start_unix_s);
+    let same_run = |it: &ShardFile| (&it.layout, it.start_unix_s) == (&layout, start_unix_s);
+    ensure!(found.values().all(|(_, it)| same_run(it)), "the shards are not all from one run");
+    let workload: Workload = serde_json::from_str(&first.workload)?;
+
+    let mut failed: BTreeSet<_> = faults.fault.iter().flat_map(|it| it.machines.clone()).collect();
+    let mut violations = Violations::default();
+    for index in (0..layout.shards).filter(|index| !found.contains_key(index)) {
+        if failed.insert(index) {
+            violations.note(format!("shard {index} left no tally, and no fault explains that"));
+        }
+    }
+    let (machines, spoilt) = losses(&workload, &layout, &failed)?;
+    report::clear(&options.out)?;
+    let (mut shards, mut history_files) = (Vec::new(), 1);
+    for (index, (folder, ShardFile { mut tally, .. })) in found {
+        let copy = options.out.join(format!("history/shard-{index}.jsonl"));
+        history_files += u32::from(unpack_history(&folder.join(HISTORY_FILE), &copy, &spoilt)?);
+        tally.rooms.retain(|(key, _)| !spoilt.contains(&key.to_string()));
+        shards.push(Shard { index, tally, failed: failed.contains(&index) });
+    }
+    let evening = Evening {
+        strikes: faults.fault.iter().flat_map(|it| it.strikes(start_unix_s)).collect(),
+        clock: Clock { name: "faults".into(), err_ms: faults.err_ms, origin_ns: 0 },
+        start_t: 0.0,
+        machines: Some(machines),
+        workload,
+        shards,
+        violations,
+        history_files,
+    };
+    report::publish(&evening, &options.out)
+}
+
+fn read_faults(file: &Path) -> Result<Faults> {
+    let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(file)?)?);
+    read().with_context(|| format!("cannot use the faults in {}", file.display()))
+}
+
+impl Fault {
+    /// One for each machine, which is the stricter reading: each is held to 2 s, and not to 30.
+    fn strikes(&self, start_unix_s: f64) -> Vec<Strike> {
+        let run_ms = |unix_s: f64| (unix_s - start_unix_s) * 1e3;
+        let strike = |target: String, nodes| Strike {
+            kind: self.kind.clone(),
+            target,
+            nodes,
+            machines: 1,
+            from_ms: run_ms(self.at_unix_s),
+            until_ms: self.until_unix_s.map(run_ms),
+            certain_ms: None,
+            counts_as_down: true,
+        };
+        match (&self.machines[..], &self.nodes[..]) {
+            ([], []) => vec![strike("no server".into(), Vec::new())],
+            (_, [_, ..]) => vec![strike("a machine".into(), self.nodes.clone())],
+            (machines, []) => machines
+                .iter()
+                .map(|it| strike(format!("machine {it}"), vec![NodeId(it + 1)]))
+                .collect(),
+        }
+    }
+}
+
+fn find_shards(folder: &Path, found: &mut BTreeMap<u32, (PathBuf, ShardFile)>) -> Result<()> {
+    if folder.join(TALLY_FILE).exists() {
+        let shard: ShardFile = tally::read_packed(&folder.join(TALLY_FILE))?;
+        found.insert(shard.index, (folder.into(), shard));
+        return Ok(());
+    }
+    for entry in
+        std::fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))?
+    {
+        let path = entry?.path();
+        if path.is_dir() {
+            find_shards(&path, found)?;
+        }
+    }
+    Ok(())
+}
+
+/// What went with the failed machines, by the plan, and the names of the sampled rooms among it.
+fn losses(
+    workload: &Workload,
+    layout: &Layout,
+    failed: &BTreeSet<u32>,
+) -> Result<(Machines, BTreeSet<String>)> {
+    let mut workload = workload.clone();
+    // Inputs play no part in who sits where, and their trace may not be on this machine.
+    workload.matches.iter_mut().for_each(|population| population.inputs = Default::default());
+    let plan = Plan::new(workload, 0)?;
+    let viewers = plan.viewers();
+    let placement = Placement::new(layout.clone(), &plan, &viewers);
+    let players_lost =
+        |slot| placement.players_of(&plan, slot).filter(|it| failed.contains(it)).count();
+    let viewers_lost: Vec<_> =
+        viewers.iter().filter(|it| failed.contains(&placement.of_viewer(it))).collect();
+    let spoilt = placement.sampled_slots().filter(|&slot| {
+        players_lost(slot) > 0
+            || viewers_lost.iter().any(|it| it.slot == slot && placement.records(it))
+    });
+    let spoilt: BTreeSet<_> = spoilt.map(|slot| MatchKey::first(slot).to_string()).collect();
+    let machines = Machines {
+        count: layout.shards,
+        failed: failed.iter().copied().collect(),
+        bots_left_out: ((0..plan.slot_count()).map(players_lost).sum::<usize>()
+            + viewers_lost.len()) as u64,
+        samples_left_out: spoilt.len() as u64,
+    };
+    Ok((machines, spoilt))
+}
+
+/// Copies a shard's history but for the `spoilt` rooms. Returns whether any room was left in it.
+fn unpack_history(packed: &Path, copy: &Path, spoilt: &BTreeSet<String>) -> Result<bool> {
+    #[derive(Deserialize)]
+    struct AnyLine<'a> {
+        room: Option<&'a str>,
+    }
+    let unpack = || {
+        let (mut out, mut has_rooms) = (BufWriter::new(File::create(copy)?), false);
+        for line in BufReader::new(zstd::Decoder::new(File::open(packed)?)?).lines() {
+            let line = line?;
+            let room = serde_json::from_str::<AnyLine>(&line)?.room;
+            if room.is_none_or(|room| !spoilt.contains(room)) {
+                has_rooms |= room.is_some();
+                writeln!(out, "{line}")?;
+            }
+        }
+        out.flush()?;
+        if !has_rooms {
+            std::fs::remove_file(copy)?;
+        }
+        anyhow::Ok(has_rooms)
+    };
+    unpack().with_context(|| format!("cannot unpack {}", packed.display()))
+}

@@ -1,0 +1,188 @@
+//! Which shard creates each match and plays each bot, and which matches are recorded.
+//! Like the plan, it is the same wherever it is worked out.
+
+use crate::plan::{self, Draw, MatchKey, Plan, Viewer};
+use ironfield_protocol::Seat;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+pub const SAMPLE_MAX: usize = 40;
+const VIEWERS_RECORDED_MAX: u32 = 20;
+/// A match's first viewers sit in its cell. The rest of a large audience is spread over the league.
+const VIEWERS_IN_CELL_MAX: u32 = 100;
+/// Of a large league. Histories then come from a few dozen machines, and not from all.
+const CELLS_SAMPLED_MAX: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub shards: u32,
+    /// Shards are split into this many equal runs, and so is the list of hosts.
+    pub cells: u32,
+    /// Whether a match's players are on different shards.
+    pub scattered: bool,
+    /// Shards whose machines will be made to fail. Their records would be lost, so none is kept there.
+    pub failing: Vec<u32>,
+    pub sample: usize,
+}
+
+pub struct Placement {
+    pub layout: Layout,
+    /// Every shard, going round the cells, so that the most watched matches are in different ones.
+    homes: Vec<u32>,
+    sampled: BTreeSet<u32>,
+    generations_sampled: u32,
+}
+
+impl Layout {
+    pub fn cell_of(&self, shard: u32) -> u32 {
+        ((shard + 1) * self.cells - 1) / self.shards
+    }
+
+    /// The part of a list of `len` shards, or hosts, that is in `cell`.
+    pub fn members(&self, cell: u32, len: u32) -> Range<u32> {
+        cell * len / self.cells..(cell + 1) * len / self.cells
+    }
+
+    fn neighbours(&self, shard: u32) -> Range<u32> {
+        self.members(self.cell_of(shard), self.shards)
+    }
+
+    /// The shard's place among those of its cell.
+    pub fn rank(&self, shard: u32) -> u32 {
+        shard - self.neighbours(shard).start
+    }
+
+    fn step(&self, shard: u32, by: u32) -> u32 {
+        let cell = self.neighbours(shard);
+        cell.start + (self.rank(shard) + by) % cell.len() as u32
+    }
+}
+
+impl Placement {
+    pub fn new(layout: Layout, plan: &Plan, viewers: &[Viewer]) -> Placement {
+        let mut homes: Vec<_> = (0..layout.shards).collect();
+        homes.sort_by_key(|&shard| layout.rank(shard));
+        // In a small evening there is room for replacements too. Only a home shard knows when one
+        // should be running, so that needs all its players to be there.
+        let spare = if layout.scattered { 0 } else { layout.sample as u32 / plan.slot_count() };
+        let mut placement = Placement {
+            layout,
+            homes,
+            sampled: BTreeSet::new(),
+            generations_sampled: spare.max(1),
+        };
+        placement.sampled = placement.choose_sample(plan, viewers);
+        placement
+    }
+
+    /// The shard that creates the slot's matches, and plays seat 0.
+    pub fn home(&self, slot: u32) -> u32 {
+        self.homes[slot as usize % self.homes.len()]
+    }
+
+    pub fn of_seat(&self, plan: &Plan, slot: u32, seat: Seat) -> u32 {
+        let home = self.home(slot);
+        let others = self.layout.neighbours(home).len() as u32 - 1;
+        if !self.layout.scattered || seat.0 == 0 || others == 0 {
+            return home;
+        }
+        let turned = plan.rng(Draw::Placement, slot, 0).u32(..others);
+        self.layout.step(home, 1 + (turned + u32::from(seat.0)) % others)
+    }
+
+    pub fn of_viewer(&self, viewer: &Viewer) -> u32 {
+        let home = self.home(viewer.slot);
+        if viewer.number < VIEWERS_IN_CELL_MAX || self.would_record(viewer) {
+            self.layout.step(home, viewer.number)
+        } else {
+            (viewer.slot.wrapping_mul(7919).wrapping_add(viewer.number)) % self.layout.shards
+        }
+    }
+
+    pub fn is_sampled(&self, key: MatchKey) -> bool {
+        key.generation < self.generations_sampled && self.sampled.contains(&key.slot)
+    }
+
+    pub fn sampled_slots(&self) -> impl Iterator<Item = u32> {
+        self.sampled.iter().copied()
+    }
+
+    /// Whether it is recorded, if the match that it finds is.
+    pub fn records(&self, viewer: &Viewer) -> bool {
+        self.would_record(viewer) && !self.layout.failing.contains(&self.of_viewer(viewer))
+    }
+
+    /// Evenly spread from the first to join to the last.
+    fn would_record(&self, viewer: &Viewer) -> bool {
+        self.sampled.contains(&viewer.slot)
+            && viewer.number.is_multiple_of(viewer.audience.div_ceil(VIEWERS_RECORDED_MAX))
+    }
+
+    /// Every shard with a seat in the slot.
+    pub fn players_of(&self, plan: &Plan, slot: u32) -> impl Iterator<Item = u32> {
+        (0..plan.seats(slot)).map(move |seat| self.of_seat(plan, slot, Seat(seat)))
+    }
+
+    fn choose_sample(&self, plan: &Plan, viewers: &[Viewer]) -> BTreeSet<u32> {
+        let (layout, mut cells) = (&self.layout, Vec::new());
+        for cell in layout.failing.iter().map(|&shard| layout.cell_of(shard)).chain(0..layout.cells)
+        {
+            if cells.len() < CELLS_SAMPLED_MAX && !cells.contains(&cell) {
+                cells.push(cell);
+            }
+        }
+        let fit = |&slot: &u32| {
+            cells.contains(&layout.cell_of(self.home(slot)))
+                && self.players_of(plan, slot).all(|shard| !layout.failing.contains(&shard))
+        };
+        let mut shuffled: Vec<_> = (0..plan.slot_count()).filter(fit).collect();
+        plan.rng(Draw::Sample, 0, 0).shuffle(&mut shuffled);
+        let vices =
+            plan.workload.misbehave.iter().map(|it| plan.most_watched(&it.matches, it.share));
+        let kinds: Vec<_> = plan.slots.iter().cloned().chain(vices).collect();
+        let most_watched = kinds.iter().filter_map(|slots| slots.clone().find(fit));
+        let any = kinds.iter().filter_map(|slots| shuffled.iter().find(|it| slots.contains(it)));
+        let surging = |slot: &&u32| !plan.game(MatchKey::first(**slot)).surges.is_empty();
+        let wishes = most_watched
+            .chain(plan::by_audience(viewers).into_iter().filter(fit).take(layout.sample / 5))
+            .chain(any.chain(shuffled.iter().take(1000).find(surging)).copied())
+            .chain(shuffled.iter().copied());
+        let mut sample = BTreeSet::new();
+        for slot in wishes {
+            if sample.len() < layout.sample {
+                sample.insert(slot);
+            }
+        }
+        sample
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::tests::plan;
+
+    #[test]
+    fn a_match_is_spread_over_its_cell_and_no_record_is_kept_on_a_failing_machine() {
+        let plan = plan(
+            "matches = [{ name = 'ladder', count = 5000, players = { 5 = 1 } }, { name = 'few' }]
+             spectators = [{ count = 5000 }]",
+        );
+        let layout =
+            Layout { shards: 53, cells: 5, scattered: true, failing: vec![44], sample: 40 };
+        let viewers = plan.viewers();
+        let placement = Placement::new(layout.clone(), &plan, &viewers);
+        for slot in 0..5000 {
+            let cell = layout.members(layout.cell_of(placement.home(slot)), 53);
+            let shards: BTreeSet<_> = placement.players_of(&plan, slot).collect();
+            assert!(shards.len() == 5 && shards.iter().all(|shard| cell.contains(shard)));
+            assert!(!(shards.contains(&44) && placement.is_sampled(MatchKey::first(slot))));
+        }
+        assert_eq!(placement.sampled.len(), 40);
+        assert!(placement.sampled_slots().any(|slot| slot >= 5000));
+        assert!(placement.sampled_slots().any(|slot| layout.cell_of(placement.home(slot)) == 4));
+        let recorded = viewers.iter().filter(|it| it.slot == 0 && placement.records(it)).count();
+        assert!((15..=20).contains(&recorded));
+    }
+}

@@ -1,0 +1,188 @@
+//! One thread's bots, under one poll.
+//!
+//! The thread sleeps for a tick and then takes all that has arrived: waking for each packet would
+//! cost more than the bots do. Those who are replaying a log share what time is left.
+
+use super::{Stage, Status};
+use crate::bot::{Bot, Entry, Next, Surroundings};
+use crate::clock;
+use crate::tally::Tally;
+use crate::workload::Transport;
+use anyhow::Result;
+use crossbeam_channel::Receiver;
+use ironfield_client as sdk;
+use ironfield_protocol::Time;
+use mio::{Events, Poll, Token};
+use slab::Slab;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+const EVENTS_MAX: usize = 4096;
+const ADMISSIONS_PER_PASS_MAX: usize = 32;
+/// A failover's worth of turns and their hashes.
+const LIVE_DUTIES_MAX: usize = 64;
+/// About a fifth of a millisecond, so that the budget below is kept.
+const BACKLOG_DUTIES_MAX: usize = 256;
+const BACKLOG_TIME_PER_PASS: Duration = Duration::from_millis(1);
+const STATUS_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Crowd<'a> {
+    stage: &'a Stage,
+    number: usize,
+    entries: Receiver<Entry>,
+    poll: Poll,
+    dialer: sdk::Dialer,
+    places: Slab<Place>,
+    /// A timer counts only if it is still its place's `wakes_at`.
+    timers: BinaryHeap<Reverse<(Time, usize)>>,
+    backlog: VecDeque<usize>,
+    tally: Tally,
+}
+
+struct Place {
+    bot: Bot,
+    wakes_at: Time,
+    in_backlog: bool,
+}
+
+impl<'a> Crowd<'a> {
+    pub fn new(stage: &'a Stage) -> Result<Crowd<'a>> {
+        let transport = match stage.plan.workload.cluster.transport {
+            Transport::Tcp => sdk::Transport::Tcp,
+            Transport::Tls => sdk::Transport::Tls,
+            Transport::Websocket => sdk::Transport::WebSocket,
+            Transport::Udp => sdk::Transport::Udp,
+        };
+        let (poll, number) = (Poll::new()?, stage.progress.new_crowd());
+        let trust = sdk::Trust::from_pem(stage.assignment.access.trust_pem.as_bytes())?;
+        Ok(Crowd {
+            stage,
+            number,
+            entries: stage.door(number),
+            dialer: sdk::Dialer::new(poll.registry(), transport, trust)?,
+            poll,
+            places: Slab::new(),
+            timers: BinaryHeap::new(),
+            backlog: VecDeque::new(),
+            tally: Tally::new(stage.plan.slots.len()),
+        })
+    }
+
+    pub fn run(mut self) -> Result<Tally> {
+        let (mut events, mut status_at) = (Events::with_capacity(EVENTS_MAX), Time::ZERO);
+        while !(self.stage.is_closed() && self.places.is_empty()) {
+            let began = clock::now();
+            for _ in 0..ADMISSIONS_PER_PASS_MAX {
+                let Ok(entry) = self.entries.try_recv() else { break };
+                self.admit(entry);
+            }
+            self.fire_timers(began);
+            let mut more = self.take_events(&mut events)?;
+            more |= self.work_off_backlog();
+            if began >= status_at {
+                status_at = began + STATUS_EVERY;
+                self.stage.progress.crowd_says(self.number, self.status(began));
+            }
+            if !more {
+                clock::sleep_until(began + self.stage.assignment.tick);
+            }
+        }
+        Ok(self.tally)
+    }
+
+    fn admit(&mut self, entry: Entry) {
+        let bot = Bot::new(entry, Token(self.places.vacant_key()), self.stage);
+        let key = self.places.insert(Place { bot, wakes_at: Time::NEVER, in_backlog: false });
+        self.wake(key);
+    }
+
+    fn fire_timers(&mut self, now: Time) {
+        while let Some(&Reverse((at, key))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
+            self.timers.pop();
+            if let Some(place) = self.places.get_mut(key).filter(|place| place.wakes_at == at) {
+                place.wakes_at = Time::NEVER;
+                self.wake(key);
+            }
+        }
+    }
+
+    /// Returns whether there may be more.
+    fn take_events(&mut self, events: &mut Events) -> Result<bool> {
+        match self.poll.poll(events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(true),
+            outcome => outcome?,
+        }
+        for event in events.iter() {
+            if let Some(place) = self.places.get_mut(event.token().0) {
+                place.bot.sockets.on_event(event);
+                self.wake(event.token().0);
+            }
+        }
+        Ok(events.iter().count() == EVENTS_MAX)
+    }
+
+    /// Returns whether there is more.
+    fn work_off_backlog(&mut self) -> bool {
+        let until = clock::now() + BACKLOG_TIME_PER_PASS;
+        while let Some(key) = self.backlog.pop_front() {
+            if let Some(place) = self.places.get_mut(key).filter(|place| place.in_backlog) {
+                place.in_backlog = false;
+                self.step(key, BACKLOG_DUTIES_MAX);
+            }
+            if clock::now() >= until {
+                break;
+            }
+        }
+        !self.backlog.is_empty()
+    }
+
+    fn wake(&mut self, key: usize) {
+        if self.places[key].bot.is_catching_up() {
+            self.defer(key)
+        } else {
+            self.step(key, LIVE_DUTIES_MAX)
+        }
+    }
+
+    fn defer(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.places[key].in_backlog, true) {
+            self.backlog.push_back(key);
+        }
+    }
+
+    fn step(&mut self, key: usize, duties_max: usize) {
+        let place = &mut self.places[key];
+        let counts = &mut self.tally.populations[place.bot.population()];
+        let around = &mut Surroundings { stage: self.stage, counts, dialer: &mut self.dialer };
+        match place.bot.step(duties_max, around) {
+            Next::At(at) if at < place.wakes_at => {
+                place.wakes_at = at;
+                self.timers.push(Reverse((at, key)));
+            }
+            Next::At(_) => {}
+            Next::Busy => self.defer(key),
+            Next::Gone(exit) => {
+                let (log, next_life) = self.places.remove(key).bot.finish(exit, around);
+                self.tally.clients.push(log);
+                match next_life {
+                    Some(entry) => self.admit(entry),
+                    None => self.stage.progress.bot_went(),
+                }
+            }
+        }
+    }
+
+    fn status(&self, now: Time) -> Status {
+        let mut status = Status::default();
+        for node in self.places.iter().filter_map(|(_, place)| place.bot.edge()) {
+            *status.connected.entry(node).or_default() += 1;
+        }
+        let second = (self.stage.timetable.run_ms(now) as usize / 1000).saturating_sub(1);
+        for counts in &self.tally.populations {
+            counts.seconds.get(second).into_iter().for_each(|it| status.commands.add(&it.commands));
+            status.violations += counts.violations.count;
+        }
+        status
+    }
+}

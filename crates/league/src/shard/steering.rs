@@ -1,0 +1,77 @@
+//! Which edge a bot dials, set by the order of the edges in its pass.
+
+use crate::api::{self, Api};
+use anyhow::Context;
+use fastrand::Rng;
+use ironfield_protocol::api::Pass;
+use ironfield_protocol::{EdgeAddress, NodeInfo};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Enough to outlive any fault that leaves a majority. More would only cost each bot memory.
+const EDGES_MAX: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Edges {
+    /// The match's leader, or one of the gateways on its machine.
+    Leader,
+    /// Any gateway that has a machine of its own, and never a host.
+    Gateways,
+    /// The host on the bot's own machine.
+    Local,
+}
+
+pub struct Steering {
+    edges: Edges,
+    own: NodeInfo,
+    /// Those of the shard's own cell.
+    nodes: Vec<NodeInfo>,
+}
+
+impl Steering {
+    /// `own` asks only the shard's nearest host.
+    pub fn new(edges: Edges, own: &Api, patience: Duration) -> anyhow::Result<Steering> {
+        let ask = || own.ready().and_then(|()| Ok((own.node()?.info, own.cluster()?.nodes)));
+        let (own, nodes) = api::persist(patience, ask).context("the nearest host is not ready")?;
+        Ok(Steering { edges, own, nodes: nodes.into_iter().map(|node| node.info).collect() })
+    }
+
+    /// Fallbacks are shuffled, so that the clients of a dead edge spread evenly over the rest.
+    pub fn steer(&self, mut pass: Pass) -> Pass {
+        let mut rng = Rng::new();
+        let leader = pass.edges.first().map(|edge| edge.node);
+        let mut edges = std::mem::take(&mut pass.edges);
+        if pass.match_id.cell() == self.own.cell {
+            let unlisted =
+                self.nodes.iter().filter(|it| edges.iter().all(|edge| edge.node != it.id));
+            edges.extend(unlisted.map(|it| it.edge.clone()).collect::<Vec<_>>());
+        }
+        edges.retain(|edge| *edge != EdgeAddress { node: edge.node, ..EdgeAddress::default() });
+        rng.shuffle(&mut edges);
+        let info = |id| self.nodes.iter().find(|node| node.id == id);
+        let machine = |id| info(id).map(|node| &node.machine);
+        let first = match self.edges {
+            Edges::Leader => edges.iter().find(|edge| {
+                Some(edge.node) == leader
+                    || machine(edge.node).is_some_and(|it| Some(it) == leader.and_then(machine))
+            }),
+            Edges::Gateways => {
+                let has_host =
+                    |name| self.nodes.iter().any(|it| it.trunk.is_some() && it.machine == name);
+                edges.retain(|edge| {
+                    info(edge.node).is_some_and(|it| !has_host(it.machine.as_str()))
+                });
+                edges.first()
+            }
+            Edges::Local => Some(&self.own.edge),
+        };
+        if let Some(first) = first.cloned() {
+            edges.retain(|edge| edge.node != first.node);
+            // What shares its machine shares its fate, and so comes last.
+            edges.sort_by_key(|edge| machine(edge.node) == machine(first.node));
+            edges.insert(0, first);
+        }
+        edges.truncate(EDGES_MAX);
+        Pass { edges, ..pass }
+    }
+}
