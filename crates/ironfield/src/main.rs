@@ -24,6 +24,8 @@ enum Command {
     Keys(keys::Command),
     /// Show a cell's health, and add, drain and remove its nodes
     Admin(admin::Args),
+    /// Play a workload with bots, inject its faults and check the promises
+    League(Box<ironfield_league::cli::Args>),
     /// Fetch, inspect and verify replays
     #[command(subcommand)]
     Replay(replay::Command),
@@ -43,6 +45,7 @@ fn run() -> Result<ExitCode> {
         Command::Gateway(node) => server::run(&node, None),
         Command::Keys(command) => keys::run(command),
         Command::Admin(args) => runtime()?.block_on(admin::run(args)),
+        Command::League(args) => Ok(ironfield_league::cli::run(*args)),
         Command::Replay(command) => runtime()?.block_on(replay::run(command)),
     }
 }
