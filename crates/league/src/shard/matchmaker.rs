@@ -109,7 +109,7 @@ pub fn plan_measured_time(stage: &Stage) {
     let ours = (stage.assignment.index..).step_by(layout.shards as usize);
     let times = ours.map(|number| f64::from(number + 1) / per_s);
     times
-        .take_while(|&run_s| run_s < workload.duration_s)
+        .take_while(|run_s| (0.0..workload.duration_s).contains(run_s))
         .for_each(|run_s| post(run_s, Job::Replay));
 }
 
