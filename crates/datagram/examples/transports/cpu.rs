@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 const TICKS_PER_TURN: usize = 25;
-const CLIENT_THREADS: usize = 4;
-const JOINING: Duration = Duration::from_secs(3);
+const CLIENT_THREADS: usize = 8;
+const JOINING: Duration = Duration::from_secs(8);
 const SETTLING: Duration = Duration::from_secs(2);
 const MEASURED: Duration = Duration::from_secs(5);
 
@@ -28,12 +28,12 @@ pub fn report(transport: &impl Transport, clients: usize) {
     std::thread::scope(|scope| {
         let crowd = || play(transport, address, clients / CLIENT_THREADS, &stop);
         (0..CLIENT_THREADS).for_each(|_| _ = scope.spawn(crowd));
-        serve(transport, socket);
+        serve(transport, socket, clients);
         stop.store(true, Relaxed);
     });
 }
 
-fn serve(transport: &impl Transport, mut socket: UdpSocket) {
+fn serve(transport: &impl Transport, mut socket: UdpSocket, clients: usize) {
     let (mut server, mut connections, mut inputs) = (transport.server(), 0, Vec::new());
     let (start, mut cpu_before) = (clock::now(), None);
     let (mut turns, mut sent, mut received) = (0u32, 0, 0);
@@ -59,6 +59,9 @@ fn serve(transport: &impl Transport, mut socket: UdpSocket) {
         socket.send(|out| server.transmit(now, out).inspect(|_| sent += 1));
         let next_tick = start + PERIOD / TICKS_PER_TURN as u32 * (tick as u32 + 1);
         std::thread::sleep(clock::until(next_tick));
+    }
+    if connections < clients / CLIENT_THREADS * CLIENT_THREADS {
+        return println!("{}: overloaded; only {connections} clients got in", transport.name());
     }
     let per_match_turn = |total: f64| total * 5.0 / f64::from(turns);
     println!(
