@@ -47,6 +47,8 @@ candidate, and both are among those who answer after its old life has ended.
 - A replica with a very old disk may remember members that have since been replaced. If they had deleted
   their copies, it would take its own for the best. So it also waits for every live host of the cell,
   and a replaced replica keeps its copy until the leader says that every member knows of the change.
-- Adding the new voter before removing the dead one makes four voters, whose majority is all three
-  survivors. The order is: add a learner, remove the dead voter, promote.
+- The order of a replacement is: add a learner, promote it, remove the dead voter. It began as remove,
+  then promote, to avoid four voters, whose majority is all three survivors. But that passes through
+  two voters, and the simulator lost one of them there: the group then stayed down even after the host
+  that had been given up came back. Four voters now last for one commit.
 - The leader must forget a recovering follower's progress, or it never sends the entries again.

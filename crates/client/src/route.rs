@@ -272,7 +272,8 @@ impl Route {
     }
 
     fn is_free(&self, edge: &Candidate) -> bool {
-        let leaving = self.current.iter().filter(|conn| conn.leaving);
+        // Once that connection is silent, its edge may have stopped unheard and come back.
+        let leaving = self.current.iter().filter(|conn| conn.leaving && !self.interrupted);
         self.attempts.iter().chain(leaving).all(|conn| conn.node != edge.address.node)
     }
 
@@ -280,7 +281,9 @@ impl Route {
         let free = self.edges.iter().filter(|edge| self.is_free(edge));
         let edge_at = free.map(|edge| edge.not_before).min().unwrap_or(Time::NEVER);
         let dial_at = self.wanted_at().max(self.next_dial).max(edge_at);
-        self.attempts.iter().map(|conn| conn.expires).fold(dial_at, Time::min)
+        let silent_at =
+            self.current.iter().filter(|_| !self.interrupted).map(|conn| self.due(conn));
+        self.attempts.iter().map(|conn| conn.expires).chain(silent_at).fold(dial_at, Time::min)
     }
 
     pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Outlet) {

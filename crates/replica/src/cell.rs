@@ -25,6 +25,8 @@ pub struct Status {
     pub groups_recovering: u32,
     pub groups_leaderless: u32,
     pub directory: Option<GroupId>,
+    /// It has a replica of a directory, though perhaps of one that is still being founded.
+    pub holds_directory: bool,
 }
 
 pub struct Peer {

@@ -302,6 +302,10 @@ impl Consensus {
         if self.node.apply_conf_change(&change.to_raft()).is_ok() {
             self.members.apply(change);
         }
+        // A host can be elected with its own removal still in its log. The crate would let it lead.
+        if self.is_leader() && !self.node.raft.promotable() {
+            self.node.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
     }
 
     /// Whether that follower is in touch and has saved the log up to `index`.

@@ -232,6 +232,7 @@ impl Recovery {
         log.ballot.term = log.ballot.term.max(self.term);
         log.ballot.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();
+        tracing::debug!(group = %self.group, last = ?log.last(), log.ballot.commit, ?holders, "taking up a log");
         cx.segments.require(self.group, &log.checkpoint.segments, &holders);
         self.log = Some(log);
         self.step = Step::Fetching;

@@ -27,6 +27,8 @@ struct Cooling {
     index: u64,
     batch: BatchNumber,
     at: Time,
+    /// The segments that its checkpoint names. No later one names an older segment that it does not.
+    needed: Vec<SegmentNumber>,
 }
 
 #[derive(Default)]
@@ -72,22 +74,18 @@ impl Sealing {
         while let Some(Writing { number, checkpoint, .. }) =
             self.writing.pop_front_if(|w| w.written)
         {
-            let index = checkpoint.at.index;
+            let (index, needed) = (checkpoint.at.index, checkpoint.segments.clone());
             consensus.log_mut().checkpoint = checkpoint;
             let batch = cx.wal.base(cx.now, consensus.group, consensus.log());
-            self.cooling.push_back(Cooling { number, index, batch, at: cx.now + WARM_FOR });
+            self.cooling.push_back(Cooling { number, index, batch, at: cx.now + WARM_FOR, needed });
         }
         let is_cool = |next: &mut Cooling| cx.now >= next.at && cx.wal.is_logged(next.batch);
         while let Some(cool) = self.cooling.pop_front_if(is_cool) {
             consensus.compact(cool.index);
             state.cool(cool.number + 1);
-            // Only the newest checkpoint says which segments are needed, and only once it is logged.
-            if self.cooling.back().is_none_or(|newest| cx.wal.is_logged(newest.batch)) {
-                let needed = &consensus.log().checkpoint.segments;
-                let unneeded =
-                    |number| number <= cool.number && needed.binary_search(&number).is_err();
-                cx.segments.delete(consensus.group, &mut cx.out, unneeded);
-            }
+            let unneeded =
+                |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
+            cx.segments.delete(consensus.group, &mut cx.out, unneeded);
         }
     }
 }

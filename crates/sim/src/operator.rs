@@ -1,10 +1,10 @@
 //! What someone watching the cell's overview would know. Faults use it to find a match's leader,
 //! and to destroy no second disk until the first has been made good.
 
-use crate::machine::{Machine, machine_of};
+use crate::machine::{Machine, machine_of, node};
 use crate::net::MACHINES_MAX;
 use ironfield_protocol::{GroupId, Time};
-use ironfield_replica::{GroupView, Overview, Role};
+use ironfield_replica::{GroupView, Overview, Role, SegmentId};
 
 #[derive(Default)]
 pub struct Operator {
@@ -19,6 +19,20 @@ pub struct Operator {
 impl Operator {
     pub fn on_overview(&mut self, machine: usize, asked_at: Time, overview: Overview) {
         self.views[machine] = Some((asked_at, overview));
+    }
+
+    /// For the story of a run that failed.
+    pub fn describe(&self, machines: &[Machine]) {
+        for (index, view) in self.views.iter().enumerate() {
+            for group in view.iter().flat_map(|(_, overview)| &overview.groups) {
+                tracing::info!("node {}: {group:?}", node(index));
+            }
+        }
+        for (index, machine) in machines.iter().enumerate() {
+            for id in machine.disk.damaged_segments() {
+                tracing::info!("node {}: damaged {id:?}", node(index));
+            }
+        }
     }
 
     fn groups(&self) -> impl Iterator<Item = &GroupView> {
@@ -45,7 +59,9 @@ impl Operator {
             let (Some(host), Some((_, overview))) = (&machine.host, view) else {
                 return Some(format!("machine {index} has not answered"));
             };
-            if host.stats().segments_missing > 0 || machine.disk.damaged_segments().count() > 0 {
+            // Files of a group that it no longer holds are swept up only after ten minutes.
+            let is_held = |id: SegmentId| overview.groups.iter().any(|view| view.id == id.group);
+            if host.stats().segments_missing > 0 || machine.disk.damaged_segments().any(is_held) {
                 return Some(format!("machine {index} lacks a segment"));
             }
             groups.extend(&overview.groups);

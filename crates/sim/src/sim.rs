@@ -86,6 +86,7 @@ impl<'a> Sim<'a> {
             let _span = tracing::info_span!("", ms = agenda.now.as_nanos() / 1_000_000).entered();
             self.handle(event);
         }
+        self.world.operator.describe(&self.machines);
         let World { mut oracle, agenda, .. } = self.world;
         self.machines
             .iter()
@@ -163,7 +164,7 @@ impl<'a> Sim<'a> {
         let (hosts, healed) = (self.world.scenario.hosts, self.world.agenda.now > self.heal_at);
         let ailment = self.world.operator.ailment(&self.machines[..hosts]);
         let gone = self.machines[..hosts].iter().position(|machine| machine.gone);
-        if ailment.is_none() && gone.is_none() {
+        if ailment.is_none() && !self.machines.iter().any(|machine| machine.gone) {
             self.world.operator.damaged = None;
         }
         for at in 0..hosts {

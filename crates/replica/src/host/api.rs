@@ -156,6 +156,7 @@ impl Host {
         let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
         let members = placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)?;
         let id = GroupId(std::array::from_fn(|_| rng.u8(..)));
+        tracing::debug!(group = %id, ?members, directory, "founding");
         let group = Group::found(id, members, directory, &mut self.cx);
         self.replicas.insert(id, Replica::Active(Box::new(group)));
         Some(id)

@@ -3,9 +3,10 @@
 use super::Host;
 use super::replicas::Replica;
 use crate::cell::{STATUS_EVERY, Status};
+use crate::log::Log;
 use crate::wire::PeerMessage;
 use crate::{Health, Stats};
-use ironfield_protocol::Time;
+use ironfield_protocol::{GroupId, Time};
 use std::time::Duration;
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -103,20 +104,28 @@ impl Host {
             groups_recovering: stats.groups_recovering as u32,
             groups_leaderless,
             directory: self.cx.cell.directory,
+            holds_directory: self.directories().next().is_some(),
         };
         let cx = &mut self.cx;
         cx.cell.on_status(cx.now, cx.config.id, status);
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Status(status));
     }
 
+    fn directories(&self) -> impl Iterator<Item = (GroupId, &Log)> {
+        let logs = self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
+        logs.filter(|(_, log)| log.checkpoint.directory)
+    }
+
     /// The cell's first group holds its idempotency keys. The lowest host that is up founds it.
     fn found_directory_if_first(&mut self) {
-        let logs = || self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
-        self.cx
-            .cell
-            .note_directory(logs().filter(|(_, log)| log.is_directory()).map(|(id, _)| id).min());
+        let saved =
+            self.directories().filter(|(_, log)| log.is_directory()).map(|(id, _)| id).min();
+        self.cx.cell.note_directory(saved);
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        if cell.directory.is_some() || logs().any(|(_, log)| log.checkpoint.directory) {
+        let is_founding = cell
+            .hosts()
+            .any(|(host, peer)| peer.status.holds_directory && !cell.is_silent(now, host));
+        if cell.directory.is_some() || is_founding {
             return;
         }
         let up: Vec<_> = cell

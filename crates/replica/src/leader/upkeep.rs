@@ -82,9 +82,12 @@ impl Leading<'_> {
         if self.cx.now >= self.leader.upkeep.next_review {
             self.leader.upkeep.next_review = self.cx.now + REVIEW_EVERY;
             self.review_rooms();
-            if let Some(change) = self.next_change() {
-                self.consensus.propose_change(change);
-            }
+        } else if self.consensus.members.voters.len() <= REPLICAS {
+            // With four voters every survivor is needed for each turn, so that must not wait.
+            return;
+        }
+        if let Some(change) = self.next_change() {
+            self.consensus.propose_change(change);
         }
     }
 
@@ -165,8 +168,8 @@ impl Leading<'_> {
         }
     }
 
-    /// A lost voter is replaced in three steps: add a learner, remove the voter, promote the learner.
-    /// That order never has four voters, of which a majority would be every survivor.
+    /// A lost voter is replaced in three steps: add a learner, promote it, remove the voter. The
+    /// other order passes through two voters, and losing either then would stop the group for good.
     fn next_change(&mut self) -> Option<Change> {
         let (members, cx) = (&self.consensus.members, &mut *self.cx);
         if self.consensus.is_changing_members() {
@@ -177,6 +180,12 @@ impl Leading<'_> {
         let lost = members.voters.iter().copied().find(given_up);
         let short = members.voters.len() < REPLICAS;
         match members.learners.first().copied() {
+            _ if members.voters.len() > REPLICAS => {
+                // If the lost one is back, whichever is least ready can go.
+                let others = members.voters.iter().copied().filter(|&host| host != cx.me());
+                let laggard = others.max_by_key(|&host| !self.consensus.keeps_up(host, cx.now));
+                lost.or(laggard).map(Change::Remove)
+            }
             None if short || lost.is_some() => {
                 let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
                 placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())
@@ -187,11 +196,10 @@ impl Leading<'_> {
                 Some(Change::Remove(learner))
             }
             Some(learner) if !self.consensus.keeps_up(learner, cx.now) => None,
-            Some(learner) if short => {
+            Some(learner) => {
                 cx.stats.replicas_replaced += 1;
                 Some(Change::Promote(learner))
             }
-            Some(_) => lost.map(Change::Remove),
         }
     }
 
