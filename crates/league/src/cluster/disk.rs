@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 const FLIPS_PER_FILE: usize = 3;
 
 /// The files under `folder`, in order of name. Its host may be adding and removing some meanwhile.
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub fn files(folder: &Path) -> Vec<PathBuf> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         match entry.file_type() {

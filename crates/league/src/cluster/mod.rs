@@ -2,7 +2,7 @@
 //! Nothing that it starts outlives it.
 
 mod child;
-pub(crate) mod disk;
+pub mod disk;
 mod node;
 mod ports;
 
@@ -17,6 +17,7 @@ use ironfield_net::{Keys, faults, keys};
 use ironfield_protocol::NodeId;
 use ports::Ports;
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -139,8 +140,14 @@ impl Cluster {
 
     /// Starts the node on whatever its disk holds, killing it first if it runs.
     pub fn restart(&self, id: NodeId) -> Result<()> {
+        self.restart_with(id, |_| {})
+    }
+
+    /// The same, with a change to its command for this start alone.
+    pub fn restart_with(&self, id: NodeId, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.kill(id);
-        let command = self.node(id).command(&self.launch, &self.nodes)?;
+        let mut command = self.node(id).command(&self.launch, &self.nodes)?;
+        adjust(&mut command);
         let program = command.get_program().display().to_string();
         let process = Tethered::spawn(command).with_context(|| format!("cannot run {program}"))?;
         self.with_process(id, |it| *it = Some(process));

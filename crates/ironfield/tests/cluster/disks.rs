@@ -1,0 +1,65 @@
+//! Nothing saved is lost (P18): not with the power, and not with a disk's bits.
+
+use crate::harness::{Cell, SEAL_OFTEN, ask, until};
+use ironfield_league::cluster::disk;
+
+fn cut_all_power(cell: &Cell) {
+    std::thread::scope(|scope| {
+        for host in cell.hosts() {
+            scope.spawn(move || cell.switch(&[host], "power_loss"));
+        }
+    });
+    cell.hosts().into_iter().for_each(|host| cell.cluster.kill(host));
+    cell.restart(&cell.hosts());
+}
+
+#[test]
+fn matches_resume_after_power_cuts_of_every_host() {
+    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let game = cell.play();
+    cut_all_power(&cell);
+    game.advance();
+
+    // Slow syncs make sure that there is something unsynced to lose.
+    cell.switch(&cell.hosts(), "slow_disk on");
+    let head = game.head();
+    until("a slow sync has been waited for", || game.head() > head + 10);
+    cut_all_power(&cell);
+    game.advance();
+
+    cell.switch(&cell.hosts(), "archive_down on");
+    game.end();
+    cut_all_power(&cell);
+    game.check(&ask(|| cell.api.replay(game.id)));
+}
+
+#[test]
+fn a_corrupt_log_and_corrupt_segments_are_repaired_from_peers() {
+    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let game = cell.play();
+    let (hurt, others) = game.replicas();
+    let segments = || {
+        let files = disk::files(&cell.data(hurt).join("segments"));
+        files.iter().filter(|file| file.extension().unwrap() == "seg").count()
+    };
+    until("there are segments", || segments() >= 3);
+
+    cell.cluster.kill(hurt);
+    let damaged = segments() as f64;
+    disk::corrupt(&cell.data(hurt), &mut fastrand::Rng::with_seed(1)).unwrap();
+    cell.restart(&[hurt]);
+    game.advance();
+    until("they are repaired", || {
+        cell.metric(hurt, "ironfield_segments_repaired_total") >= damaged
+    });
+
+    // The proof: the match outlives both of the copies that were never damaged.
+    cell.await_health();
+    cell.switch(&cell.hosts(), "archive_down on");
+    cell.cluster.kill(others[0]);
+    game.end();
+    cell.cluster.kill(others[1]);
+    others.iter().for_each(|&other| disk::wipe(&cell.data(other)).unwrap());
+    cell.restart(&others);
+    game.check(&ask(|| cell.api.replay(game.id)));
+}
