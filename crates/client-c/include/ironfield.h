@@ -57,7 +57,7 @@ typedef enum IronfieldItemKind {
 typedef enum IronfieldNoticeKind {
   // `number` is the edge's node.
   IRONFIELD_NOTICE_KIND_CONNECTED,
-  // The connection closed or went silent. The client is looking for another.
+  // The connection closed, went silent, or is slow to come about. The search for one goes on.
   IRONFIELD_NOTICE_KIND_INTERRUPTED,
   // The game has played every turn that the match had when it joined.
   IRONFIELD_NOTICE_KIND_CAUGHT_UP,

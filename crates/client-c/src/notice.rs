@@ -7,7 +7,7 @@ use ironfield_client::{Notice, SendError, Session};
 pub enum IronfieldNoticeKind {
     /// `number` is the edge's node.
     Connected,
-    /// The connection closed or went silent. The client is looking for another.
+    /// The connection closed, went silent, or is slow to come about. The search for one goes on.
     Interrupted,
     /// The game has played every turn that the match had when it joined.
     CaughtUp,

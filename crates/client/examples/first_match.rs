@@ -69,6 +69,7 @@ pub fn play(pass: Pass) -> Result<StateHash, Box<dyn Error>> {
             match notice {
                 Notice::Failed(why) => return Err(why.into()),
                 Notice::InputSaved { .. } => println!("the rope is at {}", world.rope),
+                Notice::Interrupted => println!("Interrupted: {:?}", client.last_error()),
                 other => println!("{other:?}"),
             }
         }

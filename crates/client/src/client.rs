@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 /// While duties keep coming, as in a long replay, the network still gets a look this often.
 const NETWORK_EVERY: Duration = Duration::from_millis(5);
 
+/// A wrong address or certificate must not pass in silence.
+const JOIN_PATIENCE: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     pub transport: Transport,
@@ -29,6 +32,8 @@ pub struct Client {
     events: Events,
     born: Instant,
     polled: Time,
+    /// When to say that it has not got in yet.
+    overdue_at: Time,
 }
 
 impl Client {
@@ -43,6 +48,7 @@ impl Client {
             events: Events::with_capacity(32),
             born: Instant::now(),
             polled: Time::ZERO,
+            overdue_at: Time::ZERO + JOIN_PATIENCE,
         };
         client.turn_over(Duration::ZERO);
         Ok(client)
@@ -62,6 +68,10 @@ impl Client {
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {
+        if self.session.spec().is_none() && !self.is_over() && self.polled >= self.overdue_at {
+            self.overdue_at = Time::NEVER;
+            return Some(Notice::Interrupted);
+        }
         self.session.next_notice()
     }
 

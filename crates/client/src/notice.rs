@@ -12,7 +12,7 @@ pub enum Notice {
         node: NodeId,
         again: bool,
     },
-    /// The connection closed or went silent. The session is looking for another.
+    /// The connection closed, went silent, or is slow to come about. The search for one goes on.
     Interrupted,
     /// The game has played every turn that the match had when it joined.
     CaughtUp,

@@ -266,6 +266,10 @@ impl Route {
         conn.heard + self.silence + SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX)
     }
 
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.current.as_ref().is_some_and(|conn| now >= self.due(conn))
+    }
+
     /// When another connection will be wanted.
     fn wanted_at(&self) -> Time {
         self.current.as_ref().filter(|conn| !conn.leaving).map_or(Time::ZERO, |conn| self.due(conn))

@@ -152,6 +152,11 @@ impl Session {
         !self.held && !self.playback.is_full()
     }
 
+    /// Whether the next `tick` will take the edge for dead.
+    pub(crate) fn hears_nothing(&self, now: Time) -> bool {
+        self.route.is_silent(now)
+    }
+
     /// Call it at `deadline`, after handing over whatever has arrived.
     pub fn tick(&mut self, now: Time) {
         if self.stage != Stage::Receiving {

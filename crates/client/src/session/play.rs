@@ -90,7 +90,10 @@ impl Session {
         };
         self.position = Position::Undecided { start, download: None };
         self.playback = Playback::default();
-        (self.stage, self.caught_up, self.chain_breaks) = (Stage::Receiving, false, 0);
+        (self.caught_up, self.chain_breaks) = (false, 0);
+        if self.stage == Stage::Complete {
+            self.stage = Stage::Receiving;
+        }
         self.out.loaded(None);
         self.out.trace(now, || Trace::Restarted);
         self.out.notify(Notice::SnapshotRejected { turn });

@@ -52,10 +52,14 @@ impl Sockets {
 
     /// Notes an event that has this token. `drive` acts on it.
     pub fn on_event(&mut self, event: &Event) {
+        self.wake(event.is_read_closed() || event.is_error());
+    }
+
+    fn wake(&mut self, ending: bool) {
         for socket in &mut self.open {
             socket.awake = true;
             if let Some(stream) = &mut socket.stream {
-                stream.wake(event.is_read_closed() || event.is_error());
+                stream.wake(ending);
             }
         }
     }
@@ -64,6 +68,10 @@ impl Sockets {
     /// and after any call to the session. With nothing to do, it makes no system call.
     pub fn drive(&mut self, now: Time, session: &mut Session, dialer: &mut Dialer) {
         self.last_driven = now;
+        // A busy owner may not have got to this socket's event. Moving would make it busier still.
+        if session.hears_nothing(now) {
+            self.wake(false);
+        }
         let token = self.token;
         self.each(now, session, dialer, |socket, session, dialer| {
             socket.connect(now, token, session, dialer)?;
@@ -192,7 +200,7 @@ impl Socket {
 
     fn read(&mut self, now: Time, session: &mut Session, buffer: &mut [u8]) -> io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
-        while self.awake && session.wants_bytes() {
+        while self.awake && self.connected && session.wants_bytes() {
             match stream.read(buffer) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the edge hung up")),
                 Ok(len) => session.received(now, self.conn, &buffer[..len]),

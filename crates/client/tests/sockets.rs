@@ -1,0 +1,109 @@
+//! The socket layer against a listener that plays an edge by hand.
+
+use ironfield_client::{
+    Client, Config, Dialer, Notice, Options, Session, Sockets, Transport, Trust,
+};
+use ironfield_protocol::api::Pass;
+use ironfield_protocol::client::{ServerMessage, Welcome};
+use ironfield_protocol::{EdgeAddress, MatchId, MatchSpec, Time, frame};
+use mio::{Events, Poll, Token};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+fn pass(address: String) -> Pass {
+    let edges = vec![EdgeAddress { tcp: Some(address), ..EdgeAddress::default() }];
+    Pass { match_id: MatchId::default(), seat: None, ticket: "ticket".into(), edges }
+}
+
+/// A spectator that has been welcomed. Its clock moves only when a test says so.
+struct Pair {
+    session: Session,
+    sockets: Sockets,
+    dialer: Dialer,
+    poll: Poll,
+    edge: TcpStream,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let (listener, poll) = (TcpListener::bind("127.0.0.1:0").unwrap(), Poll::new().unwrap());
+        let pass = pass(listener.local_addr().unwrap().to_string());
+        let mut session = Session::new(Time::ZERO, pass, Config::default());
+        let mut dialer = Dialer::new(poll.registry(), Transport::Tcp, Trust::default()).unwrap();
+        let mut sockets = Sockets::new(Token(0));
+        sockets.drive(Time::ZERO, &mut session, &mut dialer);
+        let mut pair = Pair { session, sockets, dialer, poll, edge: listener.accept().unwrap().0 };
+        pair.take_events();
+        assert!(pair.edge.read(&mut [0; 512]).unwrap() > 0);
+
+        let spec = MatchSpec::default();
+        pair.say(ServerMessage::Welcome(Welcome {
+            spec,
+            seat: None,
+            head: 0,
+            first_seq: 0,
+            silence_ms: 400,
+        }));
+        pair.take_events();
+        assert!(matches!(pair.session.next_notice(), Some(Notice::Connected { .. })));
+        pair
+    }
+
+    fn say(&mut self, message: ServerMessage) {
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, &message);
+        self.edge.write_all(&bytes).unwrap();
+    }
+
+    fn await_events(&mut self) -> Events {
+        let mut events = Events::with_capacity(4);
+        self.poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
+        events
+    }
+
+    fn take_events(&mut self) {
+        self.await_events().iter().for_each(|event| self.sockets.on_event(event));
+        self.drive_at(0);
+    }
+
+    fn drive_at(&mut self, seconds: u64) {
+        let now = Time::ZERO + Duration::from_secs(seconds);
+        self.sockets.drive(now, &mut self.session, &mut self.dialer);
+    }
+}
+
+#[test]
+fn bytes_whose_event_is_still_queued_are_not_taken_for_silence() {
+    let mut pair = Pair::new();
+    pair.say(ServerMessage::Alive);
+    pair.await_events();
+    pair.drive_at(1);
+    assert_eq!(pair.session.next_notice(), None);
+    pair.drive_at(2);
+    assert_eq!(pair.session.next_notice(), Some(Notice::Interrupted));
+}
+
+#[test]
+fn a_hang_up_that_comes_with_the_last_bytes_is_noticed() {
+    let mut pair = Pair::new();
+    pair.say(ServerMessage::Alive);
+    pair.edge.shutdown(std::net::Shutdown::Write).unwrap();
+    pair.take_events();
+    if pair.session.edge().is_some() {
+        pair.take_events();
+    }
+    assert_eq!(pair.session.next_notice(), Some(Notice::Interrupted));
+}
+
+#[test]
+fn a_client_that_cannot_get_in_says_so_and_says_why() {
+    let options = Options { transport: Transport::Tls, ..Options::default() };
+    let (mut client, began) =
+        (Client::connect(pass("127.0.0.1:1".into()), options).unwrap(), Instant::now());
+    while client.next_notice() != Some(Notice::Interrupted) {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        client.wait(Duration::from_millis(100));
+    }
+    assert_eq!(client.last_error().unwrap().to_string(), "edge 0 has no valid Tls address");
+}
