@@ -33,7 +33,9 @@ pub struct Client {
 impl Client {
     /// Without `trust`, the system's authorities are believed.
     pub fn new(url: &str, key: &str, trust: Option<&Trust>) -> Result<Client, ClientError> {
-        let http = Client::builder(trust).timeout(ANSWER_TIME).build()?;
+        let http = Client::builder(trust).timeout(ANSWER_TIME);
+        // A bare machine has no authorities to load, and plain HTTP needs none.
+        let http = if url.starts_with("http:") { http.tls_certs_only([]) } else { http }.build()?;
         Ok(Client { http, url: url.trim_end_matches('/').into(), key: key.into() })
     }
 

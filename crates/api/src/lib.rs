@@ -115,6 +115,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(|node| http::serve(node, listener, tls));
     node.spawn(async |node| node.keep_greeting().await);
     node.spawn(async |node| node.keep_roster(roster).await);
+    node.spawn(async |node| node.keep_looking_up().await);
     node.spawn(async |node| node.metrics.keep_tidy().await);
     if let Some((jobs, retention)) = chores {
         node.spawn(|node| node.keep_archiving(jobs));

@@ -55,7 +55,7 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
 /// What to say if the archive does not have a match either.
 pub fn gone(refusal: Refusal) -> Error {
     match refusal {
-        Refusal::Archived => Error::unavailable("the match is archived, but no copy is at hand"),
+        Refusal::Archived => Error::not_found("the archive no longer has it: see its retention"),
         other => other.into(),
     }
 }

@@ -3,8 +3,7 @@
 use crate::Node;
 use futures_util::future::join_all;
 use ironfield_net::Roster;
-use ironfield_protocol::{CellId, NodeInfo};
-use std::collections::BTreeSet;
+use ironfield_protocol::{NodeId, NodeInfo};
 use std::time::Duration;
 
 /// The first spectator of another cell's match waits this long, at most, for a lookup to begin.
@@ -12,46 +11,44 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Node {
     pub(crate) async fn keep_roster(&self, roster: Roster) {
-        let (mut changes, mut listed) = (self.registry.subscribe(), Vec::new());
-        let (wanted, mut own) = (tokio::sync::Notify::new(), Vec::new());
-        let look_up = async {
-            loop {
-                wanted.notified().await;
-                join_all(self.edge.foreign_cells().into_iter().map(|cell| self.members(cell)))
-                    .await;
+        let mut changes = self.registry.subscribe();
+        let (mut listed, mut roster_version, mut is_news) = (Vec::new(), 0, true);
+        loop {
+            let mut nodes = self.described_members();
+            nodes
+                .extend(self.edge.foreign_cells().into_iter().flat_map(|c| self.hosts_known_in(c)));
+            if nodes != listed {
+                listed.clone_from(&nodes);
+                roster.set_registered(nodes);
             }
-        };
-        changes.mark_changed();
-        let hand_over = async {
-            loop {
-                if changes.has_changed().unwrap_or(false) {
-                    let directory = changes.borrow_and_update();
-                    let (removed, present): (Vec<_>, _) =
-                        directory.entries().partition(|e| e.removed);
-                    removed.into_iter().for_each(|entry| roster.forget(entry.info.id));
-                    // A configured peer that has not spoken yet has no description to pass on.
-                    let described = present.into_iter().filter(|entry| entry.version > 0);
-                    own = described.map(|entry| entry.info.clone()).collect();
-                }
-                let foreign = self.edge.foreign_cells();
-                if !foreign.is_empty() {
-                    wanted.notify_one();
-                }
-                let guests = self.hosts_of(foreign);
-                if !listed.iter().eq(own.iter().chain(&guests)) {
-                    listed = [own.clone(), guests].concat();
-                    roster.set_registered(listed.clone());
-                }
-                tokio::select! {
-                    () = tokio::time::sleep(LOOK_EVERY) => {}
-                    _ = changes.changed() => changes.mark_changed(),
-                }
+            // Trunks spread names too, and may bring back one that was removed.
+            if is_news || roster.version() != roster_version {
+                self.removed_members().into_iter().for_each(|id| roster.forget(id));
+                roster_version = roster.version();
             }
-        };
-        tokio::join!(look_up, hand_over);
+            is_news = tokio::time::timeout(LOOK_EVERY, changes.changed()).await.is_ok();
+        }
     }
 
-    fn hosts_of(&self, cells: BTreeSet<CellId>) -> Vec<NodeInfo> {
-        cells.into_iter().flat_map(|cell| self.hosts_known_in(cell)).collect()
+    /// A configured peer that has not spoken yet has no description to pass on.
+    fn described_members(&self) -> Vec<NodeInfo> {
+        self.registry.read(|directory| {
+            let described = directory.entries().filter(|entry| entry.version > 0 && !entry.removed);
+            described.map(|entry| entry.info.clone()).collect()
+        })
+    }
+
+    fn removed_members(&self) -> Vec<NodeId> {
+        self.registry.read(|directory| {
+            directory.entries().filter(|entry| entry.removed).map(|entry| entry.info.id).collect()
+        })
+    }
+
+    /// Keeps the members of other cells fresh, for as long as clients here watch their matches.
+    pub(crate) async fn keep_looking_up(&self) {
+        loop {
+            join_all(self.edge.foreign_cells().into_iter().map(|cell| self.members(cell))).await;
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod config_file;
+mod dev;
 mod keys;
 mod remote;
 mod replay;
@@ -15,6 +16,8 @@ use std::process::ExitCode;
 #[derive(Parser)]
 #[command(name = "ironfield", version, args_override_self = true)]
 enum Command {
+    /// Try it all on this machine: three hosts, some bots and the console
+    Dev(dev::Args),
     /// Run a host: it holds replicas of matches, and takes clients
     Host(Box<server::HostArgs>),
     /// Run a gateway: it only takes clients
@@ -41,6 +44,7 @@ fn main() -> ExitCode {
 fn run() -> Result<ExitCode> {
     let arguments = config_file::expand(&Command::command(), std::env::args_os().collect())?;
     match Command::parse_from(arguments) {
+        Command::Dev(args) => runtime()?.block_on(dev::run(args)),
         Command::Host(host) => server::run(&host.node, Some(&host.host)),
         Command::Gateway(node) => server::run(&node, None),
         Command::Keys(command) => keys::run(command),

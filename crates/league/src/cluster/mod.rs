@@ -6,8 +6,9 @@ pub mod disk;
 mod node;
 mod ports;
 
-pub(crate) use child::Tethered;
+pub use child::Tethered;
 pub use node::{Node, Role};
+pub use ports::Ports;
 
 use crate::api::{self, Access, Api};
 use crate::lock;
@@ -15,7 +16,6 @@ use crate::workload::{Shape, Transport};
 use anyhow::{Context, Result, bail};
 use ironfield_net::{Keys, faults, keys};
 use ironfield_protocol::NodeId;
-use ports::Ports;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Mutex;
@@ -32,6 +32,8 @@ pub struct Launch {
     pub shape: Shape,
     /// Whether nodes find each other through an `etcd`, from the `PATH`, instead of a static list.
     pub etcd: bool,
+    /// Whether nodes take WebSockets as well, on a port of their own.
+    pub browsers: bool,
     pub host_flags: Vec<String>,
     pub gateway_flags: Vec<String>,
 }
@@ -52,7 +54,15 @@ impl Launch {
     pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Launch {
         let shape = Shape { hosts: 3, threads: 1, ..Shape::default() };
         let (binary, dir) = (binary.into(), dir.into());
-        Launch { binary, dir, shape, etcd: false, host_flags: vec![], gateway_flags: vec![] }
+        Launch {
+            binary,
+            dir,
+            shape,
+            etcd: false,
+            browsers: false,
+            host_flags: vec![],
+            gateway_flags: vec![],
+        }
     }
 
     fn is_plaintext(&self) -> bool {

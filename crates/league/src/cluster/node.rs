@@ -29,6 +29,7 @@ pub struct Node {
     pub trunk: SocketAddr,
     /// Where clients connect, with the cluster's transport.
     pub edge: SocketAddr,
+    pub for_browsers: Option<SocketAddr>,
     pub data: PathBuf,
     pub log: PathBuf,
     pub fault_socket: PathBuf,
@@ -53,6 +54,7 @@ pub fn lay_out(launch: &Launch, ports: &mut Ports, sockets: &Path) -> Result<Vec
             api_address,
             trunk: ports.claim()?,
             edge: ports.claim()?,
+            for_browsers: launch.browsers.then(|| ports.claim()).transpose()?,
             data: launch.dir.join("data").join(&name),
             log: launch.dir.join("logs").join(format!("{name}.log")),
             fault_socket: sockets.join(name),
@@ -90,6 +92,7 @@ impl Node {
             // The SDK falls back to TLS where datagrams do not get through.
             command.arg(format!("--tls={}", self.edge));
         }
+        command.args(self.for_browsers.map(|address| format!("--websocket={address}")));
         command.args(launch.is_plaintext().then_some("--plaintext"));
         command.args(nodes.iter().filter_map(|it| match it.role {
             Role::Registry => Some(format!("--etcd={}", it.api)),

@@ -1,0 +1,134 @@
+use crate::lab::{Lab, text, tool, until};
+use crate::openapi::Api;
+use crate::player::play;
+use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
+use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus};
+use ironfield_protocol::{MatchId, Seat};
+use serde_json::json;
+use std::net::TcpStream;
+
+const HASTY: &str = "--linger-s 0.5 --seal-every-s 0.5";
+
+fn end(api: &Api, id: MatchId) -> MatchStatus {
+    api.status_once(id, |status| status.room.turns > 40);
+    api.call(&format!("POST /v1/matches/{id}/end")).json()
+}
+
+fn replay(api: &Api, id: MatchId) -> Vec<u8> {
+    api.call(&format!("GET /v1/matches/{id}/replay")).bytes()
+}
+
+/// Reads on from `cursor` until a wanted event comes, and returns all that came.
+fn follow(api: &Api, cursor: &mut String, wanted: impl Fn(&FeedEvent) -> bool) -> Vec<FeedEvent> {
+    let mut events = Vec::new();
+    until("the feed has the event", || {
+        let page: FeedPage = api.try_get(&format!("/v1/feed?cursor={cursor}"))?;
+        *cursor = page.cursor;
+        events.extend(page.events);
+        events.iter().any(&wanted).then_some(())
+    });
+    events
+}
+
+fn result_of(id: MatchId) -> impl Fn(&FeedEvent) -> bool {
+    move |event| matches!(event, FeedEvent::Result { status } if status.id == id)
+}
+
+#[test]
+fn a_match_outlasts_a_dead_archive_and_then_the_machine_that_archived_it() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let api = lab.api(1);
+    (1..=3).for_each(|host| lab.switch(host, "archive_down on"));
+    let (id, later) = (api.create_running("kept"), api.create_running("later"));
+    let ended = end(&api, id);
+    let file = replay(&api, id);
+    let turns = api.status_once(later, |_| true).room.turns;
+    api.status_once(later, |status| status.room.turns > turns + 100);
+    assert!(!api.status_once(id, |_| true).replicas.is_empty(), "it left its replicas");
+
+    (1..=3).for_each(|host| lab.switch(host, "archive_down off"));
+    api.status_once(id, |status| status.replicas.is_empty());
+    let gone = ended.leader.unwrap().0;
+    lab.kill(gone);
+    for folder in [format!("data-{gone}"), format!("data-{gone}.archive")] {
+        std::fs::remove_dir_all(lab.path(&folder)).unwrap();
+    }
+    lab.start(gone);
+    lab.await_members(gone, 3);
+
+    let (api, mut cursor) = (lab.api(gone), String::new());
+    assert_eq!(replay(&api, id), file);
+    assert_eq!(api.status_once(id, |_| true).room, ended.room);
+    assert_eq!(api.create_running("kept"), id);
+    api.post(&format!("/v1/matches/{id}/passes"), json!({ "seat": 0 }))
+        .assert_refused(409, Conflict, "archive");
+    follow(&api, &mut cursor, result_of(id));
+    end(&api, later);
+    let events = follow(&lab.api(gone % 3 + 1), &mut cursor, result_of(later));
+    assert!(!events.iter().any(result_of(id)), "the cursor did not move");
+}
+
+#[test]
+fn a_divergence_reaches_the_feed_at_once_and_the_replay_shows_who_was_wrong() {
+    let lab = Lab::new(false).with_cell(HASTY);
+    let api = lab.api(1);
+    let created = api.create("k", json!({ "spec": { "seats": 3, "turn_hz": 50 } }));
+    let players: Vec<_> =
+        created.passes.iter().map(|pass| play(pass, pass.seat != Some(Seat(2)))).collect();
+    follow(
+        &api,
+        &mut String::new(),
+        |event| matches!(event, FeedEvent::Divergence { match_id, .. } if *match_id == created.status.id),
+    );
+    end(&api, created.status.id);
+    players.into_iter().for_each(|player| drop(player.join()));
+
+    lab.run_ok(2, &format!("replay fetch {} --out it", created.status.id));
+    let shown = lab.run_ok(2, "replay inspect it");
+    assert!(shown.contains("DIVERGED at turn") && shown.contains("seat 2: "), "{shown}");
+    let judged = lab.run_ok(2, "replay verify it --simulate");
+    assert!(judged.contains("seats [2] reported otherwise"), "{judged}");
+    let file = std::fs::read(lab.path("it")).unwrap();
+    std::fs::write(lab.path("it"), &file[..file.len() - 1]).unwrap();
+    let verdict = lab.run(2, "replay verify it");
+    assert!(verdict.status.code() == Some(1) && text(&verdict).contains("checksum"));
+}
+
+#[test]
+fn s3_takes_matches_once_it_is_up_and_gives_them_up_when_they_expire() {
+    let mut lab = Lab::new(false);
+    let address = lab.ports.claim().unwrap();
+    let variables = [
+        ("AWS_ENDPOINT", &*format!("http://{address}")),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+    ];
+    lab.environment = variables.map(|(name, value)| (name, value.into())).into();
+    let mut lab = lab.with_cell(&format!("{HASTY} --archive s3://bucket/league"));
+    let api = lab.api(1);
+    let id = api.create_running("in s3");
+    end(&api, id);
+    let file = replay(&api, id);
+
+    std::fs::create_dir_all(lab.path("s3/bucket")).unwrap();
+    let mut s3 = tool("s3s-fs");
+    s3.args(["--host", "127.0.0.1", "--port", &address.port().to_string()]);
+    s3.args(["--access-key", "id", "--secret-key", "secret", "s3"]);
+    let _s3 = lab.spawn(s3, "s3");
+    until("S3 listens", || TcpStream::connect(address).ok());
+    api.status_once(id, |status| status.replicas.is_empty());
+    let object = lab.path(&format!("s3/bucket/league/replays/0/{}/{id}.replay", id.group()));
+    assert_eq!(std::fs::read(&object).unwrap(), file);
+    assert_eq!(replay(&lab.api(2), id), file);
+    follow(&lab.api(3), &mut String::new(), result_of(id));
+
+    lab.kill(1);
+    lab.server(1).arguments.push("--retention-days=0.00001".into());
+    lab.start(1);
+    until("the replay has expired", || (!object.exists()).then_some(()));
+    let answer = until("the status has too", || {
+        Some(lab.api(2).call(&format!("GET /v1/matches/{id}"))).filter(|a| a.status != 200)
+    });
+    answer.assert_refused(404, NotFound, "retention");
+}

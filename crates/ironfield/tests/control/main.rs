@@ -1,0 +1,11 @@
+//! The control plane, through the real binary: the API, the archive, the registry and the tools.
+//! Every answer that any of these tests gets is checked against `docs/openapi.json`.
+
+mod archive;
+mod cells;
+mod lab;
+mod matchmaker;
+mod openapi;
+mod operator;
+mod player;
+mod settings;

@@ -1,0 +1,54 @@
+use crate::lab::{BINARY, Lab, root, text};
+use std::process::Command;
+
+#[track_caller]
+fn assert_refused(lab: &Lab, line: &str, words: &str) {
+    let mut command = Command::new(BINARY);
+    let output = command.args(line.split_whitespace()).current_dir(lab.path("")).output().unwrap();
+    assert!(
+        output.status.code() == Some(2) && text(&output).contains(words),
+        "{line}: {}",
+        text(&output)
+    );
+}
+
+#[test]
+fn wrong_settings_are_refused_in_words() {
+    let mut lab = Lab::new(false);
+    let [api, trunk, taken] = [(); 3].map(|()| lab.ports.claim().unwrap());
+    let _occupant = std::net::TcpListener::bind(taken).unwrap();
+    let alone = format!("host --id 1 --data data --api {api} --trunk {trunk}");
+    assert_refused(&lab, &alone, "--keys");
+    assert_refused(&lab, &format!("{alone} --keys keys"), "name the others with --peer");
+    std::fs::write(lab.path("typo.toml"), "rooms_per_grup = 3").unwrap();
+    std::fs::write(lab.path("type.toml"), "plaintext = 'yes'").unwrap();
+    let cases = [
+        ("--keys nowhere", "ironfield keys new"),
+        ("--id 0", "above 0"),
+        ("--peer 3@x", "an id and two addresses"),
+        ("--peer 3@127.0.0.1:3@127.0.0.1:2", "clash"),
+        ("--tcp 0.0.0.0:7002 --advertise example.com", "say --plaintext"),
+        ("--tls 0.0.0.0:7002", "--advertise"),
+        ("--archive data/replays", "must not be inside"),
+        ("--archive ftp://somewhere", "only folders and s3://"),
+        ("--rooms-per-group 0", "--rooms-per-group"),
+        (&format!("--api {taken}"), "cannot listen on --api"),
+        ("--config typo.toml", "`rooms_per_grup` is not a setting"),
+        ("--config type.toml", "true or false"),
+    ];
+    for (flags, words) in cases {
+        assert_refused(
+            &lab,
+            &format!("{alone} --keys keys --peer 2@127.0.0.1:1@127.0.0.1:2 {flags}"),
+            words,
+        );
+    }
+}
+
+#[test]
+fn the_example_file_is_sound_and_a_flag_wins_over_it() {
+    let lab = Lab::new(false);
+    std::fs::copy(root().join("deploy/host.toml"), lab.path("host.toml")).unwrap();
+    // The keys are read once all else has been checked, and before anything is opened.
+    assert_refused(&lab, "host --keys elsewhere --config host.toml", "elsewhere/");
+}
