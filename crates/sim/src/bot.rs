@@ -31,6 +31,8 @@ pub enum Conduct {
     Restarting,
     Flooding,
     Garbling,
+    /// It gives up its seat.
+    Leaving,
 }
 
 pub struct Bot {
@@ -223,6 +225,7 @@ impl Bot {
             Conduct::Garbling => self.session.send_raw(now, &[0xff; 9]),
             Conduct::Flooding => while self.session.send(now, &self.script.order(100)).is_ok() {},
             Conduct::Restarting => self.restart(world),
+            Conduct::Leaving => self.session.leave(now),
             _ => self.next_mischief = Time::NEVER,
         }
     }

@@ -108,11 +108,15 @@ impl Disk {
                 for batch in &mut self.files.log {
                     batch.bytes.take_if(|_| rng.u32(..one_in) == 0);
                 }
-                self.files.segments.retain(|_, blocks| {
-                    blocks.take_if(|_| rng.u32(..3) == 0);
-                    rng.u32(..6) != 0
-                });
+                self.files.segments.retain(|_, _| rng.u32(..6) != 0);
+                self.rot(rng);
             }
+        }
+    }
+
+    pub fn rot(&mut self, rng: &mut Rng) {
+        for blocks in self.files.segments.values_mut() {
+            blocks.take_if(|_| rng.u32(..3) == 0);
         }
     }
 

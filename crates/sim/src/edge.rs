@@ -49,8 +49,7 @@ impl EdgeDriver {
         let me = self.process.machine;
         for (host, trunk) in self.trunks.iter_mut().enumerate() {
             if trunk.is_none() && world.net.reaches(me, host) {
-                let (from, to, delay) =
-                    (Owner::Trunk(me), Owner::Host(host), world.scenario.trunk_delay);
+                let (from, to, delay) = (Owner::Trunk(me), Owner::Host(host), world.trunk_delay());
                 *trunk = Some(world.net.dial(from, to, delay, &mut world.agenda));
             }
         }

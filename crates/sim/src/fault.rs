@@ -33,6 +33,8 @@ pub enum Fault {
     Split,
     /// It loses power, and returns with this damage.
     Damage(Damage),
+    /// Segments go bad under a running host.
+    BitRot,
     SlowDisk,
     DiskFull,
     ClockJump,
@@ -52,6 +54,8 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
     Machine(usize),
+    /// The next host to win an election, replace a replica or write a segment, at that moment.
+    Busy,
     /// Of this match's group, 0 is the leader.
     Replica {
         room: usize,
@@ -91,7 +95,7 @@ impl Fault {
             Fault::Mute | Fault::Deafen | Fault::CutOneLink => "faults: one-way partition",
             Fault::Damage(Damage::Wipe) => "faults: wipe",
             Fault::Damage(Damage::Rollback) => "faults: rollback",
-            Fault::Damage(Damage::Corruption) => "faults: corruption",
+            Fault::Damage(Damage::Corruption) | Fault::BitRot => "faults: corruption",
             Fault::SlowDisk | Fault::DiskFull => "faults: slow or full disk",
             Fault::ClockJump => "faults: clock jump",
             Fault::Drain => "faults: drain",
@@ -108,6 +112,7 @@ impl Sim<'_> {
     fn replicas(&self, target: Target) -> Vec<usize> {
         let (first, group) = match target {
             Target::Machine(machine) => (machine, None),
+            Target::Busy => (0, None),
             Target::Replica { room, .. } => (0, self.matchmakers[room].id.map(|id| id.group())),
         };
         let known = group.and_then(|group| self.world.operator.replicas(group));
@@ -116,13 +121,18 @@ impl Sim<'_> {
         replicas
     }
 
-    pub fn inject(&mut self, Planned { fault, target, lasts, .. }: Planned) {
+    pub fn inject(&mut self, planned: Planned) {
+        let Planned { fault, target, lasts, .. } = planned;
+        if target == Target::Busy {
+            self.world.trap = Some(planned);
+            return;
+        }
         let replicas = self.replicas(target);
         let at = replicas[if let Target::Replica { rank, .. } = target { rank } else { 0 }];
         // With two hosts left, a cell rightly takes no new match.
         let no_spare = self.world.scenario.hosts <= 3;
         let fault = if fault == Fault::Destroy && no_spare { Fault::PowerLoss } else { fault };
-        let harms_disk = matches!(fault, Fault::Damage(_) | Fault::Destroy);
+        let harms_disk = matches!(fault, Fault::Damage(_) | Fault::BitRot | Fault::Destroy);
         if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
             return;
         }
@@ -182,6 +192,10 @@ impl Sim<'_> {
                 self.tell(at, Call::Drain(true));
                 self.undo_after(DRAIN_TIME, Undo::Stop(at));
                 self.undo_after(DRAIN_TIME + lasts, Undo::Start(at));
+                Vec::new()
+            }
+            Fault::BitRot => {
+                machine.disk.rot(&mut world.agenda.rng);
                 Vec::new()
             }
             Fault::ArchiveDown => {

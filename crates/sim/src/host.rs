@@ -4,7 +4,7 @@ use crate::agenda::{Event, ms};
 use crate::disk::Disk;
 use crate::machine::{Chore, Process, machine_of, node};
 use crate::matchmaker::Errand;
-use crate::net::{Owner, Packet, Socket};
+use crate::net::{MACHINES_MAX, Owner, Packet, Socket};
 use crate::sim::World;
 use bytes::Bytes;
 use ironfield_protocol::{Time, frame};
@@ -39,6 +39,9 @@ pub struct HostDriver {
     core: Host,
     /// The connections that this host dialled, to each machine on each lane.
     peers: Vec<[Option<Socket>; 2]>,
+    /// The newest live connection from each machine. Only its closing says anything of that host.
+    heard_on: [Option<Socket>; MACHINES_MAX],
+    milestones: u64,
     wake_at: Time,
     syncing: bool,
     writes: VecDeque<Job>,
@@ -51,14 +54,19 @@ impl HostDriver {
         let (id, seed) = (node(process.machine), world.agenda.rng.u64(..));
         let config = Config { id, seed, ..world.scenario.config.clone() };
         let now = process.now(world);
-        let mut core = Host::new(config, disk.restore(), now);
-        let hosts = 0..world.scenario.hosts;
-        let member = |at| Member { id: node(at), machine: format!("m{at}"), zone: String::new() };
-        core.handle(now, Input::Roster(hosts.clone().map(member).collect()));
-        let (peers, writes, callers) =
-            (vec![[None; 2]; hosts.len()], VecDeque::new(), BTreeMap::new());
-        let (wake_at, syncing) = (Time::NEVER, false);
-        let host = HostDriver { process, core, peers, wake_at, syncing, writes, callers, calls: 0 };
+        let mut host = HostDriver {
+            process,
+            core: Host::new(config, disk.restore(), now),
+            peers: Vec::new(),
+            heard_on: [None; MACHINES_MAX],
+            milestones: 0,
+            wake_at: Time::NEVER,
+            syncing: false,
+            writes: VecDeque::new(),
+            callers: BTreeMap::new(),
+            calls: 0,
+        };
+        host.redial(world);
         host.later(Duration::ZERO, HostChore::DiskChanged, world);
         host.later(world.agenda.some_ms(0..6000), HostChore::Scrub, world);
         host
@@ -82,11 +90,18 @@ impl HostDriver {
     }
 
     pub fn redial(&mut self, world: &mut World) {
-        let me = self.process.machine;
+        let (me, hosts) = (self.process.machine, world.roster());
+        if self.peers.len() < hosts {
+            self.peers.resize(hosts, [None; 2]);
+            let member =
+                |at| Member { id: node(at), machine: format!("m{at}"), zone: String::new() };
+            self.core
+                .handle(self.process.now(world), Input::Roster((0..hosts).map(member).collect()));
+        }
         for (peer, sockets) in self.peers.iter_mut().enumerate() {
             for (socket, lane) in sockets.iter_mut().zip([Lane::Live, Lane::Bulk]) {
                 if socket.is_none() && peer != me && world.net.reaches(me, peer) {
-                    let delay = world.scenario.trunk_delay * (1 + 3 * lane as u32);
+                    let delay = world.trunk_delay() * (1 + 3 * lane as u32);
                     let (from, to) = (Owner::Peer(me, lane), Owner::Peer(peer, lane));
                     *socket = Some(world.net.dial(from, to, delay, &mut world.agenda));
                 }
@@ -111,7 +126,10 @@ impl HostDriver {
             (Owner::Peer(peer, lane), Packet::Closed) if socket.is_dialler() => {
                 self.peers[peer][lane as usize] = None;
             }
-            (Owner::Peer(peer, Lane::Live), Packet::Closed) => {
+            (Owner::Peer(peer, Lane::Live), Packet::Opened) if !socket.is_dialler() => {
+                self.heard_on[peer] = self.heard_on[peer].max(Some(socket));
+            }
+            (Owner::Peer(peer, _), Packet::Closed) if self.heard_on[peer] == Some(socket) => {
                 self.core.handle(now, Input::PeerClosed(node(peer)));
             }
             (Owner::Peer(..), _) => return,
@@ -181,6 +199,11 @@ impl HostDriver {
             self.syncing = true;
             self.later(disk_time(disk, world), HostChore::Synced(batch), world);
         }
+        let Stats { elections, handovers, replicas_replaced, segments_repaired, .. } = self.stats();
+        let milestones = elections + handovers + replicas_replaced + segments_repaired;
+        if std::mem::replace(&mut self.milestones, milestones) < milestones {
+            world.spring_trap(self.process.machine);
+        }
         // A poll's timeout is in whole milliseconds, and now and then the core is busy elsewhere.
         let due = world.agenda.now + (self.core.next_deadline() - now);
         if due + ms(1) < self.wake_at {
@@ -193,7 +216,9 @@ impl HostDriver {
     fn carry_out(&mut self, effect: Effect, disk: &mut Disk, world: &mut World) {
         match effect {
             Effect::ToPeer { to, lane, frames } => {
-                if let Some(socket) = self.peers[machine_of(to)][lane as usize] {
+                if let Some(socket) =
+                    self.peers.get(machine_of(to)).and_then(|lanes| lanes[lane as usize])
+                {
                     world.net.send(socket, frames, &mut world.agenda);
                 }
             }
@@ -216,6 +241,9 @@ impl HostDriver {
                     self.later(disk_time(disk, world), HostChore::Wrote, world);
                 }
                 self.writes.push_back(job);
+                if world.agenda.one_in(8) {
+                    world.spring_trap(self.process.machine);
+                }
             }
             Effect::Job(job) => {
                 self.later(world.agenda.some_ms(0..30), HostChore::Finish(job), world)

@@ -72,6 +72,9 @@ impl Machine {
         if self.is_up() || self.gone {
             return;
         }
+        if (world.roster()..world.scenario.hosts).contains(&self.index) {
+            return world.net.vacate(self.index, Presence::Off, &mut world.agenda);
+        }
         tracing::info!("node {} starts", node(self.index));
         self.starts += 1;
         let process = Process {

@@ -74,7 +74,7 @@ impl Oracle {
     /// Follows one session, from its start.
     pub fn witness(&mut self, room: usize, seat: Option<Seat>, conduct: Conduct) -> Witness {
         self.witnesses += 1;
-        Witness::new(self.witnesses, room, seat, conduct)
+        Witness::new(self.witnesses, room, seat, conduct, self.now)
     }
 
     pub fn has_failed(&self) -> bool {

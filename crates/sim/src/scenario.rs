@@ -35,7 +35,8 @@ const ONE_MACHINE: [Fault; 13] = [
     Fault::Drain,
 ];
 
-const WIDER: [Fault; 10] = [
+const WIDER: [Fault; 11] = [
+    Fault::BitRot,
     Fault::Deafen,
     Fault::CutOneLink,
     Fault::Split,
@@ -62,6 +63,8 @@ pub struct Scenario {
     pub weather: Weather,
     /// The first machines are hosts.
     pub hosts: usize,
+    /// When the last of them joins the cell.
+    pub last_host_at: Duration,
     /// The machines with an edge. One that is not a host is a gateway.
     pub edges: Vec<usize>,
     pub config: Config,
@@ -104,10 +107,13 @@ impl Scenario {
         rng.shuffle(&mut edges);
         edges.truncate(rng.usize(2..=3));
         let heal_at = FIRST_FAULT + ms(rng.u64(6000..22_000));
+        let weather = if rng.u32(..4) == 0 { Weather::Calm } else { Weather::Storm };
+        let grows = hosts > 3 && weather == Weather::Storm && rng.u32(..4) == 0;
         let mut scenario = Scenario {
             seed,
-            weather: if rng.u32(..4) == 0 { Weather::Calm } else { Weather::Storm },
+            weather,
             hosts,
+            last_host_at: if grows { some_time(rng, heal_at) } else { Duration::ZERO },
             edges,
             config: Config {
                 rooms_per_group: pick(rng, &[1, 2, 100]),
@@ -138,7 +144,7 @@ impl Scenario {
         rng.shuffle(&mut kinds);
         kinds.truncate(pick(rng, &[2, 4, 8, 30]));
         let (spacing, longest) =
-            (ms(pick(rng, &[600, 2000, 5000])), ms(pick(rng, &[800, 3000, 8000])));
+            (ms(pick(rng, &[600, 2000, 5000])), ms(pick(rng, &[200, 800, 3000, 8000])));
         let mut at = if calm || rng.bool() { FIRST_FAULT } else { Duration::ZERO };
         let mut faults = Vec::new();
         loop {
@@ -149,6 +155,8 @@ impl Scenario {
             }
             let target = if rng.u32(..3) == 0 {
                 Target::Machine(rng.usize(..self.machines()))
+            } else if !calm && rng.u32(..3) == 0 {
+                Target::Busy
             } else {
                 Target::Replica {
                     room: rng.usize(..self.matches.len()),
@@ -207,7 +215,10 @@ fn draw_players(rng: &mut Rng) -> Vec<Conduct> {
             vec![Honest, pick(rng, &odd)]
         }
     };
-    players.extend(pick(rng, &[None, None, Some(Honest), Some(Restarting), Some(Slow)]));
+    players.extend(pick(
+        rng,
+        &[None, None, Some(Honest), Some(Restarting), Some(Slow), Some(Leaving)],
+    ));
     rng.shuffle(&mut players);
     players
 }

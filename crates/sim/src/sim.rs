@@ -2,12 +2,13 @@
 
 use crate::agenda::{Agenda, Event, ms};
 use crate::bot::{Bot, Conduct};
+use crate::fault::{Planned, Target, Undo};
 use crate::machine::{Machine, node};
 use crate::matchmaker::{Matchmaker, Stage};
 use crate::net::{Net, Owner, Packet, Socket};
 use crate::operator::Operator;
 use crate::oracle::{Oracle, Violation};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Weather};
 use crate::tally::Tally;
 use ironfield_protocol::{Seat, Time};
 use ironfield_replica::Call;
@@ -34,6 +35,31 @@ pub struct World<'a> {
     pub oracle: Oracle,
     pub operator: Operator,
     pub archive_down: bool,
+    /// A fault that waits for a [`Target::Busy`].
+    pub trap: Option<Planned>,
+}
+
+impl World<'_> {
+    /// How many of the hosts are in the roster by now.
+    pub fn roster(&self) -> usize {
+        self.scenario.hosts - usize::from(self.agenda.now < Time::ZERO + self.scenario.last_host_at)
+    }
+
+    /// For a new connection. A few are slow in a storm, so that messages overtake each other.
+    pub fn trunk_delay(&mut self) -> Duration {
+        let stormy = self.scenario.weather == Weather::Storm;
+        let slow = stormy && self.agenda.one_in(12);
+        self.scenario.trunk_delay + if slow { self.agenda.some_ms(0..60) } else { Duration::ZERO }
+    }
+
+    pub fn spring_trap(&mut self, machine: usize) {
+        let at = self.agenda.now + self.agenda.some_ms(0..4);
+        if let Some(planned) = self.trap.take().filter(|_| at < Time::ZERO + self.scenario.heal_at)
+        {
+            self.agenda
+                .at(at, Event::Fault(Planned { target: Target::Machine(machine), ..planned }));
+        }
+    }
 }
 
 pub struct Sim<'a> {
@@ -57,6 +83,7 @@ impl<'a> Sim<'a> {
             oracle: Oracle::new(scenario.weather),
             operator: Operator::default(),
             archive_down: false,
+            trap: None,
         };
         let heal_at = Time::ZERO + scenario.heal_at;
         let mut machines: Vec<_> = (0..scenario.machines()).map(Machine::new).collect();
@@ -70,6 +97,7 @@ impl<'a> Sim<'a> {
         for &planned in &scenario.faults {
             world.agenda.after(planned.at, Event::Fault(planned));
         }
+        world.agenda.after(scenario.last_host_at, Event::Undo(Undo::Start(scenario.hosts - 1)));
         world.agenda.at(Time::ZERO, Event::Rounds);
         world.agenda.at(heal_at + ms(1), Event::Heal);
         let matchmakers = (0..scenario.matches.len()).map(|room| Matchmaker::new(room, &mut world));

@@ -1,4 +1,5 @@
-//! How long a steady player may wait for a turn (P8, P10, P11). Only calm runs are held to it.
+//! How long a steady player may wait for a turn (P8, P10, P11) or to join (P13).
+//! Only calm runs are held to it.
 
 use super::{Verdict, require};
 use crate::agenda::ms;
@@ -11,6 +12,8 @@ use std::time::Duration;
 const QUIET: Duration = ms(250);
 const HANDOVER: Duration = ms(200);
 const FAILOVER: Duration = ms(2000);
+
+const CATCH_UP: Duration = ms(10_000);
 
 pub struct Pace {
     weather: Weather,
@@ -29,6 +32,14 @@ impl Pace {
 
     pub fn undone(&mut self, at: Time) {
         self.disturbed(at, self.upsets.last().is_some_and(|&(_, planned)| planned));
+    }
+
+    pub(super) fn check_join(&self, from: Time, to: Time, tally: &mut Tally) -> Verdict {
+        if self.weather == Weather::Storm {
+            return Ok(());
+        }
+        tally.peak("ms to join at most", (to - from).as_millis() as u64);
+        require("P13", to - from <= CATCH_UP, || format!("a join took {:?}", to - from))
     }
 
     pub(super) fn check(

@@ -21,6 +21,8 @@ pub struct Witness {
     acknowledged: Time,
     /// When its last turn arrived, if it is level with its match and that was not paused.
     last_arrival: Option<Time>,
+    /// When it set out to join, until it first got there.
+    joined: Time,
     level: bool,
     /// It started from a forged snapshot. Whether that should have been served is P16's question.
     misled: bool,
@@ -38,7 +40,13 @@ impl fmt::Display for Witness {
 }
 
 impl Witness {
-    pub(super) fn new(session: u32, room: usize, seat: Option<Seat>, conduct: Conduct) -> Witness {
+    pub(super) fn new(
+        session: u32,
+        room: usize,
+        seat: Option<Seat>,
+        conduct: Conduct,
+        joined: Time,
+    ) -> Witness {
         Witness {
             session,
             room,
@@ -49,6 +57,7 @@ impl Witness {
             newest_seq: None,
             acknowledged: Time::ZERO,
             last_arrival: None,
+            joined,
             level: false,
             misled: false,
             ending: false,
@@ -152,11 +161,21 @@ impl Witness {
             }
             Notice::CaughtUp => {
                 self.level = true;
-                Ok(())
+                let steady = self.conduct == Conduct::Honest && self.joined != Time::NEVER;
+                let joined = std::mem::replace(&mut self.joined, Time::NEVER);
+                if steady {
+                    oracle.pace.check_join(joined, oracle.now, &mut oracle.tally)
+                } else {
+                    Ok(())
+                }
             }
             Notice::Ended => {
                 let whole = book.is_complete() && self.next_to_play == book.turns();
-                require("P3", whole, || "a session ended before the last turn")
+                require(
+                    "P3",
+                    whole || self.conduct == Conduct::Leaving,
+                    || "a session ended before the last turn",
+                )
             }
             Notice::Failed(Failure::Dismissed(Farewell::NoSuchMatch)) if book.archived => Ok(()),
             Notice::Failed(failure) => require("P3", false, || format!("gave up: {failure}")),
