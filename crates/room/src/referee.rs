@@ -137,7 +137,7 @@ impl Referee {
             Action::WantPause(true) => self.steward.roll().want_pause.insert(seat),
             Action::WantPause(false) => self.steward.roll().want_pause.remove(seat),
             Action::Finish => self.steward.roll().finished.insert(seat),
-            Action::Leave => self.steward.roll().leaving.insert(seat),
+            Action::Leave => self.steward.leave(seat),
         }
     }
 

@@ -97,7 +97,9 @@ impl<'a> Sim<'a> {
         for &planned in &scenario.faults {
             world.agenda.after(planned.at, Event::Fault(planned));
         }
-        world.agenda.after(scenario.last_host_at, Event::Undo(Undo::Start(scenario.hosts - 1)));
+        if !scenario.last_host_at.is_zero() {
+            world.agenda.after(scenario.last_host_at, Event::Undo(Undo::Start(scenario.hosts - 1)));
+        }
         world.agenda.at(Time::ZERO, Event::Rounds);
         world.agenda.at(heal_at + ms(1), Event::Heal);
         let matchmakers = (0..scenario.matches.len()).map(|room| Matchmaker::new(room, &mut world));

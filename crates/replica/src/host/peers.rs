@@ -69,6 +69,7 @@ impl Host {
             (GroupMessage::Dismiss { index }, Some(replica))
                 if replica.log().is_none_or(|log| log.last().index <= index) =>
             {
+                tracing::info!(group = %id, "this host's replica has been replaced; dropping it");
                 self.forget(id);
             }
             _ => {}
@@ -88,8 +89,7 @@ impl Host {
         }
     }
 
-    fn forget(&mut self, id: GroupId) {
-        tracing::info!(group = %id, "this host's replica has been replaced; dropping it");
+    pub(super) fn forget(&mut self, id: GroupId) {
         let cx = &mut self.cx;
         if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
             group.resign(cx);

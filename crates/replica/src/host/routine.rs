@@ -121,6 +121,16 @@ impl Host {
         let saved =
             self.directories().filter(|(_, log)| log.is_directory()).map(|(id, _)| id).min();
         self.cx.cell.note_directory(saved);
+        // One whose founding was cut short must not be finished once the cell uses another.
+        let is_overtaken = |id| self.cx.cell.directory.is_some_and(|used| used != id);
+        let stillborn = self
+            .directories()
+            .find(|(id, log)| !log.is_directory() && is_overtaken(*id))
+            .map(|(id, _)| id);
+        if let Some(id) = stillborn {
+            self.forget(id);
+        }
+
         let (cell, now) = (&self.cx.cell, self.cx.now);
         let is_founding = cell
             .hosts()

@@ -35,6 +35,9 @@ const LAG_LEAVE_S: TurnNumber = 1;
 pub(super) struct Steward {
     roll: Roll,
     attached: SeatSet,
+    /// Seats that are leaving once their last inputs are in a turn. That is not saved before the
+    /// inputs are, or a failover would keep the goodbye and lose them.
+    parting: SeatSet,
     away_since: [Time; SEATS],
     /// Until then, a seat's absence may be the last leader's fault.
     settled_at: Time,
@@ -58,6 +61,7 @@ impl Steward {
         Steward {
             roll: life.roll,
             attached: SeatSet::EMPTY,
+            parting: SeatSet::EMPTY,
             away_since: [now; SEATS],
             settled_at: grace(RECONNECT_GRACE),
             deserted_from: grace(RECOVERY_GRACE),
@@ -84,6 +88,7 @@ impl Steward {
 
     pub fn attach(&mut self, seat: Seat) {
         self.attached.insert(seat);
+        self.parting.remove(seat);
         self.roll().seen.insert(seat);
         self.roll().connected.insert(seat);
     }
@@ -91,6 +96,11 @@ impl Steward {
     pub fn detach(&mut self, now: Time, seat: Seat) {
         self.attached.remove(seat);
         self.away_since[seat.index()] = now;
+    }
+
+    pub fn leave(&mut self, seat: Seat) {
+        self.parting.insert(seat);
+        self.next_review = Time::ZERO;
     }
 
     pub fn request_end(&mut self) {
@@ -103,7 +113,7 @@ impl Steward {
         if life.phase != Phase::Waiting && !life.playing.contains(seat) {
             self.roll().ready.insert(seat);
         }
-        life.ending.is_none() && !(self.roll.leaving | life.left).contains(seat)
+        life.ending.is_none() && self.staying(life).contains(seat)
     }
 
     /// Adds this tick's events to `draft`, and says whether it has a turn. `sending` are the seats
@@ -118,7 +128,9 @@ impl Steward {
         if draft.life.phase == Phase::Playing && now < self.next_review {
             return true;
         }
-        self.next_review = now + REVIEW_EVERY;
+        self.roll.leaving = self.roll.leaving | (self.parting - sending);
+        self.parting = self.parting & sending;
+        self.next_review = if self.parting.is_empty() { now + REVIEW_EVERY } else { now };
         self.roll.connected = self.roll.connected - self.away_for(now, RECONNECT_GRACE);
         let has_turn = match draft.life.phase {
             Phase::Waiting => self.start(now, spec, draft),
@@ -142,9 +154,13 @@ impl Steward {
             .collect()
     }
 
+    fn staying(&self, life: &Life) -> SeatSet {
+        SeatSet(u8::MAX) - self.parting - self.roll.leaving - life.left
+    }
+
     /// The seats that have a say in a pause, and whose hashes are worth waiting for.
     fn active(&self, life: &Life) -> SeatSet {
-        self.roll.connected - self.roll.leaving - life.left
+        self.roll.connected & self.staying(life)
     }
 
     /// Saves the time since the last call, if that is `step` or more.
@@ -158,7 +174,7 @@ impl Steward {
 
     fn start(&mut self, now: Time, spec: &MatchSpec, draft: &mut Draft) -> bool {
         self.save_idle_time(now, IDLE_STEP, draft);
-        let expected = SeatSet::all(spec.seats) - self.roll.leaving - draft.life.left;
+        let expected = SeatSet::all(spec.seats) & self.staying(&draft.life);
         let present = expected & self.attached & self.roll.ready;
         let waited = Duration::from_millis(draft.life.waited_ms.into()) + (now - self.since);
         let timed_out = waited >= seconds(spec.start_timeout_s) && now >= self.settled_at;
@@ -212,15 +228,12 @@ impl Steward {
     fn update_seats(&mut self, now: Time, spec: &MatchSpec, sending: SeatSet, draft: &mut Draft) {
         let Life { playing, left, .. } = draft.life;
         let leaving = self.roll.leaving - left;
-        // A seat's last inputs come before its going, and none comes before its coming.
+        // No input comes before its seat's coming, or after its going.
         let coming = ((self.attached & self.roll.ready) - leaving) | sending;
         let gone = self.away_for(now, seconds(spec.drop_after_s)) - sending - leaving;
         (coming - playing - left).iter().for_each(|seat| draft.event(Event::Joined { seat }));
         (gone & playing).iter().for_each(|seat| draft.event(Event::Dropped { seat }));
-        (leaving - sending).iter().for_each(|seat| draft.event(Event::Left { seat }));
-        if !(leaving & sending).is_empty() {
-            self.next_review = now;
-        }
+        leaving.iter().for_each(|seat| draft.event(Event::Left { seat }));
     }
 
     fn lagging(&self, spec: &MatchSpec, life: &Life) -> SeatSet {

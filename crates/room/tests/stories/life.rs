@@ -98,6 +98,19 @@ fn a_leaver_is_heard_out_and_cannot_come_back() {
 }
 
 #[test]
+fn a_failover_does_not_keep_a_goodbye_and_lose_the_inputs_before_it() {
+    let mut table = prompt(MatchSpec { seat_bytes_per_s: 256, ..spec(3) });
+    for _ in 0..2 {
+        (1..=2).for_each(|seq| table.act(2, Action::Input { seq, payload: &[0; 600] }));
+        table.act(2, Action::Leave);
+        table.run(1);
+        table.fail_over();
+        table.seat_everyone();
+    }
+    assert_eq!(table.inputs(), [(1, 2, 1), (2, 2, 2)]);
+}
+
+#[test]
 fn a_pause_and_its_end_take_everyone() {
     let mut table = prompt(spec(3));
     (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
