@@ -1,0 +1,6 @@
+//! Hosts send each other anything.
+#![no_main]
+
+use ironfield_fuzz::{Hop, Plot, play};
+
+libfuzzer_sys::fuzz_target!(|plots: Vec<Plot>| play(Hop::HostToHost, &plots));

@@ -1,0 +1,49 @@
+//! A caller on the trunk port of a host that runs without TLS: its hello, and the gossip after it.
+#![no_main]
+
+use ironfield_fuzz::Edit;
+use ironfield_net::{Faults, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock};
+use ironfield_protocol::{NodeId, NodeInfo, frame};
+use std::io::Write;
+use std::time::Duration;
+
+libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
+    let node =
+        |id| NodeInfo { id: NodeId(id), trunk: Some("[::1]:1".into()), ..Default::default() };
+    let mut bytes = vec![0];
+    frame::put(&mut bytes, &(0u8, (1u8, 1u8), Purpose::Edge, node(2)));
+    bytes.push(0);
+    frame::put(&mut bytes, &(2u8, vec![node(3), node(4)]));
+    frame::put_bytes(&mut bytes, b"message");
+    edits.iter().for_each(|edit| edit.apply(&mut bytes));
+
+    let listener = ironfield_net::listen(([127, 0, 0, 1], 0).into(), false).unwrap();
+    let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    // A reset leaves no port waiting to be used again.
+    socket2::SockRef::from(&caller).set_linger(Some(Duration::ZERO)).unwrap();
+    caller.write_all(&bytes).unwrap();
+    let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(4));
+    let (roster, listener, faults) = (Roster::new(node(1)), Some(listener), Faults::none());
+    let config = TrunkConfig {
+        roster: roster.clone(),
+        keys: None,
+        faults,
+        dial: vec![],
+        listener,
+        first_token: 0,
+    };
+    let mut trunks = Trunks::new(poll.registry(), config).unwrap();
+    let mut up = false;
+    for _ in 0..3 {
+        poll.poll(&mut events, Some(Duration::ZERO)).ok();
+        events.iter().for_each(|event| _ = trunks.ready(event));
+        trunks.poll(clock::now(), |event| match event {
+            TrunkEvent::Up { .. } => assert!(!std::mem::replace(&mut up, true)),
+            TrunkEvent::Frame { body, .. } => assert!(up && !body.is_empty()),
+            TrunkEvent::Down { .. } => assert!(up),
+        });
+        trunks.flush(clock::now());
+    }
+    assert!(up || roster.nodes() == [node(1)]);
+    drop(caller);
+});
