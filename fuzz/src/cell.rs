@@ -1,5 +1,5 @@
 //! Three real hosts, an edge, three players and two spectators, through one short match that uses
-//! nearly every message: a snapshot, seals, a restart, a wiped disk, an election and the end.
+//! nearly every message: a snapshot, seals, restarts, a wiped disk, an election and the end.
 
 use crate::player::Player;
 use crate::tamper::{Hop, Plot, Tamperer};
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(20);
-const STEPS: u32 = 400;
+const STEPS_MAX: u32 = 700;
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 /// The player whose bytes are tampered with on their way up.
@@ -53,13 +53,16 @@ pub fn play(hop: Hop, plots: &[Plot]) {
         conns: Vec::new(),
         room: MatchId::default(),
     };
-    for step in 0..STEPS {
+    for step in 0..STEPS_MAX {
         cell.now += STEP;
         cell.follow_the_story(step);
         cell.step_players();
         cell.step_edge();
         // Twice, so that an answer comes in the same step.
         HOSTS.iter().chain(&HOSTS).for_each(|&id| cell.step_host(id));
+        if step > 330 && cell.players.iter().all(|player| player.session.is_over()) {
+            break;
+        }
     }
     if hop == Hop::ClientToEdge || plots.is_empty() {
         let honest = &cell.players[SUSPECT + 1..];
@@ -82,7 +85,7 @@ impl Cell<'_> {
             30 => self.give(first, Input::Call(CallId(0), Call::Allocate)),
             45 => (0..3).for_each(|seat| self.join(Grant::Seat(Seat(seat)))),
             60 | 70 => self.players[SUSPECT].session.want_pause(self.now, step == 60),
-            110 | 250 => self.join(Grant::View { serial: step.into() }),
+            110 | 275 => self.join(Grant::View { serial: step.into() }),
             130 => self.start(second),
             160 => {
                 self.stop(third);
@@ -92,6 +95,7 @@ impl Cell<'_> {
             200 => self.stop(first),
             230 => self.players[SUSPECT].session.reconnect(self.now),
             240 => self.start(first),
+            260 => self.restart_edge(),
             280 => self.players[SUSPECT].session.finish(self.now),
             290 | 320 => HOSTS.into_iter().for_each(|id| {
                 self.give(id, Input::Call(CallId(step.into()), Call::End(self.room)))
@@ -119,11 +123,19 @@ impl Cell<'_> {
         self.give(id, Input::Roster(HOSTS.map(member).into()));
     }
 
+    fn restart_edge(&mut self) {
+        HOSTS.into_iter().for_each(|id| self.cut_trunk(id));
+        self.edge = Edge::new(Default::default(), keys());
+        for (index, conn) in self.conns.drain(..).flatten() {
+            self.players[index].session.closed(self.now, conn);
+        }
+    }
+
     fn join(&mut self, grant: Grant) {
         let seat = if let Grant::Seat(seat) = grant { Some(seat) } else { None };
         let ticket = keys().sign(&Ticket { room: self.room, grant, expires_unix_s: u64::MAX });
         let pass = Pass { match_id: self.room, seat, ticket, edges: vec![EdgeAddress::default()] };
-        self.players.push(Player::new(self.now, pass));
+        self.players.push(Player::new(self.now, pass, self.players.len() == 4));
     }
 
     fn machine(&mut self, id: NodeId) -> &mut Machine {

@@ -12,8 +12,8 @@ pub struct Player {
 }
 
 impl Player {
-    pub fn new(now: Time, pass: Pass) -> Player {
-        let config = Config { seed: 1, jitter_buffer: false, ..Config::default() };
+    pub fn new(now: Time, pass: Pass, from_seed: bool) -> Player {
+        let config = Config { seed: 1, jitter_buffer: false, from_seed, ..Config::default() };
         Player { session: Session::new(now, pass, config), world: None, saw_the_end: false }
     }
 

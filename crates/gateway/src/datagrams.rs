@@ -18,6 +18,8 @@ pub struct Datagrams {
     /// The client that each of the server's handles stands for.
     owners: Vec<ConnId>,
     watched: bool,
+    /// This thread's part of the gauge of connections.
+    published: usize,
 }
 
 /// Returns one for each thread that can have one, and replaces a port of 0 with the real one.
@@ -33,7 +35,7 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
     let serve = |(socket, lane)| {
         let secrets = config.keys.datagram_secrets();
         let server = Server::new(ServerConfig { secrets, node, lane, lanes, connections_max })?;
-        Ok(Datagrams { server, socket, owners: Vec::new(), watched: false })
+        Ok(Datagrams { server, socket, owners: Vec::new(), watched: false, published: 0 })
     };
     sockets.into_iter().zip(0..).map(serve).collect()
 }
@@ -56,6 +58,13 @@ impl Datagrams {
             _ => return,
         };
         self.watched ^= changed.is_ok();
+    }
+
+    /// The SDK falls back to TLS without a word, so this is how a closed port shows.
+    pub fn publish(&mut self) {
+        let before = std::mem::replace(&mut self.published, self.server.connections());
+        let change = self.published as f64 - before as f64;
+        metrics::gauge!("ironfield_edge_datagram_connections").increment(change);
     }
 
     /// Says whether packets were left unread.

@@ -216,6 +216,7 @@ impl Worker {
                 udp.server.set_secrets(self.config.keys.datagram_secrets());
             }
         }
+        self.clients.udp().into_iter().for_each(Datagrams::publish);
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
         self.clients.end_lingering(now, &mut self.edge);
