@@ -1,31 +1,12 @@
 // The SDK in Node, over wss, against real hosts.
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
-import WebSocket from "ws";
+import { test } from "node:test";
 import { referenceGame } from "../game/game.js";
-import type { World } from "../game/world.js";
-import { checkDeterminism, Client, formatHash, hasEvent, inputsOf } from "../sdk/src/index.js";
-import { readReplay, Runner, type Notice, type Pass, type Turn } from "../sdk/src/index.js";
-import { startHosts, until, type Api } from "./support/server.js";
-
-/** A client that plays the reference game, and keeps what happened to it. */
-function join(t: TestContext, api: Api, pass: Pass) {
-  const client = new Client(pass, { dial: (url) => new WebSocket(url, { ca: api.ca }) });
-  const seen = { client, notices: [] as Notice[], sent: [] as number[], first: -1, hash: "" };
-  const step = (world: World, turn: Turn) => {
-    referenceGame.step(world, turn);
-    if (seen.first < 0) seen.first = turn.number;
-    if (hasEvent(turn, "ending")) seen.hash = formatHash(referenceGame.hash(world));
-  };
-  const runner = new Runner(client, { ...referenceGame, step });
-  const timer = setInterval(() => {
-    runner.advance();
-    for (let notice; (notice = client.nextNotice());) seen.notices.push(notice);
-  }, 10);
-  t.after(() => (clearInterval(timer), client.close()));
-  return seen;
-}
+import { checkDeterminism, formatHash, hasEvent, inputsOf } from "../sdk/src/index.js";
+import { readReplay, type Pass } from "../sdk/src/index.js";
+import { join } from "./support/player.js";
+import { startHosts, until } from "./support/server.js";
 
 test("players live through a frozen leader, and a latecomer joins from their snapshot", async (t) => {
   const hosts = await startHosts(t);

@@ -127,8 +127,7 @@ export class Client {
   send(payload: Uint8Array): number {
     const { session } = this;
     if (this.seat === null) throw new SendError("spectator");
-    if (session.stage !== "receiving" || session.outbox.isLeaving) throw new SendError("over");
-    if (!this.spec) throw new SendError("not_joined");
+    if (!this.canSend) throw new SendError(this.spec || this.isOver ? "over" : "not_joined");
     const seq = session.outbox.pushInput(payload);
     session.flush();
     return seq;
@@ -186,6 +185,12 @@ export class Client {
   /** The node that it is connected to. */
   get edge(): number | null {
     return this.session.route.current?.node ?? null;
+  }
+
+  /** Whether this is a player in a match that still takes inputs, connected just now or not. */
+  get canSend(): boolean {
+    const { seat, spec, stage, outbox } = this.session;
+    return seat !== null && spec !== null && stage === "receiving" && !outbox.isLeaving;
   }
 
   /** Whether it has ended or failed. */

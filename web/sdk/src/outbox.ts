@@ -66,6 +66,8 @@ export class Outbox {
   }
 
   wish(action: Action & { kind: Wish }): void {
+    // A game may say `finish` on every frame from then on.
+    if (action.kind !== "want_pause" && this.wishes.has(action.kind)) return;
     this.wishes.set(action.kind, { action, sent: false });
   }
 

@@ -1,15 +1,42 @@
 // The Chromium on this machine. Playwright's own download is not needed.
 
+import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { chromium, type Browser } from "playwright-core";
+import type { TestContext } from "node:test";
+import { chromium, type Browser, type Page } from "playwright-core";
+import { PATIENCE_MS } from "./server.js";
 
 const NAMES = ["chromium", "chromium-browser", "google-chrome"];
 
-export function launchBrowser(args: string[] = []): Promise<Browser> {
+export function launchBrowser(): Promise<Browser> {
   const folders = process.env.PATH?.split(delimiter) ?? [];
   const onPath = NAMES.flatMap((name) => folders.map((folder) => join(folder, name)));
   const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
   if (!executablePath) throw new Error("install Chromium, or name its program in CHROMIUM");
-  return chromium.launch({ executablePath, args });
+  return chromium.launch({ executablePath });
+}
+
+/** A page whose uncaught errors fail the test. It takes the test cluster's own certificates. */
+export async function openPage(t: TestContext, url: string): Promise<Page> {
+  const browser = await launchBrowser();
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  const errors: Error[] = [];
+  page.on("pageerror", (error) => errors.push(error));
+  page.on("dialog", (dialog) => {
+    if (dialog.type() === "alert") errors.push(new Error(dialog.message()));
+    return dialog.accept();
+  });
+  t.after(async () => {
+    await browser.close();
+    assert.deepEqual(errors, []);
+  });
+  page.setDefaultTimeout(PATIENCE_MS);
+  await page.goto(url);
+  return page;
+}
+
+/** The value beside `name` in one of the console's lists of facts. */
+export async function fact(page: Page, name: string): Promise<string> {
+  return (await page.locator(`[data-fact="${name}"]`).textContent()) ?? "";
 }

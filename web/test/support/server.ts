@@ -17,23 +17,20 @@ import type { MatchStatus } from "../../console/src/wire.js";
 /** Long enough that only a hang runs into it, however slow the machine. */
 export const PATIENCE_MS = 60_000;
 
-/** The program named by IRONFIELD, or else a debug build of this checkout. */
-export function binary(): string {
-  if (process.env.IRONFIELD) return process.env.IRONFIELD;
-  const cwd = fileURLToPath(new URL("../../..", import.meta.url));
-  const args = [
-    "build",
-    "--quiet",
-    "--bin",
-    "ironfield",
-    "--message-format=json-render-diagnostics",
-  ];
-  const lines = execFileSync("cargo", args, { cwd, encoding: "utf8", maxBuffer: Infinity });
-  const programs = lines
+/** The path of a debug build of one of this checkout's Rust programs or examples. */
+export function program(name: string): string {
+  // These are the targets that `cargo test` has built, if it ran first.
+  const args = ["build", "--quiet", "--workspace", "--bins", "--examples"];
+  const messages = execFileSync("cargo", [...args, "--message-format=json-render-diagnostics"], {
+    cwd: fileURLToPath(new URL("../../..", import.meta.url)),
+    encoding: "utf8",
+    maxBuffer: Infinity,
+  });
+  const built = messages
     .trim()
     .split("\n")
-    .map((line) => JSON.parse(line).executable);
-  return programs.findLast(Boolean);
+    .map((line) => JSON.parse(line));
+  return built.find(({ executable, target }) => executable && target.name === name).executable;
 }
 
 /** Asks until the answer is truthy. */
@@ -87,10 +84,10 @@ export interface Host {
 
 /** Three hosts that speak only TLS: https, and wss. */
 export async function startHosts(t: TestContext): Promise<Host[]> {
-  const [program, folder] = [binary(), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
+  const [binary, folder] = [program("ironfield"), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
   const keys = join(folder, "keys");
-  execFileSync(program, ["keys", "new", keys], { stdio: "ignore" });
-  const key = execFileSync(program, ["keys", "show", keys], { encoding: "utf8" }).trim();
+  execFileSync(binary, ["keys", "new", keys], { stdio: "ignore" });
+  const key = execFileSync(binary, ["keys", "show", keys], { encoding: "utf8" }).trim();
   const ca = readFileSync(join(keys, "trust.pem"));
   const free = await freeAddresses(9);
   const places = [1, 2, 3].map((id) => {
@@ -100,7 +97,7 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
   const hosts = places.map((place) => {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
-    const process = spawn(program, ["host", ...args, ...peers], { stdio: "ignore" });
+    const process = spawn(binary, ["host", ...args, ...peers], { stdio: "ignore" });
     return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process };
   });
   t.after(async () => {
@@ -109,6 +106,19 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
   });
   for (const host of hosts) await host.api.bytes("/readyz");
   return hosts;
+}
+
+/** `ironfield dev`, and the link to the console that it prints. */
+export async function startDev(t: TestContext): Promise<{ link: string; api: Api }> {
+  const dev = spawn(program("ironfield"), ["dev", "--port=0"], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  t.after(() => stop(dev, "SIGINT"));
+  let output = "";
+  dev.stdout.on("data", (text) => (output += text));
+  const find = () => /((http:\S+)\/console\/#key=(\w+))\s/.exec(output);
+  const [, link, url, key] = await until("dev prints its link", find);
+  return { link: link!, api: new Api(url!, key!) };
 }
 
 async function stop(child: ChildProcess, signal: NodeJS.Signals): Promise<void> {

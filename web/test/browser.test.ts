@@ -1,0 +1,104 @@
+// The console that is built into the binary, in headless Chromium, against real clusters.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { inputsOf, readReplay, type Pass } from "../sdk/src/index.js";
+import { fact, openPage } from "./support/browser.js";
+import { join } from "./support/player.js";
+import { startDev, startHosts, until } from "./support/server.js";
+
+const turnOn = async (page: Page) => parseInt((await fact(page, "Turn")).replaceAll(",", ""));
+const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
+const follow = (page: Page, name: string) => page.getByRole("link", { name, exact: true }).click();
+
+async function playOn(page: Page, turns: number): Promise<void> {
+  const goal = (await turnOn(page)) + turns;
+  await until(`the page is at turn ${goal}`, async () => (await turnOn(page)) >= goal);
+}
+
+test("a browser plays beside Rust bots, outlives the leader, and ends on their hash", async (t) => {
+  const { link, api } = await startDev(t);
+  const page = await openPage(t, link);
+  await follow(page, "Play");
+  await playOn(page, 5);
+  const id = (await page.getByText("Details").getAttribute("href"))!.split("/").at(-1)!;
+  // Off the square map's corner no unit can be, so each click is an order and not a selection.
+  const march = async (clicks: number) => {
+    for (let y = 10; y < 10 + clicks; y++) await page.click("canvas", { position: { x: 5, y } });
+  };
+  await march(5);
+
+  const { leader } = await api.match(id);
+  assert.equal(await fact(page, "Edge"), `Node ${leader}`);
+  await press(page, "Kill the leader");
+  await march(15);
+  await page
+    .getByText(/Moved to node/)
+    .first()
+    .waitFor();
+  await playOn(page, 20);
+  assert.notEqual((await api.match(id)).leader, leader);
+  await until("all is saved", async () => (await fact(page, "Commands saved")) === "20");
+
+  await api.json(`/v1/matches/${id}/end`, {});
+  const hash = await fact(page, "Final hash");
+  await follow(page, "Watch replay");
+  const { room, spec } = await api.match(id);
+  assert.deepEqual(
+    room.final_hashes,
+    [...Array(spec.seats).keys()].map((seat) => [seat, hash]),
+  );
+  assert.deepEqual(room.divergences, []);
+  const { turns } = readReplay(await api.bytes(`/v1/matches/${id}/replay?codec=plain`));
+  assert.equal(turns.flatMap(inputsOf).filter(({ seat }) => seat === 0).length, 20);
+
+  await press(page, "Pause");
+  const ending = turns.findIndex(({ items }) => items.some(({ kind }) => kind === "ending"));
+  await page.getByLabel("Turn").fill(String(ending + 1));
+  await until("the replay shows the live hash", async () => (await fact(page, "Hash")) === hash);
+});
+
+test("the button that makes a bot diverge gets it flagged", async (t) => {
+  const page = await openPage(t, (await startDev(t)).link);
+  await follow(page, "Matches");
+  await page.locator("tbody a").first().click();
+  await page.getByText("No two seats have reported different hashes").waitFor();
+  await press(page, "Make a bot diverge");
+  await page.locator(".divergence").first().waitFor();
+});
+
+test("over https and wss, the console asks for the key, finds a match and watches it", async (t) => {
+  const { api } = (await startHosts(t))[0]!;
+  const create = (label: string) => api.json<{ passes: Pass[] }>("/v1/matches", { label });
+  for (let round = 0; round < 30; round++) await create(`round ${round}`);
+  const players = (await create("<b>final</b>")).passes.map((pass) => join(t, api, pass));
+  const page = await openPage(t, api.url);
+  const rows = (count: number) =>
+    until(`${count} rows`, async () => (await page.locator("tbody tr").count()) === count);
+
+  await page.getByLabel("API key").fill("wrong");
+  await press(page, "Open the console");
+  await page.getByText("That key was refused").waitFor();
+  await page.getByLabel("API key").fill(api.key);
+  await press(page, "Open the console");
+  await page.getByText("3 hosts · 31 matches").waitFor();
+  assert.equal(await page.getByText("Kill").count(), 0);
+
+  await follow(page, "Matches");
+  await rows(25);
+  await press(page, "Next");
+  await rows(6);
+  await page.getByLabel("Search").fill("round 1");
+  await rows(11);
+  await page.getByLabel("Search").fill("");
+  await page.getByLabel("Phase").selectOption("playing");
+  await rows(1);
+  await follow(page, "<b>final</b>");
+  await follow(page, "Watch live");
+  await playOn(page, 5);
+  for (const { client } of players) client.send(Uint8Array.of(1, 63, 128, 128));
+  await playOn(page, 5);
+  for (const { client } of players) client.finish();
+  assert.equal(await fact(page, "Final hash"), await until("the end", () => players[0]!.hash));
+});

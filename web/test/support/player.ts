@@ -1,0 +1,25 @@
+import type { TestContext } from "node:test";
+import WebSocket from "ws";
+import { referenceGame } from "../../game/game.js";
+import type { World } from "../../game/world.js";
+import { Client, formatHash, hasEvent, Runner } from "../../sdk/src/index.js";
+import type { Notice, Pass, Turn } from "../../sdk/src/index.js";
+import type { Api } from "./server.js";
+
+/** A client that plays the reference game, and keeps what happened to it. */
+export function join(t: TestContext, api: Api, pass: Pass) {
+  const client = new Client(pass, { dial: (url) => new WebSocket(url, { ca: api.ca }) });
+  const seen = { client, notices: [] as Notice[], sent: [] as number[], first: -1, hash: "" };
+  const step = (world: World, turn: Turn) => {
+    referenceGame.step(world, turn);
+    if (seen.first < 0) seen.first = turn.number;
+    if (hasEvent(turn, "ending")) seen.hash = formatHash(referenceGame.hash(world));
+  };
+  const runner = new Runner(client, { ...referenceGame, step });
+  const timer = setInterval(() => {
+    runner.advance();
+    for (let notice; (notice = client.nextNotice());) seen.notices.push(notice);
+  }, 10);
+  t.after(() => (clearInterval(timer), client.close()));
+  return seen;
+}
