@@ -1,0 +1,174 @@
+//! Bugs that seeds found, retold as scripts: a seed's meaning drifts as the code changes.
+//!
+//! Each needs a fault at just the wrong moment, so each is played with that moment swept along.
+
+use ironfield_protocol::{CellId, MatchSpec, NodeId};
+use ironfield_replica::Config;
+use ironfield_sim::{Conduct, Damage, Fault, MatchPlan, Planned, Scenario, Target, Weather, run};
+use std::time::Duration;
+
+const LEADER: Target = replica(0);
+const FOLLOWER: Target = replica(1);
+const OTHER_FOLLOWER: Target = replica(2);
+
+/// The host that founds the cell's directory, 100 ms after the start.
+const FOUNDER: Target = Target::Machine(0);
+
+const fn replica(rank: usize) -> Target {
+    Target::Replica { room: 0, rank }
+}
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn fault(at: u64, fault: Fault, target: Target, lasts: u64) -> Planned {
+    Planned { at: ms(at), lasts: ms(lasts), target, fault }
+}
+
+fn duel(turn_hz: u8) -> MatchPlan {
+    MatchPlan {
+        spec: MatchSpec { turn_hz, ..MatchSpec::default() },
+        created_at: Duration::ZERO,
+        recorded_turns: 0,
+        players: vec![Conduct::Honest; 2],
+        mischief_at: Duration::ZERO,
+        spectators_at: Vec::new(),
+        pause_at: None,
+        end_at: None,
+    }
+}
+
+/// Plays a script `steps` times, on a cell with one duel and a gateway.
+fn sweep(hosts: usize, steps: u64, script: impl Fn(&mut Scenario, u64)) {
+    for step in 0..steps {
+        let mut scenario = Scenario {
+            seed: step,
+            weather: Weather::Storm,
+            hosts,
+            last_host_at: Duration::ZERO,
+            edges: vec![0, hosts],
+            config: Config::new(NodeId(1), CellId(0), 0),
+            trunk_delay: ms(1),
+            sync_time: ms(2),
+            matches: vec![duel(10)],
+            faults: Vec::new(),
+            heal_at: ms(14_000),
+        };
+        script(&mut scenario, step);
+        if let Err(violation) = run(&scenario) {
+            panic!("step {step}: {violation}");
+        }
+    }
+}
+
+#[test]
+fn a_wiped_or_rolled_back_replica_does_not_outvote_the_one_that_is_away() {
+    for damage in [Damage::Wipe, Damage::Rollback] {
+        sweep(3, 6, |cell, _| cell.faults = vec![fault(5000, Fault::Ambush(damage), LEADER, 3000)]);
+    }
+}
+
+#[test]
+fn a_directory_that_vanishes_with_its_founder_is_founded_again() {
+    sweep(3, 8, |cell, step| {
+        let wipe = fault(600, Fault::Damage(Damage::Wipe), FOUNDER, 100);
+        cell.faults = vec![fault(100 + step, Fault::Deafen, FOUNDER, 550), wipe];
+    });
+}
+
+#[test]
+fn a_directory_that_outlives_its_founder_is_not_founded_again() {
+    sweep(3, 40, |cell, step| {
+        cell.sync_time = ms(15);
+        cell.matches = vec![duel(10); 4];
+        let wipe = fault(200 + 5 * step, Fault::Damage(Damage::Wipe), FOUNDER, 10);
+        cell.faults = vec![wipe];
+        cell.heal_at = ms(2000);
+    });
+}
+
+#[test]
+fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote_it() {
+    sweep(3, 30, |cell, step| {
+        cell.config.seal_every = ms(700);
+        let at = 6000 + 25 * step;
+        cell.faults = vec![
+            fault(5000, Fault::IsolateFromServers, OTHER_FOLLOWER, 4000),
+            fault(at, Fault::PowerLoss, FOLLOWER, 3000),
+            fault(at + 100, Fault::BitRot, LEADER, 0),
+            fault(at + 100, Fault::BitRot, LEADER, 0),
+            fault(at + 100, Fault::Kill, LEADER, 100),
+        ];
+        cell.heal_at = ms(10_000);
+    });
+}
+
+#[test]
+fn a_wiped_host_that_hears_nobody_denies_no_match() {
+    sweep(3, 3, |cell, _| {
+        cell.config.replace_after = ms(2000);
+        let wipe = fault(2000, Fault::Damage(Damage::Wipe), FOLLOWER, 100);
+        cell.faults = vec![fault(2000, Fault::IsolateFromServers, FOLLOWER, 12_000), wipe];
+    });
+}
+
+#[test]
+fn a_handover_costs_a_slow_match_no_turn() {
+    sweep(3, 8, |cell, step| {
+        cell.weather = Weather::Calm;
+        cell.matches = vec![duel(1)];
+        cell.faults = vec![fault(5000 + 130 * step, Fault::Drain, LEADER, 500)];
+    });
+}
+
+#[test]
+fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
+    sweep(3, 4, |cell, _| {
+        cell.weather = Weather::Calm;
+        let blink = fault(5000, Fault::PowerLoss, FOLLOWER, 300);
+        cell.faults = vec![blink, fault(7400, Fault::Kill, LEADER, 6000)];
+    });
+}
+
+#[test]
+fn old_lies_are_flagged_in_time_at_a_high_rate() {
+    sweep(3, 8, |cell, _| {
+        cell.matches = vec![duel(30)];
+        cell.matches[0].spec.hash_every_turns = 1;
+        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.heal_at = ms(40_000);
+    });
+}
+
+#[test]
+fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group() {
+    sweep(4, 12, |cell, step| {
+        cell.config.replace_after = ms(2000);
+        let away = fault(3000, Fault::IsolateFromServers, OTHER_FOLLOWER, 8000);
+        cell.faults = vec![away, fault(5000 + 150 * step, Fault::Destroy, FOLLOWER, 0)];
+    });
+}
+
+#[test]
+fn segments_are_deleted_though_seals_fall_in_step_with_their_cooling() {
+    sweep(3, 10, |cell, _| {
+        (cell.config.seal_every, cell.config.linger) = (ms(5000), ms(4000));
+        cell.matches[0].end_at = Some(ms(6000));
+        // Only a file that is damaged shows: the cell is not whole while it is there.
+        cell.faults = vec![fault(13_900, Fault::BitRot, FOLLOWER, 0); 4];
+    });
+}
+
+#[test]
+fn a_spectator_returns_to_an_edge_that_said_move_and_then_lost_power() {
+    sweep(4, 2, |cell, _| {
+        cell.matches[0].spectators_at = vec![ms(1000)];
+        let (edge, gateway) = (Target::Machine(0), Target::Machine(4));
+        cell.faults = vec![
+            fault(3000, Fault::Destroy, gateway, 0),
+            fault(5000, Fault::Drain, edge, 100),
+            fault(5500, Fault::PowerLoss, edge, 2000),
+        ];
+    });
+}

@@ -1,0 +1,48 @@
+//! The fixed set of seeds. `cargo run --profile sim -p ironfield-sim` runs any others.
+
+use ironfield_sim::{Scenario, Tally, repeat_command, run};
+
+const SEEDS: u64 = 300;
+
+/// If the seeds stopped reaching one of these, the checks that go with it would pass for nothing.
+const MUST_REACH: [&str; 18] = [
+    "divergences flagged in time",
+    "elections",
+    "faults: P19's experiment",
+    "faults: corruption",
+    "faults: machine destroyed",
+    "faults: power cut of all",
+    "faults: rollback",
+    "faults: wipe",
+    "handovers",
+    "ms late at most, in a drain",
+    "ms late at most, in a failover",
+    "ms to join at most",
+    "replays checked",
+    "replicas replaced",
+    "segments repaired",
+    "snapshots served",
+    "snapshots that colluders vouched for",
+    "uploads rejected",
+];
+
+#[test]
+fn the_fixed_seeds_keep_every_promise() {
+    let mut total = Tally::default();
+    for seed in 0..SEEDS {
+        match run(&Scenario::from_seed(seed)) {
+            Ok(tally) => total.merge(&tally),
+            Err(violation) => panic!("seed {seed}: {violation}\n{}", repeat_command(seed)),
+        }
+    }
+    for what in MUST_REACH {
+        assert!(total.get(what) > 0, "no seed reached \"{what}\":\n{total}");
+    }
+}
+
+#[test]
+fn a_seed_always_plays_out_the_same_way() {
+    for scenario in (0..10).map(Scenario::from_seed) {
+        assert_eq!(run(&scenario), run(&scenario));
+    }
+}
