@@ -202,6 +202,9 @@ impl Net {
             if self.owner(socket).place() == machine {
                 if presence == Presence::Empty {
                     self.close(socket, agenda);
+                } else if !self.passes(machine, self.owner(socket.far()).place()) {
+                    // What a cut link held back was still in this machine's memory.
+                    self.ends[socket.far().0].inbox.clear();
                 }
                 self.ends[socket.0].open = false;
             }
