@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-pub const SAMPLE_MAX: usize = 40;
 const VIEWERS_RECORDED_MAX: u32 = 20;
 /// A match's first viewers sit in its cell. The rest of a large audience is spread over the league.
 const VIEWERS_IN_CELL_MAX: u32 = 100;

@@ -8,7 +8,7 @@ use crate::cli::Run;
 use crate::clock;
 use crate::history::Clock;
 use crate::local::ProgressLine;
-use crate::placement::{Layout, SAMPLE_MAX};
+use crate::placement::Layout;
 use crate::shard::{self, Assignment, Edges, Ramp, Stage};
 use crate::tally::{self, Tally};
 use crate::watch::Watcher;
@@ -20,6 +20,9 @@ use std::time::Duration;
 
 pub const TALLY_FILE: &str = "tally.zst";
 pub const HISTORY_FILE: &str = "history.jsonl.zst";
+
+/// The record of an old match takes about 3 MB, and a whole league's results should fit in 60.
+const SAMPLE: usize = 16;
 
 /// Of the time before the start. In the rest, the last players replay their logs and settle.
 const CREATING_SHARE: f64 = 0.6;
@@ -53,7 +56,7 @@ pub struct Options {
     #[arg(long, value_name = "K,K", value_delimiter = ',')]
     failing: Vec<u32>,
     /// How many matches the whole league records
-    #[arg(long, default_value_t = SAMPLE_MAX)]
+    #[arg(long, default_value_t = SAMPLE)]
     sample: usize,
     /// Threads of bots. One carries about 3,000
     #[arg(long, default_value_t = 1)]
@@ -106,6 +109,8 @@ pub fn run(run: Run, (index, shards): (u32, u32), options: &Options) -> Result<b
     );
     std::fs::create_dir_all(&run.out)
         .with_context(|| format!("cannot write to {}", run.out.display()))?;
+    // Hosts may be starting too, and the shard takes its picture of the cell only once.
+    clock::sleep_until(start - clock::seconds(options.ramp_s + 2.0));
     let layout = Layout { shards, cells, scattered: true, failing, sample };
     let workload = serde_json::to_string(&run.workload)?;
     let (stage, history) = Stage::new(Assignment {

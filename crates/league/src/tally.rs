@@ -88,7 +88,7 @@ pub struct Episode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub turn: TurnNumber,
-    pub link: [u8; 4],
+    pub link: [u8; 3],
     /// `None` where the script allows the state to be wrong.
     pub state: Option<[u8; 2]>,
 }

@@ -19,8 +19,8 @@ use std::time::Duration;
 /// this far apart: so every measured turn is covered, and the witness has passed the last mark.
 const MARK_EVERY_S: u32 = 1;
 const MARKS_END_AFTER: Duration = Duration::from_secs(MARK_EVERY_S as u64);
-/// From the others' last marks until the witness leaves, and some to spare.
-const WITNESS_TAIL_S: u32 = 4;
+/// The witness marks for one second longer, and keeps the last three.
+const WITNESS_TAIL_S: u32 = 3;
 
 pub struct Chain {
     next: TurnNumber,
@@ -84,7 +84,9 @@ impl Chain {
         let number = turn.number();
         let expected = std::mem::replace(&mut self.next, number + 1);
         let due = number >= self.marks_from && number.is_multiple_of(self.mark_every);
-        if due && (self.is_witness() || now <= stage.timetable.end() + MARKS_END_AFTER) {
+        let marks_end =
+            stage.timetable.end() + MARKS_END_AFTER * (1 + u32::from(self.is_witness()));
+        if due && now <= marks_end {
             self.mark(turn, world);
         }
         if number == expected { Ok(()) } else { Err(format!("P3: turn {expected} is missing")) }

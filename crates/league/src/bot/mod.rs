@@ -30,7 +30,7 @@ use std::time::Duration;
 /// After the measured time, bots that are level and owed nothing leave this much later. A witness
 /// stays longer, so that it has seen whatever the others saw.
 const LINGER: Duration = Duration::from_millis(1500);
-const WITNESS_LINGER: Duration = Duration::from_millis(3000);
+const WITNESS_LINGER: Duration = Duration::from_millis(2500);
 /// The rest get as long as the promises give a lost majority to come back, and a little more.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(35);
 

@@ -11,7 +11,7 @@ use crate::cli::Run;
 use crate::clock::{self, Timetable};
 use crate::cluster::{Cluster, Launch, Role, disk};
 use crate::history::Clock;
-use crate::placement::{Layout, SAMPLE_MAX};
+use crate::placement::Layout;
 use crate::plan::Plan;
 use crate::report::{self, Evening, Shard, Strike};
 use crate::shard::{Assignment, Edges, Ramp};
@@ -33,6 +33,7 @@ const START_TIMEOUT_S: u32 = 3600;
 const STARTING_STALL_MAX: Duration = Duration::from_secs(120);
 /// Between the last player's arrival and the measured time.
 const SETTLE: Duration = Duration::from_millis(1500);
+const SAMPLE_MAX: usize = 40;
 const RUN: &str = "league";
 
 #[derive(Debug, clap::Args)]

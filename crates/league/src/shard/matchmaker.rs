@@ -126,7 +126,7 @@ pub fn serve(stage: &Stage) {
             Job::End(key, id) => end(stage, key, id),
             Job::Replace(finished) => replace(stage, finished),
             Job::Replay => replays::check_any(stage),
-            Job::Record(key, id) => replays::record(stage, key, id),
+            Job::Record(key, id) => replays::record(stage, key, id, since),
         };
         let Err(why) = outcome else { return };
         let is_final = matches!(&why, Later::Api(error) if error.is_final());

@@ -6,9 +6,13 @@ use crate::history::ClientLine;
 use crate::plan::MatchKey;
 use crate::{clock, lock};
 use ironfield_game::World;
-use ironfield_protocol::MatchId;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{MatchId, Time};
+use std::time::Duration;
+
+/// How long a sampled replay waits for a player's final hash to compare with.
+const PLAYERS_PATIENCE: Duration = Duration::from_secs(5);
 
 pub fn check_any(stage: &Stage) -> Result<(), Later> {
     let chosen = fastrand::choice(&lock(&stage.ledger).finished).map(|it| (it.key, it.id));
@@ -17,7 +21,11 @@ pub fn check_any(stage: &Stage) -> Result<(), Later> {
     Ok(())
 }
 
-pub fn record(stage: &Stage, key: MatchKey, id: MatchId) -> Result<(), Later> {
+pub fn record(stage: &Stage, key: MatchKey, id: MatchId, since: Time) -> Result<(), Later> {
+    let seen_to_end = lock(&stage.ledger).finished.iter().any(|it| it.id == id);
+    if !seen_to_end && clock::now() < since + PLAYERS_PATIENCE {
+        return Err(Later::NotYet);
+    }
     let api = api_for(stage, key.slot);
     let asked_at = clock::now();
     let file = api.replay(id)?;

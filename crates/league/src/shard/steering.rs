@@ -4,7 +4,7 @@ use crate::api::{self, Api};
 use anyhow::Context;
 use fastrand::Rng;
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::{EdgeAddress, NodeInfo};
+use ironfield_protocol::{CellId, EdgeAddress, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -26,14 +26,17 @@ pub struct Steering {
     own: NodeInfo,
     /// Those of the shard's own cell.
     nodes: Vec<NodeInfo>,
+    /// Those that its nearest host can reach.
+    cells: Vec<CellId>,
 }
 
 impl Steering {
     /// `own` asks only the shard's nearest host.
     pub fn new(edges: Edges, own: &Api, patience: Duration) -> anyhow::Result<Steering> {
-        let ask = || own.ready().and_then(|()| Ok((own.node()?.info, own.cluster()?.nodes)));
-        let (own, nodes) = api::persist(patience, ask).context("the nearest host is not ready")?;
-        Ok(Steering { edges, own, nodes: nodes.into_iter().map(|node| node.info).collect() })
+        let ask = || own.ready().and_then(|()| Ok((own.node()?.info, own.cluster()?)));
+        let (own, cell) = api::persist(patience, ask).context("the nearest host is not ready")?;
+        let nodes = cell.nodes.into_iter().map(|node| node.info).collect();
+        Ok(Steering { edges, own, nodes, cells: cell.cells })
     }
 
     /// Fallbacks are shuffled, so that the clients of a dead edge spread evenly over the rest.
@@ -63,7 +66,7 @@ impl Steering {
                 });
                 edges.first()
             }
-            Edges::Local => Some(&self.own.edge),
+            Edges::Local => self.cells.contains(&pass.match_id.cell()).then_some(&self.own.edge),
         };
         if let Some(first) = first.cloned() {
             edges.retain(|edge| edge.node != first.node);
