@@ -2,12 +2,8 @@
 
 use crate::Addresses;
 use ironfield_edge::Settings;
-use ironfield_net::{Faults, Keys, Roster};
-use std::io;
+use ironfield_net::{Descriptors, Faults, Keys, Roster};
 use std::time::Duration;
-
-/// For the log, segments, trunks and HTTP: a host must never lack a descriptor for those.
-const DESCRIPTORS_RESERVED: usize = 768;
 
 #[derive(Clone)]
 pub struct Config {
@@ -57,10 +53,8 @@ pub struct Share {
 }
 
 impl Config {
-    pub(crate) fn share(&self) -> io::Result<Share> {
-        let descriptors = rlimit::increase_nofile_limit(u64::MAX)?;
-        let descriptors = usize::try_from(descriptors).unwrap_or(usize::MAX);
-        let for_clients = descriptors - DESCRIPTORS_RESERVED.min(descriptors / 4);
+    pub(crate) fn share(&self) -> Share {
+        let for_clients = Descriptors::shares().clients;
         let sockets_max = for_clients.min(self.tuning.connections_max).div_ceil(self.threads);
         let memory_bytes = self.tuning.memory_bytes / self.threads;
         let edge = Settings {
@@ -73,6 +67,6 @@ impl Config {
             budgets: self.tuning.budgets,
             ..Settings::default()
         };
-        Ok(Share { edge, sockets_max, unsent_bytes_max: memory_bytes / 2 })
+        Share { edge, sockets_max, unsent_bytes_max: memory_bytes / 2 }
     }
 }

@@ -59,7 +59,7 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     if config.threads == 0 {
         return Err(io::Error::new(ErrorKind::InvalidInput, "an edge needs at least one thread"));
     }
-    let share = config.share()?;
+    let share = config.share();
     let listeners = listeners::bind(&mut config.listen, config.threads)?;
     // The surplus lets a full edge take a caller in, if only to send it elsewhere.
     let mut udp =

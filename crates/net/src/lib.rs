@@ -2,6 +2,7 @@
 //! time, secrets and sockets come from, and where a fault test cuts them off.
 
 pub mod clock;
+mod descriptors;
 pub mod faults;
 pub mod keys;
 mod lookup;
@@ -10,6 +11,7 @@ mod stream;
 mod trunk;
 mod udp;
 
+pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;

@@ -20,10 +20,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Sleep, sleep};
 use tower_http::add_extension::AddExtension;
 
-const CONNECTIONS_MAX: usize = 2048;
-
-/// Connections that have shown no key. One more pushes out the oldest, so they lock nobody out.
-const STRANGERS_MAX: usize = 1024;
+/// How long a connection may stay without showing a key.
 const STRANGER_TIME: Duration = Duration::from_secs(10);
 
 const IDLE_MAX: Duration = Duration::from_secs(120);
@@ -62,7 +59,10 @@ impl Caller {
 
 pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let router = super::router(node.clone());
-    let slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    let connections_max = ironfield_net::Descriptors::shares().api;
+    // One more that has shown no key pushes out the oldest, so they lock nobody out.
+    let strangers_max = connections_max / 2;
+    let slots = Arc::new(Semaphore::new(connections_max));
     let mut strangers: VecDeque<(Arc<Caller>, AbortHandle)> = VecDeque::new();
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let Ok((tcp, _)) = listener.accept().await else {
@@ -70,7 +70,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        if strangers.len() >= STRANGERS_MAX
+        if strangers.len() >= strangers_max
             && let Some((oldest, task)) = strangers.pop_front()
             && !oldest.has_key.load(Relaxed)
         {

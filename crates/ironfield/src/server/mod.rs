@@ -31,7 +31,6 @@ const LOG_LINES_QUEUED_MAX: usize = 4096;
 
 pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
     let _flush_on_exit = start_log(node.log_format);
-    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on descriptors")?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS_MAX)

@@ -2,6 +2,20 @@
 
 use crate::harness::{Cell, SEAL_OFTEN, ask, until};
 use ironfield_league::cluster::disk;
+use ironfield_store::segment::{self, SegmentId};
+use std::path::{Path, PathBuf};
+
+fn segments(data: &Path) -> Vec<PathBuf> {
+    let mut files = disk::files(&data.join("segments"));
+    files.retain(|file| file.extension().unwrap() == "seg");
+    files
+}
+
+fn is_sound(file: &Path) -> bool {
+    let (group, number) = file.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
+    let id = SegmentId { group: group.parse().unwrap(), number: number.parse().unwrap() };
+    std::fs::read(file).is_ok_and(|bytes| segment::verify(id, &bytes).is_ok())
+}
 
 fn cut_all_power(cell: &Cell) {
     std::thread::scope(|scope| {
@@ -38,20 +52,15 @@ fn a_corrupt_log_and_corrupt_segments_are_repaired_from_peers() {
     let cell = Cell::start(3, &[SEAL_OFTEN]);
     let game = cell.play();
     let (hurt, others) = game.replicas();
-    let segments = || {
-        let files = disk::files(&cell.data(hurt).join("segments"));
-        files.iter().filter(|file| file.extension().unwrap() == "seg").count()
-    };
-    until("there are segments", || segments() >= 3);
+    until("there are segments", || segments(&cell.data(hurt)).len() >= 4);
 
     cell.cluster.kill(hurt);
-    let damaged = segments() as f64;
     disk::corrupt(&cell.data(hurt), &mut fastrand::Rng::with_seed(1)).unwrap();
+    let damaged = segments(&cell.data(hurt));
+    assert!(!damaged.iter().any(|file| is_sound(file)));
     cell.restart(&[hurt]);
     game.advance();
-    until("they are repaired", || {
-        cell.metric(hurt, "ironfield_segments_repaired_total") >= damaged
-    });
+    until("they are repaired", || damaged.iter().all(|file| is_sound(file)));
 
     // The proof: the match outlives both of the copies that were never damaged.
     cell.await_health();

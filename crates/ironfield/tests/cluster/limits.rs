@@ -43,26 +43,28 @@ fn a_host_out_of_descriptors_turns_spectators_away_and_keeps_saving() {
     restart_each(&cell, limit_descriptors);
     game.advance();
     let leader = cell.cluster.node(game.replicas().0);
-    let ticket = game.spectator_pass().ticket;
+    let spectate = || Wire::join(leader.edge, &game.spectator_pass().ticket);
 
     let mut admitted = Vec::new();
     let refusal = loop {
-        match Wire::join(leader.edge, &ticket) {
+        match spectate() {
             Ok(spectator) => admitted.push(spectator),
             Err(why) => break why,
         }
     };
     assert_eq!(refusal, Farewell::Overloaded);
-    assert!(!admitted.is_empty());
+    assert!((1..DESCRIPTORS as usize).contains(&admitted.len()));
 
-    // Callers that never say a word, on every port, until there is no descriptor left to take.
+    // Callers that never say a word, on every port: more than there are descriptors left.
     let ports = [leader.edge, leader.api_address, leader.trunk].into_iter().cycle();
     let mutes: Vec<_> = ports.take(DESCRIPTORS as usize).map(TcpStream::connect).collect();
     game.advance();
     game.advance();
     drop((admitted, mutes));
+    let log = std::fs::read_to_string(&leader.log).unwrap();
+    assert!(!log.contains("the disk is failing"), "strangers took the descriptors for segments");
 
-    until("there is room again", || Wire::join(leader.edge, &ticket).is_ok());
+    until("there is room again", || spectate().is_ok());
     cell.await_health();
     game.finish();
 }

@@ -31,9 +31,6 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// For connecting, TLS and the hellos: four round trips, even between continents.
 const GREETING_MAX: Duration = Duration::from_secs(2);
 
-/// Callers that have not yet said who they are. One more displaces the oldest.
-const STRANGERS_MAX: usize = 512;
-
 /// A host repeats its list of nodes well within the time that a roster remembers them.
 const GOSSIP_EVERY: Duration = Duration::from_secs(60);
 
@@ -248,7 +245,9 @@ impl Trunks {
     fn accept(&mut self, now: Time) {
         // An error other than "no more" leaves callers waiting, for the next upkeep to try again.
         self.called = false;
-        for _ in 0..STRANGERS_MAX / 2 {
+        // One more than this displaces the oldest, which is closed before the next call.
+        let strangers_max = crate::Descriptors::shares().trunk_strangers * 2 / 3;
+        for _ in 0..strangers_max / 2 {
             let Some(Ok((tcp, _))) = self.listener.as_ref().map(TcpListener::accept) else {
                 return;
             };
@@ -256,7 +255,7 @@ impl Trunks {
                 link.dialed.is_none() && link.remote.is_none() && link.failure.is_none()
             };
             let strangers = || self.links.iter().map(|(_, link)| link).filter(is_stranger);
-            if strangers().count() >= STRANGERS_MAX
+            if strangers().count() >= strangers_max
                 && let Some(oldest) = strangers().map(|link| link.id).min()
             {
                 self.fail(oldest, "too many callers have not said hello");
@@ -265,6 +264,7 @@ impl Trunks {
                 tracing::warn!(%error, "could not take a trunk connection");
             }
         }
+        self.called = true;
     }
 
     fn add(&mut self, now: Time, tcp: TcpStream, dialed: Option<Remote>) -> io::Result<LinkId> {
