@@ -136,7 +136,13 @@ impl Recovery {
         });
         let ours = self.log.as_ref().map(|log| (None, log.last(), log.possible_members()));
         // The last of equals wins, which spares a copy.
-        theirs.chain(ours).max_by_key(|(_, last, _)| *last)
+        let accounts: Vec<_> = theirs.chain(ours).collect();
+        let &(holder, last, _) = accounts.iter().max_by_key(|(_, last, _)| *last)?;
+        // Equal logs may differ in how much is known to be committed. A disk is often behind in
+        // that, and would have us wait for a host whose removal the others know to be final.
+        let equals = accounts.into_iter().filter(|account| account.1 == last);
+        let (.., members) = equals.min_by_key(|(.., members)| members.voters.len())?;
+        Some((holder, last, members))
     }
 
     /// The hosts without whose answer it is not safe to go on.

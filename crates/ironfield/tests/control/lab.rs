@@ -144,9 +144,13 @@ impl Lab {
     /// Until the cell of node `id` has that many members, and nothing is wrong with it.
     #[track_caller]
     pub fn await_members(&self, id: u32, count: usize) {
-        let api = self.api(id);
+        let (api, mut said) = (self.api(id), Vec::new());
         until("the cell is well", || {
             let cell: Cluster = api.try_get("/v1/cluster")?;
+            if cell.problems != said {
+                said.clone_from(&cell.problems);
+                eprintln!("node {id}: {said:?}");
+            }
             let ready = cell.nodes.iter().filter(|node| node.state == NodeState::Ready).count();
             (ready == count && cell.problems.is_empty()).then_some(())
         });
