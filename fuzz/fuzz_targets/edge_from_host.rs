@@ -1,6 +1,6 @@
 //! Hosts send an edge anything.
 #![no_main]
 
-use ironfield_fuzz::{Hop, Plot, play};
+use ironfield_fuzz::{Hop, play};
 
-libfuzzer_sys::fuzz_target!(|plots: Vec<Plot>| play(Hop::HostToEdge, &plots));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| play(Hop::HostToEdge, input));

@@ -1,6 +1,6 @@
 //! An edge sends hosts anything.
 #![no_main]
 
-use ironfield_fuzz::{Hop, Plot, play};
+use ironfield_fuzz::{Hop, play};
 
-libfuzzer_sys::fuzz_target!(|plots: Vec<Plot>| play(Hop::EdgeToHost, &plots));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| play(Hop::EdgeToHost, input));

@@ -1,6 +1,6 @@
 //! A restarted host finds anything in a log whose checksums are right.
 #![no_main]
 
-use ironfield_fuzz::{Hop, Plot, play};
+use ironfield_fuzz::{Hop, play};
 
-libfuzzer_sys::fuzz_target!(|plots: Vec<Plot>| play(Hop::LogToHost, &plots));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| play(Hop::LogToHost, input));

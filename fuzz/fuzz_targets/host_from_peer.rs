@@ -1,6 +1,6 @@
 //! Hosts send each other anything.
 #![no_main]
 
-use ironfield_fuzz::{Hop, Plot, play};
+use ironfield_fuzz::{Hop, play};
 
-libfuzzer_sys::fuzz_target!(|plots: Vec<Plot>| play(Hop::HostToHost, &plots));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| play(Hop::HostToHost, input));

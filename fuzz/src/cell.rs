@@ -2,7 +2,7 @@
 //! nearly every message: a snapshot, seals, restarts, a wiped disk, an election and the end.
 
 use crate::player::Player;
-use crate::tamper::{Hop, Plot, Tamperer};
+use crate::tamper::{Hop, Tamperer};
 use ironfield_client::Effect as ClientEffect;
 use ironfield_edge::{ConnId, Edge, TrunkEffect};
 use ironfield_protocol::api::Pass;
@@ -27,9 +27,9 @@ struct Machine {
     segments: BTreeMap<SegmentId, Vec<Block>>,
 }
 
-struct Cell<'a> {
+struct Cell {
     now: Time,
-    tamperer: Tamperer<'a>,
+    tamperer: Tamperer,
     machines: BTreeMap<NodeId, Machine>,
     edge: Edge,
     players: Vec<Player>,
@@ -43,10 +43,10 @@ fn keys() -> TicketKeys {
 }
 
 /// Plays the match. Nothing may panic, and what a client sends may cost only that client.
-pub fn play(hop: Hop, plots: &[Plot]) {
+pub fn play(hop: Hop, input: &[u8]) {
     let mut cell = Cell {
         now: Time::ZERO,
-        tamperer: Tamperer::new(hop, plots),
+        tamperer: Tamperer::new(hop, input),
         machines: HOSTS.map(|id| (id, Machine::default())).into(),
         edge: Edge::new(Default::default(), keys()),
         players: Vec::new(),
@@ -64,7 +64,7 @@ pub fn play(hop: Hop, plots: &[Plot]) {
             break;
         }
     }
-    if hop == Hop::ClientToEdge || plots.is_empty() {
+    if hop == Hop::ClientToEdge || input.is_empty() {
         let honest = &cell.players[SUSPECT + 1..];
         let hash = |player: &Player| player.world.as_ref().map(|world| world.hash());
         for player in honest {
@@ -77,7 +77,7 @@ pub fn play(hop: Hop, plots: &[Plot]) {
     }
 }
 
-impl Cell<'_> {
+impl Cell {
     fn follow_the_story(&mut self, step: u32) {
         let [first, second, third] = HOSTS;
         match step {

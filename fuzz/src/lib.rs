@@ -8,4 +8,4 @@ mod tamper;
 
 pub use cell::play;
 pub use edit::Edit;
-pub use tamper::{Hop, Plot};
+pub use tamper::Hop;

@@ -19,7 +19,7 @@ pub enum Hop {
 /// Messages are picked by kind, or heartbeats would get all the attention. Kinds are numbered in
 /// the order in which they first pass.
 #[derive(Arbitrary, Debug)]
-pub struct Plot {
+struct Plot {
     kind: u8,
     nth: u8,
     deed: Deed,
@@ -37,21 +37,29 @@ enum Deed {
 
 const KINDS_MAX: u8 = 20;
 
+/// A run is slow, so an input holds many plots. With a fixed size, changing one moves no other.
+const PLOT_BYTES: usize = 24;
+
 struct Kind {
     tag: [u8; 3],
     seen: usize,
     last: Vec<u8>,
 }
 
-pub struct Tamperer<'a> {
+pub struct Tamperer {
     hop: Hop,
-    plots: &'a [Plot],
+    plots: Vec<Plot>,
     kinds: Vec<Kind>,
 }
 
-impl<'a> Tamperer<'a> {
-    pub fn new(hop: Hop, plots: &'a [Plot]) -> Tamperer<'a> {
-        Tamperer { hop, plots: &plots[..plots.len().min(32)], kinds: Vec::new() }
+impl Tamperer {
+    pub fn new(hop: Hop, input: &[u8]) -> Tamperer {
+        let plot = |bytes| Plot::arbitrary_take_rest(arbitrary::Unstructured::new(bytes));
+        Tamperer {
+            hop,
+            plots: input.chunks(PLOT_BYTES).flat_map(plot).collect(),
+            kinds: Vec::new(),
+        }
     }
 
     /// The bodies that arrive when `frames` are sent on `hop`.

@@ -153,8 +153,8 @@ impl Consensus {
 
     fn admits(&self, from: NodeId, message: &mut RaftMessage, cx: &Context) -> bool {
         let log = &self.node.raft.raft_log;
-        // The crate takes term 0 for a local message, and trusts the indexes that it is given.
-        if message.term == 0 || from == cx.me() {
+        // The crate takes term 0 for a local message, and trusts the numbers that it is given.
+        if !(1..u64::MAX / 2).contains(&message.term) || from == cx.me() {
             return false;
         }
         match message.kind {
