@@ -4,12 +4,14 @@
 //! replays/<cell>/<group>/<match>.replay
 //! replays/<cell>/<group>/<match>.json          its last status
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
+//! mark                                         in a folder: a random number that names it
 //! ```
 
 use crate::{Error, Result};
 use anyhow::Context;
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt};
 use ironfield_net::{Faults, Traffic};
 use ironfield_protocol::{CellId, MatchId, replay};
 use object_store::aws::AmazonS3Builder;
@@ -18,7 +20,8 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// The feed's batches are shelved, so that reading its tail does not list all of it.
 const BATCHES_PER_SHELF: u64 = 256;
@@ -30,7 +33,26 @@ pub enum Name {
     Batch { stream: u64, number: u64 },
 }
 
+/// An object, and when it was first archived.
+#[derive(Clone, Copy)]
+pub struct Stored {
+    pub name: Name,
+    pub unix_s: u64,
+}
+
 impl Name {
+    fn of(path: &Path) -> Option<Name> {
+        let (stem, extension) = path.as_ref().rsplit_once('.')?;
+        Some(match (&stem.split('/').collect::<Vec<_>>()[..], extension) {
+            (["replays", _, _, id], "replay") => Name::Replay(id.parse().ok()?),
+            (["replays", _, _, id], "json") => Name::Status(id.parse().ok()?),
+            (["feed", _, stream, _, number], "json") => {
+                Name::Batch { stream: stream.parse().ok()?, number: number.parse().ok()? }
+            }
+            _ => return None,
+        })
+    }
+
     /// A damaged copy counts as none, so that a good one on another host is found.
     fn fits(&self, bytes: &[u8]) -> bool {
         match self {
@@ -43,7 +65,7 @@ impl Name {
 pub struct Archive {
     store: Box<dyn ObjectStore>,
     cell: CellId,
-    is_folder: bool,
+    folder: Option<PathBuf>,
     faults: Faults,
 }
 
@@ -65,12 +87,12 @@ impl Archive {
             let folder = LocalFileSystem::new_with_prefix(location)?;
             Box::new(folder.with_fsync(true).with_automatic_cleanup(true))
         };
-        Ok(Archive { store, cell, is_folder: s3.is_none(), faults })
+        Ok(Archive { store, cell, folder: s3.is_none().then(|| location.into()), faults })
     }
 
     /// A folder may be on this machine's own disk, and die with it.
     pub(crate) fn is_folder(&self) -> bool {
-        self.is_folder
+        self.folder.is_some()
     }
 
     fn path(&self, name: &Name) -> Path {
@@ -85,7 +107,7 @@ impl Archive {
     }
 
     fn traffic(&self) -> Traffic {
-        if self.is_folder { Traffic::Local } else { Traffic::Peer }
+        if self.is_folder() { Traffic::Local } else { Traffic::Peer }
     }
 
     fn reach(&self) -> Result<&dyn ObjectStore> {
@@ -111,6 +133,46 @@ impl Archive {
             return Ok(None);
         }
         Ok(Some(bytes))
+    }
+
+    /// Gives a late copy the age of the original, so that copying does not put off its expiry.
+    pub(crate) async fn backdate(&self, name: &Name, unix_s: u64) {
+        let Some(folder) = &self.folder else { return };
+        let (path, time) = (folder.join(self.path(name).as_ref()), Duration::from_secs(unix_s));
+        let set = move || std::fs::File::open(path)?.set_modified(UNIX_EPOCH + time);
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(set).await {
+            tracing::warn!(%error, "a copy in the archive will expire late");
+        }
+    }
+
+    pub(crate) async fn holds(&self, name: &Name) -> Result<bool> {
+        match self.reach()?.head(&self.path(name)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            found => found.map(|_| true).map_err(failed),
+        }
+    }
+
+    /// The same until the folder is emptied or replaced.
+    pub(crate) async fn mark(&self) -> Result<u64> {
+        let (store, path) = (self.reach()?, Path::from("mark"));
+        if let Ok(found) = store.get(&path).await
+            && let Ok(mark) = serde_json::from_slice(&found.bytes().await.map_err(failed)?)
+        {
+            return Ok(mark);
+        }
+        let mark = getrandom::u64().expect("the system has randomness");
+        store.put(&path, mark.to_string().into()).await.map(|_| mark).map_err(failed)
+    }
+
+    /// All that this cell has put here.
+    pub(crate) fn everything(&self) -> Result<BoxStream<'static, Result<Stored>>> {
+        let store = self.reach()?;
+        let list = |section| store.list(Some(&format!("{section}/{}", self.cell).into()));
+        let stored = async |object: object_store::ObjectMeta| {
+            let unix_s = object.last_modified.timestamp().max(0) as u64;
+            Ok(Name::of(&object.location).map(|name| Stored { name, unix_s }))
+        };
+        Ok(list("replays").chain(list("feed")).map_err(failed).try_filter_map(stored).boxed())
     }
 
     pub(crate) async fn streams(&self) -> Result<Vec<u64>> {

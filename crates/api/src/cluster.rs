@@ -8,6 +8,7 @@ use ironfield_protocol::{GroupId, NodeId, NodeInfo};
 use ironfield_replica::{Call, GroupView, Health, Overview, Reply, Role};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// A dashboard asks every second, and most needs an answer when a host is silent.
@@ -40,6 +41,10 @@ impl Question for Report {
             info: node.info.clone(),
             state,
             uptime_s: node.started.elapsed().as_secs(),
+            repairing_archive: node
+                .host
+                .as_ref()
+                .is_some_and(|host| host.is_repairing.load(Relaxed)),
             clients: (edge.players + edge.spectators) as u64,
             rooms_led: core.rooms_led,
             rooms_held: core.rooms_led + core.rooms_followed,
@@ -146,7 +151,7 @@ fn problems(
     groups: &[GroupStatus],
 ) -> Vec<String> {
     let mut problems = Vec::new();
-    for NodeStatus { info, state, .. } in nodes {
+    for NodeStatus { info, state, repairing_archive, .. } in nodes {
         let (id, kind) = (info.id, if info.trunk.is_some() { "Host" } else { "Gateway" });
         let views =
             || overviews.iter().flat_map(|(_, all)| &all.hosts).filter(|host| host.id == id);
@@ -157,6 +162,7 @@ fn problems(
             NodeState::Draining => "is draining",
             _ if is_seen_as(Health::Ailing) => "has a slow or full disk",
             NodeState::Unready => "is not ready: it is catching up, or hears too few hosts",
+            _ if *repairing_archive => "is copying its archive, in place of copies that were lost",
             NodeState::Ready => continue,
         };
         problems.push(format!("{kind} {id} {trouble}."));

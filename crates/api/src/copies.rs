@@ -52,7 +52,7 @@ impl Node {
         others.sort_by_key(|host| (self.liveness.suspects(host), !keepers.contains(&host.id)));
         let mut failure = Error::unavailable("there is no other machine to keep a copy");
         for pair in others.chunks(2) {
-            let offers = pair.iter().map(|host| self.offer(host, *name, bytes.clone()));
+            let offers = pair.iter().map(|host| self.offer(host, *name, bytes.clone(), None));
             let results = futures_util::future::join_all(offers).await;
             match results.into_iter().reduce(Result::or).expect("a chunk is never empty") {
                 Ok(()) => return Ok(()),
@@ -62,11 +62,17 @@ impl Node {
         Err(failure)
     }
 
-    async fn offer(&self, host: &NodeInfo, name: Name, bytes: Bytes) -> Result<()> {
+    pub(crate) async fn offer(
+        &self,
+        host: &NodeInfo,
+        name: Name,
+        bytes: Bytes,
+        first_stored_unix_s: Option<u64>,
+    ) -> Result<()> {
         if self.ask(host, &Has(name, Digest::of(&bytes))).await? {
             return Ok(());
         }
-        self.ask(host, &Keep(name, bytes)).await
+        self.ask(host, &Keep { name, bytes, first_stored_unix_s }).await
     }
 
     pub(crate) async fn find(&self, name: &Name) -> Search {
@@ -125,14 +131,23 @@ impl Question for Has {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Keep(Name, Bytes);
+pub struct Keep {
+    name: Name,
+    bytes: Bytes,
+    first_stored_unix_s: Option<u64>,
+}
 
 impl Question for Keep {
     const NAME: &str = "keep";
     type Answer = ();
 
     async fn answer(self, node: &Node) -> Result<()> {
-        node.host()?.archive.put(&self.0, self.1).await
+        let archive = &node.host()?.archive;
+        archive.put(&self.name, self.bytes).await?;
+        if let Some(unix_s) = self.first_stored_unix_s {
+            archive.backdate(&self.name, unix_s).await;
+        }
+        Ok(())
     }
 }
 

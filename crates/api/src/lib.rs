@@ -18,6 +18,7 @@ mod matches;
 mod members;
 mod passes;
 mod question;
+mod repair;
 mod replays;
 mod roster;
 pub mod telemetry;
@@ -84,6 +85,8 @@ struct Host {
     core: ironfield_host::Handle,
     archive: Archive,
     feed: feed::Feed,
+    /// Whether some of its archive is known to have too few copies.
+    is_repairing: AtomicBool,
 }
 
 /// Serves for as long as the Tokio runtime that it is called in.
@@ -93,7 +96,10 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let (host, chores) = host
         .map(|HostConfig { core, archive, archive_jobs, retention }| {
-            (Host { core, archive, feed: feed::Feed::default() }, (archive_jobs, retention))
+            (
+                Host { core, archive, feed: feed::Feed::default(), is_repairing: false.into() },
+                (archive_jobs, retention),
+            )
         })
         .unzip();
     let node = Arc::new(Node {
@@ -119,6 +125,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(async |node| node.metrics.keep_tidy().await);
     if let Some((jobs, retention)) = chores {
         node.spawn(|node| node.keep_archiving(jobs));
+        node.spawn(async |node| node.keep_repairing().await);
         node.spawn(async |node| node.keep_writing_feed().await);
         node.spawn(async |node| node.keep_announcing_divergences().await);
         node.spawn(async |node| node.keep_expiring("feed", FEED_RETENTION).await);

@@ -161,6 +161,8 @@ pub struct NodeStatus {
     pub info: NodeInfo,
     pub state: NodeState,
     pub uptime_s: u64,
+    /// It is making new copies of archived matches, in place of some that were lost.
+    pub repairing_archive: bool,
     pub clients: u64,
     pub rooms_led: u64,
     pub rooms_held: u64,

@@ -10,7 +10,8 @@ pub use connection::serve;
 pub use guard::Budgets;
 
 use crate::question::{self, Question};
-use crate::{Error, Node, admin, cluster, copies, create, feed, leader, matches, members, replays};
+use crate::{Error, Node};
+use crate::{admin, cluster, copies, create, feed, leader, matches, members, repair, replays};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{StatusCode, header};
@@ -70,6 +71,8 @@ fn internal() -> Router<Arc<Node>> {
         route::<matches::List>(),
         route::<members::Greet>(),
         route::<members::ListMembers>(),
+        route::<repair::Holds>(),
+        route::<repair::Mark>(),
         route::<replays::Assemble>(),
         route::<replays::Download>(),
     ];

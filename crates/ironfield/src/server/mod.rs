@@ -22,7 +22,9 @@ use tracing_subscriber::EnvFilter;
 
 /// They read and write the archive and unpack replays.
 const BLOCKING_THREADS_MAX: usize = 16;
-const BLOCKING_THREAD_NICENESS: i32 = 10;
+
+/// Where cores are short, turns come before the API, and the API before its blocking threads.
+const NICENESS_STEP: i32 = 5;
 
 /// Each holds a whole replay. The thread that makes them waits when the queue is full.
 const ARCHIVE_QUEUE: usize = 16;
@@ -35,12 +37,16 @@ pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .thread_name("api-blocking")
-        // SAFETY: no pointer is passed. On Linux it concerns the calling thread alone.
-        .on_thread_start(|| _ = unsafe { libc::nice(BLOCKING_THREAD_NICENESS) })
+        .on_thread_start(give_way)
         .build()?;
     let result = runtime.block_on(serve(node, host));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.map(|()| ExitCode::SUCCESS)
+}
+
+fn give_way() {
+    // SAFETY: no pointer is passed. On Linux it concerns only this thread, and those that it starts.
+    unsafe { libc::nice(NICENESS_STEP) };
 }
 
 /// A thread of its own writes the lines, and drops some sooner than let a stuck pipe stall a turn.
@@ -95,6 +101,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         host,
     };
     let node = ironfield_api::start(config)?;
+    give_way();
     tracing::info!(id = %args.id, cell = %args.cell, api = %args.api, tls, "started");
 
     let mut stop =

@@ -6,6 +6,7 @@ use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus};
 use ironfield_protocol::{MatchId, Seat};
 use serde_json::json;
 use std::net::TcpStream;
+use std::process::Command;
 
 const HASTY: &str = "--linger-s 0.5 --seal-every-s 0.5";
 
@@ -30,6 +31,15 @@ fn follow(api: &Api, cursor: &mut String, wanted: impl Fn(&FeedEvent) -> bool) -
     events
 }
 
+fn replace_machine(lab: &mut Lab, host: u32) {
+    lab.kill(host);
+    for folder in [format!("data-{host}"), format!("data-{host}.archive")] {
+        std::fs::remove_dir_all(lab.path(&folder)).unwrap();
+    }
+    lab.start(host);
+    lab.await_members(host, 3);
+}
+
 fn result_of(id: MatchId) -> impl Fn(&FeedEvent) -> bool {
     move |event| matches!(event, FeedEvent::Result { status } if status.id == id)
 }
@@ -49,12 +59,7 @@ fn a_match_outlasts_a_dead_archive_and_then_the_machine_that_archived_it() {
     (1..=3).for_each(|host| lab.switch(host, "archive_down off"));
     api.status_once(id, |status| status.replicas.is_empty());
     let gone = ended.leader.unwrap().0;
-    lab.kill(gone);
-    for folder in [format!("data-{gone}"), format!("data-{gone}.archive")] {
-        std::fs::remove_dir_all(lab.path(&folder)).unwrap();
-    }
-    lab.start(gone);
-    lab.await_members(gone, 3);
+    replace_machine(&mut lab, gone);
 
     let (api, mut cursor) = (lab.api(gone), String::new());
     assert_eq!(replay(&api, id), file);
@@ -66,6 +71,30 @@ fn a_match_outlasts_a_dead_archive_and_then_the_machine_that_archived_it() {
     end(&api, later);
     let events = follow(&lab.api(gone % 3 + 1), &mut cursor, result_of(later));
     assert!(!events.iter().any(result_of(id)), "the cursor did not move");
+}
+
+#[test]
+fn an_archived_match_outlasts_every_machine_if_they_are_replaced_one_at_a_time() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = lab.api(1).create_running("kept");
+    end(&lab.api(1), id);
+    let file = replay(&lab.api(1), id);
+    lab.api(1).status_once(id, |status| status.replicas.is_empty());
+    let count = |lab: &Lab, host| {
+        let found = Command::new("find").arg(lab.path(&format!("data-{host}.archive"))).output();
+        text(&found.unwrap())
+            .lines()
+            .filter(|it| it.ends_with(".json") || it.ends_with(".replay"))
+            .count()
+    };
+    for host in 1..=3 {
+        replace_machine(&mut lab, host);
+        until("it has the replay, the status and the feed", || {
+            (count(&lab, host) >= 3).then_some(())
+        });
+    }
+    assert_eq!(replay(&lab.api(1), id), file);
+    follow(&lab.api(2), &mut String::new(), result_of(id));
 }
 
 #[test]
