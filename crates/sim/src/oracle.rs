@@ -138,6 +138,7 @@ impl Oracle {
         }
         for book in &self.books {
             self.tally.add("turns", book.turns().into());
+            book.check_losses()?;
             book.check_delay()?;
             flags::check(book, &mut self.tally)?;
             snapshots::check(book, &mut self.tally)?;

@@ -151,6 +151,18 @@ fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group(
 }
 
 #[test]
+fn a_host_elected_with_its_own_removal_in_its_log_steps_down() {
+    sweep(4, 40, |cell, step| {
+        (cell.trunk_delay, cell.sync_time) = (ms(1) / 10, ms(1) / 5);
+        cell.config.replace_after = ms(2000);
+        // It hears of its removal, but not that the removal was saved, and is then first in line.
+        let unheard = fault(3000, Fault::Mute, FOLLOWER, 2600 + 20 * step);
+        cell.faults = vec![unheard, fault(4900, Fault::PowerLoss, Target::Busy, 3000)];
+        cell.heal_at = ms(8000);
+    });
+}
+
+#[test]
 fn segments_are_deleted_though_seals_fall_in_step_with_their_cooling() {
     sweep(3, 10, |cell, _| {
         (cell.config.seal_every, cell.config.linger) = (ms(5000), ms(4000));

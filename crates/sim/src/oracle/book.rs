@@ -48,6 +48,8 @@ pub struct Book {
     /// Where each input is, and which session sent it.
     pub landed: BTreeMap<(Seat, InputSeq), (TurnNumber, u32)>,
     newest_seq: BTreeMap<Seat, InputSeq>,
+    /// When a session gave up on an input.
+    pub lost: Vec<Time>,
     pub reports: Vec<Report>,
     pub vouches: Vec<(Seat, SnapshotClaim)>,
     /// Each snapshot that a client received.
@@ -73,6 +75,7 @@ impl Book {
             sent: BTreeMap::new(),
             landed: BTreeMap::new(),
             newest_seq: BTreeMap::new(),
+            lost: Vec::new(),
             reports: Vec::new(),
             vouches: Vec::new(),
             served: Vec::new(),
@@ -162,6 +165,12 @@ impl Book {
         let first = report.after_seq.map_or(0, |seq| seq + 1);
         let later = self.landed.range((report.seat, first)..=(report.seat, InputSeq::MAX));
         later.map(|(_, at)| *at).find(|(_, session)| *session == report.session).map(|at| at.0)
+    }
+
+    /// Every input here is valid, so none is given up on until the last turn has closed.
+    pub fn check_losses(&self) -> Verdict {
+        let early = self.lost.iter().find(|&&at| at < self.closed(self.turns() - 1));
+        require("P7", early.is_none(), || format!("an input was lost at {early:?}"))
     }
 
     /// No spectator got a turn until the match had gone its delay further, or had ended.

@@ -26,7 +26,6 @@ pub struct Witness {
     level: bool,
     /// It started from a forged snapshot. Whether that should have been served is P16's question.
     misled: bool,
-    ending: bool,
 }
 
 impl fmt::Display for Witness {
@@ -60,7 +59,6 @@ impl Witness {
             joined,
             level: false,
             misled: false,
-            ending: false,
         }
     }
 
@@ -131,11 +129,7 @@ impl Witness {
             book.watched.push((at, n));
             return Ok(());
         }
-        let mut paused = false;
-        for event in saved.turn().events() {
-            paused |= event == Event::Paused;
-            self.ending |= matches!(event, Event::Ending { .. });
-        }
+        let paused = saved.turn().events().any(|event| event == Event::Paused);
         let steady = self.conduct == Conduct::Honest && self.level && n >= book.fresh && !paused;
         match std::mem::replace(&mut self.last_arrival, steady.then_some(at)) {
             Some(before) => oracle.pace.check(before, at, book.spec.period(), &mut oracle.tally),
@@ -154,10 +148,12 @@ impl Witness {
                 self.acknowledged = landed(seq).map_or(Time::ZERO, |turn| book.closed(turn));
                 require("P4", landed(seq).is_some(), || format!("saved input {seq} is in no turn"))
             }
-            // Only what is sent as the match ends may be lost: nothing here is invalid.
             Notice::InputLost { seq } => {
-                let fair = self.ending && landed(seq).is_none();
-                require("P7", fair, || format!("input {seq} was lost"))
+                let unsaved = landed(seq).is_none();
+                oracle.books[self.room].lost.push(oracle.now);
+                require("P6", unsaved, || {
+                    format!("input {seq} was said to be lost, but is in a turn")
+                })
             }
             Notice::CaughtUp => {
                 self.level = true;
