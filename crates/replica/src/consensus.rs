@@ -260,11 +260,14 @@ impl Consensus {
         }
     }
 
-    /// A follower whose probe was lost is sent nothing more until it answers a heartbeat, and a busy
-    /// group would never send one.
+    /// A follower whose probe was lost, or who needs entries that are gone, is sent nothing more
+    /// until it answers a heartbeat, and a busy group would never send one.
     fn is_probing_in_vain(&mut self, now: Time) -> bool {
-        let paused = self.node.raft.prs().iter().any(|(_, progress)| progress.is_paused());
-        let due = paused && now >= self.next_probe;
+        let base = self.log().base().index;
+        let mut followers = self.node.raft.prs().iter();
+        let stuck =
+            followers.any(|(_, progress)| progress.is_paused() || progress.next_idx <= base);
+        let due = stuck && now >= self.next_probe;
         if due {
             self.next_probe = now + HEARTBEAT_EVERY / 2;
         }

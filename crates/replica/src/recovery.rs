@@ -18,8 +18,8 @@ use std::time::Duration;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-/// A log lent just after a start is often lost, the lender not having dialled the bulk lane yet. So
-/// the first wait is short, and doubles for a log that really takes longer.
+/// A log lent just after a start or a partition is often lost, the lender not having dialled the
+/// bulk lane again yet. So the first wait is short, and doubles for a log that really takes longer.
 const BORROW_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const BORROW_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
@@ -80,9 +80,8 @@ impl Recovery {
     /// For a running replica whose leader no longer has the entries that it lacks.
     pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
         let step = Step::Borrowing { lender: leader, at_least: log.last(), until: None };
-        // It gets one try, on a lane that is already up.
-        let patience = BORROW_TIMEOUT_MAX;
-        Box::new(Recovery { trusted: true, step, patience, ..*Recovery::new(group, Some(log), cx) })
+
+        Box::new(Recovery { trusted: true, step, ..*Recovery::new(group, Some(log), cx) })
     }
 
     pub fn log(&self) -> Option<&Log> {
@@ -207,7 +206,13 @@ impl Recovery {
 
     fn borrow(&mut self, cx: &mut Context) {
         let Step::Borrowing { lender, until, .. } = &mut self.step else { return };
-        if !cx.cell.may_be_alive(cx.now, *lender) || until.is_some_and(|until| cx.now >= until) {
+        let is_late = until.is_some_and(|until| cx.now >= until);
+        let is_alive = cx.cell.may_be_alive(cx.now, *lender);
+        if is_late && is_alive && self.trusted && self.patience < BORROW_TIMEOUT_MAX {
+            // Its lender is the leader, so there is nobody better to ask.
+            cx.borrowing.remove(&self.group);
+            *until = None;
+        } else if is_late || !is_alive {
             self.give_up_borrowing(cx);
         } else if until.is_none() && cx.borrowing.len() < BORROWS_MAX && !cx.wal.is_backed_up() {
             cx.borrowing.insert(self.group);

@@ -90,8 +90,8 @@ fn count<T: PartialEq>(tally: &mut Vec<(T, SeatSet)>, fickle: &mut SeatSet, seat
 pub(crate) struct Ballots {
     /// Oldest first.
     all: Vec<Ballot>,
-    /// The turn being added holds `SnapshotDue`, but its link is not known yet.
-    announced: bool,
+    /// The last one's turn. Most reports are about later turns, and need not touch `all`.
+    newest: TurnNumber,
 }
 
 impl Ballots {
@@ -108,17 +108,14 @@ impl Ballots {
     }
 
     fn position(&self, turn: TurnNumber) -> Option<usize> {
-        self.all.iter().rposition(|b| b.turn <= turn).filter(|&at| self.all[at].turn == turn)
-    }
-
-    pub fn announce(&mut self) {
-        self.announced = true;
-    }
-
-    pub fn open_if_announced(&mut self, turn: TurnNumber, link: Link, spec: &MatchSpec) {
-        if !std::mem::take(&mut self.announced) {
-            return;
+        if turn > self.newest {
+            return None;
         }
+        self.all.binary_search_by_key(&turn, |ballot| ballot.turn).ok()
+    }
+
+    pub fn open(&mut self, turn: TurnNumber, link: Link, spec: &MatchSpec) {
+        self.newest = turn;
         let (claims, hashes, fickle) = Default::default();
         self.all.push(Ballot { turn, link, closed: false, claims, hashes, fickle });
         let mut old = self.all.partition_point(|ballot| turn - ballot.turn > young_turns(spec));

@@ -20,9 +20,13 @@ pub(crate) struct Roll {
     pub leaving: SeatSet,
 }
 
+/// A host touches thousands of these in turn, so what every turn changes is kept together, first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C)]
 pub(crate) struct Life {
     pub phase: Phase,
+    /// The turn being added holds `SnapshotDue`, but its link is not known yet.
+    ballot_due: bool,
     pub turns: TurnNumber,
     pub link: Link,
     pub last_seq: [Option<InputSeq>; SEATS],
@@ -45,6 +49,7 @@ impl Life {
     pub fn new(spec: &MatchSpec, phase: Phase) -> Life {
         Life {
             phase,
+            ballot_due: false,
             turns: 0,
             link: Link::genesis(spec),
             last_seq: [None; SEATS],
@@ -118,7 +123,7 @@ impl Life {
             Event::PauseAsked { seats } => self.pause_asked = seats,
             Event::Paused => (self.phase, self.pause_asked) = (Phase::Paused, SeatSet::EMPTY),
             Event::Resumed => self.phase = Phase::Playing,
-            Event::SnapshotDue => self.ballots.announce(),
+            Event::SnapshotDue => self.ballot_due = true,
             Event::Diverged(_) => {}
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
@@ -129,7 +134,9 @@ impl Life {
 
     /// Completes the turn that is being added.
     pub fn advance(&mut self, link: Link, spec: &MatchSpec) {
-        self.ballots.open_if_announced(self.turns, link, spec);
+        if std::mem::take(&mut self.ballot_due) {
+            self.ballots.open(self.turns, link, spec);
+        }
         self.link = link;
         self.turns += 1;
     }

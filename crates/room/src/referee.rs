@@ -57,7 +57,7 @@ pub enum Duty {
         turn: Option<TurnNumber>,
     },
     /// Answer [`Referee::recalled`] with all that [`Room::take_reports`] has returned until now,
-    /// from the seal that took turn `from` on. If some cannot be read, do not answer.
+    /// from the seal that took turn `from` on. One that is not answered is repeated.
     Recall {
         from: TurnNumber,
     },
@@ -70,7 +70,9 @@ pub struct Referee {
     inputs: Inputs,
     steward: Steward,
     judge: Judge,
-    uploads: Uploads,
+    uploads: Box<Uploads>,
+    /// Nobody is waiting for a snapshot, so most polls need not touch `uploads`.
+    uploads_idle: bool,
     /// The first turn of this referee's own. A vote cut short by a failover gets its time anew.
     first_turn: TurnNumber,
     snapshot_every: TurnNumber,
@@ -87,7 +89,8 @@ impl Referee {
             inputs: Inputs::new(&spec, &room.life),
             steward: Steward::new(&room.life, now),
             judge: Judge::new(room),
-            uploads: Uploads::new(policy, now),
+            uploads: Box::new(Uploads::new(policy, now)),
+            uploads_idle: false,
             first_turn: room.turns(),
             snapshot_every: ballot::interval(&spec),
             ballots_settled: false,
@@ -208,6 +211,7 @@ impl Referee {
     /// latest on the first poll a second from now.
     pub fn find_snapshot(&mut self, now: Time, room: &Room, asker: u64, before: TurnNumber) {
         self.uploads.find(now, room, asker, before);
+        self.uploads_idle = false;
     }
 
     pub fn snapshot_checked(&mut self, _now: Time, turn: TurnNumber, seat: Seat, ok: bool) {
@@ -224,8 +228,19 @@ impl Referee {
         self.judge.recalled(from, &reports, self.draft.life.turns);
     }
 
+    /// A [`Duty::Recall`] met a damaged segment, which is being fetched from a peer.
+    pub fn recall_failed(&mut self, now: Time) {
+        self.judge.recall.failed(now);
+    }
+
     /// Call until it returns `None`, after every other call but an input's.
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
-        self.judge.poll(now, room).or_else(|| self.uploads.poll(now, room))
+        let duty = self.judge.poll(now, room);
+        if duty.is_some() || self.uploads_idle {
+            return duty;
+        }
+        let duty = self.uploads.poll(now, room);
+        self.uploads_idle = self.uploads.is_idle();
+        duty
     }
 }

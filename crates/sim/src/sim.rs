@@ -209,16 +209,18 @@ impl<'a> Sim<'a> {
         }
     }
 
-    /// Ends each match once it has shown that it lives, and the run once nothing is left undone.
+    /// Ends each match once it lives and the cell has mended under it, and the run once nothing is
+    /// left undone.
     fn demand_progress(&mut self, ailment: Option<String>) {
         let (now, oracle) = (self.world.agenda.now, &mut self.world.oracle);
+        let whole = ailment.is_none();
         let mut undone = ailment.map(|ailment| format!("the cell is not whole: {ailment}"));
         for (room, matchmaker) in self.matchmakers.iter_mut().enumerate() {
             let bots = || self.bots.iter().filter(|bot| bot.witness.room == room);
             if matchmaker.end_at == Time::NEVER {
                 let mut honest = bots().filter(|bot| bot.conduct == Conduct::Honest);
                 let stuck = honest.find(|bot| !bot.witness.is_lively(self.heal_at, oracle));
-                if matchmaker.id.is_some() && stuck.is_none() {
+                if matchmaker.id.is_some() && stuck.is_none() && whole {
                     matchmaker.end_at = now;
                 } else if now > self.heal_at + RESUME_WITHIN {
                     let who = stuck

@@ -132,6 +132,15 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
 }
 
 #[test]
+fn a_host_that_fell_far_behind_is_not_forgotten_by_a_busy_group() {
+    sweep(3, 30, |cell, step| {
+        (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
+        let away = fault(2000, Fault::IsolateFromServers, LEADER, 7000 + 31 * step);
+        cell.faults = vec![away];
+    });
+}
+
+#[test]
 fn old_lies_are_flagged_in_time_at_a_high_rate() {
     sweep(3, 8, |cell, _| {
         cell.matches = vec![duel(30)];

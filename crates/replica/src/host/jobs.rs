@@ -70,6 +70,9 @@ impl Host {
                     referee.recalled(now, from, reports)
                 });
             }
+            (Purpose::Recall { room, term, .. }, Err(_)) => {
+                self.tell_referee(room, Some(term), Referee::recall_failed);
+            }
             _ => {}
         }
     }

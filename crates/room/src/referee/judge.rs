@@ -51,7 +51,7 @@ pub(super) struct Judge {
     owed: BTreeSet<TurnNumber>,
     unjudged: Option<Turns>,
     unjudged_saved: Option<TurnNumber>,
-    recall: Recall,
+    pub recall: Recall,
     filed: u64,
     hash_every: TurnNumber,
     window: TurnNumber,

@@ -68,6 +68,13 @@ impl Recall {
         }
     }
 
+    /// The read is over and the repair under way, so there is no need to wait as long.
+    pub fn failed(&mut self, now: Time) {
+        if let State::Asked { again, .. } = &mut self.state {
+            *again = now + self.spacing / 10;
+        }
+    }
+
     /// Gives up on an answer that is overdue, and says so.
     pub fn expire(&mut self, now: Time) -> bool {
         let overdue = matches!(self.state, State::Asked { until, .. } if now >= until);

@@ -176,6 +176,12 @@ impl Uploads {
         self.checked.remove(&turn);
     }
 
+    /// If so, polls will find nothing to do until the next `find`.
+    pub fn is_idle(&self) -> bool {
+        let unwanted = self.askers.is_empty() && self.wishes.is_empty();
+        unwanted && self.upload.is_none() && self.policy == UploadPolicy::OnDemand
+    }
+
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
         if let Some(upload) = self.upload.take_if(|upload| now >= upload.deadline) {
             self.stallers.insert(upload.seat);
