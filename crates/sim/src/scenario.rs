@@ -108,6 +108,8 @@ impl Scenario {
         edges.truncate(rng.usize(2..=3));
         let heal_at = FIRST_FAULT + ms(rng.u64(6000..22_000));
         let weather = if rng.u32(..4) == 0 { Weather::Calm } else { Weather::Storm };
+        // Now and then, enough groups for recovery and repair to run into their budgets.
+        let crowd = if seed % 50 == 49 { 10 } else { 0 };
         let grows = hosts > 3 && weather == Weather::Storm && rng.u32(..4) == 0;
         let mut scenario = Scenario {
             seed,
@@ -126,7 +128,9 @@ impl Scenario {
             },
             trunk_delay: Duration::from_micros(pick(rng, &[100, 500, 2000, 8000])),
             sync_time: Duration::from_micros(pick(rng, &[200, 2000, 15_000])),
-            matches: (0..rng.usize(1..=3)).map(|at| MatchPlan::draw(at, heal_at, rng)).collect(),
+            matches: (0..crowd + rng.usize(1..=3))
+                .map(|at| MatchPlan::draw(at, heal_at, rng))
+                .collect(),
             faults: Vec::new(),
             heal_at,
         };

@@ -123,6 +123,26 @@ fn a_handover_costs_a_slow_match_no_turn() {
 }
 
 #[test]
+fn a_leader_hands_over_though_its_turns_take_longer_to_save_than_a_period() {
+    sweep(3, 3, |cell, _| {
+        (cell.weather, cell.sync_time) = (Weather::Calm, ms(20));
+        cell.matches = vec![duel(60)];
+        cell.faults = vec![fault(5000, Fault::Drain, LEADER, 0)];
+    });
+}
+
+#[test]
+fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged() {
+    sweep(3, 10, |cell, _| {
+        (cell.config.seal_every, cell.trunk_delay) = (ms(700), ms(8));
+        cell.matches = vec![MatchPlan { mischief_at: ms(20_000), ..duel(60) }];
+        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.faults = vec![fault(20_000, Fault::BitRot, LEADER, 0); 3];
+        cell.heal_at = ms(23_000);
+    });
+}
+
+#[test]
 fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
     sweep(3, 4, |cell, _| {
         cell.weather = Weather::Calm;

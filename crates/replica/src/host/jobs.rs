@@ -51,6 +51,7 @@ impl Host {
 
     fn on_read(&mut self, token: u64, blocks: Result<Vec<Block>, SegmentNumber>) {
         let Some(purpose) = self.cx.pending.finish(token) else { return };
+        let was_missing = self.cx.segments.missing();
         if let Err(number) = blocks {
             self.on_segment_damaged(SegmentId { group: purpose.room().group(), number });
         }
@@ -63,14 +64,18 @@ impl Host {
                     &mut self.cx,
                 );
             }
-            (Purpose::Recall { room, term, from, warm }, Ok(blocks)) => {
+            (Purpose::Recall { room, term, from, warm, .. }, Ok(blocks)) => {
                 let reports =
                     blocks.iter().map(|block| block.reports.to_vec()).chain(warm).collect();
                 self.tell_referee(room, Some(term), |referee, now| {
                     referee.recalled(now, from, reports)
                 });
             }
-            (Purpose::Recall { room, term, .. }, Err(_)) => {
+            (Purpose::Recall { room, term, segments, .. }, Err(number)) => {
+                if self.cx.segments.missing() > was_missing {
+                    let unread = &segments[segments.partition_point(|&read| read <= number)..];
+                    self.cx.pending.probe(room, unread, &mut self.cx.out);
+                }
                 self.tell_referee(room, Some(term), Referee::recall_failed);
             }
             _ => {}

@@ -50,7 +50,13 @@ impl Leading<'_> {
         let warm = warm.iter().map(|block| block.reports.to_vec()).collect();
         let (room, term, urgency) = (hosted.id, self.leader.term, Urgency::Player);
         if self.cx.pending.has_room(urgency) {
-            let token = self.cx.pending.begin(Purpose::Recall { room, term, from, warm });
+            let token = self.cx.pending.begin(Purpose::Recall {
+                room,
+                term,
+                from,
+                segments: segments.clone(),
+                warm,
+            });
             self.cx.out.job(Job::Read { token, room, segments, urgency });
         }
     }

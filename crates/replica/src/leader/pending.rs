@@ -2,6 +2,7 @@
 
 use super::feeds::{Feed, send_page};
 use crate::context::Context;
+use crate::outbox::Outbox;
 use crate::{Block, Job, SegmentNumber, history};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
@@ -29,7 +30,12 @@ pub enum Purpose {
         room: MatchId,
         term: u64,
         from: TurnNumber,
+        segments: Vec<SegmentNumber>,
         warm: Vec<Vec<u8>>,
+    },
+    /// Only to find out whether a segment is damaged.
+    Probe {
+        room: MatchId,
     },
     Check {
         room: MatchId,
@@ -52,6 +58,7 @@ impl Purpose {
     pub fn room(&self) -> MatchId {
         let (Purpose::Page { room, .. }
         | Purpose::Recall { room, .. }
+        | Purpose::Probe { room }
         | Purpose::Check { room, .. }) = self;
         *room
     }
@@ -66,6 +73,17 @@ impl Pending {
 
     pub fn finish(&mut self, token: u64) -> Option<Purpose> {
         self.purposes.remove(&token)
+    }
+
+    /// Reads each of these by itself. One long read would find their damage one repair at a time.
+    pub fn probe(&mut self, room: MatchId, segments: &[SegmentNumber], out: &mut Outbox) {
+        let urgency = Urgency::Player;
+        for &number in segments {
+            if self.has_room(urgency) {
+                let token = self.begin(Purpose::Probe { room });
+                out.job(Job::Read { token, room, segments: vec![number], urgency });
+            }
+        }
     }
 
     pub fn has_room(&self, urgency: Urgency) -> bool {

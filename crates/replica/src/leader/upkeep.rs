@@ -210,8 +210,9 @@ impl Leading<'_> {
         }
         let urgent = self.cx.should_not_lead();
         // Handing over just after a turn is saved leaves the rest of the period to do it in.
-        let between_turns = self.leader.unsaved.is_empty();
-        if now < upkeep.next_handover.max(self.cx.next_handover) || !between_turns {
+        // But if saving takes longer than a period, turns overlap and that moment never comes.
+        let is_good_moment = self.leader.unsaved.len() != 1;
+        if now < upkeep.next_handover.max(self.cx.next_handover) || !is_good_moment {
             return;
         }
         let (members, cell) = (&self.consensus.members, &self.cx.cell);
