@@ -17,22 +17,27 @@ async function playOn(page: Page, turns: number): Promise<void> {
   await until(`the page is at turn ${goal}`, async () => (await turnOn(page)) >= goal);
 }
 
+async function matchOn(page: Page): Promise<string> {
+  return (await page.getByText("Details").getAttribute("href"))!.split("/").at(-1)!;
+}
+
+/** No unit can be beside the map, so each of these clicks is an order and not a selection. */
+async function march(page: Page, clicks: number): Promise<void> {
+  for (let y = 10; y < 10 + clicks; y++) await page.click("canvas", { position: { x: 5, y } });
+}
+
 test("a browser plays beside Rust bots, outlives the leader, and ends on their hash", async (t) => {
   const { link, api } = await startDev(t);
   const page = await openPage(t, link);
   await follow(page, "Play");
   await playOn(page, 5);
-  const id = (await page.getByText("Details").getAttribute("href"))!.split("/").at(-1)!;
-  // Off the square map's corner no unit can be, so each click is an order and not a selection.
-  const march = async (clicks: number) => {
-    for (let y = 10; y < 10 + clicks; y++) await page.click("canvas", { position: { x: 5, y } });
-  };
-  await march(5);
+  const id = await matchOn(page);
+  await march(page, 5);
 
   const { leader } = await api.match(id);
   assert.equal(await fact(page, "Edge"), `Node ${leader}`);
   await press(page, "Kill the leader");
-  await march(15);
+  await march(page, 15);
   await page
     .getByText(/Moved to node/)
     .first()
@@ -57,6 +62,27 @@ test("a browser plays beside Rust bots, outlives the leader, and ends on their h
   const ending = turns.findIndex(({ items }) => items.some(({ kind }) => kind === "ending"));
   await page.getByLabel("Turn").fill(String(ending + 1));
   await until("the replay shows the live hash", async () => (await fact(page, "Hash")) === hash);
+});
+
+test("a player who reloads the page has the same seat, and the same world", async (t) => {
+  const { link, api } = await startDev(t);
+  const page = await openPage(t, link);
+  await follow(page, "Play");
+  await playOn(page, 5);
+  const id = await matchOn(page);
+  await march(page, 2);
+  await until("they are saved", async () => (await fact(page, "Commands saved")) === "2");
+  await page.reload();
+  await playOn(page, 5);
+  assert.equal(await matchOn(page), id);
+  await march(page, 3);
+  await until("these are saved", async () => (await fact(page, "Commands saved")) === "3");
+  await press(page, "End match");
+  await page.getByText("Play again").waitFor();
+  const hashes = (await api.match(id)).room.final_hashes.map(([, hash]) => hash);
+  assert.deepEqual(hashes, Array(3).fill(await fact(page, "Final hash")));
+  await follow(page, "Play again");
+  await until("a new match is on", async () => (await matchOn(page)) !== id);
 });
 
 test("the button that makes a bot diverge gets it flagged", async (t) => {

@@ -44,6 +44,10 @@ export function seatList(seats: number[]): string {
   return `${seats.length === 1 ? "seat" : "seats"} ${seats.join(", ")}`;
 }
 
+export function hostList(hosts: number[]): string {
+  return hosts.toSorted((a, b) => a - b).join(", ");
+}
+
 /** An id begins with its cell and group, so its end is what tells it from its neighbours. */
 export function matchName(match: { id: string; label: string }): string {
   return match.label || `Match ${match.id.slice(-8)}`;

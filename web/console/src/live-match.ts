@@ -89,7 +89,7 @@ export class LiveMatch {
   }
 
   private tell(tone: Line["tone"], text: string): void {
-    this.keep([{ turn: this.client.playedTurns, tone, text }]);
+    this.keep([{ turn: this.client.head, tone, text }]);
   }
 
   private keep(lines: Line[]): void {

@@ -6,21 +6,24 @@ import { useEffect } from "preact/hooks";
 import { hashWorld } from "../../../game/state.js";
 import type { Field } from "../../../game/view/field.js";
 import { canUpgrade, LEVEL_MAX, upgradePrice, type Player } from "../../../game/world.js";
-import { post } from "../api.js";
+import { get, post } from "../api.js";
 import { count, matchName, sentence } from "../format.js";
 import { useFetched, useTicks } from "../hooks.js";
 import { LiveMatch } from "../live-match.js";
 import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { MatchFaults } from "../parts/dev.js";
-import { useMatch } from "./match.js";
+import type { MatchStatus } from "../wire.js";
+import { EndMatch, useMatch } from "./match.js";
 
 /** Also keeps the match going while the tab is hidden and gets no frames. */
 const PANEL_MS = 200;
+const PASS_ITEM = "ironfield-pass";
+const VIEW = { spectators: 1 };
 
 export function LivePage({ watch }: { watch?: string }) {
   const join = async () => {
-    if (!watch) return new LiveMatch(await post<Pass>("/dev/matches"));
+    if (!watch) return new LiveMatch(await seatAgainstBots());
     const { passes } = await post<{ passes: [Pass] }>(`/v1/matches/${watch}/passes`, VIEW);
     return new LiveMatch(passes[0]);
   };
@@ -28,7 +31,16 @@ export function LivePage({ watch }: { watch?: string }) {
   return live ? <Live live={live} /> : <Problem error={error} />;
 }
 
-const VIEW = { spectators: 1 };
+/** The seat that this tab had, while its match goes on, and otherwise one in a new match. */
+async function seatAgainstBots(): Promise<Pass> {
+  const held: Pass | null = JSON.parse(sessionStorage.getItem(PASS_ITEM) ?? "null");
+  const match = held && (await get<MatchStatus>(`/v1/matches/${held.match_id}`).catch(() => null));
+  if (held && match?.room.end_reason === null) return held;
+  const pass = await post<Pass>("/dev/matches");
+  sessionStorage.setItem(PASS_ITEM, JSON.stringify(pass));
+  return pass;
+}
+
 const STATE_TONES = { joining: "info", live: "good", reconnecting: "warn", ended: "idle" } as const;
 
 function Live({ live }: { live: LiveMatch }) {
@@ -47,8 +59,17 @@ function Live({ live }: { live: LiveMatch }) {
   const setUp = (field: Field) => seat !== null && field.control(seat, (order) => live.give(order));
   return (
     <>
-      <Heading title={title} about={seat === null ? "Watching as a spectator" : "Playing"}>
+      <Heading
+        title={title}
+        about={seat === null ? "Watching as a spectator" : "Playing against bots"}
+      >
         {state !== "ended" && <MatchFaults id={id} leader={match?.leader ?? null} />}
+        {state !== "ended" && seat !== null && match && <EndMatch match={match} />}
+        {state === "ended" && seat !== null && (
+          <a class="button" href={`#/play?after=${id}`}>
+            Play again
+          </a>
+        )}
         <a class="button" href={`#/matches/${id}`}>
           Details
         </a>

@@ -1,7 +1,7 @@
 // One match: its seats and their lag, its snapshots, its divergences and its settings.
 
 import { download, get, post } from "../api.js";
-import { clock, count, matchName, plural, seatList, sentence } from "../format.js";
+import { clock, count, hostList, matchName, plural, seatList, sentence } from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Figure, Heading } from "../parts/basics.js";
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
@@ -50,7 +50,7 @@ export function MatchPage({ id }: { id: string }) {
           </Figure>
         </Card>
         <Card>
-          <Figure name="Leader" note={leader !== null && `replicas ${match.replicas.join(", ")}`}>
+          <Figure name="Leader" note={leader !== null && `replicas ${hostList(match.replicas)}`}>
             {leader === null ? "Archived" : `Host ${leader}`}
           </Figure>
         </Card>
@@ -69,14 +69,18 @@ export function MatchPage({ id }: { id: string }) {
   );
 }
 
-function LiveActions({ match }: { match: MatchStatus }) {
+export function EndMatch({ match }: { match: MatchStatus }) {
   const end = async () => {
     if (confirm(`End ${matchName(match)} for everyone?`)) await post(`/v1/matches/${match.id}/end`);
   };
+  return <Action run={end}>End match</Action>;
+}
+
+function LiveActions({ match }: { match: MatchStatus }) {
   return (
     <>
       <MatchFaults id={match.id} leader={match.leader} />
-      <Action run={end}>End match</Action>
+      <EndMatch match={match} />
       <a class="button primary" href={`#/matches/${match.id}/watch`}>
         Watch live
       </a>

@@ -1,14 +1,13 @@
 // One cell at a glance: its load over time, its nodes and its groups.
 
 import { useCell } from "../cell.js";
-import { age, count, mebibytes, plural, sentence, sum } from "../format.js";
+import { age, count, hostList, mebibytes, plural, sentence, sum } from "../format.js";
 import type { Load } from "../history.js";
 import { Badge, Card, Empty, Figure, Heading, Swatch, Table, type Tone } from "../parts/basics.js";
 import { Chart, nodeColour, ranked } from "../parts/chart.js";
 import { HostSwitch } from "../parts/dev.js";
 import type { GroupStatus, NodeStatus } from "../wire.js";
 
-const PROBLEMS_SHOWN = 5;
 const GROUP_ROWS = 8;
 const GROUP_SQUARES_MAX = 4000;
 
@@ -25,9 +24,9 @@ export function OverviewPage() {
   return (
     <>
       <Heading title="Overview" about={about.join(" · ")} />
-      {cluster.problems.slice(0, PROBLEMS_SHOWN).map((problem) => (
-        <div class="notice warn">{sentence(problem)}</div>
-      ))}
+      {cluster.problems.length > 0 && (
+        <div class="notice warn">{cluster.problems.map(sentence).join(" ")}</div>
+      )}
       <div class="columns four">
         <Trend name="Turns saved" measure="turnsPerS" unit="/s" />
         <Trend
@@ -132,7 +131,7 @@ function Groups() {
   if (groups.length === 0) {
     return (
       <Card title="Groups">
-        <Empty title="No groups yet">The first is founded when a match is created.</Empty>
+        <Empty title="No groups yet">One is founded once three hosts are up.</Empty>
       </Card>
     );
   }
@@ -160,7 +159,7 @@ function Groups() {
               <Badge tone={group.tone}>{group.words}</Badge>
             </td>
             <td>{group.leader === null ? "–" : `Host ${group.leader}`}</td>
-            <td class="dim">{group.replicas.join(", ")}</td>
+            <td class="dim">{hostList(group.replicas)}</td>
             <td class="number">{group.term}</td>
             <td class="number">{count(group.rooms)}</td>
           </tr>

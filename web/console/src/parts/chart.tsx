@@ -82,5 +82,5 @@ export function ranked(sample: Sample | undefined, measure: keyof Load) {
 /** The next round number, so that the axis reads well. */
 function roundUp(value: number): number {
   const scale = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
-  return scale * ([2, 4, 6, 8, 10].find((step) => step * scale > value) ?? 10);
+  return scale * ([2, 3, 4, 5, 6, 8, 10].find((step) => step * scale > value) ?? 10);
 }
