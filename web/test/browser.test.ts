@@ -80,7 +80,7 @@ test("a player who reloads the page has the same seat, and the same world", asyn
   await press(page, "End match");
   await page.getByText("Play again").waitFor();
   const hashes = (await api.match(id)).room.final_hashes.map(([, hash]) => hash);
-  assert.deepEqual(hashes, Array(3).fill(await fact(page, "Final hash")));
+  assert.deepEqual(hashes, Array(8).fill(await fact(page, "Final hash")));
   await follow(page, "Play again");
   await until("a new match is on", async () => (await matchOn(page)) !== id);
 });

@@ -171,19 +171,16 @@ fn problems(
     groups.iter().flat_map(|g| &g.waiting_for).for_each(|&id| *awaited.entry(id).or_default() += 1);
     problems.extend(awaited.into_iter().map(|(id, count)| {
         format!(
-            "{count} group(s) wait to hear from host {id}. Start it; or, if its disk is gone for \
+            "Groups waiting to hear from host {id}: {count}. Start it; or, if its disk is gone for \
              good, run `ironfield admin accept-loss {id}`."
         )
     }));
     let count = |wanted: fn(&GroupStatus) -> bool| groups.iter().filter(|g| wanted(g)).count();
     let tallies = [
-        (count(|group| group.leader.is_none()), "have no leader: their matches stand still"),
-        (
-            count(|group| group.leader.is_some() && !group.behind.is_empty()),
-            "are short of a replica",
-        ),
+        (count(|group| group.leader.is_none()), "with no leader, whose matches stand still"),
+        (count(|group| group.leader.is_some() && !group.behind.is_empty()), "short of a replica"),
     ];
     let tallies = tallies.into_iter().filter(|(count, _)| *count > 0);
-    problems.extend(tallies.map(|(count, what)| format!("{count} group(s) {what}.")));
+    problems.extend(tallies.map(|(count, what)| format!("Groups {what}: {count}.")));
     problems
 }

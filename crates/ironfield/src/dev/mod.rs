@@ -50,7 +50,7 @@ static EXHIBITIONS: [Kind; 3] = [
     Kind { label: "skirmish", seats: 3, free_seats: 0, turns: 6_000 },
     Kind { label: "duel", seats: 2, free_seats: 0, turns: 600 },
 ];
-static VISITOR: Kind = Kind { label: "visitor", seats: 3, free_seats: 1, turns: 36_000 };
+static VISITOR: Kind = Kind { label: "visitor", seats: 8, free_seats: 1, turns: 36_000 };
 
 struct Table {
     id: MatchId,

@@ -53,6 +53,7 @@ export function Events({ lines, turnHz }: { lines: Line[]; turnHz: number }) {
     <Card>
       <ol class="events">
         {lines
+          .toSorted((a, b) => a.turn - b.turn)
           .slice(-LINES_SHOWN)
           .reverse()
           .map(({ turn, tone, text }) => (
