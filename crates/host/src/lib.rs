@@ -15,6 +15,7 @@ mod housekeeping;
 mod jobs;
 mod log_thread;
 mod mailbox;
+mod priority;
 mod stats;
 mod timer;
 
@@ -93,6 +94,7 @@ pub fn start(
     let driver = driver::Driver::new(core, poll, network, helpers)?;
 
     let thread = std::thread::Builder::new().name("replica".into()).spawn(move || {
+        priority::hasten();
         driver.run();
         // The directory stays locked until nothing more can be written to it.
         for thread in [housekeeping.stop(), log_thread, writer_thread] {

@@ -59,6 +59,7 @@ pub fn spawn(
 
 impl LogThread {
     fn run(mut self, sync_batch: Duration) {
+        crate::priority::hasten();
         let mut not_before = Instant::now();
         while let Ok(order) = self.orders.recv() {
             self.take(order);
