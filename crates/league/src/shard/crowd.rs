@@ -113,7 +113,9 @@ impl<'a> Crowd<'a> {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(true),
             outcome => outcome?,
         }
+        let mut upcoming = events.iter().skip(1);
         for event in events.iter() {
+            upcoming.next().and_then(|next| self.places.get(next.token().0)).map(prefetch);
             if let Some(place) = self.places.get_mut(event.token().0) {
                 place.bot.sockets.on_event(event);
                 self.wake(event.token().0);
@@ -184,5 +186,17 @@ impl<'a> Crowd<'a> {
             status.violations += counts.violations.count;
         }
         status
+    }
+}
+
+/// Thousands of bots fit no cache, so each step would stall a dozen times on memory. Asking for the
+/// next bot while this one is in the kernel overlaps all those waits.
+fn prefetch(place: &Place) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(place)).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        let line = std::ptr::from_ref(place).cast::<i8>().wrapping_add(offset);
+        // SAFETY: a prefetch only hints, whatever the address, and every x86-64 has it.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line) };
     }
 }
