@@ -311,6 +311,14 @@ impl Consensus {
         }
     }
 
+    /// Whether a majority has answered too recently to have elected anyone else. Answers that were
+    /// queued while this process stood still do not count.
+    pub fn surely_leads(&self, cx: &Context) -> bool {
+        let is_behind_it = |&&voter: &&NodeId| voter == cx.me() || self.has_saved(voter, 0, cx.now);
+        let backers = self.members.voters.iter().filter(is_behind_it).count();
+        cx.now >= cx.unsure_until && backers >= self.members.majority()
+    }
+
     /// Whether that follower is in touch and has saved the log up to `index`.
     pub fn has_saved(&self, follower: NodeId, index: u64, now: Time) -> bool {
         let matched = self.node.raft.prs().get(follower.0.into()).map(|progress| progress.matched);

@@ -89,6 +89,16 @@ fn a_directory_that_outlives_its_founder_is_not_founded_again() {
 }
 
 #[test]
+fn a_directory_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
+    sweep(4, 30, |cell, _| {
+        let created = |at| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
+        cell.matches = (0..20).map(created).collect();
+        cell.faults = vec![fault(99, Fault::IsolateFromServers, FOUNDER, 5000)];
+        (cell.sync_time, cell.heal_at) = (ms(15), ms(5500));
+    });
+}
+
+#[test]
 fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote_it() {
     sweep(3, 30, |cell, step| {
         cell.config.seal_every = ms(700);
@@ -157,6 +167,22 @@ fn a_host_that_fell_far_behind_is_not_forgotten_by_a_busy_group() {
         (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
         let away = fault(2000, Fault::IsolateFromServers, LEADER, 7000 + 31 * step);
         cell.faults = vec![away];
+    });
+}
+
+#[test]
+fn a_deposed_leader_gives_a_restarted_player_no_used_input_numbers() {
+    sweep(3, 30, |cell, step| {
+        // The old leader thaws as the only edge returns, and neither hears of the new one.
+        cell.edges = vec![3];
+        cell.matches[0].players[1] = Conduct::Restarting;
+        let gateway = Target::Machine(3);
+        cell.faults = vec![
+            fault(3000, Fault::Freeze, LEADER, 8990),
+            fault(9000, Fault::Kill, gateway, 2700 + 10 * step),
+            fault(9000, Fault::Isolate, LEADER, 4000),
+            fault(9000, Fault::Kill, OTHER_FOLLOWER, 1000),
+        ];
     });
 }
 

@@ -34,6 +34,8 @@ enum Asker {
     Api(CallId, Question),
     /// It asked for a room that does not seem to exist.
     Edge(Feed),
+    /// It is owed this message, if this replica turns out to be still the leader.
+    Owed(Feed, Box<ToEdge<'static>>),
 }
 
 struct Waiter {
@@ -56,6 +58,8 @@ impl Waiter {
         match self.asker {
             Asker::Api(call, _) => cx.out.reply(call, Err(Refusal::NotLeader { hint })),
             Asker::Edge(feed) => close(feed, Closure::NotLeader { hint }, cx),
+            // Its feed closes with the term.
+            Asker::Owed(..) => {}
         }
     }
 }
@@ -145,6 +149,15 @@ impl Leading<'_> {
         self.leader.waiters.unconfirmed.push(waiter);
     }
 
+    /// A deposed leader would tell a restarted player to reuse input numbers that are long taken.
+    pub(super) fn tell_once_confirmed(&mut self, feed: Feed, message: ToEdge<'static>) {
+        if self.consensus.surely_leads(self.cx) || self.leader.waiters.len() >= WAITERS_MAX {
+            return self.cx.out.edge(feed.edge, &message);
+        }
+        let (asker, until) = (Asker::Owed(feed, Box::new(message)), self.cx.now + PATIENCE);
+        self.leader.waiters.unconfirmed.push(Waiter { asker, until });
+    }
+
     pub(super) fn tick_calls(&mut self) {
         let (waiters, now) = (&mut self.leader.waiters, self.cx.now);
         if !waiters.unconfirmed.is_empty()
@@ -178,6 +191,12 @@ impl Leading<'_> {
         let (call, question) = match &waiter.asker {
             Asker::Api(call, question) => (*call, question),
             Asker::Edge(feed) => return close(*feed, Closure::NoSuchMatch, self.cx),
+            Asker::Owed(feed, message) => {
+                if self.cx.feeds.find(feed.edge, feed.id).is_some() {
+                    self.cx.out.edge(feed.edge, message);
+                }
+                return;
+            }
         };
         let reply = match outcome {
             Outcome::Refused(refusal) => Err(refusal.clone()),

@@ -188,6 +188,7 @@ impl Leading<'_> {
     fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
         self.leader.serial += 1;
         let epoch = epoch.unwrap_or(Epoch { term: self.leader.term, count: self.leader.serial });
+        let mut welcome = None;
         let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot) else {
             return;
         };
@@ -197,12 +198,13 @@ impl Leading<'_> {
         } else {
             let first_seq = referee.attach(self.cx.now, seat);
             let Holder { feed, conn } = holder;
-            self.cx
-                .out
-                .edge(feed.edge, &ToEdge::Attached { feed: feed.id, seat, conn, epoch, first_seq });
+            welcome = Some(ToEdge::Attached { feed: feed.id, seat, conn, epoch, first_seq });
             place.epoch = Some(epoch);
             place.holder.replace(holder).filter(|&old| old != holder)
         };
+        if let Some(welcome) = welcome {
+            self.tell_once_confirmed(holder.feed, welcome);
+        }
         if let Some(Holder { feed, conn }) = loser {
             self.cx.out.edge(feed.edge, &ToEdge::Displaced { feed: feed.id, seat, conn });
         }

@@ -20,6 +20,11 @@ struct Page {
     hash: StateHash,
 }
 
+pub struct Sent {
+    pub session: u32,
+    pub payload: Vec<u8>,
+}
+
 /// One copy of a hash report, or of a vouch, as it left a client.
 #[derive(Clone, Copy)]
 pub struct Report {
@@ -43,8 +48,8 @@ pub struct Book {
     complete: bool,
     /// The earliest that the next turn may close.
     next_slot: Time,
-    /// The payloads sent under each number, and by which session.
-    pub sent: BTreeMap<(Seat, InputSeq), Vec<(u32, Vec<u8>)>>,
+    /// What was sent under each number.
+    pub sent: BTreeMap<(Seat, InputSeq), Vec<Sent>>,
     /// Where each input is, and which session sent it.
     pub landed: BTreeMap<(Seat, InputSeq), (TurnNumber, u32)>,
     newest_seq: BTreeMap<Seat, InputSeq>,
@@ -138,7 +143,8 @@ impl Book {
                 format!("turn {n} has {key:?} after {before:?}")
             })?;
             let mut copies = self.sent.get(&key).into_iter().flatten();
-            let sender = copies.rfind(|(_, payload)| payload == input.payload).map(|copy| copy.0);
+            let sender =
+                copies.rfind(|sent| sent.payload == input.payload).map(|sent| sent.session);
             require("P6", sender.is_some(), || format!("turn {n} has {key:?}, which nobody sent"))?;
             self.landed.insert(key, (n, sender.unwrap_or_default()));
         }

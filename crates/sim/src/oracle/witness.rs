@@ -1,6 +1,6 @@
 //! Follows one session: all that it sends, receives and computes goes past the oracle here.
 
-use super::book::Report;
+use super::book::{Report, Sent};
 use super::{Oracle, Verdict, require, snapshots};
 use crate::bot::Conduct;
 use ironfield_client::{Failure, Notice, SavedTurn, Trace};
@@ -90,7 +90,7 @@ impl Witness {
             (Trace::Turn { turn, repeat }, _) => return self.arrived(at, &turn, repeat, oracle),
             (Trace::Sent { seq, payload }, Some(seat)) if Some(seq) > self.newest_seq => {
                 self.newest_seq = Some(seq);
-                book.sent.entry((seat, seq)).or_default().push((session, payload));
+                book.sent.entry((seat, seq)).or_default().push(Sent { session, payload });
             }
             (Trace::Reported { turn, hash }, Some(seat)) => {
                 book.reports.push(Report { seat, turn, hash, session, after_seq: self.newest_seq });
