@@ -91,7 +91,7 @@ fn a_directory_that_outlives_its_founder_is_not_founded_again() {
 #[test]
 fn a_directory_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
     sweep(4, 30, |cell, _| {
-        let created = |at| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
+        let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
         cell.matches = (0..20).map(created).collect();
         cell.faults = vec![fault(99, Fault::IsolateFromServers, FOUNDER, 5000)];
         (cell.sync_time, cell.heal_at) = (ms(15), ms(5500));
