@@ -21,6 +21,8 @@ A browser forced three differences.
 - **`Hello` waits for the socket to open**, so it asks for the turn that is next then, and an attempt
   that never opened is not counted as a `Hello` that might displace its own sender.
 
+`smoke.toml` with `transport = "websocket"` held every promise and bound, on its first run (debug build).
+
 ## BLAKE3 in plain JavaScript
 
 The worry was that hashing a snapshot would freeze the page. Medians of five:
@@ -49,7 +51,8 @@ The browser never holds more than one page of 25, and the servers search. Lookin
 in mind found one fault: the API filtered by phase *after* cutting the page, so "paused" showed nothing
 unless a paused match happened to be among the first ids. The filter now runs in the hosts.
 
-The pages were checked at full size only against made-up answers (16 hosts, 3,000 groups). There a replay of
+Against a real cluster the pages were looked at with 301 matches and 2,654 clients, cheats among them.
+At full size they were checked only against made-up answers (16 hosts, 3,000 groups). There a replay of
 36,000 turns loaded and was checked in 267 ms, and a first seek to its end took 165 ms; worlds are kept every
 250 turns, so later seeks are short.
 

@@ -201,3 +201,14 @@ test("after a late turn, the next is held back so that the pace stays even", (t)
   play();
   assert.equal(client.playedTurns, 3);
 });
+
+test("a stall too long to hide leaves no delay behind", (t) => {
+  const { client, log, newest, play, wait } = scripted(t, 0, { jitterBuffer: true });
+  const edge = newest().open().welcome().turns(log.add());
+  for (const gap of [380, 0, 0, 20, 100]) {
+    wait(gap);
+    edge.turns(log.add());
+    play();
+    assert.equal(client.playedTurns, log.turns.length);
+  }
+});

@@ -1,8 +1,9 @@
 // What has arrived and been checked, waiting for the game; and the hashes that the game gave back.
 
 import type { SnapshotClaim } from "./messages.js";
-import { usefulTurns, type MatchSpec } from "./spec.js";
+import type { MatchSpec } from "./spec.js";
 import type { MatchEvent, SeatHash, Turn } from "./turn.js";
+import { usefulTurns } from "./uploads.js";
 
 /**
  * What a game must do, in order, to stay in step. The first duty is `begin` or `restore`. Either

@@ -21,6 +21,8 @@ const APPEAL_MS = 10_000;
 /** For this long after a start, a `hello` of the page before a reload may still be on its way. */
 const INHERITANCE_MS = 30_000;
 const STRAYS_MAX = 8;
+/** No connection outlives an outage this long, so no `hello` is on its way for longer. */
+const STRAY_LIFE_MS = 600_000;
 const EDGES_MAX = 16;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
@@ -62,8 +64,8 @@ export class Route {
   private edges: Candidate[] = [];
   private nextEdge = 0;
   private nextDial = 0;
-  /** How many `hello`s were abandoned. Each may yet arrive, and displace this very client. */
-  private strays = 0;
+  /** When `hello`s were abandoned. Each may yet arrive, and displace this very client. */
+  private strays: number[] = [];
   private inheritsUntil = performance.now() + INHERITANCE_MS;
   private firstDismissal: number | null = null;
   private silenceMs = 0;
@@ -140,7 +142,9 @@ export class Route {
       this.rider.notify({ kind: "connected", node: current.node, again: true });
     }
     if ((current && !current.leaving && !silent) || now < this.nextDial) return;
-    const busy = current?.leaving ? [...this.attempts, current] : this.attempts;
+    // Once a leaving connection is silent, its edge may have stopped unheard and come back.
+    const busy =
+      current?.leaving && !this.interrupted ? [...this.attempts, current] : this.attempts;
     const rotation = [...this.edges.slice(this.nextEdge), ...this.edges.slice(0, this.nextEdge)];
     const isFree = (edge: Candidate) => busy.every((leg) => leg.node !== edge.node);
     const edge = rotation.find((edge) => now >= edge.notBefore && isFree(edge));
@@ -193,16 +197,14 @@ export class Route {
   private abandon(attempt: Leg): void {
     attempt.connection.close();
     this.attempts = this.attempts.filter((leg) => leg !== attempt);
-    if (attempt.start) this.strays = Math.min(this.strays + 1, STRAYS_MAX);
+    if (attempt.start) this.strays = [...this.strays, performance.now()].slice(-STRAYS_MAX);
   }
 
   /** Each stray explains one displacement, so two real rivals cannot fight for ever. */
   private blameAStray(): boolean {
-    if (this.strays > 0) {
-      this.strays -= 1;
-      return true;
-    }
-    const inherited = performance.now() < this.inheritsUntil;
+    const now = performance.now();
+    if (now < (this.strays.pop() ?? -Infinity) + STRAY_LIFE_MS) return true;
+    const inherited = now < this.inheritsUntil;
     this.inheritsUntil = 0;
     return inherited;
   }

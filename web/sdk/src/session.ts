@@ -109,6 +109,7 @@ export class Session {
     this.stream = new Stream(older ? { kind: "snapshot", before: turn } : FROM_SEED);
     this.caughtUp = false;
     this.notify({ kind: "snapshot_rejected", turn });
+    if (this.stage === "failed") return;
     this.stop("failed");
     this.start();
   }
@@ -189,7 +190,8 @@ export class Session {
       case "upload_wanted":
         return this.uploads.wanted(message.turn);
       case "pong":
-        if (message.token === CHUNK_TOKEN) this.uploads.answered(now, leg.roundTripMs ?? 0);
+        if (message.token === CHUNK_TOKEN)
+          this.uploads.answered(now, leg.roundTripMs ?? 0, this.jitter.meanMs);
         return;
       case "welcome":
         throw new Malformed("a second welcome");

@@ -40,8 +40,3 @@ export function readSpec(from: Reader): MatchSpec {
 export function periodMs(spec: MatchSpec): number {
   return 1000 / Math.max(spec.turnHz, 1);
 }
-
-/** How many turns back a snapshot may still be wanted: by a delayed spectator, with one to spare. */
-export function usefulTurns(spec: MatchSpec): number {
-  return spec.spectatorDelayTurns + 2 * spec.snapshotEveryTurns;
-}

@@ -5,13 +5,17 @@
 
 import type { Send } from "./outbox.js";
 import { pack } from "./packing.js";
-import { usefulTurns, type MatchSpec } from "./spec.js";
+import type { MatchSpec } from "./spec.js";
 
-/** The longest spectator delay, 108,000 turns, at the usual 600 turns a snapshot needs 182. */
-const STATES_MAX = 192;
+/** A room spaces its snapshots out so that no more than this fall within its spectator delay. */
+const STATES_MAX = 256;
+/** The longest that a vote stays open: 3 s at 60 turns a second. */
+const VOTE_TURNS = 180;
 const STATE_BYTES_MAX = 256 << 20;
 /** 33 ms of a 2 Mbit/s uplink. */
 const CHUNK_BYTES = 8 * 1024;
+/** However slow the answers, a chunk goes this often on average: a room wants 32 KiB a second. */
+const CHUNK_EVERY_MS_MAX = 125;
 /** 256 KiB a round trip, which is 3 MB/s at 80 ms. */
 const WINDOW_MAX = 32;
 /** What an upload may add to an input's journey. */
@@ -20,6 +24,12 @@ const REQUESTS_MAX = 8;
 
 /** The token of a ping that follows a chunk. Pongs come in order, so they need no number. */
 export const CHUNK_TOKEN = 1;
+
+/** How many turns back a snapshot may still be wanted: by a delayed spectator, with one to spare. */
+export function usefulTurns({ spectatorDelayTurns, snapshotEveryTurns }: MatchSpec): number {
+  const apart = Math.max(snapshotEveryTurns, spectatorDelayTurns / (STATES_MAX / 2));
+  return Math.max(spectatorDelayTurns, VOTE_TURNS) + 2 * apart;
+}
 
 export class Uploads {
   /** Oldest first. Most are never asked for, so none is compressed until it is. */
@@ -51,11 +61,12 @@ export class Uploads {
     }
   }
 
-  answered(now: number, roundTripMs: number): void {
+  answered(now: number, roundTripMs: number, jitterMs: number): void {
     const sent = this.inFlight.shift();
     if (sent === undefined) return;
-    const change = now - sent <= roundTripMs + QUEUE_MS_MAX ? 1 : -1;
-    this.window = Math.min(Math.max(this.window + change, 1), WINDOW_MAX);
+    const change = now - sent <= roundTripMs + 2 * jitterMs + QUEUE_MS_MAX ? 1 : -1;
+    const least = 1 + Math.floor(roundTripMs / CHUNK_EVERY_MS_MAX);
+    this.window = Math.min(Math.max(this.window + change, least), WINDOW_MAX);
   }
 
   flush(now: number, send: Send): void {
