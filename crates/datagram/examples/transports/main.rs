@@ -7,13 +7,13 @@
 
 mod cpu;
 mod loss;
-mod quic;
 #[path = "../../tests/support/mod.rs"]
 mod support;
 
 use ironfield_protocol::Time;
 use support::{ClientEnd, ServerEnd};
 
+/// To try another transport on the same work, implement this and add it to `main`.
 trait Transport: Sync {
     type Client: ClientEnd;
     type Server: ServerEnd;
@@ -49,6 +49,4 @@ fn measure(transport: &impl Transport) {
 
 fn main() {
     measure(&Ours);
-    measure(&quic::Quic::new(false));
-    measure(&quic::Quic::new(true));
 }
