@@ -154,12 +154,13 @@ impl Consensus {
     fn admits(&self, from: NodeId, message: &mut RaftMessage, cx: &Context) -> bool {
         let log = &self.node.raft.raft_log;
         // The crate takes term 0 for a local message, and trusts the numbers that it is given.
-        if !(1..u64::MAX / 2).contains(&message.term) || from == cx.me() {
+        if message.term == 0 || message.term.max(message.at.index) > u64::MAX / 2 || from == cx.me()
+        {
             return false;
         }
         match message.kind {
             Kind::Append => {
-                let next = message.at.index.saturating_add(1)..;
+                let next = message.at.index + 1..;
                 let mut entries = message.entries.iter().zip(next);
                 !cx.wal.is_backed_up() && entries.all(|(entry, index)| entry.at.index == index)
             }
