@@ -120,7 +120,6 @@ impl Server {
             moves: 0,
             cipher: offer.cipher,
             channel: Channel::new(now, Side::Server, now - offer.made),
-            alarm: Time::NEVER,
             announced: false,
             in_events: false,
             in_senders: false,

@@ -1,5 +1,6 @@
 //! The answering end of every connection on one socket.
 
+mod alarms;
 mod incoming;
 mod lobby;
 mod tokens;
@@ -8,12 +9,12 @@ use crate::Closed;
 use crate::channel::Channel;
 use crate::cipher::{self, Cipher, Scratch};
 use crate::wire::{self, ConnectionId, KeyHint, PACKET_MAX};
+use alarms::Alarms;
 use ironfield_protocol::Time;
 use lobby::Lobby;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use tokens::Tokens;
 
@@ -48,8 +49,6 @@ struct Connection {
     moves: u64,
     cipher: Cipher,
     channel: Channel,
-    /// The earliest entry that it has in `timers`.
-    alarm: Time,
     announced: bool,
     in_events: bool,
     in_senders: bool,
@@ -73,8 +72,7 @@ pub struct Server {
     senders: VecDeque<usize>,
     /// Those that have sent one packet and have more.
     bulk: VecDeque<usize>,
-    /// An entry may be early or stale. That is cheaper than moving one for every packet.
-    timers: BinaryHeap<Reverse<(Time, usize)>>,
+    alarms: Alarms,
     replies: VecDeque<(SocketAddr, Vec<u8>)>,
     opened: Box<Scratch>,
     plain: Vec<u8>,
@@ -93,7 +91,7 @@ impl Server {
             events: VecDeque::new(),
             senders: VecDeque::new(),
             bulk: VecDeque::new(),
-            timers: BinaryHeap::new(),
+            alarms: Alarms::default(),
             replies: VecDeque::new(),
             opened: Box::new([0; PACKET_MAX]),
             plain: Vec::new(),
@@ -190,13 +188,11 @@ impl Server {
 
     /// The same, but only each connection's first packet: a snapshot holds up nobody's turn.
     pub fn transmit_prompt(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
-        while let Some(&Reverse((alarm, slot))) = self.timers.peek().filter(|top| top.0.0 <= now) {
-            self.timers.pop();
-            if let Some(connection) = self.connections.get_mut(slot).filter(|c| c.alarm == alarm) {
-                connection.alarm = Time::NEVER;
-                self.stir(slot);
+        self.alarms.ring(now, |slot| {
+            if !std::mem::replace(&mut self.connections[slot].in_senders, true) {
+                self.senders.push_back(slot);
             }
-        }
+        });
         while let Some(slot) = self.senders.pop_front() {
             if let Some(to) = self.transmit_for(now, slot, out) {
                 return Some(to);
@@ -225,11 +221,7 @@ impl Server {
     fn rest(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         connection.in_senders = false;
-        let deadline = connection.channel.deadline();
-        if deadline < connection.alarm {
-            connection.alarm = deadline;
-            self.timers.push(Reverse((deadline, slot)));
-        }
+        self.alarms.set(slot, connection.channel.deadline());
         match (connection.channel.closed(), connection.released) {
             (Some(_), true) => drop(self.slots.remove(&self.connections.remove(slot).id)),
             (Some(_), false) => self.notify(slot),
@@ -239,7 +231,7 @@ impl Server {
 
     /// When [`transmit`](Self::transmit) is next needed, if it has just returned `None`.
     pub fn deadline(&self) -> Time {
-        let timer = self.timers.peek().map_or(Time::NEVER, |top| top.0.0);
+        let timer = self.alarms.earliest();
         if self.events.is_empty() { timer.min(self.lobby.deadline()) } else { Time::ZERO }
     }
 }
