@@ -17,7 +17,8 @@ pub enum Edges {
     Leader,
     /// Any gateway that has a machine of its own, and never a host.
     Gateways,
-    /// The host on the bot's own machine.
+    /// The host on the bot's own machine, and no other. The two stall and fail together, and bots
+    /// that fled a moment's stall would cost their machine a packet across the network every turn.
     Local,
 }
 
@@ -73,6 +74,7 @@ impl Steering {
             // What shares its machine shares its fate, and so comes last.
             edges.sort_by_key(|edge| machine(edge.node) == machine(first.node));
             edges.insert(0, first);
+            edges.truncate(if self.edges == Edges::Local { 1 } else { EDGES_MAX });
         }
         edges.truncate(EDGES_MAX);
         Pass { edges, ..pass }
