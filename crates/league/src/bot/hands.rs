@@ -158,3 +158,49 @@ impl Hands {
         lost.into_iter()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inputs::Source;
+
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    /// Inputs 5, 6 and 7 were sent at 1,000 ms.
+    fn hands() -> Hands {
+        let sent =
+            |seq| Sent { seq, meant_at: at(seq.into()), sent_at: at(1000), payload: vec![1] };
+        Hands {
+            cursor: Source::Poisson { per_s: 1.0, bytes: [1, 1] }.cursor(Rng::with_seed(0)),
+            script: Script::new(0, Seat(0)),
+            period: Duration::from_millis(100),
+            meant_at: Time::NEVER,
+            size: 1,
+            first_seq: Some(5),
+            waiting: (5..8).map(sent).collect(),
+            anchor: None,
+        }
+    }
+
+    #[test]
+    fn an_input_that_is_skipped_repeated_or_altered_shows() {
+        let (mut hands, mut fates) = (hands(), Vec::new());
+        let mut land = |seq, payload| {
+            hands.landed(&Input { seat: Seat(0), seq, payload }, 9, |at, landed| {
+                fates.push((at, landed))
+            })
+        };
+        assert!(land(4, &[9]).is_ok() && land(6, &[1]).is_ok());
+        assert!(land(6, &[1]).is_err() && land(7, &[2]).is_err());
+        assert_eq!(fates, [(at(5), false), (at(6), true)]);
+    }
+
+    #[test]
+    fn a_turn_that_comes_too_soon_shows() {
+        let mut hands = hands();
+        hands.landed(&Input { seat: Seat(0), seq: 5, payload: &[1] }, 9, |_, _| {}).unwrap();
+        assert!(hands.check_pace(at(1995), 19).is_ok() && hands.check_pace(at(1994), 19).is_err());
+    }
+}

@@ -144,6 +144,10 @@ impl Bot {
         !self.caught_up && self.session.spec().is_some()
     }
 
+    pub fn turns_replayed(&self) -> u32 {
+        if self.caught_up { 0 } else { self.session.played_turns() }
+    }
+
     /// Does whatever is due, playing at most `duties_max` of the SDK's duties.
     pub fn step(&mut self, duties_max: usize, around: &mut Surroundings) -> Next {
         let mut now = clock::now();

@@ -117,7 +117,7 @@ fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<
 }
 
 fn await_players(workers: &Workers, cluster: &Cluster) -> Result<()> {
-    let (mut line, mut seated, mut moved_at) = (ProgressLine::default(), 0, clock::now());
+    let (mut line, mut before, mut moved_at) = (ProgressLine::default(), (0, 0), clock::now());
     loop {
         std::thread::sleep(Duration::from_millis(100));
         let (status, all_heard) = workers.status()?;
@@ -128,7 +128,8 @@ fn await_players(workers: &Workers, cluster: &Cluster) -> Result<()> {
         if all_heard && status.seated == status.seats {
             return Ok(());
         }
-        if std::mem::replace(&mut seated, status.seated) != status.seated {
+        let reached = (status.seated, status.turns_replayed);
+        if std::mem::replace(&mut before, reached) != reached {
             moved_at = clock::now();
         } else if clock::now() > moved_at + STARTING_STALL_MAX {
             bail!("gave up while {}", status.line(None, 0.0));

@@ -6,6 +6,8 @@ mod failover;
 mod figures;
 mod html;
 mod strikes;
+#[cfg(test)]
+mod tests;
 
 pub use figures::Figures;
 pub use strikes::Strike;

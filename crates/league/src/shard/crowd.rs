@@ -177,8 +177,9 @@ impl<'a> Crowd<'a> {
 
     fn status(&self, now: Time) -> Status {
         let mut status = Status::default();
-        for node in self.places.iter().filter_map(|(_, place)| place.bot.edge()) {
-            *status.connected.entry(node).or_default() += 1;
+        for (_, Place { bot, .. }) in &self.places {
+            bot.edge().into_iter().for_each(|node| *status.connected.entry(node).or_default() += 1);
+            status.turns_replayed += u64::from(bot.turns_replayed());
         }
         let second = (self.stage.timetable.run_ms(now) as usize / 1000).saturating_sub(1);
         for counts in &self.tally.populations {

@@ -196,7 +196,7 @@ fn enter(stage: &Stage, key: MatchKey, since: Time, failures: u32) -> Result<(),
         entered.insert(key.slot, before.unwrap_or(0).max(key.generation));
         before >= Some(key.generation)
     };
-    if entered_before && failures == 0 || clock::now() >= stage.timetable.end() && failures == 0 {
+    if failures == 0 && (entered_before || clock::now() >= stage.timetable.end()) {
         return Ok(());
     }
     let (game, seats) = (Arc::new(stage.plan.game(key)), own_seats(stage, key));

@@ -25,6 +25,8 @@ pub struct Status {
     pub seats: u64,
     pub seated: u64,
     pub bots: u64,
+    /// By the bots that are still on their way in.
+    pub turns_replayed: u64,
     pub connected: BTreeMap<NodeId, u64>,
     /// Of a recent second.
     pub commands: Histogram,
@@ -80,6 +82,7 @@ impl Status {
         self.seats += other.seats;
         self.seated += other.seated;
         self.bots += other.bots;
+        self.turns_replayed += other.turns_replayed;
         other
             .connected
             .iter()

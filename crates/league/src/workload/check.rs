@@ -113,7 +113,8 @@ mod tests {
         let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
         let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         let files = files.filter(|file| file.extension().is_some_and(|it| it == "toml"));
-        assert!(files.map(|file| Workload::read(&file, &[]).unwrap()).count() >= 8);
+        let workloads: Vec<_> = files.map(|file| Workload::read(&file, &[]).unwrap()).collect();
+        assert!(workloads.len() >= 8);
     }
 
     #[test]

@@ -1,0 +1,135 @@
+//! Made-up evenings, to show that each figure and check can come out badly.
+
+use super::*;
+use crate::tally::{ClientLog, Episode, GroupSighting, Mark};
+use ironfield_protocol::{GroupId, NodeId, Seat};
+
+/// Five hosts. Group `n` is led by host `n`, and followed by the next two.
+fn evening(clients: Vec<ClientLog>, strikes: Vec<Strike>) -> Evening {
+    let mut tally = Tally { clients, ..Tally::new(1) };
+    tally.populations[0].second(10_000).gap_max_ms = 104;
+    tally.populations[0].second(10_000).commands.record(1000);
+    for n in 1..=3 {
+        let (group, replicas) = (GroupId([n as u8; 6]), (n..n + 3).map(NodeId).collect());
+        tally.servers.groups.push(GroupSighting {
+            at_ms: 0,
+            group,
+            term: 1,
+            leader: NodeId(n),
+            replicas,
+        });
+        tally.rooms.push((MatchKey::first(n), group));
+    }
+    Evening {
+        workload: Workload::parse("duration_s = 120\nmatches = [{ name = 'a' }]", &[]).unwrap(),
+        shards: vec![Shard { index: 0, tally, failed: false }],
+        strikes,
+        violations: Violations::default(),
+        clock: Clock { name: "test".into(), err_ms: 0.0, origin_ns: 0 },
+        start_t: 0.0,
+        history_files: 1,
+        machines: None,
+    }
+}
+
+fn player(group: u8, edge: u32, hitches: &[(u32, u32)]) -> ClientLog {
+    let commands = hitches.to_vec();
+    ClientLog {
+        key: MatchKey::first(group.into()),
+        group: GroupId([group; 6]),
+        seat: Some(Seat(0)),
+        honest: true,
+        dropped: false,
+        from_ms: 0,
+        until_ms: 120_000,
+        pace: (1200, 120_000),
+        edges: vec![(0, NodeId(edge))],
+        episodes: vec![Episode { hitches: hitches.to_vec(), commands }],
+        marks: Vec::new(),
+    }
+}
+
+fn kill(node: u32, from_ms: f64, until_ms: f64) -> Strike {
+    Strike {
+        kind: "kill".into(),
+        target: "a host".into(),
+        nodes: vec![NodeId(node)],
+        machines: 1,
+        from_ms,
+        until_ms: Some(until_ms),
+        certain_ms: Some((from_ms, until_ms)),
+        counts_as_down: true,
+    }
+}
+
+fn figures(evening: &Evening) -> Figures {
+    let mut late = [Violations::default()];
+    chains::compare(evening, &mut late);
+    Scope::new(evening, &Groups::new(evening), None, &late).figures()
+}
+
+#[test]
+fn a_fault_hits_those_whose_leader_or_edge_it_took_and_the_rest_stand_by() {
+    let (by_leader, by_edge) = (player(1, 4, &[(9950, 700)]), player(2, 1, &[(9950, 900)]));
+    let bystander = player(3, 3, &[(11_000, 300), (70_000, 5000)]);
+    let clients = vec![by_leader, by_edge, bystander, player(3, 3, &[])];
+    let figures = figures(&evening(clients, vec![kill(1, 10_000.0, 15_000.0)]));
+    assert_eq!(figures.failover_gap_max_ms, Some(900.0));
+    assert_eq!(figures.bystander_gap_max_ms, Some(300.0));
+    assert_eq!(figures.bystander_command_p99_ms, Some(300.0));
+    assert_eq!((figures.smooth_share, figures.violations), (Some(0.5), 0));
+    assert_eq!((figures.matches, figures.players), (3, 4));
+}
+
+#[test]
+fn a_slow_failover_is_a_violation_unless_the_majority_was_lost() {
+    let slow = || vec![player(1, 1, &[(9950, 2101)])];
+    assert_eq!(figures(&evening(slow(), vec![kill(1, 10_000.0, 15_000.0)])).violations, 1);
+
+    let evening = evening(slow(), vec![kill(2, 1000.0, 12_000.0), kill(1, 10_000.0, 15_000.0)]);
+    assert_eq!((figures(&evening).violations, figures(&evening).failover_gap_max_ms), (0, None));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    strikes::record(&evening, &Groups::new(&evening), file.path()).unwrap();
+    let record = std::fs::read_to_string(file).unwrap();
+    let outages: Vec<_> = record.lines().filter(|line| line.contains("outage")).collect();
+    assert_eq!(outages, [r#"{"e":"outage","t":10000.0,"until":12000.0,"room":"1.0"}"#]);
+    assert!(record.contains(r#""majority":true,"rooms":["1.0","2.0"]"#));
+    assert!(record.contains(r#""majority":false,"rooms":["1.0"]"#));
+}
+
+#[test]
+fn clients_of_one_match_that_differ_are_found() {
+    let marked = |link, state| ClientLog {
+        marks: vec![Mark { turn: 50, link, state }],
+        ..player(1, 1, &[])
+    };
+    let violations =
+        |other| figures(&evening(vec![marked([1; 3], Some([1; 2])), other], vec![])).violations;
+    assert_eq!(violations(marked([1; 3], Some([1; 2]))), 0);
+    assert_eq!(violations(marked([1; 3], None)), 0);
+    assert_eq!(violations(marked([2; 3], None)), 1);
+    assert_eq!(violations(marked([1; 3], Some([2; 2]))), 1);
+}
+
+#[test]
+fn only_a_nearby_fault_explains_an_election() {
+    let mut evening = evening(vec![], vec![kill(1, 10_000.0, 15_000.0)]);
+    let (near, far, long_after) =
+        ((10_500, NodeId(2), 1), (10_500, NodeId(5), 2), (60_000, NodeId(2), 4));
+    evening.shards[0].tally.servers.elections = vec![near, far, long_after];
+    assert_eq!(figures(&evening).unplanned_elections, 6);
+}
+
+#[test]
+fn a_divergence_with_no_flag_is_a_violation() {
+    let mut evening = evening(vec![], vec![]);
+    let key = MatchKey::first(1);
+    evening.shards[0].tally.populations[0].divergences =
+        vec![(key, 7, Some(12)), (key, 7, None), (key, 600, None)];
+    let figures = figures(&evening);
+    assert_eq!(
+        (figures.divergences_planted, figures.divergences_missed, figures.violations),
+        (2, 1, 1)
+    );
+    assert_eq!(figures.flag_turns_max, Some(12.0));
+}
