@@ -194,5 +194,6 @@ pub fn input_id(seat: Seat, seq: InputSeq, payload: &[u8]) -> InputId {
 
 /// Digests are most of a record's size, and nobody is searching for collisions.
 pub fn short(digest: Digest, hex_digits: usize) -> String {
-    format!("{digest:.hex_digits$}")
+    let first = u64::from_be_bytes(std::array::from_fn(|i| digest.0[i]));
+    format!("{:0hex_digits$x}", first >> (64 - 4 * hex_digits))
 }
