@@ -80,7 +80,7 @@ pub struct ClientLog {
 pub struct Episode {
     /// Each wait for a turn: when it began, and its length.
     pub hitches: Vec<(RunMs, u32)>,
-    /// Each command: when it was meant to be sent, and its wait, both in milliseconds.
+    /// Each command: when it was meant to be sent, and its wait, in milliseconds as coarse as a `Second`'s.
     pub commands: Vec<(RunMs, u32)>,
 }
 

@@ -234,6 +234,11 @@ impl Session {
         }
     }
 
+    /// Lets go of every saved state. If the room wants one of them, it asks another player.
+    pub fn forget_states(&mut self) {
+        self.vault = Vault::default();
+    }
+
     /// Puts any bytes on the wire, to test a server.
     pub fn send_raw(&mut self, now: Time, bytes: &[u8]) {
         if let Some(conn) = self.route.current() {

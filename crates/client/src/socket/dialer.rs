@@ -10,7 +10,7 @@ use ironfield_protocol::{EdgeAddress, Time};
 use ironfield_trust::Trust;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::{fmt, io};
@@ -60,6 +60,7 @@ pub struct Dialer {
     transport: Transport,
     trust: Trust,
     resolver: Resolver,
+    loopback_source: Option<Ipv4Addr>,
     fell_back: Arc<AtomicBool>,
     pub(super) buffer: Box<[u8]>,
 }
@@ -67,8 +68,14 @@ pub struct Dialer {
 impl Dialer {
     pub fn new(registry: &Registry, transport: Transport, trust: Trust) -> io::Result<Dialer> {
         let (registry, buffer) = (Arc::new(registry.try_clone()?), vec![0; READ_BYTES].into());
-        let (resolver, fell_back) = Default::default();
-        Ok(Dialer { registry, transport, trust, resolver, fell_back, buffer })
+        let (resolver, loopback_source, fell_back) = Default::default();
+        Ok(Dialer { registry, transport, trust, resolver, loopback_source, fell_back, buffer })
+    }
+
+    /// Datagrams to this machine leave from this address in 127/8. One address has only some
+    /// 28,000 ports to give, and a load test needs more.
+    pub fn set_loopback_source(&mut self, source: Ipv4Addr) {
+        self.loopback_source = Some(source);
     }
 
     pub(super) fn target(&self, edge: &EdgeAddress) -> io::Result<Target> {
@@ -130,7 +137,12 @@ impl Dialer {
         target: &UdpTarget,
         token: Token,
     ) -> io::Result<Option<Box<dyn Stream>>> {
-        let endpoint = |address| Endpoint { registry: self.registry.clone(), token, address };
+        let endpoint = |address| Endpoint {
+            registry: self.registry.clone(),
+            token,
+            address,
+            loopback_source: self.loopback_source,
+        };
         let udp = || Udp::new(now, endpoint(address), &target.key);
         let Some(tls) = &target.fallback else { return Ok(Some(Box::new(udp()?))) };
         let Some(tls_address) = self.resolver.resolve(now, &tls.host)? else { return Ok(None) };

@@ -28,7 +28,7 @@ pub(super) struct Detour {
 
 impl Detour {
     fn open(&self) -> io::Result<Box<Tls>> {
-        let Endpoint { registry, token, address } = &self.endpoint;
+        let Endpoint { registry, token, address, .. } = &self.endpoint;
         let mut socket = TcpStream::connect(*address)?;
         registry.register(&mut socket, *token, Interest::READABLE | Interest::WRITABLE)?;
         Tls::new(Tcp::new(socket), &self.host, &self.trust).map(Box::new)

@@ -18,13 +18,15 @@ pub(super) struct Endpoint {
     pub registry: Arc<Registry>,
     pub token: Token,
     pub address: SocketAddr,
+    pub loopback_source: Option<Ipv4Addr>,
 }
 
 impl Endpoint {
     /// It is connected, so that the system tells us when nothing listens at the other end.
     fn udp(&self) -> io::Result<UdpSocket> {
         let any = if self.address.is_ipv4() {
-            Ipv4Addr::UNSPECIFIED.into()
+            let source = self.loopback_source.filter(|_| self.address.ip().is_loopback());
+            source.unwrap_or(Ipv4Addr::UNSPECIFIED).into()
         } else {
             Ipv6Addr::UNSPECIFIED.into()
         };

@@ -4,7 +4,6 @@ use ironfield_league::cluster::{Cluster, Launch};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 use tempfile::tempdir;
 
@@ -12,12 +11,6 @@ const BINARY: &str = env!("CARGO_BIN_EXE_ironfield");
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
-}
-
-/// The promises have deadlines, so on two cores the evenings take turns.
-fn take_turn() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn league(arguments: &str, out: &Path) -> Command {
@@ -49,7 +42,6 @@ fn check_history(out: &Path, required: &str) {
 
 #[test]
 fn the_smoke_workload_holds_with_a_kill_and_with_a_pause() {
-    let _turn = take_turn();
     let smoke = |kind: &str| {
         let out = tempdir().unwrap();
         let arguments = format!("workloads/smoke.toml --set fault.0.kind={kind}");
@@ -62,7 +54,6 @@ fn the_smoke_workload_holds_with_a_kill_and_with_a_pause() {
         assert!(report["faults"][0]["players_hit"].as_u64() >= Some(2));
         assert!(std::fs::read_to_string(out.path().join("report.html")).unwrap().contains(kind));
     };
-    // They are small enough to share the two cores.
     std::thread::scope(|scope| {
         ["kill", "pause"].map(|kind| scope.spawn(move || smoke(kind))).len()
     });
@@ -70,7 +61,7 @@ fn the_smoke_workload_holds_with_a_kill_and_with_a_pause() {
 
 #[test]
 fn spectators_replays_cheats_and_failing_services_work_together() {
-    let (_turn, out) = (take_turn(), tempdir().unwrap());
+    let out = tempdir().unwrap();
     let etcd = expect_exit(0, Command::new(root().join("scripts/tool")).arg("etcd").output());
     let etcd_folder = Path::new(etcd.lines().last().unwrap()).parent().unwrap().display();
     let mut league = league("crates/ironfield/tests/league/everything.toml", out.path());
@@ -81,7 +72,7 @@ fn spectators_replays_cheats_and_failing_services_work_together() {
 
 #[test]
 fn a_missed_bound_is_exit_1_and_a_wrong_key_is_exit_2() {
-    let (_turn, out) = (take_turn(), tempdir().unwrap());
+    let out = tempdir().unwrap();
     // The fault comes too late to happen, which leaves its figure null.
     let text =
         expect_exit(1, league("workloads/smoke.toml --set duration_s=1", out.path()).output());
@@ -93,7 +84,7 @@ fn a_missed_bound_is_exit_1_and_a_wrong_key_is_exit_2() {
 
 #[test]
 fn shards_meet_through_the_api_and_go_on_when_one_dies() {
-    let (_turn, dir) = (take_turn(), tempdir().unwrap());
+    let dir = tempdir().unwrap();
     let path = |name: &str| dir.path().join(name);
     let cluster = Cluster::start(Launch::new(BINARY, path("cluster"))).unwrap();
     std::fs::write(path("hosts"), cluster.access().urls.join("\n")).unwrap();

@@ -156,14 +156,11 @@ impl Meter {
         counts.inputs_offered += 1;
         counts.inputs_delivered += u64::from(landed_at.is_some());
         counts.commands.record(wait);
+        // Only the tail of a second is ever read, and a thousand shards' tallies must stay small.
+        let coarse = wait.max(tenths_of_ms(self.period) * 9 / 10).next_multiple_of(SECOND_STEP);
         match self.log.episodes.last_mut().filter(|_| meant_at <= self.episode_until) {
-            Some(episode) => episode.commands.push((at_ms, wait.div_ceil(10))),
-            None => {
-                // Only the tail is ever read, and a thousand shards' seconds must stay small.
-                let coarse =
-                    wait.max(tenths_of_ms(self.period) * 9 / 10).next_multiple_of(SECOND_STEP);
-                counts.second(at_ms).commands.record(coarse);
-            }
+            Some(episode) => episode.commands.push((at_ms - at_ms % 1000, coarse / 10)),
+            None => counts.second(at_ms).commands.record(coarse),
         }
     }
 

@@ -56,6 +56,9 @@ impl Bot {
         let Some(it) = &mut self.mischief else { return };
         it.follow_script(now, stage);
         self.session.hold_reading(now, it.does(Vice::Deaf));
+        if it.is_silent() {
+            self.session.forget_states();
+        }
         if it.strikes(now, Vice::Flaky, 0, [1.0, 5.0]) {
             self.session.reconnect(now);
         }

@@ -9,6 +9,8 @@ use std::ops::Range;
 
 /// How long bystanders are watched after a fault, and those it hit after it is undone.
 const AFTERMATH_MS: f64 = 5000.0;
+/// A hitch begins at the last turn before its fault, which is up to a second earlier.
+const HITCH_LEAD_MS: f64 = 1000.0;
 /// P8, on top of one period.
 const FAILOVER_MS: f64 = 2000.0;
 /// How long after a fault or its end an election may still be its doing.
@@ -45,11 +47,11 @@ impl<'a> Case<'a> {
         let from = strike.from_ms - 2.0 * evening.clock.err_ms;
         let over = strike.until_ms.unwrap_or(f64::INFINITY) + AFTERMATH_MS;
         let neighbours = groups.neighbours(&strike.nodes);
-        // A hitch begins at the last turn before its fault, which is up to a second earlier.
         let nearby =
             evening.strikes.iter().filter(|it| it.nodes.iter().any(|id| neighbours.contains(id)));
-        let next =
-            nearby.map(|it| it.from_ms - 1e3).filter(|&at| at > strike.from_ms + FAILOVER_MS);
+        let next = nearby
+            .map(|it| it.from_ms - HITCH_LEAD_MS)
+            .filter(|&at| at > strike.from_ms + FAILOVER_MS);
         Case {
             strike,
             majority: strike.leaves_majority(evening, groups),
@@ -94,11 +96,13 @@ fn judge_one(
     counts: &Counts,
 ) -> FaultFigures {
     let Case { strike, span, aftermath, .. } = case;
-    let concurrent: Vec<_> =
-        cases.iter().filter(|it| overlaps(&it.aftermath, span.start, aftermath.end)).collect();
+    let concurrent: Vec<_> = cases
+        .iter()
+        .filter(|it| overlaps(&it.aftermath, span.start, aftermath.end + HITCH_LEAD_MS))
+        .collect();
     // Whole seconds, and no more than a tenth of one short at either end.
-    let first = ((strike.from_ms + 100.0) / 1e3) as usize;
-    let seconds = counts.seconds.iter().take(((aftermath.end + 900.0) / 1e3) as usize).skip(first);
+    let watched = (strike.from_ms + 100.0) as usize / 1000..(aftermath.end + 900.0) as usize / 1000;
+    let seconds = counts.seconds.iter().take(watched.end).skip(watched.start);
     // A player with no hitch waited no longer than the longest ordinary gap of those seconds.
     let ordinary_gap = seconds.clone().map(|second| second.gap_max_ms).max();
     let (mut gaps, mut commands, mut bystander_gap) =
@@ -125,7 +129,7 @@ fn judge_one(
         {
             bystander_gap = bystander_gap.max(ordinary_gap).max(hitches(client, aftermath).max());
             let disturbed = client.episodes.iter().flat_map(|episode| &episode.commands);
-            let disturbed = disturbed.filter(|(at, _)| aftermath.contains(&f64::from(*at)));
+            let disturbed = disturbed.filter(|(at, _)| watched.contains(&(*at as usize / 1000)));
             disturbed.for_each(|(_, wait_ms)| commands.record(wait_ms * 10));
         }
     }

@@ -56,11 +56,15 @@ impl<'a> Crowd<'a> {
         };
         let (poll, number) = (Poll::new()?, stage.progress.new_crowd());
         let trust = sdk::Trust::from_pem(stage.assignment.access.trust_pem.as_bytes())?;
+        let mut dialer = sdk::Dialer::new(poll.registry(), transport, trust)?;
+        dialer.set_loopback_source(
+            [127, 2, stage.assignment.index as u8, 1 + (number % 250) as u8].into(),
+        );
         Ok(Crowd {
             stage,
             number,
             entries: stage.door(number),
-            dialer: sdk::Dialer::new(poll.registry(), transport, trust)?,
+            dialer,
             poll,
             places: Slab::new(),
             timers: BinaryHeap::new(),
