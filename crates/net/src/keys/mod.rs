@@ -1,5 +1,6 @@
 //! A cluster's secrets: one directory, made by one command and copied to every server. There is no
 //! default for any of them. A running process rereads the directory every second.
+//! Connections that are already open keep their keys, so after a theft restart the servers as well.
 //!
 //! | File | Holds |
 //! |---|---|
