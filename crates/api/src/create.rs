@@ -79,6 +79,9 @@ impl Node {
         }
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
         let key = key.map(Digest::of);
+        if key.is_some() && request.cell.is_none() {
+            self.ensure_cells_known()?;
+        }
         let cells = request.cell.map_or_else(|| self.cells_in_order_for(key), |cell| vec![cell]);
         let mut id = self.allocate(&cells).await?;
         if let Some(key) = key {

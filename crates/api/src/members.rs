@@ -8,9 +8,9 @@ use crate::{Error, Node, Result};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
-use ironfield_registry::Entry;
+use ironfield_registry::{Contacts, Entry};
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -65,6 +65,14 @@ impl Liveness {
 impl Node {
     pub(crate) fn own_members(&self) -> Vec<NodeInfo> {
         self.registry.read(|directory| directory.members())
+    }
+
+    /// Without the list of cells, a key's home would be a guess and "no such cell" perhaps a lie.
+    pub(crate) fn ensure_cells_known(&self) -> Result<()> {
+        let is_known = self.registry.read(|directory| directory.knows_cells());
+        is_known
+            .then_some(())
+            .ok_or_else(|| Error::unavailable("this node has yet to hear from etcd"))
     }
 
     pub(crate) fn own_hosts(&self) -> Vec<NodeInfo> {
@@ -144,13 +152,15 @@ impl Node {
 
     fn greeting(&self) -> Greet {
         let (from, digest) = self.registry.read(|all| (all.me().clone(), all.digest()));
-        Greet { from, digest, serving: self.is_serving() }
+        let wants_cells = !self.registry.read(|all| all.knows_cells());
+        Greet { from, digest, serving: self.is_serving(), wants_cells }
     }
 
     async fn greet(&self, peer: NodeInfo, greeting: Greet) -> NodeId {
         let serving = match self.ask(&peer, &greeting).await {
             Ok(answer) if answer.id == peer.id => {
                 self.registry.update(|directory| directory.merge_all(answer.entries));
+                self.registry.update(|directory| directory.borrow_contacts(answer.cells));
                 answer.serving
             }
             Ok(answer) => {
@@ -181,6 +191,7 @@ pub struct Greet {
     from: Entry,
     digest: [u8; 32],
     serving: bool,
+    wants_cells: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,6 +200,7 @@ pub struct Greeted {
     serving: bool,
     /// Empty if the two directories agree.
     entries: Vec<Entry>,
+    cells: BTreeMap<CellId, Contacts>,
 }
 
 impl Question for Greet {
@@ -207,7 +219,8 @@ impl Question for Greet {
             true => Vec::new(),
             false => directory.entries().cloned().collect(),
         });
-        Ok(Greeted { id, serving: node.is_serving(), entries })
+        let cells = self.wants_cells.then(|| node.registry.read(|all| all.all_contacts()));
+        Ok(Greeted { id, serving: node.is_serving(), entries, cells: cells.unwrap_or_default() })
     }
 }
 

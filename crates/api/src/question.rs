@@ -125,6 +125,9 @@ impl Node {
         if cell == self.info.cell && self.host.is_some() {
             return question.clone().answer(self).await;
         }
+        if cell != self.info.cell {
+            self.ensure_cells_known()?;
+        }
         let deadline = Instant::now() + PATIENCE;
         let mut last = Error::not_found(format_args!("cell {cell} is not known here"));
         for url in self.ways_into(cell) {

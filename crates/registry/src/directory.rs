@@ -27,12 +27,14 @@ pub struct Directory {
     me: Entry,
     others: BTreeMap<NodeId, Entry>,
     cells: BTreeMap<CellId, Contacts>,
+    #[serde(skip)]
+    pub(crate) awaits_etcd: bool,
 }
 
 impl Directory {
     pub fn new(me: NodeInfo) -> Directory {
         let me = Entry { info: me, version: 1, removed: false };
-        Directory { me, others: BTreeMap::new(), cells: BTreeMap::new() }
+        Directory { me, others: BTreeMap::new(), cells: BTreeMap::new(), awaits_etcd: false }
     }
 
     pub fn me(&self) -> &Entry {
@@ -59,6 +61,24 @@ impl Directory {
             cells.insert(at, self.me.info.cell);
         }
         cells
+    }
+
+    /// False while there may be other cells and nothing has told this node of any.
+    pub fn knows_cells(&self) -> bool {
+        !self.awaits_etcd || !self.cells.is_empty()
+    }
+
+    pub fn all_contacts(&self) -> BTreeMap<CellId, Contacts> {
+        self.cells.clone()
+    }
+
+    /// Takes a peer's word for the other cells, until etcd gives its own.
+    pub fn borrow_contacts(&mut self, cells: BTreeMap<CellId, Contacts>) -> bool {
+        let is_news = !self.knows_cells() && !cells.is_empty();
+        if is_news {
+            self.cells = cells;
+        }
+        is_news
     }
 
     pub fn contacts(&self, cell: CellId) -> Option<&Contacts> {

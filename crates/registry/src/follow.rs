@@ -55,6 +55,7 @@ async fn follow(registry: &Registry, etcd: &Etcd, pause: &mut Duration) -> Resul
     let (cells, mut cell_watch) = etcd.watch(CELLS).await?;
     published.take_nodes(registry, nodes);
     published.take_cells(registry, cells);
+    registry.update(|directory| std::mem::take(&mut directory.awaits_etcd));
     let mut publish_at = None;
     loop {
         let directory = local.borrow_and_update().clone();

@@ -42,6 +42,7 @@ impl Registry {
 
     /// Publishes this node in etcd, and follows its cell there, for as long as the runtime lives.
     pub fn follow(&self, etcd: Etcd) {
+        self.directory.send_modify(|directory| directory.awaits_etcd = true);
         tokio::spawn(follow::run(self.clone(), etcd));
     }
 

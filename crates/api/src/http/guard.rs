@@ -10,7 +10,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use ironfield_protocol::api::ProblemCode;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
 /// Each may hold a call at a core, which takes 2,048 from this node and its peers together.
@@ -24,8 +24,11 @@ pub const LOG_KIB_MAX: usize = 256 << 10;
 
 const DOWNLOADS_MAX: usize = 16;
 
+const PROBE_GAP: Duration = Duration::from_millis(5);
+
 pub struct Budgets {
     requests: Semaphore,
+    probes: Semaphore,
     pub(super) uploads: Semaphore,
     pub(super) log_kib: Semaphore,
     pub(super) downloads: Semaphore,
@@ -35,10 +38,18 @@ impl Default for Budgets {
     fn default() -> Budgets {
         Budgets {
             requests: Semaphore::new(REQUESTS_MAX),
+            probes: Semaphore::new(1),
             uploads: Semaphore::new(UPLOADS_MAX),
             log_kib: Semaphore::new(LOG_KIB_MAX),
             downloads: Semaphore::new(DOWNLOADS_MAX),
         }
+    }
+}
+
+impl Budgets {
+    pub(super) async fn pace_probe(&self) {
+        let _turn = self.probes.acquire().await;
+        tokio::time::sleep(PROBE_GAP).await;
     }
 }
 

@@ -79,7 +79,9 @@ fn internal() -> Router<Arc<Node>> {
     routes.into_iter().fold(Router::new(), Router::merge)
 }
 
+/// It needs no key and costs the replica thread a little, so only so many get their turn a second.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
+    node.budgets.pace_probe().await;
     match cluster::Report.answer(&node).await.map(|(status, _)| status.state) {
         Ok(NodeState::Ready) => (StatusCode::OK, "ready\n"),
         Ok(NodeState::Draining) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),

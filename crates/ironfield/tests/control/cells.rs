@@ -57,6 +57,15 @@ fn cells_find_each_other_through_etcd_and_go_on_without_it() {
     for (n, &id) in ids.iter().enumerate() {
         assert_eq!(there.create_running(&format!("m{n}")), id);
     }
+    // A host that has lost its disk too is told of both cells by its peers.
+    lab.kill(12);
+    std::fs::remove_dir_all(lab.path("data-12")).unwrap();
+    lab.start(12);
+    let wiped = lab.api(12);
+    for (n, &id) in ids.iter().enumerate() {
+        assert_eq!(wiped.create_running(&format!("m{n}")), id);
+    }
+    lab.await_members(12, 3);
     until("all are listed", || {
         there.try_get::<MatchPage>("/v1/matches").filter(|page| page.matches.len() == 24)
     });

@@ -89,7 +89,7 @@ fn prometheus_accepts_the_metrics_and_the_alerts_and_dashboard_use_only_real_one
     let etcd = format!("--etcd http://{}", lab.ports.claim().unwrap());
     let lab = lab.with_cell(&etcd);
     let api = lab.api(1);
-    api.status_once(api.create_running("k"), |status| status.room.turns > 10);
+    api.create("k", json!({ "cell": 0 }));
     let deployed = |name| fs::read_to_string(root().join("deploy").join(name)).unwrap();
     let used = deployed("alerts.yml") + &deployed("grafana.json");
     let words = used.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
