@@ -18,6 +18,8 @@ const BACKLOG_BYTES: usize = 4 * WINDOW_BYTES;
 
 /// A report has no acknowledgement. It is taken as saved once turns have flowed this long after it.
 const REPORT_DOUBT: Duration = Duration::from_secs(3);
+/// A turn this late may have been held up since before the report, so the flow begins anew.
+const STALL: Duration = Duration::from_millis(500);
 /// `REPORT_DOUBT` at 60 reports a second, and some over.
 const REPORTS_MAX: usize = 256;
 
@@ -55,6 +57,8 @@ pub(crate) struct Outbox {
     reports: VecDeque<(Report, Time)>,
     reports_sent: usize,
     reports_due: Time,
+    last_turn_at: Time,
+    flowing_since: Time,
     pub wishes: Wishes,
     wishes_sent: Wishes,
 }
@@ -71,6 +75,8 @@ impl Outbox {
             reports: VecDeque::new(),
             reports_sent: 0,
             reports_due: Time::NEVER,
+            last_turn_at: Time::ZERO,
+            flowing_since: Time::ZERO,
             wishes: Wishes::default(),
             wishes_sent: Wishes::default(),
         }
@@ -120,8 +126,13 @@ impl Outbox {
     }
 
     /// A turn that is no catch-up has arrived, so this connection leads to the room.
-    pub fn turn_arrived(&mut self, now: Time) {
-        while self.reports_sent > 0 && self.reports[0].1 + REPORT_DOUBT <= now {
+    pub fn turn_arrived(&mut self, now: Time, period: Duration) {
+        if now - std::mem::replace(&mut self.last_turn_at, now) > period + STALL {
+            self.flowing_since = now;
+        }
+        while self.reports_sent > 0
+            && self.reports[0].1.max(self.flowing_since) + REPORT_DOUBT <= now
+        {
             self.reports.pop_front();
             self.reports_sent -= 1;
         }

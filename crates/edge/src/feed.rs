@@ -28,6 +28,9 @@ const WATCHED_RING_BYTES: usize = 512 * 1024;
 /// A new feed may be sent a backlog at once. Its clients get this long to read it.
 const BACKLOG_KEPT_FOR: Duration = Duration::from_secs(1);
 
+/// A turn this late may have been held up on its way, so it says nothing of what is saved now.
+const STALL: Duration = Duration::from_millis(500);
+
 /// Where a feed's turns come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -61,6 +64,7 @@ pub struct Feed {
     pub ring: Ring,
     saved_inputs: [Option<InputSeq>; SEATS],
     last_turn_at: Time,
+    flowing_since: Time,
     pause_changes: u32,
 
     pub players: [Option<ConnId>; SEATS],
@@ -84,6 +88,7 @@ impl Feed {
             ring: Ring::default(),
             saved_inputs: [None; SEATS],
             last_turn_at: Time::ZERO,
+            flowing_since: Time::ZERO,
             pause_changes: 0,
             players: [None; SEATS],
             views: FxHashMap::default(),
@@ -127,8 +132,8 @@ impl Feed {
     }
 
     pub fn seen(&self, seat: Seat) -> Seen {
-        let Feed { last_turn_at, pause_changes, .. } = *self;
-        Seen { input: self.saved_inputs[seat.index()], last_turn_at, pause_changes }
+        let Feed { last_turn_at, flowing_since, pause_changes, .. } = *self;
+        Seen { input: self.saved_inputs[seat.index()], last_turn_at, flowing_since, pause_changes }
     }
 
     /// `turn` must be the ring's next.
@@ -147,7 +152,10 @@ impl Feed {
         }
         self.ring.push(turn.bytes());
         self.head = self.head.max(self.ring.next());
-        self.last_turn_at = now;
+        let period = self.spec.as_ref().map_or(Duration::ZERO, MatchSpec::period);
+        if now - std::mem::replace(&mut self.last_turn_at, now) > period + STALL {
+            self.flowing_since = now;
+        }
         if now - self.supply_since < BACKLOG_KEPT_FOR {
             self.ring.trim(WATCHED_RING_TURNS_MAX, WATCHED_RING_BYTES);
         } else if self.views.is_empty() {

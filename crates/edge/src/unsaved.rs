@@ -20,6 +20,8 @@ pub struct Seen {
     /// The seat's newest saved input.
     pub input: Option<InputSeq>,
     pub last_turn_at: Time,
+    /// Since when they have come without a stall.
+    pub flowing_since: Time,
     /// How many times the match has paused or resumed, either of which settles every wish.
     pub pause_changes: u32,
 }
@@ -104,7 +106,8 @@ impl Unsaved {
         if let Some(seq) = seen.input {
             self.saved(seq);
         }
-        let is_saved = |sent: Time| seen.last_turn_at - sent > REPORT_SAVED_WITHIN;
+        let is_saved =
+            |sent: Time| seen.last_turn_at - sent.max(seen.flowing_since) > REPORT_SAVED_WITHIN;
         while self.reports.front().is_some_and(|&(sent, ..)| is_saved(sent)) {
             self.reports.pop_front();
         }

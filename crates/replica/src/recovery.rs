@@ -121,7 +121,7 @@ impl Recovery {
             return Progress::Unwanted;
         }
         self.borrow(cx);
-        if matches!(self.step, Step::Fetching) && !cx.segments.is_fetching(self.group) {
+        if matches!(self.step, Step::Fetching) && !cx.segments.is_fetching(self.group, &cx.cell) {
             return self.log.take().map_or(Progress::Unwanted, Progress::Recovered);
         }
         Progress::Waiting

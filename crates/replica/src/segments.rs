@@ -5,6 +5,7 @@ use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
 use crate::{Job, SegmentId, SegmentNumber};
 use ironfield_protocol::{GroupId, NodeId, Time};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -14,14 +15,26 @@ const FETCHES_MAX: usize = 8;
 const EXPORTS_MAX: usize = 128;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_AFTER: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 struct Missing {
     holders: Vec<NodeId>,
     /// Those of `holders` that have not yet been asked in this round.
     untried: Vec<NodeId>,
-    /// Set once a whole round has failed. A group need not wait for what nobody has.
+    /// Those that have not said that they lack it. One of them may have the only copy, or the only
+    /// entries to cut it from, and would throw those away if the group went on without it.
+    may_have: Vec<NodeId>,
     retry_at: Option<Time>,
+}
+
+/// Why a host cannot send a segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Lack {
+    /// Its rooms have all gone to the archive.
+    Obsolete,
+    /// It may yet find it, or cut it from its log.
+    NotYet,
+    Missing,
 }
 
 enum Fetch {
@@ -73,15 +86,18 @@ impl Segments {
     pub fn require(&mut self, group: GroupId, numbers: &[SegmentNumber], holders: &[NodeId]) {
         for id in numbers.iter().map(|&number| SegmentId { group, number }) {
             if !self.present.contains(&id) {
-                let new = Missing { holders: vec![], untried: holders.to_vec(), retry_at: None };
+                let (untried, may_have) = (holders.to_vec(), holders.to_vec());
+                let new = Missing { holders: vec![], untried, may_have, retry_at: None };
                 self.missing.entry(id).or_insert(new).holders = holders.to_vec();
             }
         }
     }
 
     /// Whether the group still lacks a segment that some peer may have.
-    pub fn is_fetching(&self, group: GroupId) -> bool {
-        self.missing.range(all_of(group)).any(|(_, missing)| missing.retry_at.is_none())
+    pub fn is_fetching(&self, group: GroupId, cell: &Cell) -> bool {
+        let mut hosts =
+            self.missing.range(all_of(group)).flat_map(|(_, missing)| &missing.may_have);
+        hosts.any(|&host| host != cell.me && !cell.is_lost(host))
     }
 
     /// Deletes those segments of a group that `unneeded` picks.
@@ -126,18 +142,49 @@ impl Segments {
         }
     }
 
-    pub fn on_wanted(&mut self, id: SegmentId, to: NodeId, out: &mut Outbox) {
+    /// `lack` says why the segment is not here, if this host is not looking for it too.
+    pub fn on_wanted(
+        &mut self,
+        id: SegmentId,
+        to: NodeId,
+        lack: impl FnOnce() -> Lack,
+        out: &mut Outbox,
+    ) {
         if !self.present.contains(&id) {
-            out.peer(to, &PeerMessage::Segment(id, &[]));
+            let lack = if self.missing.contains_key(&id) { Lack::Missing } else { lack() };
+            out.peer(to, &PeerMessage::NoSegment(id, lack));
         } else if self.exports < EXPORTS_MAX {
             self.exports += 1;
             out.job(Job::ExportSegment { id, to });
         }
     }
 
-    pub fn on_exported(&mut self, id: SegmentId, to: NodeId, file: &[u8], out: &mut Outbox) {
+    pub fn on_exported(
+        &mut self,
+        id: SegmentId,
+        to: NodeId,
+        file: Option<&[u8]>,
+        out: &mut Outbox,
+    ) {
         self.exports = self.exports.saturating_sub(1);
-        out.peer(to, &PeerMessage::Segment(id, file));
+        out.peer(
+            to,
+            &file.map_or(PeerMessage::NoSegment(id, Lack::Missing), |file| {
+                PeerMessage::Segment(id, file)
+            }),
+        );
+    }
+
+    pub fn on_lacking(&mut self, id: SegmentId, from: NodeId, lack: Lack) {
+        let Some(missing) = self.missing.get_mut(&id) else { return };
+        match lack {
+            Lack::Obsolete => missing.may_have.clear(),
+            Lack::Missing => missing.may_have.retain(|&host| host != from),
+            Lack::NotYet => {}
+        }
+        if matches!(self.fetches.get(&id), Some(Fetch::Asked { .. })) {
+            self.fetches.remove(&id);
+        }
     }
 
     pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
@@ -146,12 +193,8 @@ impl Segments {
         {
             return;
         }
-        if file.is_empty() {
-            self.fetches.remove(&id);
-        } else {
-            self.fetches.insert(id, Fetch::Installing);
-            out.job(Job::InstallSegment { id, file: file.to_vec() });
-        }
+        self.fetches.insert(id, Fetch::Installing);
+        out.job(Job::InstallSegment { id, file: file.to_vec() });
     }
 
     pub fn on_installed(&mut self, id: SegmentId, ok: bool) {

@@ -107,6 +107,11 @@ impl State {
         all.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// Whether that segment was cut, and no room needs it any more.
+    pub fn is_done_with(&self, number: SegmentNumber) -> bool {
+        number < self.next_segment && self.segments().binary_search(&number).is_err()
+    }
+
     /// Drops from memory the turns of segments below `number`.
     pub fn cool(&mut self, number: SegmentNumber) {
         self.rooms.iter_mut().flatten().for_each(|hosted| hosted.history.cool(number));

@@ -4,6 +4,7 @@ use crate::SegmentId;
 use crate::cell::Status;
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
+use crate::segments::Lack;
 use ironfield_protocol::{GroupId, NodeId, frame};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -15,8 +16,8 @@ pub enum PeerMessage<'a> {
     /// The sender leads these groups, in these terms.
     Leads(Vec<(GroupId, u64)>),
     WantSegment(SegmentId),
-    /// Empty if the sender has no good copy.
     Segment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
+    NoSegment(SegmentId, Lack),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -115,6 +115,34 @@ fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote
 }
 
 #[test]
+fn a_group_does_not_go_on_without_the_only_replica_that_can_cut_a_segment_again() {
+    sweep(3, 30, |cell, step| {
+        cell.config.seal_every = ms(700);
+        let at = 6000 + 25 * step;
+        let mut faults = vec![fault(at + 100, Fault::BitRot, LEADER, 0); 4];
+
+        faults.push(fault(2000, Fault::IsolateFromServers, OTHER_FOLLOWER, 12_000));
+        faults.push(fault(at, Fault::PowerLoss, FOLLOWER, 14_000));
+
+        (cell.faults, cell.heal_at) = (faults, ms(22_000));
+    });
+}
+
+#[test]
+fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it() {
+    sweep(3, 20, |cell, step| {
+        cell.matches[0].spec.hash_every_turns = 1;
+        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.edges = vec![0, 1];
+        let at = 5000 + 5 * step;
+        cell.faults = vec![
+            fault(at, Fault::Isolate, Target::Machine(0), 5000),
+            fault(at, Fault::Isolate, Target::Machine(1), 5000),
+        ];
+    });
+}
+
+#[test]
 fn a_wiped_host_that_hears_nobody_denies_no_match() {
     sweep(3, 3, |cell, _| {
         cell.config.replace_after = ms(2000);

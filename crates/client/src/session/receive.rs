@@ -206,7 +206,7 @@ impl Session {
             let even = self.jitter.release(now, spec.period());
             release = if self.config.jitter_buffer { even } else { now };
             self.route.progressed(self.jitter.mean);
-            self.outbox.turn_arrived(now);
+            self.outbox.turn_arrived(now, spec.period());
         }
         self.playback.push(turn, has_events, release);
         if last {

@@ -18,7 +18,7 @@ impl Host {
                 }
             }
             Done::SegmentExported { id, to, file } => {
-                cx.segments.on_exported(id, to, file.as_deref().unwrap_or_default(), &mut cx.out);
+                cx.segments.on_exported(id, to, file.as_deref(), &mut cx.out);
                 if file.is_none() {
                     self.on_segment_damaged(id);
                 }

@@ -2,8 +2,10 @@
 
 use super::Host;
 use super::replicas::Replica;
+use crate::SegmentNumber;
 use crate::log::Log;
 use crate::recovery::Recovery;
+use crate::segments::Lack;
 use crate::wire::{GroupMessage, Holding, PeerMessage};
 use ironfield_protocol::{GroupId, NodeId, frame};
 
@@ -16,7 +18,11 @@ impl Host {
             Ok(PeerMessage::Leads(groups)) => {
                 groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
             }
-            Ok(PeerMessage::WantSegment(id)) => cx.segments.on_wanted(id, from, &mut cx.out),
+            Ok(PeerMessage::WantSegment(id)) => {
+                let lack = || lack(self.replicas.get(id.group), id.number);
+                cx.segments.on_wanted(id, from, lack, &mut cx.out);
+            }
+            Ok(PeerMessage::NoSegment(id, lack)) => cx.segments.on_lacking(id, from, lack),
             Ok(PeerMessage::Segment(id, file)) => cx.segments.on_received(id, file, &mut cx.out),
             Err(_) => cx.stats.frames_malformed += 1,
         }
@@ -97,6 +103,14 @@ impl Host {
         cx.borrowing.remove(&id);
         cx.wal.forget(id);
         cx.segments.delete(id, &mut cx.out, |_| true);
+    }
+}
+
+fn lack(replica: Option<&Replica>, number: SegmentNumber) -> Lack {
+    match replica {
+        Some(Replica::Active(group)) if group.state.is_done_with(number) => Lack::Obsolete,
+        Some(replica) if replica.log().is_some() => Lack::NotYet,
+        _ => Lack::Missing,
     }
 }
 
