@@ -4,7 +4,7 @@ use crate::BatchNumber;
 use crate::command::Command;
 use crate::context::Context;
 use crate::election::{ElectionTimer, HEARTBEAT_EVERY, QUORUM_TIMEOUT};
-use crate::log::{Ballot, Entry, Log};
+use crate::log::{Ballot, Entry, Log, NUMBER_MAX};
 use crate::members::{Change, Members};
 use crate::pace::Arrivals;
 use crate::wire::{self, GroupMessage, Kind, RaftMessage};
@@ -154,8 +154,7 @@ impl Consensus {
     fn admits(&self, from: NodeId, message: &mut RaftMessage, cx: &Context) -> bool {
         let log = &self.node.raft.raft_log;
         // The crate takes term 0 for a local message, and trusts the numbers that it is given.
-        if message.term == 0 || message.term.max(message.at.index) > u64::MAX / 2 || from == cx.me()
-        {
+        if message.term == 0 || message.term.max(message.at.index) > NUMBER_MAX || from == cx.me() {
             return false;
         }
         match message.kind {

@@ -9,6 +9,9 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
+/// No real term or index comes near this. Raft adds to them unchecked, so higher ones are refused.
+pub const NUMBER_MAX: u64 = u64::MAX / 2;
+
 /// Where a log ends. The derived order is Raft's "more up to date".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
@@ -75,7 +78,8 @@ impl Log {
         let ids: std::collections::BTreeSet<_> = checkpoint.members.all().collect();
         let distinct = ids.len() == checkpoint.members.all().count();
         let sound = distinct && !voters.is_empty() && ids.iter().all(|id| id.0 != 0);
-        let sound = sound && (1..u64::MAX / 2).contains(&checkpoint.at.index);
+        let sound =
+            sound && (1..NUMBER_MAX).contains(&checkpoint.at.index) && ballot.term <= NUMBER_MAX;
         let mut log = Log { ballot, base: checkpoint.at, checkpoint, entries: VecDeque::new() };
         (sound && log.append(ballot, entries)).then_some(log)
     }

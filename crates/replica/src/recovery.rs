@@ -9,7 +9,7 @@
 //! The same steps serve a restart, a wiped disk, a power cut of all, a new group and a replacement.
 
 use crate::context::Context;
-use crate::log::{Image, Log, Position};
+use crate::log::{Image, Log, NUMBER_MAX, Position};
 use crate::members::Members;
 use crate::wire::{GroupMessage, Holding};
 use ironfield_protocol::{GroupId, NodeId, Time};
@@ -190,7 +190,8 @@ impl Recovery {
             return true;
         }
 
-        let terms = answers.values().flatten().map(|held| held.term);
+        let terms =
+            answers.values().flatten().map(|held| held.term).filter(|&term| term <= NUMBER_MAX);
         self.term = terms.fold(self.term, u64::max);
         match best {
             Some((Some(lender), at_least, members)) if members.contains(cx.me()) => {

@@ -3,7 +3,7 @@
 //! All groups share one log and one fsync. A group's `Base` makes everything before it obsolete, so
 //! the log, and the time to restart, stay bounded.
 
-use crate::log::{Ballot, Entry, Image, Log};
+use crate::log::{Ballot, Entry, Image, Log, NUMBER_MAX};
 use crate::outbox::Outbox;
 use crate::{BatchNumber, Effect, SegmentId};
 use ironfield_protocol::{GroupId, Time, frame};
@@ -154,7 +154,10 @@ impl Restored {
                 }
             }
             Record::Append(group, ballot, entries) => {
-                let log = self.logs.get_mut(&group).filter(|_| self.unbroken.contains(&group));
+                let log = self
+                    .logs
+                    .get_mut(&group)
+                    .filter(|_| self.unbroken.contains(&group) && ballot.term <= NUMBER_MAX);
                 if !log.is_some_and(|log| log.append(ballot, entries.into_owned())) {
                     self.unbroken.remove(&group);
                 }

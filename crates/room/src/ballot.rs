@@ -118,7 +118,8 @@ impl Ballots {
         self.newest = turn;
         let (claims, hashes, fickle) = Default::default();
         self.all.push(Ballot { turn, link, closed: false, claims, hashes, fickle });
-        let mut old = self.all.partition_point(|ballot| turn - ballot.turn > young_turns(spec));
+        let mut old =
+            self.all.partition_point(|ballot| turn.saturating_sub(ballot.turn) > young_turns(spec));
         while old > OLD_BALLOTS || self.all.len() > BALLOTS_MAX as usize {
             // While cheats spoil every new vote, the last good snapshot is still worth having.
             let last_win = self.all[..old].iter().rposition(|ballot| ballot.winner().is_some());

@@ -31,10 +31,17 @@ pub enum PreloadError {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
+    #[serde(deserialize_with = "checked_spec")]
     spec: MatchSpec,
     pub(crate) life: Life,
     pub(crate) ledger: Ledger,
     divergences: Vec<Divergence>,
+}
+
+/// Everything else divides and indexes by these settings, so a checkpoint with wrong ones is damaged.
+fn checked_spec<'de, D: serde::Deserializer<'de>>(from: D) -> Result<MatchSpec, D::Error> {
+    let spec = MatchSpec::deserialize(from)?;
+    spec.check().map(|()| spec).map_err(serde::de::Error::custom)
 }
 
 impl Room {

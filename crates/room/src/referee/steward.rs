@@ -243,7 +243,8 @@ impl Steward {
                 true => (reported, LAG_LEAVE_S),
                 false => (reported.max(self.lag_from), LAG_ENTER_S),
             };
-            life.turns - newest > spec.hash_every_turns + slack_s * TurnNumber::from(spec.turn_hz)
+            life.turns.saturating_sub(newest)
+                > spec.hash_every_turns + slack_s * TurnNumber::from(spec.turn_hz)
         };
         life.playing.iter().filter(is_behind).collect::<SeatSet>()
             | (life.playing - self.roll.connected)
