@@ -261,6 +261,7 @@ impl Edge {
     }
 
     fn feed_for(&mut self, now: Time, ticket: Ticket, start: Start) -> FeedKey {
+        self.drop_refused_feed(ticket.room);
         self.feeds.of_room(ticket.room).unwrap_or_else(|| {
             let first_wanted = match start {
                 Start::Turn(turn) => Some(turn.saturating_sub(RESUME_MARGIN_TURNS)),
@@ -270,6 +271,20 @@ impl Edge {
             self.open_feed(now, key);
             key
         })
+    }
+
+    /// A newcomer gets an answer of its own. If it joined a refused feed, a crowd that kept trying
+    /// would never let that feed be swept away, and nobody could come in here again.
+    fn drop_refused_feed(&mut self, room: MatchId) {
+        let Some(key) = self.feeds.of_room(room) else { return };
+        let feed = &self.feeds[key];
+        let Supply::Refused(why) = feed.supply else { return };
+        let guests: Vec<_> =
+            feed.players.iter().flatten().chain(feed.views.values()).copied().collect();
+        for guest in guests {
+            self.dismiss(guest, why, "the match's leader refused this edge");
+        }
+        self.feeds.remove(key);
     }
 
     /// Says `Bye`, after whatever the client has been sent already.

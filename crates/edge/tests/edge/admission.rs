@@ -103,3 +103,19 @@ fn another_cell_is_wanted_only_while_its_matches_are() {
     rig.wait_ms(40_000);
     assert_eq!(rig.edge.cells().count(), 1);
 }
+
+#[test]
+fn a_crowd_that_keeps_trying_does_not_keep_a_leaders_refusal_alive() {
+    let mut rig = Rig::new();
+    rig.spectator(Start::Turn(0));
+    rig.wait_ms(100);
+    let feed = rig.hosts[0].feed.unwrap();
+    let why = ironfield_protocol::trunk::Closure::Overloaded;
+    rig.host_says(0, &ToEdge::Closed { feed, why });
+    for _ in 0..100 {
+        rig.spectator(Start::Turn(0));
+        rig.wait_ms(5);
+    }
+    let player = rig.player(0, 0);
+    assert_eq!(byes(&mut rig, [player]), [None]);
+}
