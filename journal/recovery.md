@@ -52,3 +52,17 @@ candidate, and both are among those who answer after its old life has ended.
   two voters, and the simulator lost one of them there: the group then stayed down even after the host
   that had been given up came back. Four voters now last for one commit.
 - The leader must forget a recovering follower's progress, or it never sends the entries again.
+
+## Found by reading, not by the simulator
+
+Each was shown by a story in `crates/replica/tests/stories` that failed first.
+
+- **A host that came back after `accept-loss`** copied the others' log but kept its own segments. The
+  group had meanwhile cut other turns under the same numbers, so this host would have served those.
+  Segment files could have carried a digest, but then every recovery would read them all. Instead a
+  group that goes on without a host that it needed enters a new *era*: its term jumps to the next
+  multiple of 2^20, and its segments' numbers to the next multiple of 2^24.
+- **A group founded within 450 ms of a member's death** could elect nobody, and kept its second
+  member "recovering", and so not ready, until the dead host returned. Its founder now drops it after 10 s.
+- **A disk below its reserve stopped trimming its log**, because idle groups' checkpoints were not
+  renewed while the disk counted as failing. The log would have eaten the reserve.

@@ -43,6 +43,8 @@ pub struct Context {
     pub stats: Stats,
     /// The turns a second of all rooms led from here.
     pub turns_per_s: u32,
+    /// The sum of the leaders' `uploading`.
+    pub uploading: u32,
     /// The logs being borrowed right now.
     pub borrowing: BTreeSet<ironfield_protocol::GroupId>,
     pub next_handover: Time,
@@ -69,6 +71,7 @@ impl Context {
             spacer: Spacer::default(),
             stats: Stats::default(),
             turns_per_s: 0,
+            uploading: 0,
             borrowing: BTreeSet::new(),
             next_handover: now,
             unsure_until: now,

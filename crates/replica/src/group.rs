@@ -31,7 +31,7 @@ pub struct Group {
 impl Group {
     /// A new group. The other members find out when they are asked for their vote, and recover it.
     pub fn found(id: GroupId, members: Members, directory: bool, cx: &mut Context) -> Group {
-        let (at, state) = (Position { term: 1, index: 1 }, wire::encode(&State::default()).into());
+        let (at, state) = (Position::FOUNDING, wire::encode(&State::default()).into());
         let checkpoint = Checkpoint { at, members, directory, segments: Vec::new(), state };
         let ballot = Ballot { term: at.term, vote: 0, commit: at.index };
         let log = Log::from_image(Image { ballot, checkpoint, entries: Vec::new() });
@@ -145,6 +145,7 @@ impl Group {
     }
 
     fn run(&mut self, command: Command, cx: &mut Context) -> Outcome {
+        self.state.skip_to_segment(self.applied.first_segment_of_era());
         self.state.apply(command, |slot, turn: SavedTurn| {
             if let Some(leader) = &self.leader {
                 leader.publish(slot, &turn, cx);

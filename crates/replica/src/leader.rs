@@ -49,6 +49,8 @@ pub struct Leader {
     /// The rooms that have not ended, and their turns a second, as of the last upkeep.
     live_rooms: usize,
     turns_per_s: u32,
+    /// The bytes of the snapshots being uploaded at the last upkeep, and of those asked for since.
+    pub uploading: u32,
 }
 
 /// One room, as its leader sees it.
@@ -86,6 +88,7 @@ impl Leader {
             serial: 0,
             live_rooms: 0,
             turns_per_s: 0,
+            uploading: 0,
         };
         for (slot, hosted) in state.rooms() {
             // Whoever closed the log's last turn did so before this replica received it. So after a

@@ -19,6 +19,21 @@ pub struct Position {
     pub index: u64,
 }
 
+/// The terms between two *eras*. A group enters a new one when an operator accepts a loss, after
+/// which it may write other turns than those on the lost disk. Should that disk come back, its log
+/// must count as older than any since, and none of its segments may pass for a new one.
+pub const TERMS_PER_ERA: u64 = 1 << 20;
+
+impl Position {
+    /// Where every group's log begins.
+    pub const FOUNDING: Position = Position { term: 1, index: 1 };
+
+    /// The least number of a segment sealed here. An era has room for 15 years of them.
+    pub fn first_segment_of_era(self) -> SegmentNumber {
+        u8::try_from(self.term / TERMS_PER_ERA).map_or(0, |era| SegmentNumber::from(era) << 24)
+    }
+}
+
 /// What Raft calls hard state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {

@@ -9,7 +9,7 @@
 //! The same steps serve a restart, a wiped disk, a power cut of all, a new group and a replacement.
 
 use crate::context::Context;
-use crate::log::{Image, Log, NUMBER_MAX, Position};
+use crate::log::{Image, Log, NUMBER_MAX, Position, TERMS_PER_ERA};
 use crate::members::Members;
 use crate::wire::{GroupMessage, Holding};
 use ironfield_protocol::{GroupId, NodeId, Time};
@@ -58,6 +58,8 @@ pub struct Recovery {
     term: u64,
     /// Set if this replica has been running all along, and only fell behind.
     trusted: bool,
+    /// Set if it goes on without a host that it needed, on an operator's word.
+    after_loss: bool,
     step: Step,
     patience: Duration,
     next_warning: Time,
@@ -71,6 +73,7 @@ impl Recovery {
             term: log.as_ref().map_or(0, |log| log.ballot.term),
             log,
             trusted: false,
+            after_loss: false,
             step: Step::Asking { answers: BTreeMap::new(), next_ask: cx.now },
             patience: BORROW_TIMEOUT_MIN,
             next_warning: cx.now + WARN_EVERY / 2,
@@ -146,6 +149,13 @@ impl Recovery {
 
     /// The hosts without whose answer it is not safe to go on.
     pub fn waiting_for(&self, cx: &Context) -> BTreeSet<NodeId> {
+        let mut needed = self.unanswered(cx);
+        needed.retain(|&host| !cx.cell.is_lost(host));
+        needed
+    }
+
+    /// The same, lost hosts included.
+    fn unanswered(&self, cx: &Context) -> BTreeSet<NodeId> {
         let Step::Asking { answers, .. } = &self.step else { return BTreeSet::new() };
         let members = self.best().map(|(.., members)| members).unwrap_or_default();
         let held = |voter: &NodeId| answers.get(voter).and_then(Option::as_ref);
@@ -158,18 +168,18 @@ impl Recovery {
             needed.extend(&members.voters);
         }
         // If no other replica holds anything, the group may have moved on to hosts that are down.
-        if !members.voters.iter().any(|voter| held(voter).is_some()) {
+        // With nothing here either there is nothing to wait with, and those hosts will call.
+        if !members.voters.is_empty() && members.voters.iter().all(|voter| held(voter).is_none()) {
             needed.extend(cx.cell.others());
         }
-        needed.retain(|host| {
-            *host != cx.me() && !answers.contains_key(host) && !cx.cell.is_lost(*host)
-        });
+        needed.retain(|host| *host != cx.me() && !answers.contains_key(host));
         needed
     }
 
     /// False if it turns out that this host has no part in the group.
     fn survey(&mut self, cx: &mut Context) -> bool {
         let (waiting_for, best) = (self.waiting_for(cx), self.best());
+        self.after_loss = waiting_for.is_empty() && !self.unanswered(cx).is_empty();
         let Step::Asking { answers, next_ask } = &mut self.step else { return true };
         if !waiting_for.is_empty() || cx.cell.get(cx.me()).is_none() {
             if cx.now >= *next_ask {
@@ -186,6 +196,10 @@ impl Recovery {
             if cx.now >= self.next_warning {
                 self.next_warning = cx.now + WARN_EVERY;
                 tracing::warn!(group = %self.group, ?waiting_for, "cannot recover until these hosts answer");
+                if self.log.is_none() && best.is_some_and(|best| best.1 == Position::FOUNDING) {
+                    // Its founder may have given it up since.
+                    self.ask_again(cx.now, cx);
+                }
             }
             return true;
         }
@@ -242,6 +256,9 @@ impl Recovery {
         cx.borrowing.remove(&self.group);
         // It may have voted in this term and forgotten. A vote for itself is one that nobody counts.
         log.ballot.term = log.ballot.term.max(self.term);
+        if self.after_loss {
+            log.ballot.term = (log.ballot.term / TERMS_PER_ERA + 1) * TERMS_PER_ERA;
+        }
         log.ballot.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();
         tracing::debug!(group = %self.group, last = ?log.last(), log.ballot.commit, ?holders, "taking up a log");

@@ -112,6 +112,10 @@ impl State {
         number < self.next_segment && self.segments().binary_search(&number).is_err()
     }
 
+    pub fn skip_to_segment(&mut self, number: SegmentNumber) {
+        self.next_segment = self.next_segment.max(number);
+    }
+
     /// Drops from memory the turns of segments below `number`.
     pub fn cool(&mut self, number: SegmentNumber) {
         self.rooms.iter_mut().flatten().for_each(|hosted| hosted.history.cool(number));

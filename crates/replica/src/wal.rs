@@ -100,8 +100,10 @@ impl Wal {
     }
 
     /// The groups whose last `Base` is from before `time`, and so holds the whole log back.
+    /// One that is still waiting for the disk is left out: another would only queue behind it.
     pub fn bases_before(&self, time: Time) -> impl Iterator<Item = GroupId> + '_ {
-        self.bases.iter().filter(move |(_, base)| base.1 < time).map(|(&group, _)| group)
+        let is_stale = move |&(batch, at): &(BatchNumber, Time)| at < time && self.is_logged(batch);
+        self.bases.iter().filter(move |(_, base)| is_stale(base)).map(|(&group, _)| group)
     }
 
     /// Lets go of what every group has replaced, once those replacements are themselves on disk.

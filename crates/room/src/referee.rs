@@ -235,10 +235,21 @@ impl Referee {
 
     /// Call until it returns `None`, after every other call but an input's.
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
+        self.poll_within(now, room, u32::MAX)
+    }
+
+    /// The size of the snapshot that is being uploaded or checked, if any.
+    pub fn upload_len(&self) -> u32 {
+        if self.uploads_idle { 0 } else { self.uploads.len_under_way() }
+    }
+
+    /// As [`Referee::poll`], but asks for no snapshot larger than `upload_len_max`.
+    pub fn poll_within(&mut self, now: Time, room: &Room, upload_len_max: u32) -> Option<Duty> {
         let duty = self.judge.poll(now, room);
         if duty.is_some() || self.uploads_idle {
             return duty;
         }
+        self.uploads.len_max = upload_len_max;
         let duty = self.uploads.poll(now, room);
         self.uploads_idle = self.uploads.is_idle();
         duty

@@ -3,6 +3,7 @@
 use super::Host;
 use super::replicas::Replica;
 use crate::group::Group;
+use crate::log::Position;
 use crate::{Call, CallId, GroupView, Overview, Refusal, Reply, Role, placement};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{GroupId, MatchId, Time};
@@ -11,6 +12,14 @@ use std::time::Duration;
 
 /// Founding a group takes a few syncs. One that takes this long has lost a member.
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Such a group can elect nobody until that member is back, which may be never.
+const UNBORN_FOR_MAX: Duration = Duration::from_secs(10);
+
+/// Ended matches stay until they are archived, and a group's checkpoint holds all of its rooms. So
+/// that a dead archive cannot make one huge, a group holds this many times its live places at most.
+const HELD_PER_PLACE_MAX: usize = 3;
+
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATIONS_MAX: usize = 4096;
 const FOUNDING_MAX: usize = 32;
@@ -21,6 +30,8 @@ const LIST_MAX: usize = 1000;
 pub struct Allocations {
     waiting: VecDeque<(CallId, Time)>,
     founding: Vec<(GroupId, Time)>,
+    /// Each group founded here lately, and by when it must have had a leader.
+    newborn: VecDeque<(GroupId, Time)>,
 }
 
 impl Host {
@@ -128,7 +139,9 @@ impl Host {
         let is_full = |host| cell.get(host).is_some_and(|peer| peer.status.full);
         let open = self.home_groups().filter_map(|group| {
             let load = group.leader()?.load();
-            let is_open = load < self.cx.config.rooms_per_group
+            let places = self.cx.config.rooms_per_group;
+            let is_open = load < places
+                && group.state.len() < HELD_PER_PLACE_MAX * places
                 && !group.consensus.members.all().any(is_full);
             is_open.then_some((load, group.consensus.group))
         });
@@ -147,8 +160,20 @@ impl Host {
             && let Some(id) = self.found_group(false)
         {
             self.allocations.founding.push((id, now + FOUNDING_TIMEOUT));
+            self.allocations.newborn.push_back((id, now + UNBORN_FOR_MAX));
         }
         !self.allocations.founding.is_empty()
+    }
+
+    /// Nothing is lost: their logs hold nothing but their founding.
+    pub(super) fn give_up_unborn_groups(&mut self) {
+        let now = self.cx.now;
+        while let Some((id, _)) = self.allocations.newborn.pop_front_if(|(_, by)| now >= *by) {
+            let group = self.replicas.get(id).and_then(Replica::active);
+            if group.is_some_and(|group| group.consensus.log().last() == Position::FOUNDING) {
+                self.forget(id);
+            }
+        }
     }
 
     pub(super) fn found_group(&mut self, directory: bool) -> Option<GroupId> {

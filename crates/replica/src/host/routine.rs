@@ -53,6 +53,7 @@ impl Host {
             self.routine.next_tidy = now + TIDY_EVERY;
             let leads = PeerMessage::Leads(self.replicas.led().collect());
             self.cx.cell.broadcast(&mut self.cx.out, &leads);
+            self.give_up_unborn_groups();
             self.tidy_disk();
         }
     }
@@ -71,7 +72,7 @@ impl Host {
             snapshot_cache_bytes: cx.snapshots.bytes() as u64,
             ..cx.stats
         };
-        let (mut load, mut turns_per_s, mut groups_leaderless) = (0, 0, 0);
+        let (mut load, mut turns_per_s, mut groups_leaderless, mut uploading) = (0, 0, 0, 0u32);
         for (_, replica) in self.replicas.iter() {
             let Replica::Active(group) = replica else {
                 stats.groups_recovering += 1;
@@ -87,13 +88,14 @@ impl Host {
                 stats.rooms_unarchived += leader.unarchived() as u64;
                 load += leader.load() as u32;
                 turns_per_s += leader.turns_per_s();
+                uploading = uploading.saturating_add(leader.uploading);
             } else {
                 stats.groups_followed += 1;
                 stats.rooms_followed += rooms;
                 groups_leaderless += u32::from(consensus.leader().is_none());
             }
         }
-        (self.cx.stats, self.cx.turns_per_s) = (stats, turns_per_s);
+        (self.cx.stats, self.cx.turns_per_s, self.cx.uploading) = (stats, turns_per_s, uploading);
 
         let status = Status {
             draining: self.cx.draining,
@@ -155,9 +157,7 @@ impl Host {
         // A group that is idle or stuck takes no checkpoints, and would hold the shared log back.
         let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.seal_every).collect();
         for id in stale {
-            if let Some(log) =
-                self.replicas.get(id).and_then(Replica::log).filter(|_| !cx.wal.failing)
-            {
+            if let Some(log) = self.replicas.get(id).and_then(Replica::log) {
                 cx.wal.base(cx.now, id, log);
             }
         }

@@ -9,12 +9,23 @@ use ironfield_protocol::trunk::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time, TurnNumber};
 use ironfield_room::{Duty, Referee};
 
+/// The snapshots that may be on their way to one host at once: sixteen of the largest usual size.
+const UPLOADING_BYTES_MAX: u32 = 256 << 20;
+
+/// One this small is asked for regardless, so that slow uploads of large ones cannot hold it up.
+const SMALL_SNAPSHOT_BYTES: u32 = 256 << 10;
+
+fn upload_len_max(uploading: u32) -> u32 {
+    UPLOADING_BYTES_MAX.saturating_sub(uploading).max(SMALL_SNAPSHOT_BYTES)
+}
+
 impl Leading<'_> {
     pub(super) fn do_duties(&mut self, slot: Slot) {
         let Some(hosted) = self.state.get(slot) else { return };
         let (room, term) = (hosted.id, self.leader.term);
         while let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot)
-            && let Some(duty) = referee.poll(self.cx.now, &hosted.room)
+            && let Some(duty) =
+                referee.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
         {
             match duty {
                 Duty::AskUpload { seat, turn } => {
@@ -23,6 +34,9 @@ impl Leading<'_> {
                             .out
                             .edge(feed.edge, &ToEdge::UploadWanted { feed: feed.id, seat, turn });
                     }
+                    let len = referee.upload_len();
+                    self.leader.uploading = self.leader.uploading.saturating_add(len);
+                    self.cx.uploading = self.cx.uploading.saturating_add(len);
                 }
                 Duty::Check { seat, header, packed } => {
                     let packed = bytes::Bytes::from(packed);

@@ -7,6 +7,7 @@ use crate::members::{Change, REPLICAS};
 use crate::state::Hosted;
 use crate::{Health, Job, placement};
 use ironfield_protocol::{MatchId, NodeId, Time};
+use ironfield_room::Referee;
 use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -125,6 +126,8 @@ impl Leading<'_> {
         let leader = &mut *self.leader;
         (leader.live_rooms, leader.turns_per_s, leader.upkeep.unarchived) =
             (live, turns_per_s, unarchived);
+        let referees = leader.rooms.iter().flatten().filter_map(|led| led.referee.as_ref());
+        leader.uploading = referees.map(Referee::upload_len).fold(0, u32::saturating_add);
         leader.paces.retain(|hz, _| rates & 1 << hz != 0);
         leader.reserved.retain(|_, until| now < *until);
     }

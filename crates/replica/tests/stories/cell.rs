@@ -21,6 +21,7 @@ pub struct Cell {
     pub now: Time,
     pub disks: BTreeMap<NodeId, Disk>,
     pub cut_off: BTreeSet<NodeId>,
+    pub archive_is_down: bool,
     /// Each turn that reached the edge, and when it first did.
     pub turns: Vec<(Time, Vec<u8>)>,
     hosts: BTreeMap<NodeId, Host>,
@@ -106,7 +107,7 @@ impl Cell {
         }
     }
 
-    fn give(&mut self, to: NodeId, input: Input) {
+    pub fn give(&mut self, to: NodeId, input: Input) {
         if let Some(host) = self.hosts.get_mut(&to) {
             host.handle(self.now, input);
         }
@@ -185,7 +186,9 @@ impl Cell {
                 Done::SegmentInstalled { id, ok: true }
             }
             Job::DeleteSegment(id) => return drop(segments.remove(&id)),
-            Job::Archive(recording) => Done::Archived { room: recording.status.id, ok: true },
+            Job::Archive(recording) => {
+                Done::Archived { room: recording.status.id, ok: !self.archive_is_down }
+            }
             Job::Read { .. } | Job::CheckSnapshot { .. } => panic!("no story needs {job:?}"),
         };
         self.give(host, Input::Done(done));

@@ -3,8 +3,8 @@
 mod cell;
 
 use cell::{Cell, Disk};
-use ironfield_protocol::{Digest, NodeId};
-use ironfield_replica::{Call, Refusal, Reply};
+use ironfield_protocol::{Digest, MatchSpec, NodeId};
+use ironfield_replica::{Call, Input, Refusal, Reply};
 use std::time::Duration;
 
 const fn ms(ms: u64) -> Duration {
@@ -150,4 +150,69 @@ fn an_idempotency_key_outlives_a_power_cut_of_all() {
     cell.run_ms(5000);
     assert_eq!(cell.call(NodeId(1), claim(b"same", second)), Ok(Reply::Id(first)));
     assert_eq!(cell.call(NodeId(1), claim(b"else", second)), Err(Refusal::KeyReused));
+}
+
+#[test]
+fn a_nearly_full_disk_still_has_its_log_trimmed() {
+    let mut cell = Cell::new(3);
+    let (_, [_, follower, _]) = cell.play();
+    cell.give(follower, Input::DiskFailing(true));
+    cell.run_ms(60_000);
+    // Ten a second, and the idle directory's checkpoint is renewed every six.
+    assert!(cell.disks[&follower].batches.len() < 150, "{}", cell.disks[&follower].batches.len());
+}
+
+#[test]
+fn a_group_founded_with_a_host_that_had_just_died_is_given_up() {
+    let mut cell = Cell::new(3);
+    cell.run_ms(4000);
+    cell.stop(NodeId(3));
+    assert_eq!(cell.call(NodeId(1), Call::Allocate), Err(Refusal::Unavailable));
+    cell.run_ms(30_000);
+    for host in [NodeId(1), NodeId(2)] {
+        let Ok(Reply::Overview(overview)) = cell.call(host, Call::Overview) else { panic!() };
+        assert!(overview.ready && overview.groups.len() == 1, "{overview:?}");
+    }
+}
+
+#[test]
+fn a_host_that_returns_after_its_loss_was_accepted_keeps_none_of_the_lost_turns() {
+    let mut cell = Cell::new(3);
+    let (_, [a, b, c]) = cell.play();
+    cell.cut_off.insert(c);
+    let survive = cell.turns.len();
+    cell.run_ms(10_000);
+    cell.stop(a);
+    cell.disks.insert(b, Disk::default());
+    cell.start(b);
+    cell.cut_off.clear();
+    cell.turns.truncate(survive);
+    cell.run_ms(1000);
+    cell.call(b, Call::AcceptLoss(a)).unwrap();
+    cell.run_ms(15_000);
+
+    cell.start(a);
+    cell.call(b, Call::GiveUp { host: a, given_up: false }).unwrap();
+    cell.run_ms(15_000);
+    assert_eq!(cell.stats(a).rooms_led, 1);
+    assert!(cell.disks[&a].segments == cell.disks[&c].segments);
+}
+
+#[test]
+fn matches_that_wait_for_a_dead_archive_do_not_pile_up_in_one_group() {
+    let mut cell = Cell::new(3);
+    cell.archive_is_down = true;
+    for _ in 0..10 {
+        let create = |_| {
+            let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!() };
+            let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 1, ..Default::default() };
+            let create = Call::Create { id, spec, label: String::new(), recorded: false };
+            cell.call(NodeId(1), create).unwrap();
+        };
+        (0..60).for_each(create);
+        cell.run_ms(3000);
+    }
+    let Ok(Reply::Overview(overview)) = cell.call(NodeId(1), Call::Overview) else { panic!() };
+    assert_eq!(cell.stats(NodeId(1)).rooms_unarchived, 600);
+    assert!(overview.groups.iter().all(|group| group.rooms <= 400), "{:?}", overview.groups);
 }

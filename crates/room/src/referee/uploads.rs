@@ -37,6 +37,8 @@ pub(super) struct Chunk<'a> {
 #[derive(Debug)]
 pub(super) struct Uploads {
     policy: UploadPolicy,
+    /// No larger snapshot is asked for just now. A wish for one waits.
+    pub len_max: u32,
     /// Until then, backers that are not attached may be on their way from the last leader.
     settled_at: Time,
     attached: SeatSet,
@@ -78,6 +80,7 @@ impl Uploads {
     pub fn new(policy: UploadPolicy, now: Time) -> Uploads {
         Uploads {
             policy,
+            len_max: u32::MAX,
             settled_at: now + RECONNECT_GRACE,
             attached: SeatSet::EMPTY,
             liars: SeatSet::EMPTY,
@@ -176,6 +179,10 @@ impl Uploads {
         self.checked.remove(&turn);
     }
 
+    pub fn len_under_way(&self) -> u32 {
+        self.upload.as_ref().map_or(0, |upload| upload.header.claim.len)
+    }
+
     /// If so, polls will find nothing to do until the next `find`.
     pub fn is_idle(&self) -> bool {
         let unwanted = self.askers.is_empty() && self.wishes.is_empty();
@@ -211,7 +218,9 @@ impl Uploads {
     }
 
     fn ask_for(&mut self, now: Time, room: &Room, ballot: &Ballot) -> Option<Duty> {
-        let (claim, _) = ballot.winner().filter(|_| !self.is_checked(ballot))?;
+        let (claim, _) = ballot
+            .winner()
+            .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(ballot))?;
         let seat = (self.untried(ballot) & self.attached).iter().min_by_key(|&seat| {
             // All else being equal, seats take turns: an upload costs a player bandwidth.
             let rota = seat.0.wrapping_add(ballot.link.0[0]) % room.spec().seats;

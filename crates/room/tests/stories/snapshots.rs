@@ -216,3 +216,21 @@ fn only_the_exact_bytes_pass_the_check() {
     assert!(!passes(&bomb) && !passes(&lz4_flex::block::compress(&STATE[1..])));
     assert!((0..good.len()).all(|cut| !passes(&good[..cut])));
 }
+
+#[test]
+fn a_snapshot_that_the_host_has_no_memory_for_is_asked_for_once_it_has() {
+    let mut table = voting(2);
+    table.upload_len_max = STATE.len() as u32 - 1;
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(1);
+    table.find_snapshot(NEWEST);
+    table.run(20);
+    assert_eq!((&table.asked[..], &table.found[..]), (&[][..], &[None][..]));
+
+    table.upload_len_max += 1;
+    table.run(1);
+    assert_eq!(table.referee.upload_len(), STATE.len() as u32);
+    upload(&mut table, STATE);
+    table.find_snapshot(NEWEST);
+    assert_eq!((table.referee.upload_len(), &table.found[..]), (0, &[None, Some(600)][..]));
+}

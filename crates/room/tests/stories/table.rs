@@ -17,6 +17,7 @@ pub struct Table {
     ticks: u32,
     pub recalls: u32,
     pub disk_answers: bool,
+    pub upload_len_max: u32,
     pub asked: Vec<(u8, TurnNumber)>,
     pub found: Vec<Option<TurnNumber>>,
     /// Seats that report the true hash of each hash turn as it is saved.
@@ -48,6 +49,7 @@ impl Table {
             ticks: 0,
             recalls: 0,
             disk_answers: true,
+            upload_len_max: u32::MAX,
             asked: Vec::new(),
             found: Vec::new(),
             reporting: SeatSet::EMPTY,
@@ -129,7 +131,7 @@ impl Table {
     }
 
     fn do_duties(&mut self) {
-        while let Some(duty) = self.referee.poll(self.now, &self.room) {
+        while let Some(duty) = self.referee.poll_within(self.now, &self.room, self.upload_len_max) {
             match duty {
                 Duty::AskUpload { seat, turn } => self.asked.push((seat.0, turn)),
                 Duty::Found { turn, .. } => self.found.push(turn),
