@@ -48,7 +48,11 @@ impl Node {
             return Ok(());
         }
         let mut others = self.own_hosts();
-        others.retain(|host| host.machine != self.info.machine);
+        // A cell that is all on one machine has nowhere safer, and must still let matches go.
+        let is_alone = others.iter().all(|host| host.machine == self.info.machine);
+        others.retain(|host| {
+            if is_alone { host.id != self.info.id } else { host.machine != self.info.machine }
+        });
         others.sort_by_key(|host| (self.liveness.suspects(host), !keepers.contains(&host.id)));
         let mut failure = Error::unavailable("there is no other machine to keep a copy");
         for pair in others.chunks(2) {

@@ -2,6 +2,7 @@
 
 use super::Shared;
 use super::connection::Caller;
+use super::readiness::Readiness;
 use crate::{Error, Result};
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -32,6 +33,7 @@ pub struct Budgets {
     pub(super) uploads: Semaphore,
     pub(super) log_kib: Semaphore,
     pub(super) downloads: Semaphore,
+    pub(super) readiness: Readiness,
 }
 
 impl Default for Budgets {
@@ -42,6 +44,7 @@ impl Default for Budgets {
             uploads: Semaphore::new(UPLOADS_MAX),
             log_kib: Semaphore::new(LOG_KIB_MAX),
             downloads: Semaphore::new(DOWNLOADS_MAX),
+            readiness: Readiness::default(),
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod console;
 mod extract;
 mod guard;
 mod public;
+mod readiness;
 
 pub use connection::serve;
 pub use guard::Budgets;
@@ -82,9 +83,10 @@ fn internal() -> Router<Arc<Node>> {
 /// It needs no key and costs the replica thread a little, so only so many get their turn a second.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
     node.budgets.pace_probe().await;
-    match cluster::Report.answer(&node).await.map(|(status, _)| status.state) {
-        Ok(NodeState::Ready) => (StatusCode::OK, "ready\n"),
-        Ok(NodeState::Draining) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
+    let look = async { cluster::Report.answer(&node).await.ok().map(|(status, _)| status.state) };
+    match node.budgets.readiness.get(look).await {
+        Some(NodeState::Ready) => (StatusCode::OK, "ready\n"),
+        Some(NodeState::Draining) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }
 }

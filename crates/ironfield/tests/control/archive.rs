@@ -161,3 +161,12 @@ fn s3_takes_matches_once_it_is_up_and_gives_them_up_when_they_expire() {
     });
     answer.assert_refused(404, NotFound, "retention");
 }
+
+#[test]
+fn a_cell_that_is_all_on_one_machine_archives_too() {
+    let lab = Lab::new(false).with_cell(&format!("{HASTY} --machine laptop"));
+    let api = lab.api(1);
+    let id = api.create_running("alone");
+    end(&api, id);
+    api.status_once(id, |status| status.replicas.is_empty());
+}
