@@ -118,8 +118,9 @@ impl Log {
             && older.get(joint.index).is_some_and(|entry| entry.at == joint)
         {
             let ours = self.after(joint.index);
-            let theirs =
-                older.after(older.checkpoint.at.index).take_while(|entry| entry.at <= joint);
+            let theirs = older
+                .after(older.checkpoint.at.index)
+                .take_while(|entry| entry.at.index <= joint.index);
             self.entries = theirs.chain(ours).cloned().collect();
             (self.checkpoint, self.base) = (older.checkpoint.clone(), older.checkpoint.at);
         }
