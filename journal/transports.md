@@ -91,8 +91,9 @@ Batching saves the system call and none of that. The replica and log threads are
 a turn is the floor for five players, so what is left to gain is outside the transport, or below the socket.
 
 The one waste in the profile was a heap of deadlines, nearly all of them stale (1.6% in `pop` alone).
-It is now an array that is scanned when the earliest is due. The effect was too small to measure end to
-end: the one run made for that, on a machine with a load average of 225, fell up to 290 ms behind and failed P10.
+It is now an array that is scanned when the earliest is due; the simulated figures above did not change.
+Any gain is lost in a busy machine's noise: 92.7 µs before, 94.0 and 92.4 after. The first of those two
+runs met a load average of 225, fell 290 ms behind and failed P10. The second, at 48, held every bound.
 
 `smoke.toml` and `faults.toml` pass with `--set cluster.transport=udp`. In the latter, on a busy machine,
 the longest gap in a failover was 697 ms.

@@ -23,7 +23,7 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
     };
     // Until its next status says so itself.
     if let Some(peer) = cell.get_mut(chosen) {
-        peer.status.rooms_led += 1;
+        peer.status.rooms_led = peer.status.rooms_led.saturating_add(1);
     }
     Ok(chosen)
 }
@@ -61,7 +61,7 @@ pub fn spare<K: Ord>(
             let machine = held.iter().any(|other| other.machine == peer.member.machine);
             let zone = held.iter().any(|other| other.zone == peer.member.zone);
             // The jitter keeps leaders that choose at the same moment from all choosing alike.
-            let load = u64::from(peer.status.rooms_held + 100) * rng.u64(100..150);
+            let load = (u64::from(peer.status.rooms_held) + 100) * rng.u64(100..150);
             ((machine, zone, burden(id), load), id)
         })
         .filter(|((shares_machine, ..), _)| may_share || !shares_machine)
