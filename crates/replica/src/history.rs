@@ -11,6 +11,8 @@ pub struct History {
     /// Each segment with a block of this room, and that block's first turn: 1 KB an hour.
     sealed: Vec<(SegmentNumber, TurnNumber)>,
     open_first: TurnNumber,
+    /// The size of all its turns.
+    bytes: u64,
     /// The blocks of the last few of `sealed`, so that resuming players never wait for the disk.
     #[serde(skip)]
     recent: Vec<Block>,
@@ -32,7 +34,12 @@ impl History {
         self.open_first + self.open_count
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub fn push(&mut self, turn: &[u8]) {
+        self.bytes = self.bytes.saturating_add(turn.len() as u64);
         frame::put_bytes(&mut self.open, turn);
         self.open_count += 1;
     }

@@ -20,6 +20,10 @@ const UNBORN_FOR_MAX: Duration = Duration::from_secs(10);
 /// that a dead archive cannot make one huge, a group holds this many times its live places at most.
 const HELD_PER_PLACE_MAX: usize = 3;
 
+/// A segment stays while any of its rooms does, so one match left open for days would keep the turns
+/// of all that came and went beside it. A group with four hours of segments takes no more matches.
+const SEGMENTS_PINNED_MAX: usize = 512;
+
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATIONS_MAX: usize = 4096;
 const FOUNDING_MAX: usize = 32;
@@ -142,6 +146,7 @@ impl Host {
             let places = self.cx.config.rooms_per_group;
             let is_open = load < places
                 && group.state.len() < HELD_PER_PLACE_MAX * places
+                && group.consensus.log().checkpoint.segments.len() < SEGMENTS_PINNED_MAX
                 && !group.consensus.members.all().any(is_full);
             is_open.then_some((load, group.consensus.group))
         });

@@ -116,6 +116,9 @@ impl Leading<'_> {
                 // It closes no more turns, but a joiner may still be waiting for a snapshot.
                 self.do_duties(slot);
             } else {
+                if hosted.history.bytes() > self.cx.config.match_bytes_max {
+                    self.tell_referee(hosted.id, |referee, _| referee.request_end());
+                }
                 let hz = hosted.room.spec().turn_hz;
                 (live, turns_per_s, rates) =
                     (live + 1, turns_per_s + u32::from(hz), rates | 1 << hz);

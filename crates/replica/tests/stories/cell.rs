@@ -9,6 +9,9 @@ use std::time::Duration;
 const STEP: Duration = Duration::from_millis(1);
 const EDGE: EdgeId = EdgeId(1);
 
+/// Over twenty minutes of empty turns.
+pub const MATCH_BYTES_MAX: usize = 150_000;
+
 #[derive(Clone, Default)]
 pub struct Disk {
     /// Each batch with its number in the current run, or 0 if it is from an earlier one.
@@ -50,6 +53,7 @@ impl Cell {
         disk.segments.keys().for_each(|&segment| restored.segment(segment));
         let config = Config {
             seal_every: Duration::from_secs(2),
+            match_bytes_max: MATCH_BYTES_MAX as u64,
             replace_after: Duration::from_secs(30),
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
@@ -81,7 +85,7 @@ impl Cell {
     /// Starts a match led by host 1, watches it, and returns its replicas in order of succession.
     pub fn play(&mut self) -> (MatchId, [NodeId; 3]) {
         let Ok(Reply::Id(id)) = self.call(NodeId(1), Call::Allocate) else { panic!("no id") };
-        let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 3600, ..Default::default() };
+        let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
         let create = Call::Create { id, spec, label: String::new(), recorded: false };
         let Ok(Reply::Status(status)) = self.call(NodeId(1), create) else { panic!("no match") };
         self.watched = Some(id);

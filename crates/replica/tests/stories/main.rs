@@ -2,7 +2,7 @@
 
 mod cell;
 
-use cell::{Cell, Disk};
+use cell::{Cell, Disk, MATCH_BYTES_MAX};
 use ironfield_protocol::{Digest, MatchSpec, NodeId};
 use ironfield_replica::{Call, Input, Refusal, Reply};
 use std::time::Duration;
@@ -215,4 +215,20 @@ fn matches_that_wait_for_a_dead_archive_do_not_pile_up_in_one_group() {
     let Ok(Reply::Overview(overview)) = cell.call(NodeId(1), Call::Overview) else { panic!() };
     assert_eq!(cell.stats(NodeId(1)).rooms_unarchived, 600);
     assert!(overview.groups.iter().all(|group| group.rooms <= 400), "{:?}", overview.groups);
+}
+
+#[test]
+fn a_match_that_goes_on_and_on_pins_no_newcomers_turns_and_is_ended_while_it_can_be_archived() {
+    let mut cell = Cell::new(3);
+    let (id, [leader, ..]) = cell.play();
+    cell.run_ms(1_100_000);
+    let Ok(Reply::Id(next)) = cell.call(leader, Call::Allocate) else { panic!() };
+    assert_ne!(next.group(), id.group());
+
+    let bytes = |cell: &Cell| cell.turns.iter().map(|turn| turn.1.len()).sum::<usize>();
+    while cell.stats(leader).matches_archived == 0 {
+        cell.run_ms(10_000);
+        assert!(bytes(&cell) < MATCH_BYTES_MAX + 1000);
+    }
+    assert!(bytes(&cell) > MATCH_BYTES_MAX);
 }
