@@ -1,0 +1,96 @@
+# The simulator, and what its seeds found
+
+`crates/sim` runs the real host, edge, SDK and game in one thread, on simulated connections, disks and
+clocks. A seed picks 3 to 5 hosts, 2 or 3 edges, 1 to 3 matches at 1 to 60 turns a second (ten more in one
+seed of 50), their cheats, and a mix of faults. After 11 to 27 simulated seconds everything is mended. Then
+turns must flow and the cell must be whole within 30 s, and every match must end and reach the archive.
+
+    cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000
+    cargo run --profile sim -p ironfield-sim -- --first 46898 --count 1 --verbose
+
+`cargo test` runs seeds 0 to 299, and fails if they stop reaching any of 18 named situations.
+
+## Choices
+
+- **The checks see only the outside.** Hooks in the cores would have been easier, but would share their
+  mistakes. For P1 and P9 the oracle searches every host's log batches for the bytes of a turn that a
+  client got: that says when it closed and which disks had synced it, whatever the log's format.
+- **P16 and P17 have no allowance for faults.** `check-history` must guess from clocks when a report
+  arrived. Here it counts as heard once a later input of the same session is in a turn. That is stricter,
+  and it found bug 17.
+- **Timers are shrunk, not time stretched.** Sealing every 0.7 s and replacing after 2 s let a short run
+  do what takes minutes in production. A seed costs 45 ms of CPU on a quiet core.
+- **A quarter of the seeds are calm:** one fault at a time, and held to P8, P10, P13 and the 300 ms of a
+  drain. The rest overlap faults freely, some timed to the moment of an election or a segment write.
+- **One limit on faults:** a disk is wiped, rolled back, corrupted or destroyed only while no other is
+  still being made good.
+
+Not simulated: sockets, TLS, HTTP, etcd and the store's files, which have tests of their own. The disk is
+the store's contract (a batch or a segment is intact or known to be missing), so a store that skipped its
+fsync would not show here. Monotonic clocks lose up to 0.1% but never gain, since no host could keep P9
+against a fast one.
+
+## The runs
+
+Each ran on 16 cores that other builds were using too. Bugs were fixed between runs.
+
+| Commit | Seeds | Failed | Time | Bugs |
+|---|---|---|---|---|
+| `b5c2643` | 4,000 | 83 | 7 s | 1 to 6, and the simulator asking two hosts to found a group |
+| `721b993` | 8,000 | 15 | 54 s | 7 to 11 |
+| before `0789f41` | 6,000 | 8 | 22 s | 12, 13 |
+| `f60043e` | 100,000 | 11 | 709 s | 14 to 16 and 19; five were one false alarm |
+| `199baa2` | 100,000 | 2 | 459 s | 17, 18 |
+FINAL_ROW
+
+FINAL_TEXT
+
+## The bugs
+
+No seed made the unplanted code fork a match or acknowledge an input that it then lost. Two bugs (4 and
+18) lost saved turns for good, and one (3) gave a wrong answer.
+
+| | Where | What happened |
+|---|---|---|
+| 1 | replica | The directory of idempotency keys was announced before a majority had it. Its founder was wiped, and no match with a key could be created again. |
+| 2 | replica | After a handover, a slow match waited a period from the group's last command, not from its own last turn: 843 ms late at 1 Hz. |
+| 3 | replica | A host that heard nobody took them all for given up, and said "no such match" of a live one. |
+| 4 | replica | A recovering replica copied a log whose segment was damaged, and threw away the entries from which it could have cut that segment again. |
+| 5 | replica | A log lent just after a restart was lost with the bulk lane, which left the group on two replicas for 5 s. |
+| 6 | room | Old reports were read at most every 2 s, longer than a flag has at 30 Hz. |
+| 7 | replica | A replacement passed through two voters. Losing one there stopped the group for good, though the host given up had returned. |
+| 8 | replica | A host elected with its own removal in its log went on leading, and panicked. |
+| 9 | replica | A wiped founder founded a second directory, and a key was tied to two matches. |
+| 10 | replica | Followers never deleted segments if seals fell in step with the 5 s that turns stay warm. |
+| 11 | SDK | A spectator never returned to an edge that had said `Move` and then lost power. |
+| 12 | room | A seat's `Leave` was saved before its last inputs, so a failover kept the one and lost the others. |
+| 13 | replica | A directory whose founding a partition had cut short was finished later, and displaced the one in use. |
+| 14 | replica | A follower that needed compacted entries was told so once. If it missed that, it stayed out for as long as the group was busy, since a busy group sends no heartbeats. |
+| 15 | replica | A leader never handed over if saving took longer than a period: it waited for a gap between turns. |
+| 16 | replica | Damaged segments were found one repair at a time, and an old lie was flagged late at 60 Hz. |
+| 17 | SDK, edge | A turn that had been stalled for seconds made an unsaved report look saved, so it was not sent again. |
+| 18 | replica | Bug 4 again, by another road: the group went on without the one replica that could cut the segment, until its entries no longer fitted. Recovery now waits for every peer that may have a missing segment. |
+| 19 | replica | A thawed, deposed leader told a restarted player to use input numbers that were taken. |
+
+Seeds drift as the code changes, so each is a script in `crates/sim/tests/regressions.rs`, but for 12,
+which is among the room's tests. Each of those scripts was seen to fail with its fix taken out.
+
+## What was wrong with the simulator
+
+- **It ended the matches before it asked for a whole cell.** Idle groups send heartbeats, so bug 14 healed
+  itself unseen; it surfaced once in 100,000 seeds, through a drain. With the check moved earlier it fails
+  5 seeds in 3,000.
+- **Packets held by a cut link outlived their sender's power.** They could bring the stale replica of
+  P19's experiment up to date. Planted bugs 3 and 4 were caught by 2 and 15 seeds then, and 6 and 25 now.
+- **False alarms.** It reported an old connection's timeout as its host's death, which the real driver does
+  not. It called an input lost too soon when the SDK's trace was waiting for a snapshot to load; losses are
+  now checked at the end, against the time when the last turn closed. It counted damaged files of groups
+  that a host no longer held, which are swept only after ten minutes.
+
+## Planted bugs
+
+`crates/sim/planted/run` applies each patch beside it to a copy of the source and runs the fixed seeds.
+
+| Planted | Seeds that fail, of 300 | Caught by | The first of them |
+|---|---|---|---|
+PLANTED_ROWS
