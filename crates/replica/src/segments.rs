@@ -14,7 +14,9 @@ use std::time::Duration;
 const FETCHES_MAX: usize = 8;
 const EXPORTS_MAX: usize = 128;
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// As with a lent log, the first answer after a start is often lost. The wait doubles each round.
+const FETCH_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+const FETCH_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 struct Missing {
@@ -25,6 +27,7 @@ struct Missing {
     /// entries to cut it from, and would throw those away if the group went on without it.
     may_have: Vec<NodeId>,
     retry_at: Option<Time>,
+    patience: Duration,
 }
 
 /// Why a host cannot send a segment.
@@ -87,7 +90,13 @@ impl Segments {
         for id in numbers.iter().map(|&number| SegmentId { group, number }) {
             if !self.present.contains(&id) {
                 let (untried, may_have) = (holders.to_vec(), holders.to_vec());
-                let new = Missing { holders: vec![], untried, may_have, retry_at: None };
+                let new = Missing {
+                    holders: vec![],
+                    untried,
+                    may_have,
+                    retry_at: None,
+                    patience: FETCH_TIMEOUT_MIN,
+                };
                 self.missing.entry(id).or_insert(new).holders = holders.to_vec();
             }
         }
@@ -134,10 +143,11 @@ impl Segments {
             // Followers come last in `holders`, and have more time to spare than the leader.
             if let Some(from) = missing.untried.pop() {
                 out.peer(from, &PeerMessage::WantSegment(id));
-                self.fetches.insert(id, Fetch::Asked { from, until: now + FETCH_TIMEOUT });
+                self.fetches.insert(id, Fetch::Asked { from, until: now + missing.patience });
             } else {
                 missing.untried.clone_from(&missing.holders);
                 missing.retry_at = Some(now + RETRY_AFTER);
+                missing.patience = FETCH_TIMEOUT_MAX.min(2 * missing.patience);
             }
         }
     }

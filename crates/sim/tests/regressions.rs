@@ -190,6 +190,15 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
 }
 
 #[test]
+fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
+    sweep(3, 6, |cell, _| {
+        (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
+        let blink = fault(5000, Fault::Damage(Damage::Wipe), LEADER, 1500);
+        cell.faults = vec![blink, fault(10_500, Fault::Kill, OTHER_FOLLOWER, 3400)];
+    });
+}
+
+#[test]
 fn a_host_that_fell_far_behind_is_not_forgotten_by_a_busy_group() {
     sweep(3, 30, |cell, step| {
         (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
