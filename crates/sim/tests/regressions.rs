@@ -194,7 +194,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
     sweep(3, 6, |cell, _| {
         (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
         let blink = fault(5000, Fault::Damage(Damage::Wipe), LEADER, 1500);
-        cell.faults = vec![blink, fault(10_500, Fault::Kill, OTHER_FOLLOWER, 3400)];
+        cell.faults = vec![blink, fault(9500, Fault::Kill, LEADER, 4400)];
     });
 }
 

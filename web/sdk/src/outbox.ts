@@ -13,6 +13,8 @@ import type { Input } from "./turn.js";
 const BACKLOG_WINDOWS = 4;
 /** A report has no acknowledgement. It counts as saved once turns have flowed this long after it. */
 const REPORT_DOUBT_MS = 3000;
+/** Longer than any period. A turn this late may be older than a report, so the flow begins anew. */
+const STALL_MS = 1500;
 /** `REPORT_DOUBT_MS` at 60 reports a second, and some over. */
 const REPORTS_MAX = 256;
 const RETRY_REFUSED_MS = 200;
@@ -32,6 +34,8 @@ export class Outbox {
   private nextSeq = 0;
   private inputs: Pending[] = [];
   private retryAt: number | null = null;
+  private lastTurnAt = 0;
+  private flowingSince = 0;
   private reports: { action: Action; due: number; sentAt: number | null }[] = [];
   private readonly wishes = new Map<Wish, { action: Action; sent: boolean }>();
 
@@ -87,6 +91,9 @@ export class Outbox {
 
   /** A turn that is no catch-up has arrived, so this connection leads to the room. */
   turnArrived(now: number): void {
+    if (now - this.lastTurnAt > STALL_MS) this.flowingSince = now;
+    this.lastTurnAt = now;
+    if (now < this.flowingSince + REPORT_DOUBT_MS) return;
     this.reports = this.reports.filter(({ sentAt }) => now < (sentAt ?? now) + REPORT_DOUBT_MS);
   }
 
