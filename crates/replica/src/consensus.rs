@@ -4,7 +4,7 @@ use crate::BatchNumber;
 use crate::command::Command;
 use crate::context::Context;
 use crate::election::{ElectionTimer, HEARTBEAT_EVERY, QUORUM_TIMEOUT};
-use crate::log::{Ballot, Entry, Log, NUMBER_MAX};
+use crate::log::{Ballot, Entry, Log, NUMBER_MAX, Position};
 use crate::members::{Change, Members};
 use crate::pace::Arrivals;
 use crate::wire::{self, GroupMessage, Kind, RaftMessage};
@@ -116,6 +116,13 @@ impl Consensus {
     /// would hand out only what this disk has, and let one slow disk stall every match.
     pub fn committed(&self) -> u64 {
         self.log().ballot.commit
+    }
+
+    /// A peer's word that this entry is committed. It counts only if this log has that very entry.
+    pub fn learn_commit(&mut self, at: Position) {
+        if self.log().get(at.index).is_some_and(|entry| entry.at == at) {
+            self.node.raft.raft_log.maybe_commit(at.index, at.term);
+        }
     }
 
     /// Drops entries up to `index`, as far as the crate has finished with them.

@@ -23,6 +23,7 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 const BORROW_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const BORROW_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
+const NUDGE_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Logs borrowed at once. Each is a megabyte or two, and a lender has turns to close.
@@ -62,6 +63,7 @@ pub struct Recovery {
     after_loss: bool,
     step: Step,
     patience: Duration,
+    next_nudge: Time,
     next_warning: Time,
 }
 
@@ -76,6 +78,7 @@ impl Recovery {
             after_loss: false,
             step: Step::Asking { answers: BTreeMap::new(), next_ask: cx.now },
             patience: BORROW_TIMEOUT_MIN,
+            next_nudge: cx.now,
             next_warning: cx.now + WARN_EVERY / 2,
         })
     }
@@ -127,7 +130,21 @@ impl Recovery {
         if matches!(self.step, Step::Fetching) && !cx.segments.is_fetching(self.group, &cx.cell) {
             return self.log.take().map_or(Progress::Unwanted, Progress::Recovered);
         }
+        self.nudge(cx);
         Progress::Waiting
+    }
+
+    /// A peer may have the entries for a missing segment, and no leader to say that they are
+    /// committed, because that would take this replica's vote.
+    fn nudge(&mut self, cx: &mut Context) {
+        if let (Step::Fetching, Some(log), true) =
+            (&self.step, &self.log, cx.now >= self.next_nudge)
+        {
+            self.next_nudge = cx.now + NUDGE_EVERY;
+            for peer in log.possible_members().all().filter(|&peer| peer != cx.cell.me) {
+                cx.out.group(peer, self.group, GroupMessage::Committed(log.checkpoint.at));
+            }
+        }
     }
 
     /// The fullest account of the group among the answers and this disk; `None` names this disk.

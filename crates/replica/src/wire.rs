@@ -49,6 +49,8 @@ pub enum GroupMessage {
     Dismiss {
         index: u64,
     },
+    /// This entry is committed, and the sender is waiting for a segment that applying it would cut.
+    Committed(Position),
 }
 
 /// One host's answer to a survey.

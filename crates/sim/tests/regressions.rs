@@ -129,6 +129,21 @@ fn a_group_does_not_go_on_without_the_only_replica_that_can_cut_a_segment_again(
 }
 
 #[test]
+fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
+    sweep(3, 60, |cell, step| {
+        cell.config.seal_every = ms(700);
+        let at = 6000 + 25 * step;
+        let mut faults = vec![fault(at, Fault::BitRot, LEADER, 0); 4];
+        faults.push(fault(2000, Fault::IsolateFromServers, OTHER_FOLLOWER, at - 2000));
+        // The leader's log is then the longest, so the other follower copies it.
+faults.push(fault(at - 100, Fault::IsolateFromServers, FOLLOWER, 3500));
+faults.push(fault(at, Fault::Kill, LEADER, 100));
+        faults.push(fault(at, Fault::Kill, OTHER_FOLLOWER, 100));
+        (cell.faults, cell.heal_at) = (faults, ms(12_000));
+    });
+}
+
+#[test]
 fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it() {
     sweep(3, 20, |cell, step| {
         cell.matches[0].spec.hash_every_turns = 1;

@@ -65,6 +65,9 @@ impl Host {
                 recovery.on_lend(nonce, *image, cx);
                 self.replicas.wake_next_borrower();
             }
+            (GroupMessage::Committed(at), Some(Replica::Active(group))) => {
+                group.consensus.learn_commit(at);
+            }
             (GroupMessage::Behind { term }, Some(Replica::Active(group)))
                 if term == group.consensus.term() && group.consensus.leader() == Some(from) =>
             {
