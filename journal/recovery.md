@@ -51,6 +51,9 @@ candidate, and both are among those who answer after its old life has ended.
   then promote, to avoid four voters, whose majority is all three survivors. But that passes through
   two voters, and the simulator lost one of them there: the group then stayed down even after the host
   that had been given up came back. Four voters now last for one commit.
+- The best log's segments may be damaged, and another replica's entries be the only source of them. So a
+  borrower keeps its own entries where they reach the lender's checkpoint, and waits for a missing segment
+  until every peer has said that it has none (`journal/simulator.md`, bugs 4, 18 and 21).
 - The leader must forget a recovering follower's progress, or it never sends the entries again.
 
 ## Found by reading, not by the simulator

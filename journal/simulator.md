@@ -41,9 +41,7 @@ Each ran on 16 cores that other builds were using too. Bugs were fixed between r
 | before `0789f41` | 6,000 | 8 | 22 s | 12, 13 |
 | `f60043e` | 100,000 | 11 | 709 s | 14 to 16 and 19; five were one false alarm |
 | `199baa2` | 100,000 | 2 | 459 s | 17, 18 |
-FINAL_ROW
-
-FINAL_TEXT
+| `5ba0479` | 100,000 | 6 | 444 s | 20, 21 |
 
 ## The bugs
 
@@ -71,6 +69,8 @@ No seed made the unplanted code fork a match or acknowledge an input that it the
 | 17 | SDK, edge | A turn that had been stalled for seconds made an unsaved report look saved, so it was not sent again. |
 | 18 | replica | Bug 4 again, by another road: the group went on without the one replica that could cut the segment, until its entries no longer fitted. Recovery now waits for every peer that may have a missing segment. |
 | 19 | replica | A thawed, deposed leader told a restarted player to use input numbers that were taken. |
+| 20 | replica | Bug 5 again, for a segment: the replica waited 5 s for one that was lost, and a failover meanwhile took 2.3 s. |
+| 21 | replica | Made by the fix for 18. Two replicas waited for a segment that the third would have cut, had there been a leader to tell it of the commit. They now tell it themselves. |
 
 Seeds drift as the code changes, so each is a script in `crates/sim/tests/regressions.rs`, but for 12,
 which is among the room's tests. Each of those scripts was seen to fail with its fix taken out.
@@ -81,7 +81,7 @@ which is among the room's tests. Each of those scripts was seen to fail with its
   itself unseen; it surfaced once in 100,000 seeds, through a drain. With the check moved earlier it fails
   5 seeds in 3,000.
 - **Packets held by a cut link outlived their sender's power.** They could bring the stale replica of
-  P19's experiment up to date. Planted bugs 3 and 4 were caught by 2 and 15 seeds then, and 6 and 25 now.
+  P19's experiment up to date. Planted bugs 3 and 4 were caught by 2 and 15 seeds before that was mended, and by 6 and 25 after.
 - **False alarms.** It reported an old connection's timeout as its host's death, which the real driver does
   not. It called an input lost too soon when the SDK's trace was waiting for a snapshot to load; losses are
   now checked at the end, against the time when the last turn closed. It counted damaged files of groups
@@ -90,7 +90,16 @@ which is among the room's tests. Each of those scripts was seen to fail with its
 ## Planted bugs
 
 `crates/sim/planted/run` applies each patch beside it to a copy of the source and runs the fixed seeds.
+At `5ba0479`:
 
 | Planted | Seeds that fail, of 300 | Caught by | The first of them |
 |---|---|---|---|
-PLANTED_ROWS
+| Delivering before the majority | 259 | P1 (252), a panic or a protocol error (6), P3 (1) | turn 4 was seen before two disks had it |
+| Skipping fsync: a batch counts as saved once written | 148 | P1 | turn 94 was seen before two disks had it |
+| Voting after a wipe | 5 | P2 | turn 318 is from another chain |
+| Voting after a rollback | 24 | P2 (23), P3 (1) | turn 744 changed |
+| Forgetting an input's number at failover | 73 | P4 (53), P7 (18), P5 (2) | turn 748 repeats seat 2's input 724 |
+| Repaying lost time | 56 | P9 | turn 657 closed 6.9 ms early |
+| Serving an unchecked snapshot | 10 | P15 | 0 seats vouched for the snapshot of turn 350 |
+
+The two bugs of voting need the most luck, so P19's experiment is also a script, which fails with either.
