@@ -21,8 +21,13 @@ pub const DATAGRAM_KEY_TAG: &str = "IRONFIELD DATAGRAM KEY";
 // rustls frowns on ring for having no post-quantum key exchange. Nothing that we carry is still
 // secret years later, and ring builds anywhere with a C compiler alone.
 #[allow(deprecated)]
-pub static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // A server picks P-384 wherever it is in the list, and that takes milliseconds: too long when
+    // thousands reconnect. Every TLS client has one of these two.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+});
 
 #[derive(Clone, Debug)]
 pub struct Trust {

@@ -125,8 +125,11 @@ fn new_secret() -> Result<Secret, String> {
     getrandom::fill(&mut secret).map(|()| secret).map_err(|error| error.to_string())
 }
 
+/// rcgen's own choice is P-384, which ring takes over ten times as long to check.
+const SIGNATURES: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
 fn new_authority() -> Result<KeyPair, String> {
-    KeyPair::generate().map_err(|error| error.to_string())
+    KeyPair::generate_for(SIGNATURES).map_err(|error| error.to_string())
 }
 
 fn parse_authority(text: &str) -> Result<(Vec<KeyPair>, Vec<String>), Box<dyn std::error::Error>> {
@@ -160,7 +163,7 @@ fn node_pem(authority: &KeyPair, names: &[String]) -> Result<String, rcgen::Erro
     params.use_authority_key_identifier_extension = true;
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(SIGNATURES)?;
     let certificate =
         params.signed_by(&key, &Issuer::new(authority_params(authority), authority))?;
     Ok(certificate.pem() + &key.serialize_pem())
