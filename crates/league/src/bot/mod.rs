@@ -94,6 +94,8 @@ pub struct Bot {
     mischief: Option<Box<Mischief>>,
     pen: Option<Box<Pen>>,
     caught_up: bool,
+    /// It has lost its edge, and has no other yet.
+    adrift: bool,
     asked_for_end: bool,
     exit: Option<Exit>,
 }
@@ -119,6 +121,7 @@ impl Bot {
             chain: Chain::new(&game, seat, life, stage),
             world: None,
             caught_up: false,
+            adrift: false,
             asked_for_end: false,
             exit: None,
             game,
@@ -139,9 +142,10 @@ impl Bot {
         self.session.edge()
     }
 
-    /// Whether it is still replaying its way into the match, which can wait for those who are in.
+    /// Whether it is replaying its way into the match, or shaking hands with a new edge. On a machine
+    /// of its own that would hold up no other player, so here it waits for those who are in.
     pub fn is_catching_up(&self) -> bool {
-        !self.caught_up && self.session.spec().is_some()
+        self.adrift || !self.caught_up && self.session.spec().is_some()
     }
 
     pub fn turns_replayed(&self) -> u32 {
@@ -186,8 +190,14 @@ impl Bot {
         while let Some(notice) = self.session.next_notice() {
             let trusts_snapshots = !self.game.liars_can_win();
             match notice {
-                Notice::Connected { node, .. } => self.meter.connected(now, node, around.stage),
-                Notice::Interrupted => self.meter.interrupted(),
+                Notice::Connected { node, .. } => {
+                    self.adrift = false;
+                    self.meter.connected(now, node, around.stage);
+                }
+                Notice::Interrupted => {
+                    self.adrift = true;
+                    self.meter.interrupted();
+                }
                 Notice::CaughtUp => self.caught_up = true,
                 Notice::InputRefused { .. } if self.mischief.is_none() => {
                     around.counts.inputs_refused += u64::from(around.stage.timetable.measures(now));
