@@ -1,0 +1,148 @@
+"""Five real hosts, the ways to harm them, and their HTTP API as docs/api.md describes it."""
+
+import asyncio
+import http.client
+import json
+import random
+import shutil
+import socket
+import subprocess
+from itertools import cycle
+
+from record import now
+
+HOSTS, GATEWAY = (1, 2, 3, 4, 5), 6
+
+
+def free_ports(count):
+    """Below the kernel's own range, so that nothing takes a port while its host is down."""
+    while True:
+        first = random.SystemRandom().randrange(10_000, 30_000)
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            pass
+
+
+class Cluster:
+    def __init__(self, binary, folder):
+        self.binary, self.folder, self.processes = binary, folder, {}
+        self.keys, self.ports = folder / "keys", free_ports(3 * GATEWAY + 3)
+        subprocess.run([binary, "keys", "new", self.keys], check=True, capture_output=True)
+        self.key = subprocess.check_output([binary, "keys", "show", self.keys], text=True).strip()
+        self.rota = cycle(HOSTS)
+
+    def address(self, host, service):
+        return f"127.0.0.1:{self.ports + 3 * host + ('trunk', 'api', 'tcp').index(service)}"
+
+    def data(self, host):
+        return self.folder / f"disk{host}" / "data"  # Its archive is beside it, on the same "disk".
+
+    def spawn(self, name, *arguments):
+        with open(self.folder / f"{name}.log", "a") as log:
+            print(f"--- started at t={now():.0f}", file=log, flush=True)
+            self.processes[name] = subprocess.Popen(
+                [self.binary, *map(str, arguments)], stdout=log, stderr=log, cwd=self.folder)
+
+    def start(self, host):
+        self.data(host).parent.mkdir(exist_ok=True)
+        flags = [f"--peer={p}@{self.address(p, 'trunk')}@{self.address(p, 'api')}" for p in HOSTS]
+        flags += [f"--{service}={self.address(host, service)}" for service in ("api", "tcp")]
+        if host != GATEWAY:  # Small groups, so that a few hundred matches have many sets of replicas.
+            flags += [f"--trunk={self.address(host, 'trunk')}", "--rooms-per-group=20"]
+        self.spawn(host, "gateway" if host == GATEWAY else "host", "--id", host, "--keys", self.keys,
+                   "--data", self.data(host), "--plaintext", "--threads=1",
+                   f"--fault-socket={self.folder}/{host}.sock", *flags)
+
+    async def kill(self, *hosts):
+        for host in hosts:
+            self.processes[host].kill()
+        for host in hosts:
+            await asyncio.to_thread(self.processes[host].wait)
+
+    def stop(self):
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
+    async def switch(self, command, *hosts):
+        async def one(host):
+            reader, writer = await asyncio.open_unix_connection(self.folder / f"{host}.sock")
+            writer.write(f"{command}\n".encode())
+            answer = await reader.readline()
+            writer.close()
+            assert answer == b"ok\n", f"host {host} answered {command} with {answer}"
+        await asyncio.gather(*map(one, hosts))
+
+    async def copy_disk(self, host):
+        # The host is running, so a file may vanish under cp. Such a backup is fair game.
+        copy = ["cp", "-aT", self.data(host).parent, self.folder / "backup"]
+        await asyncio.to_thread(subprocess.run, copy, capture_output=True)
+
+    async def replace_disk(self, host, backup):
+        await asyncio.to_thread(shutil.rmtree, self.data(host).parent)
+        if backup:
+            (self.folder / "backup").rename(self.data(host).parent)
+
+    def corrupt(self, host, chance):
+        for path in sorted(self.data(host).parent.rglob("*")):
+            if path.is_file() and path.parent != self.data(host):
+                with open(path, "r+b") as file:
+                    used = len(file.read().rstrip(b"\0"))
+                    for _ in range(3 if used else 0):
+                        file.seek(place := chance.randrange(used))
+                        byte = file.read(1)[0]
+                        file.seek(place)
+                        file.write(bytes([byte ^ 0x10]))
+
+    def request(self, host, method, path, body, headers, timeout):
+        connection = http.client.HTTPConnection(self.address(host, "api"), timeout=timeout)
+        kind = "vnd.ironfield.replay" if type(body) is bytes else "json"
+        headers = {"Authorization": f"Bearer {self.key}", "Content-Type": f"application/{kind}", **headers}
+        try:
+            connection.request(method, path, json.dumps(body) if type(body) is dict else body, headers)
+            answer = connection.getresponse()
+            content = answer.read()
+            is_json = "json" in answer.getheader("Content-Type", "")
+            return answer.status, json.loads(content) if is_json else content
+        except (OSError, http.client.HTTPException) as problem:
+            return None, repr(problem)
+        finally:
+            connection.close()
+
+    async def ask(self, host, method, path, body=None, headers={}, timeout=3):
+        """One try. The status is None if there was no answer."""
+        return await asyncio.to_thread(self.request, host, method, path, body, headers, timeout)
+
+    async def insist(self, method, path, body=None, headers={}, host=None, timeout=3):
+        """Retries what docs/api.md says is safe to retry."""
+        deadline = now() + 60_000
+        while True:
+            status, answer = await self.ask(host or next(self.rota), method, path, body, headers, timeout)
+            if status not in (None, 503) or now() > deadline:
+                return status, answer
+            host = None
+            await asyncio.sleep(0.05)
+
+    async def whole(self):
+        """Waits, for 30 s at most, until every group has its leader and all its replicas."""
+        deadline, count = now() + 30_000, len(HOSTS) + (GATEWAY in self.processes)
+        while now() < deadline:
+            status, view = await self.ask(next(self.rota), "GET", "/v1/cluster")
+            if (status == 200 and [node["state"] for node in view["nodes"]] == ["ready"] * count
+                    and all(g["leader"] and not g["behind"] + g["waiting_for"] for g in view["groups"])):
+                return view
+            await asyncio.sleep(0.2)
+        return None
+
+    async def without(self, host):
+        """Waits, for 60 s at most, until every group has three replicas on other hosts."""
+        deadline = now() + 60_000
+        while now() < deadline:
+            _, view = await self.insist("GET", "/v1/cluster")
+            if all(len(g["replicas"]) == 3 and host not in g["replicas"] and not g["behind"] for g in view["groups"]):
+                return True
+            await asyncio.sleep(0.2)
+        return False

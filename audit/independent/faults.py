@@ -1,0 +1,239 @@
+"""The faults. Each is written down as it was ordered, before anyone looks at what it did."""
+
+import asyncio
+import random
+import signal
+from asyncio import gather, sleep
+from contextlib import asynccontextmanager
+from math import inf
+
+import probes
+from cast import Loyal
+from client import Client
+from cluster import GATEWAY, HOSTS
+from record import expect, now, say, write
+from room import Room, rooms
+
+HOLD_S = 2.6  # past the 2 s of P8, so that undoing a fault cannot pass for a failover
+SWITCHES = ("isolate", "isolate_peers", "one_way", "slow_disk", "disk_full")
+SINGLES = ("kill", "freeze", *SWITCHES, "power_loss", "wipe", "rollback", "corrupt", "clock_jump",
+           "drain", "sigterm")
+figures = []
+
+
+def live():
+    return [room for room in rooms.values() if room.id and room.ended_at == inf]
+
+
+def longest_gap(since, until):
+    """At steady players of 10 Hz matches that were not paused."""
+    gaps = [(round(t - before), room.name) for room in rooms.values()
+            if room.spec["turn_hz"] == 10 and "Paused" not in room.events
+            for c in room.clients if c.seat is not None and not c.traits
+            for (before, _), (t, _) in zip(c.arrivals[-600:], c.arrivals[-600:][1:])
+            if since < t and before < until]
+    return max(gaps, default=(0, ""))
+
+
+class Faults:
+    def __init__(self, cluster, seed):
+        self.cluster, self.random = cluster, random.Random(seed)
+        self.racer, self.errands = None, []
+
+    async def survey(self):
+        await gather(*(room.locate() for room in live()))
+
+    @asynccontextmanager
+    async def fault(self, name, hosts, majority=True):
+        say(f"{name}: hosts {sorted(hosts)}")
+        began = now()
+        yield
+        until, tops = now(), {room: room.top for room in live()}
+        view = await self.cluster.whole()
+        expect("the cluster is whole within 30 s of a fault's end", view, name)
+        while (stuck := [r.name for r in tops if r.top <= tops[r] + 1 and r in live()]) and now() < until + 30_000:
+            await sleep(0.05)
+        expect("matches go on within 30 s of a fault's end", not stuck, f"{name}: {stuck}")
+        back = now() - until
+        await sleep(max(0.5, 2.2 - back / 1000))
+        near = {"rooms": [r.name for r in rooms.values() if r.touched & set(hosts)]} if majority else {}
+        write("fault", began, until=until, machines=len(hosts), majority=majority, what=name, **near)
+        gap, where = longest_gap(began, now())
+        figures.append({"fault": name, "at_s": round(began / 1000, 1), "lasted_ms": round(until - began),
+                        "longest_gap_ms": gap, "in": where, "all_well_after_ms": round(back),
+                        "clients": view and sum(node["clients"] for node in view["nodes"])})
+        if name in ("drain", "sigterm"):
+            expect("a planned move leaves no gap above 300 ms", gap <= 300, f"{name}: {gap} ms in {where}")
+
+    @asynccontextmanager
+    async def outage(self, victims):
+        began = now()
+        yield
+        for room in victims:
+            write("outage", began, until=now(), room=room.name)
+
+    def race(self, name, host):
+        """Creates one match and ends another just as a fault strikes."""
+        ending, self.racer = self.racer, Room(self.cluster, f"born in {name}", [Client] * 2)
+        others = self.random.sample([other for other in HOSTS if other != host], 2)
+        self.errands.append(asyncio.create_task(self.racer.open([host, *others])))
+        if ending:
+            self.errands.append(asyncio.create_task(ending.end()))
+
+    async def single(self, kind, target, role="leader", name=None):
+        cluster = self.cluster
+        await self.survey()
+        target = target or self.racer
+        host = target.leader if role == "leader" else self.random.choice(target.followers)
+        loyal = target.watch(Loyal, at=host, snapshot=True)
+        if kind == "rollback":
+            await cluster.copy_disk(host)
+        await sleep(2 if kind == "rollback" else self.random.uniform(0.2, 0.3))
+        name = name or kind
+        self.race(name, host)
+        await sleep(self.random.uniform(0, 0.01))
+        async with self.fault(name, [host]):
+            await self.harm(kind, host)
+        loyal.leave(early=True)
+
+    async def harm(self, kind, host):
+        cluster, process = self.cluster, self.cluster.processes[host]
+        if kind in SWITCHES:
+            await cluster.switch(f"{kind} on", host)
+            await sleep(HOLD_S)
+            return await cluster.switch(f"{kind} off", host)
+        if kind == "freeze":
+            process.send_signal(signal.SIGSTOP)
+            await sleep(HOLD_S)
+            return process.send_signal(signal.SIGCONT)
+        if kind == "clock_jump":
+            await cluster.switch("clock_jump 3600", host)
+            await sleep(1)
+            return await cluster.switch("clock_jump -7200", host)  # and there it stays
+        if kind == "power_loss":
+            await cluster.switch("power_loss", host)
+            await sleep(HOLD_S)
+        if kind == "drain":
+            status, answer = await cluster.ask(host % 5 + 1, "POST", f"/v1/nodes/{host}/drain", timeout=70)
+            expect("a right request gets no final error", status == 200, f"drain: {status} {answer}")
+        if kind in ("drain", "sigterm"):
+            process.terminate()
+            expect("SIGTERM ends a host cleanly", await asyncio.to_thread(process.wait) == 0, kind)
+        await cluster.kill(host)
+        if kind in ("wipe", "rollback"):
+            await cluster.replace_disk(host, backup=kind == "rollback")
+        if kind == "corrupt":
+            await asyncio.to_thread(cluster.corrupt, host, self.random)
+        await sleep(0 if kind in ("power_loss", "drain", "sigterm") else HOLD_S)
+        cluster.start(host)
+
+    async def gateway(self):
+        """A gateway joins, takes a new match's players, and goes silent. It serves on afterwards."""
+        self.cluster.start(GATEWAY)
+        await self.cluster.whole()
+        await sleep(1)
+        room = await Room(self.cluster, "on a gateway", [Client] * 4).open()
+        await sleep(3)
+        await self.survey()
+        expect("players are sent to a gateway first", GATEWAY in room.touched, room.passes[0]["edges"])
+        async with self.fault("power_loss of a gateway", [GATEWAY]):
+            await self.harm("power_loss", GATEWAY)
+
+    async def replace_replicas(self, target):
+        """P18: each host that held the match is destroyed in turn, and its replicas made elsewhere."""
+        cluster = self.cluster
+        await target.locate()
+        for host in sorted(target.replicas):
+            await self.survey()
+            async with self.fault("a host replaced", [host]):
+                await cluster.kill(host)
+                await cluster.replace_disk(host, backup=False)
+                await cluster.insist("POST", f"/v1/nodes/{host}/give-up")
+                expect("a host that is given up is replaced within 60 s", await cluster.without(host), host)
+                cluster.start(host)
+                await cluster.insist("DELETE", f"/v1/nodes/{host}/give-up")
+
+    async def during_catch_up(self, target):
+        """The leader loses power while a wiped follower is copying from it."""
+        await self.survey()
+        leader, follower, cluster = target.leader, target.followers[0], self.cluster
+        async with self.fault("a wipe, then power_loss", [leader, follower], majority=False):
+            await cluster.kill(follower)
+            await cluster.replace_disk(follower, backup=False)
+            cluster.start(follower)
+            await sleep(self.random.uniform(0.1, 0.5))
+            await self.harm("power_loss", leader)
+
+    async def close_together(self, target):
+        """The leader freezes, and its successor is killed as it takes over."""
+        await self.survey()
+        first, cluster = target.leader, self.cluster
+        async with self.fault("a freeze, then a kill", target.replicas, majority=False):
+            cluster.processes[first].send_signal(signal.SIGSTOP)
+            await sleep(0.4)
+            _, status = await cluster.insist("GET", f"/v1/matches/{target.id}", host=target.followers[0])
+            self.race("two faults", status["leader"])
+            await cluster.kill(status["leader"])
+            await sleep(0.3)
+            cluster.processes[first].send_signal(signal.SIGCONT)
+            await sleep(1)
+            cluster.start(status["leader"])
+
+    async def lone_leader(self, switch, target):
+        """P1: the leader is well, and its followers cannot save or cannot be reached."""
+        await self.survey()
+        cut = target.followers
+        async with self.fault(f"{switch} of both followers", cut, majority=False):
+            await self.cluster.switch(f"{switch} on", *cut)
+            async with self.outage([room for room in live() if room.replicas >= set(cut)]):
+                await sleep(3)
+            await self.cluster.switch(f"{switch} off", *cut)
+
+    async def twins(self, name):
+        """Two new matches with the same replicas. Five hosts have ten sets, so eleven tries suffice."""
+        seen = {}
+        for count in range(11):
+            room = await Room(self.cluster, f"{name} {count}", [Client] * 2).open()
+            await room.locate()
+            twin = seen.setdefault(frozenset(room.replicas), room)
+            if twin is not room:
+                self.errands += [asyncio.create_task(r.end()) for r in seen.values() if r is not twin]
+                return room, twin
+
+    async def stale_disk(self, kind):
+        """P19: only A and B have a match's last turns; then A stops, and B forgets them."""
+        cluster = self.cluster
+        playing, ended = await self.twins(f"stale {kind}")
+        await sleep(1)
+        await self.survey()
+        a, (b, c) = playing.leader, playing.followers
+        if kind == "rollback":
+            await cluster.copy_disk(b)
+        async with self.fault(f"P19 with a {kind}", [a, b, c], majority=False):
+            await cluster.switch("archive_down on", *HOSTS)
+            await cluster.switch("isolate on", c)
+            await sleep(1)
+            await ended.end()
+            await cluster.kill(a, b)
+            async with self.outage([room for room in live() if room.replicas == {a, b, c}]):
+                await cluster.replace_disk(b, backup=kind == "rollback")
+                cluster.start(b)
+                await cluster.switch("isolate off", c)
+                await sleep(1.5)
+                await gather(sleep(3), *(probes.stale_answers(cluster, ended, h) for h in HOSTS if h != a))
+            await cluster.switch("archive_down off", *set(HOSTS) - {a, b})
+            cluster.start(a)
+        self.errands.append(asyncio.create_task(playing.end()))
+
+    async def power_cut(self, race):
+        await self.survey()
+        if race:
+            self.race("a power cut of all", 1)
+            await sleep(self.random.uniform(0, 0.01))
+        async with self.fault("power_loss of all", HOSTS, majority=False):
+            await self.cluster.switch("power_loss", *HOSTS)
+            async with self.outage(live()):
+                await sleep(1)
+                await self.cluster.kill(*HOSTS)
+            for host in HOSTS:
+                self.cluster.start(host)
