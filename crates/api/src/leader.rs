@@ -12,6 +12,10 @@ use std::time::{Duration, Instant};
 
 const RETRY_GAP: Duration = Duration::from_millis(50);
 
+/// Recorded turns are checked on the thread that closes live ones, on three hosts. At this rate a
+/// leader takes a full piece every 16 ms, or five hour-long matches a second, and never a heap.
+const PRELOAD_BYTES_PER_S: f64 = 8e6;
+
 /// Leaders are remembered only to save a hop, so a full table is simply emptied.
 const LEADERS_MAX: usize = 65_536;
 
@@ -44,6 +48,11 @@ impl Question for AtCore {
     type Answer = Verdict;
 
     async fn answer(self, node: &Node) -> Result<Verdict> {
+        if let Call::Preload { turns, .. } = &self.0 {
+            let _one_at_a_time = node.preloading.lock().await;
+            let share_s = turns.len() as f64 / PRELOAD_BYTES_PER_S;
+            tokio::time::sleep(Duration::from_secs_f64(share_s)).await;
+        }
         Ok(node.host()?.core.call(self.0).await)
     }
 }

@@ -77,6 +77,8 @@ pub struct Node {
     peer_client: question::PeerClient,
     liveness: members::Liveness,
     leaders: leader::Leaders,
+    /// The queue of recorded turns for this host's core.
+    preloading: tokio::sync::Mutex<()>,
     audiences: passes::Audiences,
     budgets: http::Budgets,
 }
@@ -115,6 +117,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         peer_client: Default::default(),
         liveness: Default::default(),
         leaders: Default::default(),
+        preloading: Default::default(),
         audiences: Default::default(),
         budgets: Default::default(),
     });

@@ -136,8 +136,8 @@ fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
         let mut faults = vec![fault(at, Fault::BitRot, LEADER, 0); 4];
         faults.push(fault(2000, Fault::IsolateFromServers, OTHER_FOLLOWER, at - 2000));
         // The leader's log is then the longest, so the other follower copies it.
-faults.push(fault(at - 100, Fault::IsolateFromServers, FOLLOWER, 3500));
-faults.push(fault(at, Fault::Kill, LEADER, 100));
+        faults.push(fault(at - 100, Fault::IsolateFromServers, FOLLOWER, 3500));
+        faults.push(fault(at, Fault::Kill, LEADER, 100));
         faults.push(fault(at, Fault::Kill, OTHER_FOLLOWER, 100));
         (cell.faults, cell.heal_at) = (faults, ms(12_000));
     });
