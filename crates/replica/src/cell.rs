@@ -25,8 +25,8 @@ pub struct Status {
     pub groups_recovering: u32,
     pub groups_leaderless: u32,
     pub directory: Option<GroupId>,
-    /// It has a replica of a directory, though perhaps of one that is still being founded.
-    pub holds_directory: bool,
+    /// The lowest directory that it has a replica of, though that may still be being founded.
+    pub holds_directory: Option<GroupId>,
 }
 
 pub struct Peer {
@@ -92,6 +92,13 @@ impl Cell {
 
     pub fn note_directory(&mut self, directory: Option<GroupId>) {
         self.directory = self.directory.into_iter().chain(directory).min();
+    }
+
+    /// The directory, unless a lower one is being founded and may yet take its place.
+    pub fn settled_directory(&self, now: Time) -> Option<GroupId> {
+        let heard = self.hosts().filter(|&(host, _)| !self.is_silent(now, host));
+        let lowest = heard.filter_map(|(_, peer)| peer.status.holds_directory).min();
+        self.directory.filter(|&directory| lowest.is_none_or(|lowest| directory <= lowest))
     }
 
     pub fn note_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {

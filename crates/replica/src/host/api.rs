@@ -49,7 +49,7 @@ impl Host {
             Call::Allocate => {
                 return self.allocations.waiting.push_back((id, cx.now + ALLOCATION_TIMEOUT));
             }
-            Call::Claim { .. } => match cx.cell.directory {
+            Call::Claim { .. } => match cx.cell.settled_directory(cx.now) {
                 Some(directory) => return self.call_group(directory, id, call),
                 None => Err(Refusal::Unavailable),
             },

@@ -106,7 +106,7 @@ impl Host {
             groups_recovering: stats.groups_recovering as u32,
             groups_leaderless,
             directory: self.cx.cell.directory,
-            holds_directory: self.directories().next().is_some(),
+            holds_directory: self.directories().map(|(id, _)| id).min(),
         };
         let cx = &mut self.cx;
         cx.cell.on_status(cx.now, cx.config.id, status);
@@ -134,9 +134,9 @@ impl Host {
         }
 
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        let is_founding = cell
-            .hosts()
-            .any(|(host, peer)| peer.status.holds_directory && !cell.is_silent(now, host));
+        let is_founding = cell.hosts().any(|(host, peer)| {
+            peer.status.holds_directory.is_some() && !cell.is_silent(now, host)
+        });
         if cell.directory.is_some() || is_founding {
             return;
         }
