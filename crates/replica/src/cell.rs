@@ -20,6 +20,7 @@ pub struct Status {
     pub draining: bool,
     pub ailing: bool,
     pub full: bool,
+    pub standby: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,

@@ -34,6 +34,8 @@ pub struct Config {
     pub snapshot_cache_bytes: usize,
     /// Ask for every snapshot that wins its vote, not only for those that a joiner needs.
     pub periodic_uploads: bool,
+    /// Lead new matches only if no other host can.
+    pub standby: bool,
 }
 
 impl Config {
@@ -50,6 +52,7 @@ impl Config {
             match_bytes_max: 320 << 20,
             snapshot_cache_bytes: 128 << 20,
             periodic_uploads: false,
+            standby: false,
         }
     }
 }

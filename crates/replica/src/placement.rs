@@ -15,7 +15,9 @@ fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
 /// match to whichever host has just come back.
 pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refusal> {
     let rank = |peer: &Peer| (peer.status.groups_recovering > 0, peer.status.rooms_led);
-    let mut hosts: Vec<_> = with_room(cell, now).map(|(id, peer)| (rank(peer), id)).collect();
+    let only_standbys = with_room(cell, now).all(|(_, peer)| peer.status.standby);
+    let willing = with_room(cell, now).filter(|(_, peer)| only_standbys || !peer.status.standby);
+    let mut hosts: Vec<_> = willing.map(|(id, peer)| (rank(peer), id)).collect();
     rng.shuffle(&mut hosts);
     let Some(&(_, chosen)) = hosts.iter().take(2).min_by_key(|host| host.0) else {
         let full = cell.hosts().any(|(_, peer)| peer.status.full);
@@ -105,6 +107,15 @@ mod tests {
         for group in found(&cell, 10) {
             assert_eq!(group.all().map(|id| id.0).collect::<BTreeSet<_>>(), [1, 4, 5].into());
         }
+    }
+
+    #[test]
+    fn a_standby_leads_new_matches_only_when_nobody_else_can() {
+        let (mut cell, mut rng) = (cell(&[("a", ""), ("b", "")]), Rng::with_seed(1));
+        cell.on_status(Time::ZERO, NodeId(2), Status { standby: true, ..Status::default() });
+        assert!((0..20).all(|_| leader(&mut cell, Time::ZERO, &mut rng) == Ok(NodeId(1))));
+        cell.on_status(Time::ZERO, NodeId(1), Status { draining: true, ..Status::default() });
+        assert_eq!(leader(&mut cell, Time::ZERO, &mut rng), Ok(NodeId(2)));
     }
 
     #[test]

@@ -141,6 +141,9 @@ pub struct ReplicaArgs {
     /// Have every snapshot uploaded, and not only those that a joiner needs
     #[arg(long, help_heading = "Tuning")]
     pub periodic_uploads: bool,
+    /// Hold replicas, but lead new matches only if no other host can: for a small or distant host
+    #[arg(long, help_heading = "Tuning")]
+    pub standby: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

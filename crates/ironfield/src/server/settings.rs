@@ -126,6 +126,7 @@ impl ReplicaArgs {
         set(&mut config.seal_every, self.seal_every_s);
         set(&mut config.linger, self.linger_s);
         config.periodic_uploads = self.periodic_uploads;
+        config.standby = self.standby;
         config
     }
 

@@ -101,6 +101,7 @@ impl Host {
             draining: self.cx.draining,
             ailing: self.cx.is_ailing(),
             full: self.is_full(),
+            standby: self.cx.config.standby,
             rooms_led: load,
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,
