@@ -52,3 +52,7 @@ The same start on a busy machine, one run each, with other commits between the t
 |---|---|---|
 | Time lost for good by the three oldest rooms looked at | 130 to 186 ms | 0 to 14 ms |
 | Until every player was in | 20 to 25 s | 20 to 25 s |
+
+A whole `evening.toml` with this change (`647a498`) had no violation. It shared its cores with other runs, at a
+load average of about 70, and missed two bounds: `command_p99_ms` was 145.6 and `smooth_share` 0.889. Most
+sampled seconds had the quiet machine's p99, of 112 to 120 ms.
