@@ -41,12 +41,24 @@ Each ran on 16 cores that other builds were using too. Bugs were fixed between r
 | before `0789f41` | 6,000 | 8 | 22 s | 12, 13 |
 | `f60043e` | 100,000 | 11 | 709 s | 14 to 16 and 19; five were one false alarm |
 | `199baa2` | 100,000 | 2 | 459 s | 17, 18 |
-| `5ba0479` | 100,000 | 6 | 444 s | 20, 21 |
+| `5ba0479` | 100,000 | 6 | 444 s | 20, 21, and one late flag (below) |
+| `665bca2` | 100,000 | 1 | 405 s | 22 |
+| `5fcff30` | 100,000 | 0 | 376 s | |
+
+The first long run used seeds 100,000 to 199,999 and the others 0 to 99,999, so the last is a run of seeds
+whose failures had been fixed: fresh ones may well find a few more in 100,000. It covered 25 simulated days,
+77 million turns, 518,000 elections, 67,000 power cuts of all, 206,000 runs of P19's experiment, 31,000
+replaced replicas, 335,000 snapshots served and 129,000 divergences. In its calm seeds a steady player's
+turn was late by at most 1,293 ms in a failover, 195 ms in a drain and 186 ms otherwise.
+
+One limit remains. Seed 62,387 missed P17 at 60 turns a second, for a lie about a turn over 600 turns old,
+in a storm that had damaged segments. It passes since the fix for 20, but was not traced further, and a
+flag that needs a segment repaired first can still be late.
 
 ## The bugs
 
 No seed made the unplanted code fork a match or acknowledge an input that it then lost. Two bugs (4 and
-18) lost saved turns for good, and one (3) gave a wrong answer.
+18) lost saved turns for good, and four (3, 9, 13 and 22) gave the API a wrong answer.
 
 | | Where | What happened |
 |---|---|---|
@@ -71,9 +83,10 @@ No seed made the unplanted code fork a match or acknowledge an input that it the
 | 19 | replica | A thawed, deposed leader told a restarted player to use input numbers that were taken. |
 | 20 | replica | Bug 5 again, for a segment: the replica waited 5 s for one that was lost, and a failover meanwhile took 2.3 s. |
 | 21 | replica | Made by the fix for 18. Two replicas waited for a segment that the third would have cut, had there been a leader to tell it of the commit. They now tell it themselves. |
+| 22 | replica | Two half-founded directories were finished within 100 ms of each other, and both took a key. No key is now taken while a lower directory is in sight. |
 
 Seeds drift as the code changes, so each is a script in `crates/sim/tests/regressions.rs`, but for 12,
-which is among the room's tests. Each of those scripts was seen to fail with its fix taken out.
+which is among the room's tests, and 22, which has none. Each of those scripts was seen to fail with its fix taken out.
 
 ## What was wrong with the simulator
 
