@@ -157,10 +157,17 @@ impl Route {
         let Some(conn) = self.conn(id) else { return };
         conn.heard = now;
         if is_attempt {
+            let waited = now - conn.dialed;
+            self.measured(id, waited);
+            self.answered(now, id);
+        }
+    }
+
+    /// An attempt's edge is alive, so no other is dialled for a while.
+    pub fn answered(&mut self, now: Time, id: ConnId) {
+        if let Some(conn) = self.attempts.iter_mut().find(|conn| conn.id == id) {
             conn.expires = now + ANSWER_PATIENCE;
-            let dialed = conn.dialed;
-            self.measured(id, now - dialed);
-            self.next_dial = self.next_dial.max((now + 2 * STAGGER).min(dialed + ELECTION));
+            self.next_dial = self.next_dial.max((now + 2 * STAGGER).min(conn.dialed + ELECTION));
         }
     }
 

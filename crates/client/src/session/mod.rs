@@ -141,6 +141,12 @@ impl Session {
         self.route.connected(now, conn);
     }
 
+    /// The edge itself has answered a handshake. Saying so is optional: it keeps the session from
+    /// dialling another edge just yet, which in a crowd would double everyone's handshakes.
+    pub fn answered(&mut self, now: Time, conn: ConnId) {
+        self.route.answered(now, conn);
+    }
+
     /// The connection has ended, or could not be made.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
         self.route.drop_conn(now, conn, &mut self.out);

@@ -108,6 +108,10 @@ impl Stream for Fallback {
         self.tls.iter_mut().for_each(|tls| tls.wake(ending));
     }
 
+    fn is_answered(&self) -> bool {
+        self.udp.as_ref().is_some_and(Udp::is_answered)
+    }
+
     fn is_connected(&mut self) -> io::Result<bool> {
         Ok(self.decided)
     }

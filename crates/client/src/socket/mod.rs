@@ -189,6 +189,9 @@ impl Socket {
         };
         stream.advance(now)?;
         if !self.connected && self.awake {
+            if stream.is_answered() {
+                session.answered(now, self.conn);
+            }
             self.connected = stream.is_connected()?;
             self.awake = self.connected;
             if self.connected {

@@ -12,6 +12,11 @@ pub(super) trait Stream: Read + Write + Send {
     /// Whether the other end has accepted. Nothing is read or written before it has.
     fn is_connected(&mut self) -> io::Result<bool>;
 
+    /// Whether the edge's own process has answered the handshake, which a frozen one cannot.
+    fn is_answered(&self) -> bool {
+        false
+    }
+
     /// Tells a transport that has timers of its own the time, before reads and after writes.
     fn advance(&mut self, _now: Time) -> io::Result<()> {
         Ok(())

@@ -57,10 +57,6 @@ impl Udp {
         Ok(udp)
     }
 
-    pub fn is_answered(&self) -> bool {
-        self.client.is_answered()
-    }
-
     /// Packets are taken even while the game reads nothing, or the edge would think it dead.
     fn receive(&mut self) {
         let mut packet = [0; PACKET_MAX + 1];
@@ -120,6 +116,10 @@ impl Stream for Udp {
 
     fn is_connected(&mut self) -> io::Result<bool> {
         Ok(self.client.is_connected())
+    }
+
+    fn is_answered(&self) -> bool {
+        self.client.is_answered()
     }
 
     fn advance(&mut self, now: Time) -> io::Result<()> {

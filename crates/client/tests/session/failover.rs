@@ -63,6 +63,16 @@ fn a_frozen_edge_is_raced_and_its_late_hello_is_not_fatal() {
 }
 
 #[test]
+fn an_edge_that_has_answered_the_handshake_is_given_twice_as_long() {
+    let mut rig = Rig::playing(5);
+    rig.hang_up(0);
+    rig.wait(100);
+    rig.session.answered(rig.now, rig.conns[1].id);
+    rig.wait(520);
+    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 600);
+}
+
+#[test]
 fn an_edge_that_is_waiting_out_an_election_is_not_raced_at_once() {
     let mut rig = Rig::playing(5);
     rig.hang_up(0);
