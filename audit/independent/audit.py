@@ -113,7 +113,7 @@ async def play(cluster, options):
     rooms["slow"].players[4].leave(early=True)
     await gather(probes.refusals(cluster, rooms["eight"]), rooms["paused"].pause(2))
 
-    faults = Faults(cluster, options.seed)
+    faults = Faults(cluster, options.seed, options.stale_s)
     await fail_nodes(faults)
     expect("the background load was there", min(f["clients"] or 0 for f in figures[:len(SINGLES)])
            >= 4 * options.matches, [f["clients"] for f in figures])
@@ -185,6 +185,7 @@ def main():
     parser.add_argument("binary", type=lambda path: Path(path).resolve(strict=True))
     parser.add_argument("--matches", type=int, default=300, help="of background load")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--stale-s", type=int, default=3, help="how long P19's experiments keep A away")
     options = parser.parse_args()
     gc.disable()  # A collection of the whole record would look like a late turn.
     sys.setswitchinterval(0.001)

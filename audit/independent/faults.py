@@ -36,8 +36,8 @@ def longest_gap(since, until):
 
 
 class Faults:
-    def __init__(self, cluster, seed):
-        self.cluster, self.random = cluster, random.Random(seed)
+    def __init__(self, cluster, seed, stale_s):
+        self.cluster, self.random, self.stale_s = cluster, random.Random(seed), stale_s
         self.racer, self.errands = None, []
 
     async def survey(self):
@@ -220,7 +220,10 @@ class Faults:
                 cluster.start(b)
                 await cluster.switch("isolate off", c)
                 await sleep(1.5)
-                await gather(sleep(3), *(probes.stale_answers(cluster, ended, h) for h in HOSTS if h != a))
+                patience, until = min(self.stale_s, 15), now() + 1000 * self.stale_s
+                while now() < until:
+                    asked = [probes.stale_answers(cluster, ended, h, patience) for h in HOSTS if h != a]
+                    await gather(sleep(patience), *asked)
             await cluster.switch("archive_down off", *set(HOSTS) - {a, b})
             cluster.start(a)
         self.errands.append(asyncio.create_task(playing.end()))

@@ -68,12 +68,13 @@ async def refusals(cluster, room):
         expect("a wrong request gets its 4xx", status == wanted, f"{request[:2]}: {status} {answer}")
 
 
-async def stale_answers(cluster, room, host):
+async def stale_answers(cluster, room, host, patience):
     """While no up-to-date replica of an ended match is running, a host may say nothing, or the truth."""
     path, promise = f"/v1/matches/{room.id}", "P19: no answer from a stale copy"
     (found, file), (known, status), (frames, ending) = await asyncio.gather(
-        cluster.ask(host, "GET", f"{path}/replay?codec=plain"), cluster.ask(host, "GET", path),
-        converse(cluster, host, wire.hello(room.views["passes"].pop()["ticket"], 0, 0)))
+        cluster.ask(host, "GET", f"{path}/replay?codec=plain", timeout=patience),
+        cluster.ask(host, "GET", path, timeout=patience),
+        converse(cluster, host, wire.hello(room.views["passes"].pop()["ticket"], 0, 0), patience))
     expect(promise, found in (None, 503) or (found, file) == room.first_replay, f"host {host}'s replay: {found} {file!r:.200}")
     expect(promise, known in (None, 503) or known == 200 and status["room"]["turns"] == room.top + 1,
            f"host {host}'s status: {known} {status}")
