@@ -34,6 +34,7 @@ class Link(asyncio.BufferedProtocol):
     def connection_made(self, transport):
         self.transport = transport
         if self.open:
+            self.client.unwelcomed += 1
             transport.write(wire.hello(self.client.ticket, self.start, self.turn))
         else:
             transport.abort()
@@ -67,7 +68,7 @@ class Client:
         role = "spectator" if self.seat is None else "player"
         self.name = f"{type(self).__name__}{'' if self.seat is None else self.seat}.{len(room.clients)}"
         self.edges, self.tried = deque(ticket["edges"]), {}
-        self.link, self.tries, self.abandoned = None, [], 0
+        self.link, self.tries, self.unwelcomed = None, [], 0
         self.moving = self.deaf = self.ready = self.ending = self.gone = False
         self.playing, self.next, self.state, self.chain = not snapshot, first, None, None
         self.download = self.seq = self.wish = None
@@ -107,7 +108,7 @@ class Client:
     def tick(self):
         for link in self.tries:
             if link.open and now() - link.heard > GIVE_UP_MS:
-                self.abandon(link)
+                link.close()
         self.tries = [link for link in self.tries if link.open]
         if not self.connected() or self.moving or self.hears_nothing():
             if all(now() - link.heard > RACE_MS for link in self.tries):
@@ -132,10 +133,6 @@ class Client:
                 where = (0, self.next) if self.playing else (1, wire.ANY_TURN)
                 return self.tries.append(Link(self, edge, *where))
 
-    def abandon(self, link):
-        self.abandoned += link.open
-        link.close()
-
     def on_welcome(self, link, message):
         spec, seat = message.spec(), message.u8() if message.u8() else None
         self.head, first_seq, self.silence_ms = message.varint(), message.varint(), message.varint()
@@ -143,7 +140,8 @@ class Client:
                     f"welcomed to seat {seat} of {spec}")
         for other in filter(None, [self.link, *self.tries]):
             if other is not link:
-                other.close() if other is self.link else self.abandon(other)
+                other.close()
+        self.unwelcomed -= 1
         self.link, self.tries, self.moving, self.deaf = link, [], False, False
         if self.seq is None:
             self.seq = first_seq
@@ -168,8 +166,8 @@ class Client:
     def on_bye(self, link, why, detail):
         link.close()
         if why == "Displaced" and not any(other.open for other in self.tries):
-            self.abandoned -= 1
-            fair = self.abandoned >= 0 or self.room.seat_was_shared(self)
+            self.unwelcomed -= 1  # Each Hello that got no Welcome explains one.
+            fair = self.unwelcomed >= 0 or self.room.seat_was_shared(self)
         else:
             fair = why in ("Unreachable", "Overloaded", "TimedOut", "Displaced")
         self.expect("no final Bye for a client that did no wrong", fair, f"{why} from {link.node}: {detail}")
@@ -202,7 +200,7 @@ class Client:
     def play_from(self, n, state, chain):
         self.playing, self.next, self.state, self.chain = True, n, state, chain
         for link in self.tries:
-            self.abandon(link)  # It asked for a snapshot.
+            link.close()  # It asked for a snapshot.
 
     def get_ready(self, again=False):
         if again or not self.ready and self.seat is not None and self.playing and self.next >= self.head:
