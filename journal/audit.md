@@ -1,0 +1,75 @@
+# An independent review
+
+**Problem.** The simulator and the league were written by the server's authors and share its SDK, so a
+misreading of a promise could be in the server and in its checks alike. A reviewer who had written none
+of it listed the promises ([docs/guarantees.md](../docs/guarantees.md)), wrote a client from the
+documents alone, and recorded a cluster under load and faults:
+[`audit/independent`](../audit/independent/README.md).
+
+## What is run
+
+Five hosts, and later a gateway, carry 300 league matches (1,500 bots) and about 37 recorded ones: 1 to
+60 turns a second, 2 to 8 seats, one begun at turn 36,000. The recorded ones have late and delayed
+spectators, pauses, slow, flaky, restarting and flooding players, lies 45 s late, colluders and bad
+uploaders. Of the 28 faults, 20 fail one machine, and 16 of those strike just as one match is created
+and another ended. The rest are two pairs close together, P1's and P19's experiments twice each, and
+two power cuts of all.
+
+## Every run that finished
+
+All were on eight cores of a shared machine with a load average of 35 to 85. Runs 2 to 6 each
+overlapped another audit.
+
+| Run | Server | Verdict | Why |
+|---|---|---|---|
+| 1 | 81f5620 | failed P10, P11 | The audit's fault: it parsed a long replay on its clients' thread, and stalled them for 531 ms. That now waits for the end. It had 23 faults; five were added. |
+| 2 | 81f5620 | **passed** | |
+| 3 | 4fa4c41, seed 2 | **passed** | |
+| 4 | 4fa4c41, seed 3, `--stale-s 75` | failed P12; a wrong `Displaced` | Findings 1 and 2. In two outages of 75 s, no host gave a stale answer. |
+| 5 | 4918e64 | failed P7, P8, P10 to P13 | The machine froze: a 4 KB sync in an unrelated process took 7.3 s, a sleeper overslept by 3.4 s, and the recorder by 5.3 s. Run 4 saw the same stall. |
+| 6 | 4918e64 | failed P10, P11; a drain's 300 ms | Finding 2; and a gap of 334 ms at SIGTERM, beside a disk stall of 208 ms. In the other runs whose figures were read, planned moves left at most 219 ms. |
+
+**No run had a wrong answer:** P1 to P6, P9 and P14 to P18 held in all six. The two runs that passed
+came before 4918e64, which has yet to be judged for time on a quiet machine.
+
+Run 3's cases: P1 197, P2 327,298, P3 398,293, P4 53,494, P5 53,396, P6 55,515, P7 31,866, P8 926,
+P9 218,293, P10 38,213, P11 4,457, P12 157, P13 118, P14 20,928, P15 125, P16 94, P17 178, P18 37.
+Its longest gaps between turns at 10 Hz: 212 ms for a kill, 519 to 537 ms for a silent machine, 758 ms
+for a leader cut off from its peers alone, and 1,761 ms for a power cut of all that lasted 1,082 ms.
+
+## Findings
+
+1. **A `Hello` that was answered with `Bye` can still take the seat. Fixed in the protocol's page.** An
+   edge that is cut off says `Unreachable`, but its request is already in the stalled link, and arrives
+   when that heals. It did so in four of four tries. The page said that only *abandoned* attempts can
+   displace you, so a client that followed it would have quit mid-match. The three SDKs already counted
+   every attempt. The audit's client now counts as the page says, so it forgives more than it did.
+2. **Spectators have little of P10's margin. Open.** On a calm stretch they got turns up to 157 ms
+   after a player, about 100 ms at the median, because edges batch them; and a turn that is already late
+   is held all the same. In runs 4 and 6, hitches that every player survived put spectators 256 to
+   343 ms behind, against 250 ms allowed. The machine stalled at those times, for 87 to 247 ms, but the
+   rest was the server's. Not holding a late turn would win most of it back, for more packets.
+3. **P8 is weaker than its wording. By design, and now stated.** If two replicas are down and one
+   returns, a majority is back but turns do not resume: that one cannot tell its disk from an old copy,
+   which P19 forbids it to trust ([recovery.md](recovery.md)).
+4. **Nothing in `scripts/test` holds P12 or P20,** or any bound in real time.
+5. **Gaps in the documents. Filled.** The framing of a replay's turns; when to abandon a silent attempt;
+   a start past the head; uploads that nobody asked for; that a bad uploader is forgiven by the next
+   leader; what a repeated create answers; the batching of spectators' turns; the fault socket's commands.
+
+## Does the audit bite?
+
+Two builds had bugs planted, all but one from [`crates/sim/planted`](../crates/sim/planted).
+
+| Planted | Caught by |
+|---|---|
+| Skipping fsync, voting after a rollback, serving an unchecked snapshot, and a spectator delay three turns short | P1 (1,611 violations), P2, P3, P15 (16), stale answers (8 of 24), the delay (4,187 of 4,413) |
+| Delivering before the majority, forgetting input numbers, and repaying lost time | A forked chain within 30 s, and reused input numbers. Matches then stuck, and the run was stopped before its verdict, so P9's check was not shown to bite. |
+
+## The browser's failover test
+
+d6254e0 gave the visitor's match eight seats instead of three, which changed the workload of "a browser
+plays beside Rust bots, outlives the leader, and ends on their hash". It is at least as strict. Its text
+did not change: the same kill, the same patience, exactly 20 commands in the replay, no divergence, and
+the browser's hash from every seat, which is now seven bots and not two. The one edited line is in the
+reload test, and asks for eight equal hashes instead of three. Both tests passed when run for this review.
