@@ -51,7 +51,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 (Stage::Retire, _) => "the rotation is done",
             };
             println!(
-                "Copy {} to every server, which will notice by itself. Then {next}.",
+                "Copy {} to every server, without authority.key; no restart is needed. Then {next}.",
                 dir.display()
             );
         }

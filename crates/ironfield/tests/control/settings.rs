@@ -52,3 +52,14 @@ fn the_example_file_is_sound_and_a_flag_wins_over_it() {
     // The keys are read once all else has been checked, and before anything is opened.
     assert_refused(&lab, "host --keys elsewhere --config host.toml", "elsewhere/");
 }
+
+#[test]
+fn the_readmes_cargo_run_knows_which_program_is_meant() {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["metadata", "--no-deps", "--format-version=1"]).current_dir(root());
+    let metadata: serde_json::Value =
+        serde_json::from_slice(&cargo.output().unwrap().stdout).unwrap();
+    let packages = metadata["packages"].as_array().unwrap();
+    let defaults: Vec<_> = packages.iter().filter_map(|it| it["default_run"].as_str()).collect();
+    assert_eq!(defaults, ["ironfield"]);
+}
