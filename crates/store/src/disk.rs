@@ -180,6 +180,10 @@ impl Disk {
 const DRAFT: &str = "draft";
 
 impl DiskFile {
+    pub(crate) fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.check_space()?;
         let powered = self.disk.powered()?;

@@ -16,6 +16,10 @@ const FILE_BYTES: u64 = 8 << 20;
 /// Trims come about every 30 s, and this much lasts from one to the next at 4 MB a second.
 const SPARES_MAX: usize = 16;
 
+/// A file that must grow is padded with zeros, a quarter of its length and at most this, so that the
+/// next twenty syncs or so are as cheap as those of a recycled file.
+const PADDING_MAX: u64 = 256 << 10;
+
 pub struct Wal {
     dir: PathBuf,
     disk: Disk,
@@ -33,6 +37,8 @@ struct Tail {
     file: DiskFile,
     salt: u32,
     len: u64,
+    /// The file's size, which is more than `len` if it is recycled or padded.
+    size: u64,
 }
 
 impl Wal {
@@ -68,9 +74,15 @@ impl Wal {
         let tail = self.tail.take().filter(|tail| tail.len < self.file_bytes);
         let mut tail = tail.map_or_else(|| self.begin_file(), Ok)?;
         frame::encode(&mut self.buffer, tail.salt, self.next, batches);
+        let end = tail.len + self.buffer.len() as u64;
+        if end > tail.size {
+            let padding = (end / 4).min(PADDING_MAX).min(self.file_bytes.saturating_sub(end));
+            tail.size = end + padding - padding % frame::PAGE as u64;
+            self.buffer.resize((tail.size - tail.len) as usize, 0);
+        }
         tail.file.write_at(&self.buffer, tail.len)?;
         tail.file.sync()?;
-        tail.len += self.buffer.len() as u64;
+        tail.len = end;
         self.tail = Some(tail);
         self.next += batches.len() as u64;
         Ok(())
@@ -93,7 +105,7 @@ impl Wal {
         self.files.push_back(name);
         let file = self.disk.open(&path)?;
         self.disk.sync_dir(&self.dir)?;
-        Ok(Tail { file, salt: name.salt, len: 0 })
+        Ok(Tail { size: file.size()?, file, salt: name.salt, len: 0 })
     }
 
     /// Lets go of the batches below `before`. It works by whole files, so some may still be read.
