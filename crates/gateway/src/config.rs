@@ -20,7 +20,7 @@ pub struct Config {
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// A thread wakes this often, and not for each packet. It is the most that a turn waits here.
+    /// A busy thread wakes this often, and not for each packet: the most that a turn waits here.
     pub tick: Duration,
     /// The least time between two writes of inputs to one trunk.
     pub trunk_batch: Duration,

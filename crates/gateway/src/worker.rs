@@ -1,7 +1,8 @@
 //! One edge thread's loop.
 //!
-//! It sleeps *between* polls and not in them. A wake-up costs about as much as a packet, so taking
-//! a few milliseconds' packets at a time is most of what makes the edge cheap.
+//! No client's packet wakes it. A wake-up costs about as much as a packet, so taking a few
+//! milliseconds' packets at a time is most of what makes the edge cheap. While hosts have much to say
+//! it runs on a tick. Otherwise it waits for them, or until the next batch of inputs is due.
 
 use crate::Config;
 use crate::budget::{Budget, Work};
@@ -13,15 +14,17 @@ use crate::listeners::Listener;
 use ironfield_edge::{Edge, Lane, TrunkEffect};
 use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock};
 use ironfield_protocol::Time;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A client's token is its id. These are far above any.
 const UDP_TOKEN: usize = 1 << 27;
 const FIRST_LISTENER_TOKEN: usize = 1 << 28;
-const FIRST_TRUNK_TOKEN: usize = 1 << 29;
+const TRUNKS_TOKEN: usize = 1 << 29;
 
 const EVENTS_MAX: usize = 8192;
 
@@ -31,6 +34,9 @@ const DELIVERIES_PER_SEND: usize = 64;
 /// How long a thread that has no clients waits for one at a time.
 const IDLE_POLL: Duration = Duration::from_millis(25);
 
+/// Keeps a thread from spinning if inputs are not batched at all.
+const REST_MIN: Duration = Duration::from_millis(1);
+
 /// How often keys, orders and figures are looked at.
 const CHORES_EVERY: Duration = Duration::from_millis(50);
 
@@ -38,11 +44,15 @@ pub struct Worker {
     config: Config,
     shared: Arc<Shared>,
     poll: Poll,
+    /// A poller within `poll`, so that the thread can wait for hosts alone.
+    trunk_poll: Poll,
+    trunk_events: Events,
     edge: Edge,
     listeners: Vec<Listener>,
     clients: Clients,
     trunks: Trunks,
     out: Vec<u8>,
+    batch_due: Time,
     chores_due: Time,
     keys_version: u64,
     faults_version: u64,
@@ -56,7 +66,9 @@ impl Worker {
         udp: Option<Datagrams>,
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
-        let poll = Poll::new()?;
+        let (poll, trunk_poll) = (Poll::new()?, Poll::new()?);
+        let within = &mut SourceFd(&trunk_poll.as_raw_fd());
+        poll.registry().register(within, Token(TRUNKS_TOKEN), Interest::READABLE)?;
         for (index, listener) in listeners.iter_mut().enumerate() {
             let token = Token(FIRST_LISTENER_TOKEN + index);
             poll.registry().register(&mut listener.socket, token, Interest::READABLE)?;
@@ -67,19 +79,22 @@ impl Worker {
             faults: config.faults.clone(),
             dial: vec![Purpose::Edge],
             listener: None,
-            first_token: FIRST_TRUNK_TOKEN,
+            first_token: 0,
         };
         Ok(Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
             edge: Edge::new(share.edge.clone(), config.keys.tickets()),
             clients: Clients::new(poll.registry().try_clone()?, share, udp),
-            trunks: Trunks::new(poll.registry(), trunks)?,
+            trunks: Trunks::new(trunk_poll.registry(), trunks)?,
+            trunk_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
+            batch_due: Time::ZERO,
             chores_due: Time::ZERO,
             config,
             shared,
             poll,
+            trunk_poll,
             listeners,
         })
     }
@@ -100,19 +115,45 @@ impl Worker {
             if now >= self.chores_due && !self.chores(now) {
                 return;
             }
-            let unfinished = self.pass(now, &events);
-            let took = clock::now() - now;
-            self.shared.note_pass(took);
+            if now >= self.batch_due {
+                self.batch_due = now + self.config.tuning.trunk_batch;
+            }
+            self.note_events(now, &events);
+            let heard = self.read_trunks(now);
+            let unfinished = self.pass(now);
+            self.shared.note_pass(clock::now() - now);
             if !unfinished {
-                std::thread::sleep(self.config.tuning.tick.saturating_sub(took));
+                self.rest(now, heard);
             }
         }
     }
 
+    /// After a pass that began at `began`, in which a host was `heard` or not.
+    fn rest(&mut self, began: Time, heard: bool) {
+        let tick_due = began + self.config.tuning.tick;
+        let batch_due = self.batch_due.min(began + IDLE_POLL);
+        if self.clients.is_empty() {
+            std::thread::sleep(clock::until(tick_due));
+        } else if heard {
+            std::thread::sleep(clock::until(tick_due.min(batch_due.max(began + REST_MIN))));
+        } else {
+            self.poll_trunks(clock::until(batch_due.max(began + REST_MIN)));
+        }
+    }
+
+    fn poll_trunks(&mut self, timeout: Duration) {
+        let mut timeout = Some(timeout);
+        while let Err(error) = self.trunk_poll.poll(&mut self.trunk_events, timeout) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot poll: {error}");
+            timeout = Some(Duration::ZERO);
+        }
+        for event in &self.trunk_events {
+            self.trunks.ready(event);
+        }
+    }
+
     /// Does what there is to do, most urgent first, and says whether some had to be left.
-    fn pass(&mut self, now: Time, events: &Events) -> bool {
-        self.note_events(now, events);
-        self.read_trunks(now);
+    fn pass(&mut self, now: Time) -> bool {
         let mut unfinished = self.clients.receive_datagrams(now, &mut self.edge);
         self.clients.read_admitted(now, &mut self.edge);
         self.edge.tick(now);
@@ -144,7 +185,7 @@ impl Worker {
     fn note_events(&mut self, now: Time, events: &Events) {
         for event in events {
             match event.token().0 {
-                FIRST_TRUNK_TOKEN.. => _ = self.trunks.ready(event),
+                TRUNKS_TOKEN => self.poll_trunks(Duration::ZERO),
                 token @ FIRST_LISTENER_TOKEN.. => {
                     self.listeners[token - FIRST_LISTENER_TOKEN].called = true;
                 }
@@ -158,12 +199,14 @@ impl Worker {
         }
     }
 
-    fn read_trunks(&mut self, now: Time) {
-        let mut garbled = None;
+    /// Says whether any host said anything.
+    fn read_trunks(&mut self, now: Time) -> bool {
+        let (mut heard, mut garbled) = (false, None);
         self.trunks.poll(now, |event| match event {
             TrunkEvent::Up { node, .. } => self.edge.trunk_opened(now, node.id, node.cell),
             TrunkEvent::Down { node, .. } => self.edge.trunk_closed(now, node),
             TrunkEvent::Frame { link, node, body, .. } => {
+                heard = true;
                 if let Err(error) = self.edge.trunk_frame(now, node, body) {
                     tracing::warn!(%node, %error, "closing the trunk to a host that makes no sense");
                     self.edge.trunk_closed(now, node);
@@ -172,6 +215,7 @@ impl Worker {
             }
         });
         garbled.into_iter().flatten().for_each(|link| self.trunks.close(link));
+        heard
     }
 
     fn write_trunks(&mut self, now: Time) {

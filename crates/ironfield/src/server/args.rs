@@ -89,7 +89,7 @@ pub struct NodeArgs {
     /// For caches of turns and snapshots, and for slow clients
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub edge_memory_mib: Option<u32>,
-    /// How often an edge thread wakes
+    /// How often a busy edge thread wakes
     #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
     pub edge_tick_us: Option<u64>,
     /// The least time between two writes of inputs to one trunk
