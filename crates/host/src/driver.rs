@@ -1,11 +1,12 @@
 //! The replica thread: sockets and letters in, the core in the middle, effects out.
 
+use crate::edge_links::EdgeLinks;
 use crate::jobs::Jobs;
 use crate::log_thread::Order;
 use crate::mailbox::{Caller, Letter, Trouble};
 use crate::stats::Board;
 use crate::timer::Timer;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Receiver;
 use ironfield_net::{
     Faults, Keys, LinkId, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock,
 };
@@ -16,11 +17,13 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::ControlFlow;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 pub const WAKER: Token = Token(0);
 const TIMER: Token = Token(1);
-const FIRST_TRUNK_TOKEN: usize = 2;
+const EDGE_LINKS: Token = Token(2);
+const FIRST_TRUNK_TOKEN: usize = 3;
 
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 
@@ -49,6 +52,7 @@ pub struct Driver {
     poll: Poll,
     timer: Timer,
     trunks: Trunks,
+    edge_links: EdgeLinks,
     faults: Faults,
     roster: Roster,
     roster_version: u64,
@@ -74,10 +78,12 @@ impl Driver {
             listener: Some(listener),
             first_token: FIRST_TRUNK_TOKEN,
         };
+        let mut trunks = Trunks::new(poll.registry(), trunks)?;
         Ok(Driver {
             core,
             timer: Timer::new(poll.registry(), TIMER)?,
-            trunks: Trunks::new(poll.registry(), trunks)?,
+            edge_links: EdgeLinks::new(&mut trunks, EDGE_LINKS)?,
+            trunks,
             poll,
             faults,
             roster,
@@ -120,8 +126,10 @@ impl Driver {
     }
 
     fn wait(&mut self, events: &mut Events) {
+        let edges_wait = self.core.is_conversing() || self.trunks.is_behind_with_edges();
+        let edges_due = self.edge_links.watch(self.poll.registry(), edges_wait);
         let deadline = match self.helpers.inbox.is_empty() {
-            true => self.core.next_deadline().min(self.trunks.deadline()),
+            true => self.core.next_deadline().min(self.trunks.deadline()).min(edges_due),
             false => Time::ZERO,
         };
         let mut timeout = self.timer.timeout_for(deadline);
@@ -134,6 +142,7 @@ impl Driver {
         for event in events.iter() {
             self.trunks.ready(event);
         }
+        self.edge_links.look(&mut self.trunks);
     }
 
     fn follow_roster(&mut self, now: Time) {

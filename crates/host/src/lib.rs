@@ -10,6 +10,7 @@
 
 mod archive;
 mod driver;
+mod edge_links;
 mod handle;
 mod housekeeping;
 mod jobs;

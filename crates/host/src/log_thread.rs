@@ -4,10 +4,10 @@
 //! longer queue of them.
 
 use crate::mailbox::{Alarm, Letter, Mailbox, Trouble};
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use ironfield_replica::BatchNumber;
 use ironfield_store::wal::Wal;
 use std::io;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -41,7 +41,8 @@ pub fn spawn(
     sync_batch: Duration,
     mailbox: Mailbox,
 ) -> io::Result<(Sender<Order>, JoinHandle<()>)> {
-    let (sender, orders) = crossbeam_channel::unbounded();
+    // Unlike crossbeam's, this channel does not spin and yield before it sleeps.
+    let (sender, orders) = mpsc::channel();
     let log = LogThread {
         offset: wal.next_batch() - 1,
         wal,
@@ -108,7 +109,7 @@ impl LogThread {
     fn wait_to_retry(&mut self) -> bool {
         let until = Instant::now() + RETRY_AFTER;
         loop {
-            match self.orders.recv_deadline(until) {
+            match self.orders.recv_timeout(until.saturating_duration_since(Instant::now())) {
                 Ok(order) => self.take(order),
                 Err(error) => return error == RecvTimeoutError::Timeout,
             }

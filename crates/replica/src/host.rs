@@ -28,6 +28,7 @@ pub struct Host {
     allocations: Allocations,
     routine: Routine,
     last_tick: Time,
+    conversing_until: Time,
 }
 
 impl Host {
@@ -41,7 +42,7 @@ impl Host {
             replicas.insert(group, Replica::Recovering(Recovery::new(group, Some(log), &mut cx)));
         }
         let (allocations, routine) = (Allocations::default(), Routine::new(now));
-        Host { cx, replicas, allocations, routine, last_tick: now }
+        Host { cx, replicas, allocations, routine, last_tick: now, conversing_until: now }
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -83,6 +84,12 @@ impl Host {
 
     pub fn next_deadline(&self) -> Time {
         self.replicas.next_deadline(self.cx.now).min(self.routine.next_deadline())
+    }
+
+    /// Whether an edge has lately said something that should not wait. While none has, it is enough
+    /// to hand in edges' frames before each `tick`, and every few tens of milliseconds.
+    pub fn is_conversing(&self) -> bool {
+        self.cx.now < self.conversing_until
     }
 
     /// Levels are as of the last 100 ms.

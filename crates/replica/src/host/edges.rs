@@ -2,8 +2,21 @@
 
 use super::Host;
 use crate::{EdgeId, Effect};
+use ironfield_protocol::client::Action;
 use ironfield_protocol::frame;
 use ironfield_protocol::trunk::{Closure, FeedId, ToEdge, ToHost};
+use std::time::Duration;
+
+/// One question leads to the next within a round trip and an edge's tick.
+const CONVERSATION_PAUSE_MAX: Duration = Duration::from_millis(100);
+
+/// Whether nothing comes of this message before the next turn closes, or nobody is in a hurry.
+fn can_wait(message: &ToHost) -> bool {
+    matches!(
+        message,
+        ToHost::Ping | ToHost::Act { action: Action::Input { .. } | Action::Report { .. }, .. }
+    )
+}
 
 impl Host {
     pub(super) fn on_edge_opened(&mut self, edge: EdgeId) {
@@ -21,7 +34,11 @@ impl Host {
 
     pub(super) fn on_edge(&mut self, edge: EdgeId, body: &[u8]) {
         let cx = &mut self.cx;
-        match frame::decode(body) {
+        let message = frame::decode(body);
+        if !message.as_ref().is_ok_and(can_wait) {
+            self.conversing_until = cx.now + CONVERSATION_PAUSE_MAX;
+        }
+        match message {
             Ok(ToHost::Ping) => {
                 cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
             }
