@@ -49,6 +49,9 @@ pub enum Supply {
     Refused(Farewell),
 }
 
+/// Enough to undo a spectator's whole batching, and worn off in 20 turns at the usual rate.
+const LATENESS_MAX: Duration = Duration::from_millis(100);
+
 pub struct Feed {
     pub room: MatchId,
     pub supply: Supply,
@@ -66,6 +69,9 @@ pub struct Feed {
     last_turn_at: Time,
     flowing_since: Time,
     pause_changes: u32,
+    last_arrival: Option<Time>,
+    /// How far behind their beat the newest turns came. It wears off, as a client's would.
+    pub lateness: Duration,
 
     pub players: [Option<ConnId>; SEATS],
     pub views: FxHashMap<u64, ConnId>,
@@ -90,6 +96,8 @@ impl Feed {
             last_turn_at: Time::ZERO,
             flowing_since: Time::ZERO,
             pause_changes: 0,
+            last_arrival: None,
+            lateness: Duration::ZERO,
             players: [None; SEATS],
             views: FxHashMap::default(),
             waiters: BTreeMap::new(),
@@ -149,6 +157,10 @@ impl Feed {
                 Item::Event(Event::Ended { .. }) => self.ended = true,
                 Item::Event(_) => {}
             }
+        }
+        if let Some(before) = self.last_arrival.replace(now) {
+            let waited = self.lateness + (now - before);
+            self.lateness = waited.saturating_sub(self.period() * 21 / 20).min(LATENESS_MAX);
         }
         self.ring.push(turn.bytes());
         self.head = self.head.max(self.ring.next());

@@ -151,7 +151,9 @@ impl Edge {
             && match &mut guest.role {
                 Role::Player(_) => true,
                 Role::Spectator { batching_since, .. } => {
-                    now - *batching_since.get_or_insert(now) >= self.settings.spectator_batch
+                    // Turns that came late have used up some of the time that they may be held.
+                    now - *batching_since.get_or_insert(now) + feed.lateness
+                        >= self.settings.spectator_batch
                 }
             };
         let is_quiet = now - conn.wrote_at >= alive_after(feed.period());

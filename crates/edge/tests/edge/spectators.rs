@@ -87,6 +87,18 @@ fn a_snapshot_that_the_host_has_lost_gives_way_to_the_seed() {
 }
 
 #[test]
+fn a_turn_that_came_late_is_not_held_for_a_batch() {
+    let mut rig = Rig::new();
+    let viewer = rig.spectator(Start::Turn(0));
+    rig.play(3);
+    rig.wait_ms(150);
+    for saved in 4..=8 {
+        rig.play(1);
+        assert_eq!(rig.clients[viewer].turns().len(), saved);
+    }
+}
+
+#[test]
 fn turns_go_in_batches_that_keep_none_waiting_long() {
     let mut rig = Rig::new();
     let viewer = rig.spectator(Start::Turn(0));

@@ -1,0 +1,84 @@
+# Failover: who stands, when, and when the next turn may close
+
+**Problem.** A silent failure may cost a player 2 s, with an aim of 500 ms, and a fault-free evening must
+have no election. That budget covers noticing, electing, reopening feeds and the next turn.
+
+## Timers of our own
+
+The `raft` crate is never ticked. Its random timeouts put 2% to 10% of elections over 2 s in the figures
+we started from, and ticking 9,000 groups every 20 ms would be work for nothing. Each group has one deadline:
+
+- The first in line stands after 370 ms of silence, three missed turns, and the second 100 ms later. The
+  line is the order of the voters, which placement keeps even over the cell.
+- It asks for pre-votes first, and a replica that has heard its leader in the last 250 ms ignores it. So
+  one follower with a bad link unseats nobody.
+- A connection that is reset needs no timeout: the first in line stands at once.
+- A process that finds it has stood still for 200 ms concludes nothing from silence for the next 150.
+
+Failure detection for whole hosts, and not for groups, was considered. A group at 10 turns a second sends
+something every period anyway, and a host can be alive while one of its groups is stuck.
+
+## A new leader need not wait a period
+
+The design had a new leader wait a full period, so that no turn is early (P9). But every turn in its log was
+closed before it *received* that entry, and a turn that is not in its log will never be seen. So the next
+turn is due one period after the last one arrived. After a silent failure that is at once, and after a
+handover it is the old beat: draining a host costs no hitch at all.
+
+The first version kept one arrival time for the whole group, so a room at 1 turn a second lost up to a
+second whenever it shared a group with a faster one. The simulator found that; it is now kept for each rate.
+
+## A slow disk stalls nobody
+
+The crate hands out only entries that the local disk has. We read the commit index ourselves, so two
+followers save turns without their leader's disk, and the handover that follows is in no hurry.
+
+## Grids that collapse
+
+Lost time is never repaid, so a 100 ms stall moves every group's grid to the same instant, for good. The
+`Spacer` holds each group back until the one before has had its share, which spreads them again. Its first
+version let a busy thread close one group a pass, and the worst match in `burst.toml` closed only 60% of its
+turns ([burst.md](burst.md)).
+
+## On separate machines
+
+Six one-core VMs held 450 matches, with 2,450 bots on three more over TCP, for 230 s, at commit 80164ce. One
+run; the report is [docs/league/six-hosts.json](../docs/league/six-hosts.json).
+
+| Fault | Players hit | Longest gap, ms | Bystanders' longest, ms |
+|---|---|---|---|
+| Power cut, made silent by a partition | 389 | 539 | 137 |
+| Partition | 437 | 533 | 160 |
+| One-way partition | 562 | 570 | 159 |
+| Disk capped at 15 operations a second | 695 | 115 | 115 |
+| Machine destroyed, its replicas remade, a new one added | 617 | 595 | 144 |
+| Power cut of all six, for 12 to 13 s | 2,167 | 14,542 | |
+
+All 1,127,976 inputs arrived once, no client was dropped, and there was no unplanned election. The gaps of
+530 to 600 ms are those of players whose edge died too, so the aim of 500 ms is missed by a little.
+
+`check-history` held everything but P10. Seventeen seconds before the first fault, the sampled players of
+three matches on one bot machine waited 480 ms for a turn, while that machine's other matches and those
+matches' other players went on. That looks like one path between two VMs stalling; it was not traced.
+
+## 20,000 clients at once
+
+One 8-core VM led 3,000 rooms and held 20,000 UDP clients, in a host and a gateway. Two like it stood by, and
+the bots were on four 4-core VMs. Then it was cut off and its power was cut.
+
+| Run | Reconnects | Longest gap | What had changed |
+|---|---|---|---|
+| 1 | 19,896 | 3.8 s | |
+| 2 | 19,372 | 3.5 s | Nothing that mattered: it was run for the profile |
+| 3 | 20,471 | 1.39 s | The SDK's fix below, and three bot threads to a VM in place of two |
+
+The servers were never the limit: their edge threads peaked at 3 of 8 cores. The bots' threads were
+saturated for 2.5 s, and each bot had abandoned about one handshake. A handshake that waited 250 ms behind
+2,500 others made the SDK dial a second edge, which doubled the queue that it was waiting in. Now an edge that
+has answered at all, as a frozen one cannot, is given longer, and almost no handshake is abandoned. Real
+players do not share a thread, but they do share the edge's queue, and would have done the same to it.
+
+Two things changed for run 3, so it does not say how much each gave. It held P8, and broke P10 in start-up:
+sampled players were up to 361 ms between turns while the one VM sent 200,000 packets a second through its
+tunnel. Over TCP that tunnel could not carry 20,000 clients at all, and most had left for the other two VMs
+before any fault, so there is no TCP figure.
