@@ -13,6 +13,7 @@ from wire import action, sized, varint
 
 JITTER_MS = 100  # allowed on top of silence_ms
 RACE_MS, RETRY_MS, GIVE_UP_MS = 250, 1000, 2000  # section 9
+STRAYS_MAX = 8  # The Rust and TypeScript SDKs forgive no more.
 PIECE = 16384
 
 
@@ -166,7 +167,8 @@ class Client:
     def on_bye(self, link, why, detail):
         link.close()
         if why == "Displaced" and not any(other.open for other in self.tries):
-            self.unwelcomed -= 1  # Each Hello that got no Welcome explains one.
+            # Each Hello that got no Welcome explains one.
+            self.unwelcomed = min(self.unwelcomed, STRAYS_MAX) - 1
             fair = self.unwelcomed >= 0 or self.room.seat_was_shared(self)
         else:
             fair = why in ("Unreachable", "Overloaded", "TimedOut", "Displaced")

@@ -129,9 +129,8 @@ impl Sim<'_> {
         }
         let replicas = self.replicas(target);
         let at = replicas[if let Target::Replica { rank, .. } = target { rank } else { 0 }];
-        // With two hosts left, a cell rightly takes no new match.
-        let no_spare = self.world.scenario.hosts <= 3;
-        let fault = if fault == Fault::Destroy && no_spare { Fault::PowerLoss } else { fault };
+        let spared = fault == Fault::Destroy && self.is_indispensable(at);
+        let fault = if spared { Fault::PowerLoss } else { fault };
         let harms_disk = matches!(fault, Fault::Damage(_) | Fault::BitRot | Fault::Destroy);
         if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
             return;
@@ -145,6 +144,14 @@ impl Sim<'_> {
         }
         let undo = self.strike(fault, at, lasts);
         undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
+    }
+
+    /// Clients need one edge, and a new match needs three hosts. One that has begun needs only two.
+    fn is_indispensable(&self, at: usize) -> bool {
+        let scenario = self.world.scenario;
+        let last_edge = scenario.edges.iter().all(|&edge| edge == at || self.machines[edge].gone);
+        let more_to_create = self.matchmakers.iter().any(|matchmaker| matchmaker.id.is_none());
+        last_edge || (at < scenario.hosts && scenario.hosts <= 3 && more_to_create)
     }
 
     fn undo_after(&mut self, wait: Duration, undo: Undo) {
@@ -253,6 +260,7 @@ impl Sim<'_> {
     fn set_disk(&mut self, at: usize, slow: bool, full: bool) {
         let machine = &mut self.machines[at];
         (machine.disk.slow, machine.disk.full) = (slow, full);
+        self.world.a_disk_has_filled |= full;
         if let Some(host) = &machine.host {
             host.later(ms(10), HostChore::DiskChanged, &mut self.world);
         }

@@ -184,6 +184,10 @@ impl Matchmaker {
                 self.host = machine_of(leader);
                 return ms(20);
             }
+            // No run comes near any other limit.
+            Refusal::Full if !world.a_disk_has_filled => {
+                world.oracle.fail("capacity", format!("node {refuser} is full, but no disk was"));
+            }
             Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::Full => {
                 if self.stage == Stage::Allocate {
                     self.stage = Stage::Place;

@@ -35,6 +35,7 @@ pub struct World<'a> {
     pub oracle: Oracle,
     pub operator: Operator,
     pub archive_down: bool,
+    pub a_disk_has_filled: bool,
     /// A fault that waits for a [`Target::Busy`].
     pub trap: Option<Planned>,
 }
@@ -83,6 +84,7 @@ impl<'a> Sim<'a> {
             oracle: Oracle::new(scenario.weather),
             operator: Operator::default(),
             archive_down: false,
+            a_disk_has_filled: false,
             trap: None,
         };
         let heal_at = Time::ZERO + scenario.heal_at;
@@ -194,7 +196,7 @@ impl<'a> Sim<'a> {
         let (hosts, healed) = (self.world.scenario.hosts, self.world.agenda.now > self.heal_at);
         let ailment = self.world.operator.ailment(&self.machines[..hosts]);
         let gone = self.machines[..hosts].iter().position(|machine| machine.gone);
-        if ailment.is_none() && !self.machines.iter().any(|machine| machine.gone) {
+        if ailment.is_none() && gone.is_none() {
             self.world.operator.damaged = None;
         }
         for at in 0..hosts {

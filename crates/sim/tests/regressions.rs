@@ -206,11 +206,13 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
 
 #[test]
 fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
-    sweep(3, 6, |cell, _| {
-        (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
-        let blink = fault(5000, Fault::Damage(Damage::Wipe), LEADER, 1500);
-        cell.faults = vec![blink, fault(9500, Fault::Kill, LEADER, 4400)];
-    });
+    for (at, target) in [(9500, LEADER), (10_500, OTHER_FOLLOWER)] {
+        sweep(3, 6, |cell, _| {
+            (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
+            let blink = fault(5000, Fault::Damage(Damage::Wipe), LEADER, 1500);
+            cell.faults = vec![blink, fault(at, Fault::Kill, target, 13_900 - at)];
+        });
+    }
 }
 
 #[test]

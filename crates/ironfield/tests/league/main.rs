@@ -67,7 +67,7 @@ fn spectators_replays_cheats_and_failing_services_work_together() {
     let mut league = league("crates/ironfield/tests/league/everything.toml", out.path());
     league.env("PATH", format!("{etcd_folder}:{}", std::env::var("PATH").unwrap()));
     expect_exit(0, league.output());
-    check_history(out.path(), "P8,P11,P12,P14,P17,P18");
+    check_history(out.path(), "P8,P11,P12,P14,P15,P16,P17,P18");
 }
 
 #[test]

@@ -53,8 +53,8 @@ pub struct Book {
     /// Where each input is, and which session sent it.
     pub landed: BTreeMap<(Seat, InputSeq), (TurnNumber, u32)>,
     newest_seq: BTreeMap<Seat, InputSeq>,
-    /// When a session gave up on an input.
-    pub lost: Vec<Time>,
+    /// Each input that a session gave up on, and when.
+    pub lost: Vec<(Time, Seat, InputSeq)>,
     pub reports: Vec<Report>,
     pub vouches: Vec<(Seat, SnapshotClaim)>,
     /// Each snapshot that a client received.
@@ -173,10 +173,14 @@ impl Book {
         later.map(|(_, at)| *at).find(|(_, session)| *session == report.session).map(|at| at.0)
     }
 
-    /// Every input here is valid, so none is given up on until the last turn has closed.
+    /// Every input here is valid, so none is given up on until the last turn has closed. Nor may
+    /// the log have gone past it: a session that lags would hear of that only after the end.
     pub fn check_losses(&self) -> Verdict {
-        let early = self.lost.iter().find(|&&at| at < self.closed(self.turns() - 1));
-        require("P7", early.is_none(), || format!("an input was lost at {early:?}"))
+        self.lost.iter().try_for_each(|&(at, seat, seq)| {
+            let passed_over = self.newest_seq.get(&seat) >= Some(&seq);
+            let fair = at >= self.closed(self.turns() - 1) && !passed_over;
+            require("P7", fair, || format!("input {seq} of {seat:?} was lost at {at:?}"))
+        })
     }
 
     /// No spectator got a turn until the match had gone its delay further, or had ended.

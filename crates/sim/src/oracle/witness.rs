@@ -150,7 +150,8 @@ impl Witness {
             }
             Notice::InputLost { seq } => {
                 let unsaved = landed(seq).is_none();
-                oracle.books[self.room].lost.push(oracle.now);
+                let loss = self.seat.map(|seat| (oracle.now, seat, seq));
+                oracle.books[self.room].lost.extend(loss);
                 require("P6", unsaved, || {
                     format!("input {seq} was said to be lost, but is in a turn")
                 })
