@@ -73,3 +73,20 @@ plays beside Rust bots, outlives the leader, and ends on their hash". It is at l
 did not change: the same kill, the same patience, exactly 20 commands in the replay, no divergence, and
 the browser's hash from every seat, which is now seven bots and not two. The one edited line is in the
 reload test, and asks for eight equal hashes instead of three. Both tests passed when run for this review.
+
+## An independent review of two changed checks
+
+**The audit's `Displaced` (`14dfce6`, finding 1).** The old check was true to the protocol's page, and the
+page was wrong: an edge cannot take back what is in a stalled link, and a room cannot order the `Hello`s of
+two edges. To do so would take an attempt number in `Hello`, which was not built. The new check does forgive
+more, but the reconnect is still held to P7, P8 and P10. It went too far in one way: it saved up excuses
+without limit, where the Rust and TypeScript SDKs keep eight, so it could pass a server that they would
+quit. It now keeps eight. That rule was tried alone; no run in the table above had it.
+
+**The league's `everything.toml` (`b92b971`).** The old workload was wrong. Run again, it broke nothing and
+gave P11 no case: in each duel with a slow seat, the other sent garbage, so nobody steady could be stalled.
+No bound was loosened, and P11 got 1,182 cases. But the change **cost P15 all its cases** (4 before), unseen
+because the test did not require it. The contested vote now waited for the new silent seat, and every joiner
+took an older snapshot. The silent seat has moved to the ladder, which has six seats for it, and the test
+also requires P15 and P16. Two runs on a busy machine held everything, with 1,266 and 1,249 cases of P11,
+and 5 and 4 of P15. Duels under faults are left to `smoke.toml`.

@@ -116,3 +116,20 @@ At `5ba0479`:
 | Serving an unchecked snapshot | 10 | P15 | 0 seats vouched for the snapshot of turn 350 |
 
 The two bugs of voting need the most luck, so P19's experiment is also a script, which fails with either.
+
+## An independent review
+
+Five checks had been changed by their author after they failed. Someone else read each change.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| A lost input is judged at the end | Yes: it went by a trace that can lag the notice. | **Had a hole, now closed.** An input that the log skipped in mid-match was forgiven if its sender heard of that only after the last turn. A loss now also fails if the log holds that number or a later one. |
+| Damaged files of groups no longer held are ignored | Yes: they are no replica's copy. | As strict. They count again if the host takes the group back. No run lasts until they are swept, so that is not checked here. |
+| `Full` is retried | Yes: a full disk must refuse. | **Too lax, now stricter.** Any `Full` passed. It now fails unless a disk has filled in that run. With a limit of two rooms planted, 18 of 60 seeds fail. |
+| A machine is destroyed only given a spare, and once | Partly: a new match needs three hosts, and clients an edge. | **Too lax, now restored.** No cell of three lost a host for good, and a lost gateway spared every disk after it. Now only the last edge is spared, and a host of three while matches are still to be made. As from the start, no disk is harmed after a *host* is destroyed. |
+| Only the newest link reports `PeerClosed` | Yes: the real driver already did so (`897baf5`). | As strict. It changes what the core is told, and no check. |
+
+`0b84f17` also moved the second fault of bug 20's script. Both versions now run, and pass.
+
+Seeds 500,000 to 505,999 had never been run. All passed, both before these changes (847 machines destroyed)
+and after (1,242), so the server needed no fix. The late flag above is now a stated limit of P17.
