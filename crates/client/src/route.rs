@@ -149,6 +149,8 @@ impl Route {
             conn.expires = now + ANSWER_PATIENCE;
             let sample = now - conn.dialed;
             self.measured(id, sample);
+            // Only now does the edge get something to answer.
+            self.next_dial = self.next_dial.max(now + STAGGER);
         }
     }
 

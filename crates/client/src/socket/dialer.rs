@@ -72,8 +72,8 @@ impl Dialer {
         Ok(Dialer { registry, transport, trust, resolver, loopback_source, fell_back, buffer })
     }
 
-    /// Datagrams to this machine leave from this address in 127/8. One address has only some
-    /// 28,000 ports to give, and a load test needs more.
+    /// Connections to this machine leave from this address in 127/8. One address has only some
+    /// 28,000 ports to give, and once half are taken the kernel is slow to find a free one.
     pub fn set_loopback_source(&mut self, source: Ipv4Addr) {
         self.loopback_source = Some(source);
     }
@@ -115,7 +115,7 @@ impl Dialer {
         if let Some(udp) = &target.udp {
             return self.open_udp(now, SocketAddr::new(address, target.port), udp, token);
         }
-        let connecting = TcpStream::connect(SocketAddr::new(address, target.port));
+        let connecting = tcp_connect(SocketAddr::new(address, target.port), self.loopback_source);
         let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
         self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let tcp = Tcp::new(socket);
@@ -161,6 +161,33 @@ impl Dialer {
             self.resolver.unanswered(&target.host, address);
         }
     }
+}
+
+#[cfg(target_os = "linux")]
+fn tcp_connect(address: SocketAddr, loopback_source: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+    use socket2::{Domain, Socket, Type};
+    use std::os::fd::AsRawFd;
+    let is_local = address.is_ipv4() && address.ip().is_loopback();
+    let Some(source) = loopback_source.filter(|_| is_local) else {
+        return TcpStream::connect(address);
+    };
+    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+    // Leaves the port to `connect`, which may use one again for another destination. If this fails,
+    // `bind` picks it, only more slowly.
+    let (on, name): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
+    let (value, len) = (std::ptr::from_ref(&on).cast(), size_of_val(&on) as libc::socklen_t);
+    // SAFETY: the socket is open, and the pointer is to a live integer of that length.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, name, value, len) };
+    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn tcp_connect(address: SocketAddr, _: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+    TcpStream::connect(address)
 }
 
 fn bare(host: &str) -> String {

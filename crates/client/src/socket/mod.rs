@@ -203,6 +203,7 @@ impl Socket {
 
     fn read(&mut self, now: Time, session: &mut Session, buffer: &mut [u8]) -> io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
+        let was_answered = stream.is_answered();
         while self.awake && self.connected && session.wants_bytes() {
             match stream.read(buffer) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the edge hung up")),
@@ -211,6 +212,9 @@ impl Socket {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
+        }
+        if !was_answered && stream.is_answered() {
+            session.answered(now, self.conn);
         }
         Ok(())
     }

@@ -9,12 +9,14 @@ use std::io::{self, ErrorKind, Read, Write};
 pub(super) struct Tls {
     tcp: Tcp,
     tls: ClientConnection,
+    answered: bool,
 }
 
 impl Tls {
     pub fn new(tcp: Tcp, host: &str, trust: &Trust) -> io::Result<Tls> {
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        Ok(Tls { tcp, tls: ClientConnection::new(trust.tls(), name).map_err(io::Error::other)? })
+        let tls = ClientConnection::new(trust.tls(), name).map_err(io::Error::other)?;
+        Ok(Tls { tcp, tls, answered: false })
     }
 
     /// Moves the handshake along, and says whether it is done. `read` would do as much in passing.
@@ -37,6 +39,10 @@ impl Stream for Tls {
     fn is_connected(&mut self) -> io::Result<bool> {
         self.tcp.is_connected()
     }
+
+    fn is_answered(&self) -> bool {
+        self.answered
+    }
 }
 
 impl Read for Tls {
@@ -50,6 +56,7 @@ impl Read for Tls {
                 return Ok(0);
             }
             self.tls.process_new_packets().map_err(io::Error::other)?;
+            self.answered = true;
         }
     }
 }

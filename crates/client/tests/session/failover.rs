@@ -73,6 +73,16 @@ fn an_edge_that_has_answered_the_handshake_is_given_twice_as_long() {
 }
 
 #[test]
+fn the_next_edge_is_dialled_a_stagger_after_the_hello_could_leave() {
+    let mut rig = Rig::playing(5);
+    rig.hang_up(0);
+    rig.wait(200);
+    rig.session.connected(rig.now, rig.conns[1].id);
+    rig.wait(270);
+    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 450);
+}
+
+#[test]
 fn an_edge_that_is_waiting_out_an_election_is_not_raced_at_once() {
     let mut rig = Rig::playing(5);
     rig.hang_up(0);

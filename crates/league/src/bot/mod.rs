@@ -142,10 +142,15 @@ impl Bot {
         self.session.edge()
     }
 
-    /// Whether it is replaying its way into the match, or shaking hands with a new edge. On a machine
-    /// of its own that would hold up no other player, so here it waits for those who are in.
+    /// Whether it is replaying its way into the match. On a machine of its own that would hold up no
+    /// other player, so here it waits for those who are in.
     pub fn is_catching_up(&self) -> bool {
-        self.adrift || !self.caught_up && self.session.spec().is_some()
+        !self.caught_up && self.session.spec().is_some()
+    }
+
+    /// Whether it was in its match and is shaking hands with a new edge, of which the same is true.
+    pub fn is_adrift(&self) -> bool {
+        self.adrift && self.caught_up
     }
 
     pub fn turns_replayed(&self) -> u32 {

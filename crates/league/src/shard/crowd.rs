@@ -1,7 +1,8 @@
 //! One thread's bots, under one poll.
 //!
 //! The thread sleeps for a tick and then takes all that has arrived: waking for each packet would
-//! cost more than the bots do. Those who are replaying a log share what time is left.
+//! cost more than the bots do. Those who are reconnecting, and then those who are replaying a log,
+//! wait in a queue each, for a limited time in every pass.
 
 use super::{Stage, Status};
 use crate::bot::{Bot, Entry, Next, Surroundings};
@@ -24,7 +25,9 @@ const ADMISSIONS_PER_PASS_MAX: usize = 32;
 const LIVE_DUTIES_MAX: usize = 64;
 /// About a fifth of a millisecond, so that the budget below is kept.
 const BACKLOG_DUTIES_MAX: usize = 256;
-const BACKLOG_TIME_PER_PASS: Duration = Duration::from_millis(1);
+/// Each queue also gets a share of the time that the playing bots took: a fixed time alone would
+/// shrink to nothing beside the long passes of a busy machine.
+const QUEUE_TIME_PER_PASS_MIN: Duration = Duration::from_millis(1);
 const STATUS_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Crowd<'a> {
@@ -36,8 +39,14 @@ pub struct Crowd<'a> {
     places: Slab<Place>,
     /// A timer counts only if it is still its place's `wakes_at`.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
-    backlog: VecDeque<usize>,
+    queues: [VecDeque<usize>; 2],
     tally: Tally,
+}
+
+#[derive(Clone, Copy)]
+enum Queue {
+    Reconnecting,
+    Replaying,
 }
 
 struct Place {
@@ -68,7 +77,7 @@ impl<'a> Crowd<'a> {
             poll,
             places: Slab::new(),
             timers: BinaryHeap::new(),
-            backlog: VecDeque::new(),
+            queues: Default::default(),
             tally: Tally::new(stage.plan.slots.len()),
         })
     }
@@ -81,9 +90,12 @@ impl<'a> Crowd<'a> {
                 let Ok(entry) = self.entries.try_recv() else { break };
                 self.admit(entry);
             }
-            self.fire_timers(began);
+            // Events come first, so that a timer finds its bot knowing what has arrived.
             let mut more = self.take_events(&mut events)?;
-            more |= self.work_off_backlog();
+            self.fire_timers(clock::now());
+            let playing = clock::now() - began;
+            more |= self.work_off(Queue::Reconnecting, playing);
+            more |= self.work_off(Queue::Replaying, playing / 8);
             if began >= status_at {
                 status_at = began + STATUS_EVERY;
                 self.stage.progress.crowd_says(self.number, self.status(began));
@@ -129,9 +141,9 @@ impl<'a> Crowd<'a> {
     }
 
     /// Returns whether there is more.
-    fn work_off_backlog(&mut self) -> bool {
-        let until = clock::now() + BACKLOG_TIME_PER_PASS;
-        while let Some(key) = self.backlog.pop_front() {
+    fn work_off(&mut self, queue: Queue, time: Duration) -> bool {
+        let until = clock::now() + time.max(QUEUE_TIME_PER_PASS_MIN);
+        while let Some(key) = self.queues[queue as usize].pop_front() {
             if let Some(place) = self.places.get_mut(key).filter(|place| place.in_backlog) {
                 place.in_backlog = false;
                 self.step(key, BACKLOG_DUTIES_MAX);
@@ -140,11 +152,12 @@ impl<'a> Crowd<'a> {
                 break;
             }
         }
-        !self.backlog.is_empty()
+        !self.queues[queue as usize].is_empty()
     }
 
     fn wake(&mut self, key: usize) {
-        if self.places[key].bot.is_catching_up() {
+        let bot = &self.places[key].bot;
+        if bot.is_adrift() || bot.is_catching_up() {
             self.defer(key)
         } else {
             self.step(key, LIVE_DUTIES_MAX)
@@ -152,8 +165,10 @@ impl<'a> Crowd<'a> {
     }
 
     fn defer(&mut self, key: usize) {
-        if !std::mem::replace(&mut self.places[key].in_backlog, true) {
-            self.backlog.push_back(key);
+        let place = &mut self.places[key];
+        if !std::mem::replace(&mut place.in_backlog, true) {
+            let queue = if place.bot.is_adrift() { Queue::Reconnecting } else { Queue::Replaying };
+            self.queues[queue as usize].push_back(key);
         }
     }
 
