@@ -52,6 +52,8 @@ pub struct Worker {
     clients: Clients,
     trunks: Trunks,
     out: Vec<u8>,
+    /// How long this pass took to get its live turns out.
+    live_took: Duration,
     batch_due: Time,
     chores_due: Time,
     keys_version: u64,
@@ -89,6 +91,7 @@ impl Worker {
             trunks: Trunks::new(trunk_poll.registry(), trunks)?,
             trunk_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
+            live_took: Duration::ZERO,
             batch_due: Time::ZERO,
             chores_due: Time::ZERO,
             config,
@@ -159,6 +162,7 @@ impl Worker {
         self.edge.tick(now);
         self.write_trunks(now);
         self.write_clients(now, Lane::Live);
+        self.live_took = clock::now() - now;
 
         self.write_clients(now, Lane::Resuming);
         let budget = self.budget(Work::Accepting);
@@ -169,17 +173,17 @@ impl Worker {
         self.write_clients(now, Lane::Watching);
         self.write_clients(now, Lane::Joining);
         self.write_trunks(now);
-        let budgets = self.config.tuning.budgets;
+        let budget = || Budget::start(Work::Datagrams, self.config.tuning.budgets, self.live_took);
         if let Some(udp) = self.clients.udp() {
-            unfinished |= udp.greet(&Budget::start(Work::Datagrams, budgets));
-            unfinished |= udp.send_bulk(clock::now(), &Budget::start(Work::Datagrams, budgets));
+            unfinished |= udp.greet(&budget());
+            unfinished |= udp.send_bulk(clock::now(), &budget());
         }
 
         unfinished || self.edge.has_backlog() || self.trunks.deadline() <= now
     }
 
     fn budget(&self, work: Work) -> Budget {
-        Budget::start(work, self.config.tuning.budgets)
+        Budget::start(work, self.config.tuning.budgets, self.live_took)
     }
 
     fn note_events(&mut self, now: Time, events: &Events) {
