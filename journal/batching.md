@@ -27,7 +27,8 @@ is that each entry wakes the replica and log threads of three hosts and costs ea
 
 At 500 a host has one group of about 417 rooms. That saves another 15%, but its 2,000 players are all
 due their turn at the same instant, and the p99 comes within 5 ms of the 130 ms bound. A dead host's
-load would also land on a single successor. **The default is 100.**
+load would also land on a single successor. **The default is 100.** We later tried 170 and 250, and
+kept it ([cpu.md](cpu.md)).
 
 ## Waiting before a sync
 

@@ -56,6 +56,22 @@ no successor for a second:
 The rule that we kept leaves a path's first loss unprotected, which is what its p99.9 shows. A player on a
 lossy path does cost twice the packets, and no figure below includes that.
 
+## Between two machines
+
+Three hosts on one virtual machine and 150 bots in 30 matches on another, with MTU 1500 at both ends, an 80 ms
+round trip, up to 20 ms of jitter, and loss each way. One run of 60 s each, at commit `80164ce`. Each run had about
+22,560 inputs, and all were delivered.
+
+| Loss | Transport | Command p50, p99, p99.9, ms | Target for p99 | Smooth player-minutes | Longest gap, ms |
+|---|---|---|---|---|---|
+| 1% | **udp** | 159, **210**, 220 | 250 | 99.3% | 296 |
+| 1% | TCP | 160, 396, 640 | | 0% | 724 |
+| 5% | **udp** | 159, **214**, 382 | 350 | 99.3% | 299 |
+| 5% | TCP | 171, 694, 1,021 | | 0% | 1,060 |
+
+TCP also overran the 250 ms of P10 in both runs; the added lag was not declared in their records.
+The simulation above had promised 197 and 202 ms for ours.
+
 ## Processor time
 
 One server thread with 4,000 clients on loopback, kernel included, on a quiet 32-core machine. Three runs:
