@@ -28,6 +28,14 @@ handover it is the old beat: draining a host costs no hitch at all.
 The first version kept one arrival time for the whole group, so a room at 1 turn a second lost up to a
 second whenever it shared a group with a faster one. The simulator found that; it is now kept for each rate.
 
+## A period is not quite a period
+
+On 100 VMs, two matches of one group were found 5.0 to 5.6 ms fast, each by one bot's own clock. Nothing on
+one machine could have shown it. The likely cause is that clocks differ in rate: sampled matches crept by about
+10 parts in a million against their players, which over five minutes is 3 ms on top of the grid's 4 ms of slack,
+and over an hour would be 36. Each period is now one part in 4,000 longer. That came after the runs on VMs, so
+only a unit test shows it.
+
 ## A slow disk stalls nobody
 
 The crate hands out only entries that the local disk has. We read the commit index ourselves, so two

@@ -7,6 +7,10 @@ use std::time::Duration;
 /// How late a turn may close without moving the grid. The promise allows 5 ms.
 const SLACK: Duration = Duration::from_millis(4);
 
+/// Each period is longer by one part in this many: 0.9 s an hour. Clocks differ in rate by tens of
+/// parts in a million, so an exact period on a fast one would use up the 5 ms within minutes.
+const SLOWER_BY_ONE_IN: u32 = 4000;
+
 /// The grid shared by those rooms of a group that have one rate.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
@@ -17,6 +21,7 @@ pub struct Pace {
 impl Pace {
     /// A grid for rooms whose last turn closed no later than `last_close`, on any leader.
     pub fn after(last_close: Time, now: Time, period: Duration) -> Pace {
+        let period = period + period / SLOWER_BY_ONE_IN;
         Pace { period, due: now.max(last_close + period) }
     }
 
@@ -168,6 +173,15 @@ mod tests {
         for _ in 0..100 {
             assert_eq!(pace.closed(pace.due() + SLACK), Duration::ZERO);
         }
-        assert_eq!(pace.due(), Time::ZERO + PERIOD * 101);
+        assert_eq!(pace.due(), Time::ZERO + (PERIOD + PERIOD / SLOWER_BY_ONE_IN) * 101);
+    }
+
+    #[test]
+    fn a_clock_that_gains_200_parts_in_a_million_closes_no_turn_early_in_two_hours() {
+        let mut pace = Pace::after(Time::ZERO, Time::ZERO, PERIOD);
+        for _ in 1..72_000 {
+            pace.closed(pace.due());
+        }
+        assert!((pace.due() - Time::ZERO).div_f64(1.0002) >= PERIOD * 72_000);
     }
 }
