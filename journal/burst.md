@@ -3,11 +3,12 @@
 **The problem.** In `burst.toml` a machine with 3,000 rooms and 20,000 clients dies silently, and no other
 match may notice. Servers and 82,000 bots share one 32-vCPU machine.
 
-**It does not pass at full size.** It holds every promise and time bound at 60% of that size. No run gave a
-wrong answer or dropped a client: only promises about time were broken.
+**It does not pass at full size.** Over TCP the failover itself is now in time there, with a longest gap of
+1.2 s, but bystanders miss both their bounds and P10 is broken. Over TLS the gap is 5.8 s. Every promise holds at
+75% of the size, and every time bound too at 60%. No run gave a wrong answer or dropped a client.
 
 Every run below was made once, on an otherwise idle EPYC. Those at less than full size are
-`--scale S --set duration_s=40`, so they end before the dead host comes back. Times are in ms.
+`--scale S --set duration_s=40`, so they end before the dead host comes back, as does the last with TLS. Times are in ms.
 
 | Commit | Size | Transport | Budgets | Reconnects | Gap p99, max | Bystanders' gap, command p99 | Promises broken |
 |---|---|---|---|---|---|---|---|
@@ -20,6 +21,9 @@ Every run below was made once, on an otherwise idle EPYC. Those at less than ful
 | 52e5b81 | 0.6 | TCP | off | 12,173 | 592, 621 | 148, 116 | none |
 | 52e5b81 | 0.5 | TLS | on | 10,163 | 1,524, 1,600 | 244, 144 | none |
 | 52e5b81 | 0.5 | TLS | off | 10,229 | 1,144, 1,330 | 290, 240 | none |
+| 27ec8e5 | 1.0 | TCP | on | 20,589 | 992, 1,190 | 302, 280 | P10 |
+| 27ec8e5 | 1.0 | TLS | on | 20,650 | 4,752, 5,837 | 912, 717 | P7, P8, P10, P12 |
+| 27ec8e5 | 0.75 | TCP | on | 15,288 | 742, 776 | 248, 164 | none |
 
 ## What is in the way
 
@@ -28,6 +32,43 @@ The machine is full before the fault. At full size 28 of its 32 cores are busy: 
 spend longer waiting for a core than running. There is nothing left to reconnect with. Three fifths of a bot's
 time is in the kernel, and nearly half of that is TCP acknowledging each turn as it is read. With bots on other
 machines the servers would have 19 cores to spare; the runs above do not show what they would do with them.
+
+At 27ec8e5 the bots take 13 cores and the servers about 12, and commands that no fault touched take 142 to 346 ms
+at p99. So the bound of 130 ms is missed before the fault, and no change to reconnecting can meet it.
+
+## From 3.5 s to 1.2 s
+
+A full machine made the reconnecting slower than it had to be. These changes were made together, and 27ec8e5 also
+has a cheaper log and replica thread, so we cannot say what each gave.
+
+- **A budget per pass shrinks as passes grow.** An edge gave handshakes 3 ms a pass, and a thread of bots 1 ms,
+  however long the live turns had taken. The edge's budgets for reconnecting now stretch with that time, up to five
+  times. Bots that reconnect have their own queue, apart from spectators who replay, and as long as the rest took.
+- **Clients raced themselves.** The 250 ms until the next dial ran from the last dial, and so could pass before the
+  `Hello` had left. It now starts again on connecting, and an answer to the TLS handshake extends it.
+- **Ports.** After the fault an edge has nearly 14,000 clients, which is where Linux's search for a free port slows
+  down. Each thread of bots now dials from its own address. This was a precaution: we took no profile that showed it.
+- **Huge pages.** Side by side at 22% of the size, on a busy machine, the bots took 3.06 cores with glibc's
+  allocator, 2.89 with its huge pages, and 2.82 with mimalloc. The servers took 145, 139 and 145 µs a match-turn,
+  and 1.9, 1.9 and 3.4 GB. Only the bots use huge pages; mimalloc stays out.
+
+Three more full-size runs of 40 s over TCP shared their machine with other work, and so do not compare:
+
+| Code | Other work | Gap p99, max | Bystanders' gap | Joins failed | Promises broken |
+|---|---|---|---|---|---|
+| de4e151 | a little, and a profiler | 11,200, 11,467 | 2,843 | 2 | P7, P8, P10, P12 |
+| Without the edge's stretch, and 1 ms a pass for replays | up to 29% | 6,976, 12,756 | 7,760 | 22 | P3, P7, P8, P10, P12 |
+| As 27ec8e5 | 18% | 2,504, 4,819 | 1,557 | 0 | P7, P8, P10, P12, P13 |
+
+The P3 was a spectator that had received no turn at all when the run ended.
+
+TLS is short of CPU. Resuming sessions across edges would save the certificate work, and is untried.
+
+## Memory
+
+The servers hold over 5 GB, and it is no leak that four minutes would show. At a tenth of the size, with no fault,
+the hosts had 912 MB after 10 s and 947 to 948 MB from 50 s on, and the sidecars 214 to 240 MB. Most of it is probably the
+30 s of turns that each replica holds until a seal, but we took no heap profile.
 
 ## Budgets on and off
 
@@ -46,7 +87,8 @@ who reconnect wait 270 ms longer. They stay on, since a failure should cost thos
   wherever it stands in the list: moving it to the end did nothing. It took half of the bots' time in a small
   burst, and 2,000 reconnects took 5 s (on a busy machine). Certificates are now P-256, and P-384 is not offered.
 - **Bots held each other up.** A thread of bots did its handshakes ahead of its other bots' turns, which counted
-  against bystanders for what separate machines would never do. A bot without an edge now shares the budget of
-  those that replay a log, and its own gap includes that wait.
+  against bystanders for what separate machines would never do. A bot without an edge now waits behind
+  those that play, and its own gap includes that wait. This hides no late turn, since a turn is timed when its bot
+  reads it. But it does spread the handshakes out, so the servers meet a softer burst than separate machines would make.
 - **The bots miss the cache more than they compute.** Prefetching the next bot, tried together with huge pages,
   saved 7% of their time. Only the prefetch was kept, and it was not measured alone.
