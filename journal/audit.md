@@ -28,6 +28,7 @@ overlapped another audit.
 | 4 | 4fa4c41, seed 3, `--stale-s 75` | failed P12; a wrong `Displaced` | Findings 1 and 2. In two outages of 75 s, no host gave a stale answer. |
 | 5 | 4918e64 | failed P7, P8, P10 to P13 | The machine froze: a 4 KB sync in an unrelated process took 7.3 s, a sleeper overslept by 3.4 s, and the recorder by 5.3 s. Run 4 saw the same stall. |
 | 6 | 4918e64 | failed P10, P11; a drain's 300 ms | Finding 2; and a gap of 334 ms at SIGTERM, beside a disk stall of 208 ms. In the other runs, planned moves left at most 219 ms. |
+| 7 | ded984b | **passed** | After the last fixes, with the cap of eight excuses, beside two league runs. P1 to P18 held, and both P19 experiments. The longest gap for one failed machine was 732 ms. |
 
 **No run had a wrong answer:** P1 to P6, P9 and P14 to P18 held in all six. The two runs that passed
 came before 4918e64, which has yet to be judged for time on a quiet machine.

@@ -33,8 +33,9 @@ second whenever it shared a group with a faster one. The simulator found that; i
 On 100 VMs, two matches of one group were found 5.0 to 5.6 ms fast, each by one bot's own clock. Nothing on
 one machine could have shown it. The likely cause is that clocks differ in rate: sampled matches crept by about
 10 parts in a million against their players, which over five minutes is 3 ms on top of the grid's 4 ms of slack,
-and over an hour would be 36. Each period is now one part in 4,000 longer. That came after the runs on VMs, so
-only a unit test shows it.
+and over an hour would be 36. Each period is now one part in 4,000 longer. On the same 100 VMs
+and load, P9 then went from 15,298 breaches to none. Their wall clocks were also set between the two runs, which
+can explain only the 7,019 that `check-history` found; the rest were by a bot's own clock.
 
 ## A slow disk stalls nobody
 
