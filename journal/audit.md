@@ -17,7 +17,7 @@ two power cuts of all.
 
 ## Every run that finished
 
-All were on eight cores of a shared machine with a load average of 35 to 85. Runs 2 to 6 each
+Runs 1 to 6 were on eight cores of a shared machine with a load average of 35 to 85. Runs 2 to 6 each
 overlapped another audit.
 
 | Run | Server | Verdict | Why |
@@ -30,8 +30,7 @@ overlapped another audit.
 | 6 | 4918e64 | failed P10, P11; a drain's 300 ms | Finding 2; and a gap of 334 ms at SIGTERM, beside a disk stall of 208 ms. In the other runs, planned moves left at most 219 ms. |
 | 7 | ded984b | **passed** | After the last fixes, with the cap of eight excuses, beside two league runs. P1 to P18 held, and both P19 experiments. The longest gap for one failed machine was 732 ms. |
 
-**No run had a wrong answer:** P1 to P6, P9 and P14 to P18 held in all six. The two runs that passed
-came before 4918e64, which has yet to be judged for time on a quiet machine.
+**No run had a wrong answer:** P1 to P6, P9 and P14 to P18 held in all seven.
 
 Run 3's cases: P1 197, P2 327,298, P3 398,293, P4 53,494, P5 53,396, P6 55,515, P7 31,866, P8 926,
 P9 218,293, P10 38,213, P11 4,457, P12 157, P13 118, P14 20,928, P15 125, P16 94, P17 178, P18 37.
@@ -45,7 +44,7 @@ for a leader cut off from its peers alone, and 1,761 ms for a power cut of all t
    when that heals. It did so in four of four tries. The page said that only *abandoned* attempts can
    displace you, so a client that followed it would have quit mid-match. The three SDKs already counted
    every attempt. The audit's client now counts as the page says, so it forgives more than it did.
-2. **Spectators have little of P10's margin. Open.** On a calm stretch they got turns up to 157 ms
+2. **Spectators have little of P10's margin. Eased since: a turn that came late is held less.** On a calm stretch they got turns up to 157 ms
    after a player, about 100 ms at the median, because edges batch them; and a turn that is already late
    is held all the same. In runs 4 and 6, hitches that every player survived put spectators 256 to
    343 ms behind, against 250 ms allowed. The machine stalled at those times, for 87 to 247 ms, but the

@@ -102,7 +102,8 @@ impl Node {
         let mut cells = self.registry.read(|directory| {
             let (mut cells, own) = (directory.cells(), self.info.cell);
             // A cell that is still too small to be published is no candidate for the others either.
-            if cells.len() > 1 && directory.contacts(own).is_none() {
+            // Its size tells: the others may have seen it published though this node has yet to.
+            if cells.len() > 1 && directory.contacts(own).is_none() && !directory.is_cell_grown() {
                 cells.retain(|&cell| cell != own);
             }
             cells

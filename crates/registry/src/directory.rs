@@ -68,6 +68,12 @@ impl Directory {
         !self.awaits_etcd || !self.cells.is_empty()
     }
 
+    /// Whether this node's own cell has hosts enough to be published.
+    pub fn is_cell_grown(&self) -> bool {
+        let hosts = self.members().into_iter().filter(|node| node.trunk.is_some());
+        hosts.count() >= crate::follow::HOSTS_MIN
+    }
+
     pub fn all_contacts(&self) -> BTreeMap<CellId, Contacts> {
         self.cells.clone()
     }

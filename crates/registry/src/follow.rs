@@ -18,7 +18,7 @@ use std::time::Duration;
 const CELLS: &str = "/ironfield/cells/";
 
 /// A cell with fewer hosts can hold no group. As many contacts must be left for a list to stand.
-const HOSTS_MIN: usize = 3;
+pub(crate) const HOSTS_MIN: usize = 3;
 
 const RETRY_MIN: Duration = Duration::from_millis(250);
 const RETRY_MAX: Duration = Duration::from_secs(8);
