@@ -92,3 +92,17 @@ who reconnect wait 270 ms longer. They stay on, since a failure should cost thos
   reads it. But it does spread the handshakes out, so the servers meet a softer burst than separate machines would make.
 - **The bots miss the cache more than they compute.** Prefetching the next bot, tried together with huge pages,
   saved 7% of their time. Only the prefetch was kept, and it was not measured alone.
+
+## Three runs of three, and `final.toml`
+
+At `f1383fa`, at full size over TCP, on an otherwise idle 32-vCPU machine. **All three failed.** P8 and P12 held in each.
+
+| Reconnects | Gap p99, max | Bystanders' gap, command p99 | Breaches of P10 |
+|---|---|---|---|
+| 20,444 | 1,024, 1,286 | 291, 290 | 328 |
+| 20,564 | 928, 1,297 | 301, 226 | 124 |
+| 20,537 | 990, 1,219 | 360, 252 | 112 |
+
+`final.toml` passed at `deac3a1`. In this sitting it held its five bounds, with all 30,000 viewers in at a p99 of 30 ms,
+but **broke P10** 52 times. The first were ladder players who waited 400 ms for one turn, about when the run ends and the
+viewers go. Whether the edge or the bots stalled is not known.

@@ -56,3 +56,6 @@ The same start on a busy machine, one run each, with other commits between the t
 A whole `evening.toml` with this change (`647a498`) had no violation. It shared its cores with other runs, at a
 load average of about 70, and missed two bounds: `command_p99_ms` was 145.6 and `smooth_share` 0.889. Most
 sampled seconds had the quiet machine's p99, of 112 to 120 ms.
+
+On a quiet machine at `f1383fa`, one run, it held every promise and bound: a command p99 of 111 ms, no hitch, and a join
+p99 of 101 ms, with 1,932 of 2,000 spectators starting from a snapshot.
