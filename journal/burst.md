@@ -104,5 +104,9 @@ At `f1383fa`, at full size over TCP, on an otherwise idle 32-vCPU machine. **All
 | 20,537 | 990, 1,219 | 360, 252 | 112 |
 
 `final.toml` passed at `deac3a1`. In this sitting it held its five bounds, with all 30,000 viewers in at a p99 of 30 ms,
-but **broke P10** 52 times. The first were ladder players who waited 400 ms for one turn, about when the run ends and the
-viewers go. Whether the edge or the bots stalled is not known.
+but **broke P10** 52 times. The first were ladder players who waited 400 ms for one turn, just after the final was ended.
+Two more runs, one of them shortened to 32 s, did the same. In a profile of that moment the edges went from 3 cores to 15,
+mostly allocating pages, and the bots from 3 to 16, mostly hashing and faulting pages in. That fits the end of a match
+releasing the 600 turns of its spectator delay to all 30,000 viewers at once. Whether the players waited in the edge or
+behind viewers on their bots' threads is not known. Releasing those turns at the match's own pace should cure either,
+and has not been tried.
