@@ -14,6 +14,7 @@ use crate::command::{self, Command, Slot};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::pace::{Closings, Pace};
+use crate::spacer::Load;
 use crate::state::{Hosted, Outcome, SavedTurn, State};
 use crate::wire::PeerMessage;
 use calls::Waiters;
@@ -172,11 +173,7 @@ impl Leader {
 
     pub fn deadline(&self, consensus: &Consensus, cx: &Context) -> Time {
         let Some(due) = self.paces.values().map(Pace::due).min() else { return Time::NEVER };
-        if self.can_close(consensus, cx.now) {
-            due.max(cx.spacer.free_at())
-        } else {
-            due.max(cx.now + RETRY_EVERY)
-        }
+        if self.can_close(consensus, cx.now) { due } else { due.max(cx.now + RETRY_EVERY) }
     }
 }
 
@@ -199,22 +196,29 @@ impl Leading<'_> {
             due_rates |= 1 << hz;
         }
 
-        let (mut records, mut closed) = (Vec::with_capacity(64 * self.state.len()), 0);
+        let mut records = Vec::with_capacity(64 * self.state.len());
+        let mut rooms_by_rate = [0; u64::BITS as usize];
         for (slot, hosted) in self.state.rooms() {
-            if due_rates & 1 << hosted.room.spec().turn_hz != 0
+            let turn_hz = hosted.room.spec().turn_hz;
+            if due_rates & 1 << turn_hz != 0
                 && !hosted.room.is_ended()
                 && let Some(referee) = self.leader.led(slot).and_then(|led| led.referee.as_mut())
             {
                 command::put_record(&mut records, slot, |out| referee.close(now, out));
                 self.do_duties(slot);
-                closed += 1;
+                rooms_by_rate[usize::from(turn_hz)] += 1;
             }
         }
         if !records.is_empty() {
             // The referees have moved on, so these records must not be dropped.
             let index = self.consensus.propose(&Command::Records(&records), now);
             self.leader.unsaved.push_back((index.expect("a leader that may propose"), now));
-            self.cx.spacer.closed(now, closed, self.cx.turns_per_s);
+        }
+        for (&turn_hz, pace) in &mut self.leader.paces {
+            if let rooms @ 1.. = rooms_by_rate[usize::from(turn_hz)] {
+                let load = Load { turn_hz, rooms, host_turns_per_s: self.cx.turns_per_s };
+                self.cx.spacer.book(now, pace, load);
+            }
         }
     }
 

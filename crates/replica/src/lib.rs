@@ -24,6 +24,7 @@ mod placement;
 mod recovery;
 mod sealing;
 mod segments;
+mod spacer;
 mod state;
 mod wal;
 mod wire;

@@ -37,6 +37,11 @@ impl Pace {
         self.due += lost + self.period;
         lost
     }
+
+    /// Moves the grid later, as no promise forbids.
+    pub fn put_off(&mut self, until: Time) {
+        self.due = self.due.max(until);
+    }
 }
 
 /// When the entries not yet applied reached this replica. Each was proposed before that.
@@ -91,39 +96,6 @@ impl Closings {
     }
 }
 
-/// Keeps a host's groups from closing all at once.
-///
-/// A stall moves the grid of every overdue group to the same instant, and there they would stay: all
-/// turns in one burst each period, the last of them late for good. Holding each group back until the
-/// one before has had its share of time moves their grids apart again, once.
-#[derive(Default)]
-pub struct Spacer {
-    free_at: Time,
-}
-
-impl Spacer {
-    /// About what it takes an edge to send one room's turn to its players.
-    const PER_ROOM: Duration = Duration::from_micros(30);
-
-    /// A busy thread may look this rarely. Were it let through one group at each look, a host with
-    /// many groups would fall behind its matches' rates.
-    const LOOKS_PER_S_MIN: u32 = 50;
-
-    pub fn free_at(&self) -> Time {
-        self.free_at
-    }
-
-    pub fn closed(&mut self, now: Time, rooms: u32, turns_per_s: u32) {
-        // The gaps take up half of the time at most, however many turns a second the host closes.
-        let gap = |rooms: u32| {
-            (Duration::from_millis(500) * rooms / turns_per_s.max(1)).min(Self::PER_ROOM * rooms)
-        };
-        // Timers are coarser than a small group's gap, so a few of those go through together too.
-        let credit = gap(turns_per_s / Self::LOOKS_PER_S_MIN).max(Duration::from_millis(1));
-        self.free_at = self.free_at.max(now - credit) + gap(rooms);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -147,24 +119,6 @@ mod tests {
                 assert!(later - first + SLACK >= PERIOD * k);
             }
         }
-    }
-
-    #[test]
-    fn a_thread_that_looks_only_every_8_ms_still_closes_every_group_each_period() {
-        let start = Time::ZERO + PERIOD;
-        let (mut paces, mut spacer) =
-            ([Pace::after(Time::ZERO, start, PERIOD); 40], Spacer::default());
-        let mut closes = [0; 40];
-        for now in (0..1250).map(|pass| start + Duration::from_millis(8) * pass) {
-            for (pace, closes) in paces.iter_mut().zip(&mut closes) {
-                if pace.due().max(spacer.free_at()) <= now {
-                    spacer.closed(now, 100, 40_000);
-                    pace.closed(now);
-                    *closes += 1;
-                }
-            }
-        }
-        assert!(closes.iter().all(|&closes| closes >= 95), "{closes:?}");
     }
 
     #[test]
