@@ -31,6 +31,12 @@ const BACKLOG_KEPT_FOR: Duration = Duration::from_secs(1);
 /// A turn this late may have been held up on its way, so it says nothing of what is saved now.
 const STALL: Duration = Duration::from_millis(500);
 
+/// The end of a delayed match owes every spectator the whole delay. A few get it at once. A crowd gets
+/// this many copies of turns in a sweep, some 20 MB a second, and so leaves the link free for players.
+const LIFTED_COPIES: usize = 10_000;
+/// The fastest match's own pace.
+const LIFTED_TURNS_MIN: usize = 3;
+
 /// Where a feed's turns come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -64,12 +70,13 @@ pub struct Feed {
 
     pub head: TurnNumber,
     pub ended: bool,
+    /// How much of the spectators' delay has been lifted since it ended.
+    lifted: TurnNumber,
     pub ring: Ring,
     saved_inputs: [Option<InputSeq>; SEATS],
-    last_turn_at: Time,
+    last_turn_at: Option<Time>,
     flowing_since: Time,
     pause_changes: u32,
-    last_arrival: Option<Time>,
     /// How far behind their beat the newest turns came. It wears off, as a client's would.
     pub lateness: Duration,
 
@@ -91,12 +98,12 @@ impl Feed {
             first_wanted,
             head: 0,
             ended: false,
+            lifted: 0,
             ring: Ring::default(),
             saved_inputs: [None; SEATS],
-            last_turn_at: Time::ZERO,
+            last_turn_at: None,
             flowing_since: Time::ZERO,
             pause_changes: 0,
-            last_arrival: None,
             lateness: Duration::ZERO,
             players: [None; SEATS],
             views: FxHashMap::default(),
@@ -134,13 +141,24 @@ impl Feed {
     /// snapshot, so it is all there is to the spectator delay.
     pub fn visible(&self, to: Urgency) -> TurnNumber {
         match to {
-            Urgency::Spectator if !self.ended => self.head.saturating_sub(self.delay()),
-            Urgency::Spectator | Urgency::Player => self.head,
+            Urgency::Spectator => {
+                self.head.saturating_sub(self.delay().saturating_sub(self.lifted))
+            }
+            Urgency::Player => self.head,
+        }
+    }
+
+    /// Once a sweep, lets the spectators of an ended match have more of what was kept from them.
+    pub fn lift_delay(&mut self) {
+        if self.ended {
+            let turns = (LIFTED_COPIES / self.views.len().max(1)).max(LIFTED_TURNS_MIN);
+            self.lifted = self.delay().min(self.lifted + turns as TurnNumber);
         }
     }
 
     pub fn seen(&self, seat: Seat) -> Seen {
-        let Feed { last_turn_at, flowing_since, pause_changes, .. } = *self;
+        let Feed { flowing_since, pause_changes, .. } = *self;
+        let last_turn_at = self.last_turn_at.unwrap_or_default();
         Seen { input: self.saved_inputs[seat.index()], last_turn_at, flowing_since, pause_changes }
     }
 
@@ -158,14 +176,14 @@ impl Feed {
                 Item::Event(_) => {}
             }
         }
-        if let Some(before) = self.last_arrival.replace(now) {
-            let waited = self.lateness + (now - before);
+        let gap = self.last_turn_at.replace(now).map(|before| now - before);
+        if let Some(gap) = gap {
+            let waited = self.lateness + gap;
             self.lateness = waited.saturating_sub(self.period() * 21 / 20).min(LATENESS_MAX);
         }
         self.ring.push(turn.bytes());
         self.head = self.head.max(self.ring.next());
-        let period = self.spec.as_ref().map_or(Duration::ZERO, MatchSpec::period);
-        if now - std::mem::replace(&mut self.last_turn_at, now) > period + STALL {
+        if gap.is_none_or(|gap| gap > self.period() + STALL) {
             self.flowing_since = now;
         }
         if now - self.supply_since < BACKLOG_KEPT_FOR {

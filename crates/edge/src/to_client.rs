@@ -170,7 +170,7 @@ impl Writer<'_> {
     fn turns(&mut self, next: TurnNumber) -> Result<Cursor, Stop> {
         let (feed, out_max) = (&*self.feed, self.out_max());
         let visible = feed.visible(self.guest.role.urgency());
-        if feed.ended && next >= visible {
+        if feed.ended && next >= feed.head {
             return Err(Stop::Over(Farewell::Ended, ""));
         }
         if next >= visible || next >= feed.ring.next() {

@@ -94,6 +94,7 @@ impl Edge {
             return;
         }
         feed.last_wanted_at = now;
+        feed.lift_delay();
         if feed.room.cell() != self.settings.cell {
             self.foreign_cells.insert(feed.room.cell(), now);
         }

@@ -109,3 +109,16 @@ fn turns_go_in_batches_that_keep_none_waiting_long() {
     }
     assert!(rig.clients[viewer].writes.len() <= 55, "{}", rig.clients[viewer].writes.len());
 }
+
+#[test]
+fn a_crowd_gets_the_delayed_turns_a_few_at_a_time_when_the_match_ends() {
+    let mut rig = delayed(110);
+    let viewers: Vec<usize> = (0..1000).map(|_| rig.spectator(Start::Turn(0))).collect();
+    rig.wait_ms(200);
+    rig.save(|turn| turn.event(Event::Ended { hashes: Vec::new() }));
+    rig.wait_ms(300);
+    let has = |rig: &Rig, viewer: usize| rig.clients[viewer].turns();
+    assert!(viewers.iter().all(|&viewer| (12..=81).contains(&has(&rig, viewer).len())));
+    rig.wait_ms(600);
+    assert!(viewers.iter().all(|&viewer| has(&rig, viewer) == run(0..111)));
+}
