@@ -106,6 +106,7 @@ impl Outbox {
 
     /// It leaves with the next input, which saves a packet, or at `due`.
     pub fn push_report(&mut self, report: Report, due: Time) {
+        self.forget_saved_reports();
         if self.reports.len() == REPORTS_MAX {
             self.reports.pop_front();
             self.reports_sent = self.reports_sent.saturating_sub(1);
@@ -120,6 +121,7 @@ impl Outbox {
 
     /// A new connection has heard none of it.
     pub fn rewind(&mut self, now: Time) {
+        self.forget_saved_reports();
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
         (self.reports_sent, self.reports_due) = (0, now);
         self.wishes_sent = Wishes::default();
@@ -127,11 +129,16 @@ impl Outbox {
 
     /// A turn that is no catch-up has arrived, so this connection leads to the room.
     pub fn turn_arrived(&mut self, now: Time, period: Duration) {
-        if now - std::mem::replace(&mut self.last_turn_at, now) > period + STALL {
+        if now - self.last_turn_at > period + STALL {
+            self.forget_saved_reports();
             self.flowing_since = now;
         }
+        self.last_turn_at = now;
+    }
+
+    fn forget_saved_reports(&mut self) {
         while self.reports_sent > 0
-            && self.reports[0].1.max(self.flowing_since) + REPORT_DOUBT <= now
+            && self.reports[0].1.max(self.flowing_since) + REPORT_DOUBT <= self.last_turn_at
         {
             self.reports.pop_front();
             self.reports_sent -= 1;

@@ -291,6 +291,10 @@ impl Route {
     }
 
     pub fn deadline(&self) -> Time {
+        // The usual case, which comes after every turn, need not look at the list of edges.
+        if !self.interrupted && self.attempts.is_empty() && self.wanted_at() > Time::ZERO {
+            return self.wanted_at();
+        }
         let free = self.edges.iter().filter(|edge| self.is_free(edge));
         let edge_at = free.map(|edge| edge.not_before).min().unwrap_or(Time::NEVER);
         let dial_at = self.wanted_at().max(self.next_dial).max(edge_at);
