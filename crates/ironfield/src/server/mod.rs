@@ -33,6 +33,8 @@ const LOG_LINES_QUEUED_MAX: usize = 4096;
 
 pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
     let _flush_on_exit = start_log(node.log_format);
+    // Before any thread that would have to wait for it.
+    ironfield_net::Descriptors::shares();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS_MAX)

@@ -59,12 +59,15 @@ pub struct Ramp {
 
 /// Plays until the measured time is over and everyone has left. Someone else says when it begins.
 pub fn run(stage: &Stage, history: Writing) -> Result<Tally> {
-    raise_descriptor_limit();
+    // Every bot has a socket, and the usual soft limit is 1,024.
+    ironfield_net::Descriptors::shares();
     let crowds = (0..stage.assignment.threads).map(|_| crowd::Crowd::new(stage));
     let crowds = crowds.collect::<Result<Vec<_>>>()?;
     let mut tally = Tally::new(stage.plan.slots.len());
     std::thread::scope(|scope| {
-        let crowds: Vec<_> = crowds.into_iter().map(|crowd| scope.spawn(|| crowd.run())).collect();
+        let thread = || std::thread::Builder::new().name("crowd".into());
+        let crowds = crowds.into_iter().map(|crowd| thread().spawn_scoped(scope, || crowd.run()));
+        let crowds = crowds.collect::<Result<Vec<_>, _>>()?;
         for _ in 0..MATCHMAKER_THREADS {
             scope.spawn(|| matchmaker::serve(stage));
         }
@@ -97,16 +100,4 @@ fn conduct(stage: &Stage) -> f64 {
         std::thread::sleep(Duration::from_millis(50));
     }
     used
-}
-
-/// Every bot has a socket, and the usual soft limit is 1,024. The hard limit stays as it is.
-fn raise_descriptor_limit() {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: both pointers are to a live `rlimit`.
-    unsafe {
-        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
-            limit.rlim_cur = limit.rlim_max;
-            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
-        }
-    }
 }
