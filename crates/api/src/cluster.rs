@@ -46,6 +46,7 @@ impl Question for Report {
                 .as_ref()
                 .is_some_and(|host| host.is_repairing.load(Relaxed)),
             clients: (edge.players + edge.spectators) as u64,
+            edge_threads: node.edge.threads(),
             rooms_led: core.rooms_led,
             rooms_held: core.rooms_led + core.rooms_followed,
             groups_led: core.groups_led,

@@ -25,6 +25,9 @@ pub struct Member {
     pub info: NodeInfo,
     /// It answers, is in touch with its cell, and is not draining.
     pub serving: bool,
+    /// Its share of the cell's clients.
+    #[serde(default)]
+    pub edge_threads: usize,
 }
 
 /// Only a guide to whom to try first. Nothing is concluded from it.
@@ -32,6 +35,7 @@ pub struct Member {
 pub struct Liveness {
     failed_at: Mutex<HashMap<String, Instant>>,
     serving: Mutex<HashMap<NodeId, bool>>,
+    edge_threads: Mutex<HashMap<NodeId, usize>>,
     other_cells: Mutex<HashMap<CellId, Lookup>>,
 }
 
@@ -59,6 +63,10 @@ impl Liveness {
 
     fn note_serving(&self, node: NodeId, serving: bool) {
         self.serving.lock().unwrap().insert(node, serving);
+    }
+
+    fn note_edge_threads(&self, node: NodeId, threads: usize) {
+        self.edge_threads.lock().unwrap().insert(node, threads);
     }
 }
 
@@ -153,7 +161,8 @@ impl Node {
     fn greeting(&self) -> Greet {
         let (from, digest) = self.registry.read(|all| (all.me().clone(), all.digest()));
         let wants_cells = !self.registry.read(|all| all.knows_cells());
-        Greet { from, digest, serving: self.is_serving(), wants_cells }
+        let edge_threads = self.edge.threads();
+        Greet { from, digest, serving: self.is_serving(), edge_threads, wants_cells }
     }
 
     async fn greet(&self, peer: NodeInfo, greeting: Greet) -> NodeId {
@@ -161,6 +170,7 @@ impl Node {
             Ok(answer) if answer.id == peer.id => {
                 self.registry.update(|directory| directory.merge_all(answer.entries));
                 self.registry.update(|directory| directory.borrow_contacts(answer.cells));
+                self.liveness.note_edge_threads(peer.id, answer.edge_threads);
                 answer.serving
             }
             Ok(answer) => {
@@ -191,6 +201,8 @@ pub struct Greet {
     from: Entry,
     digest: [u8; 32],
     serving: bool,
+    #[serde(default)]
+    edge_threads: usize,
     wants_cells: bool,
 }
 
@@ -198,6 +210,8 @@ pub struct Greet {
 pub struct Greeted {
     id: NodeId,
     serving: bool,
+    #[serde(default)]
+    edge_threads: usize,
     /// Empty if the two directories agree.
     entries: Vec<Entry>,
     cells: BTreeMap<CellId, Contacts>,
@@ -213,6 +227,7 @@ impl Question for Greet {
             return Err(Error::bad_request(format_args!("node {id} belongs to cell {cell}")));
         }
         node.liveness.note_serving(self.from.info.id, self.serving);
+        node.liveness.note_edge_threads(self.from.info.id, self.edge_threads);
         node.liveness.note(self.from.info.api.as_deref().unwrap_or_default(), true);
         node.registry.update(|directory| directory.merge(self.from));
         let entries = node.registry.read(|directory| match directory.digest() == self.digest {
@@ -220,7 +235,8 @@ impl Question for Greet {
             false => directory.entries().cloned().collect(),
         });
         let cells = self.wants_cells.then(|| node.registry.read(|all| all.all_contacts()));
-        Ok(Greeted { id, serving: node.is_serving(), entries, cells: cells.unwrap_or_default() })
+        let (serving, edge_threads) = (node.is_serving(), node.edge.threads());
+        Ok(Greeted { id, serving, edge_threads, entries, cells: cells.unwrap_or_default() })
     }
 }
 
@@ -233,10 +249,12 @@ impl Question for ListMembers {
 
     async fn answer(self, node: &Node) -> Result<Vec<Member>> {
         node.liveness.note_serving(node.info.id, node.is_serving());
+        node.liveness.note_edge_threads(node.info.id, node.edge.threads());
+        let threads = node.liveness.edge_threads.lock().unwrap();
         let flags = node.liveness.serving.lock().unwrap();
         let member = |info: NodeInfo| {
             let serving = flags.get(&info.id) == Some(&true) && !node.liveness.suspects(&info);
-            Member { info, serving }
+            Member { edge_threads: threads.get(&info.id).copied().unwrap_or(1), info, serving }
         };
         Ok(node.own_members().into_iter().map(member).collect())
     }

@@ -6,7 +6,7 @@ use crate::question::rendezvous;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_net::clock;
-use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
+use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes, edge_rank};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, MatchId, NodeId, Seat};
 use std::collections::HashMap;
@@ -150,12 +150,12 @@ impl Node {
 
 /// Best first: gateways with a machine to themselves, which keep their clients through a host's
 /// failover; then one edge on the leader's machine, which saves a hop; then the rest at random, so
-/// that a dead machine's clients spread over the cell.
+/// that a dead machine's clients spread over the cell. Among equals, each thread has the same chance.
 pub fn edges(members: &[Member], leader: Option<NodeId>) -> Vec<EdgeAddress> {
     let hosts = || members.iter().map(|member| &member.info).filter(|node| node.trunk.is_some());
     let home = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
     let mut members: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
-    fastrand::shuffle(&mut members);
+    members.sort_by_cached_key(|member| edge_rank(member.edge_threads, fastrand::f64()));
     let is_home = |member: &Member| Some(&member.info.machine) == home;
     let nearest = members.iter().find(|m| m.serving && is_home(m)).map(|member| member.info.id);
     members.sort_by_cached_key(|member| match member {
@@ -185,7 +185,7 @@ mod tests {
         let (id, trunk) = (NodeId(id), (id < 10).then(String::new));
         let edge = EdgeAddress { node: id, tcp: Some(String::new()), ..EdgeAddress::default() };
         let info = NodeInfo { id, machine: machine.into(), trunk, edge, ..NodeInfo::default() };
-        Member { info, serving }
+        Member { info, serving, edge_threads: 1 }
     }
 
     fn orders(members: &[Member]) -> BTreeSet<Vec<u32>> {
@@ -204,6 +204,13 @@ mod tests {
         ];
         let expected = [[1, 2, 3, 11, 4], [1, 3, 2, 11, 4], [11, 2, 3, 1, 4], [11, 3, 2, 1, 4]];
         assert_eq!(orders(&members), expected.map(Vec::from).into());
+    }
+
+    #[test]
+    fn an_edge_with_three_times_the_threads_comes_first_three_times_as_often() {
+        let members = [member(11, "g", true), Member { edge_threads: 3, ..member(12, "h", true) }];
+        let firsts = (0..10_000).filter(|_| edges(&members, None)[0].node == NodeId(12)).count();
+        assert!((7200..7800).contains(&firsts), "{firsts}");
     }
 
     #[test]

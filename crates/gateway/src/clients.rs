@@ -6,10 +6,11 @@ use crate::carrier::Carrier;
 use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
+use crate::usher::Usher;
 use crate::wire::{Scratch, Wire};
 use ironfield_datagram::Event as DatagramEvent;
 use ironfield_edge::{ConnId, Delivery, Edge};
-use ironfield_protocol::Time;
+use ironfield_protocol::{MatchId, Time};
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
@@ -55,10 +56,11 @@ pub struct Clients {
     unsent_bytes: usize,
     share: Share,
     scratch: Scratch,
+    usher: Usher,
 }
 
 impl Clients {
-    pub fn new(registry: Registry, share: Share, udp: Option<Datagrams>) -> Clients {
+    pub fn new(registry: Registry, share: Share, udp: Option<Datagrams>, usher: Usher) -> Clients {
         Clients {
             registry,
             clients: Slab::new(),
@@ -68,6 +70,7 @@ impl Clients {
             unsent_bytes: 0,
             share,
             scratch: Scratch::new(udp),
+            usher,
         }
     }
 
@@ -93,13 +96,7 @@ impl Clients {
                 return false;
             }
             match listener.socket.accept() {
-                Ok((tcp, _)) => {
-                    let added = listener.wire(tcp, config).and_then(|wire| self.add(wire));
-                    match added {
-                        Ok(id) => edge.accept(now, id),
-                        Err(error) => tracing::debug!(%error, "could not take a client"),
-                    }
-                }
+                Ok((tcp, _)) => self.take_in(now, listener.wire(tcp, config), edge),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => listener.called = false,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 // Out of descriptors or memory after all. The caller waits in the backlog.
@@ -114,6 +111,35 @@ impl Clients {
             }
         }
         false
+    }
+
+    /// Takes in the players that other threads have passed on. Each is greeted after its socket's
+    /// first event, which says whether it has hung up meanwhile.
+    pub fn take_arrivals(&mut self, now: Time, edge: &mut Edge) {
+        while self.usher.has_arrivals()
+            && (self.clients.len() < self.share.sockets_max || self.make_room(now, edge))
+            && let Some(wire) = self.usher.next_arrival()
+        {
+            self.take_in(now, Ok(wire), edge);
+        }
+    }
+
+    fn take_in(&mut self, now: Time, wire: io::Result<Wire>, edge: &mut Edge) {
+        match wire.and_then(|wire| self.add(wire)) {
+            Ok(id) => edge.accept(now, id),
+            Err(error) => tracing::debug!(%error, "could not take a client"),
+        }
+    }
+
+    /// Passes a player on to its match's thread.
+    fn pass_on(&mut self, now: Time, id: ConnId, room: MatchId, edge: &mut Edge) {
+        let mut wire = self.remove(id, edge);
+        if let Carrier::Stream(stream) = &mut wire.carrier {
+            stream.deregister(&self.registry).ok();
+        }
+        if let Some(wire) = self.usher.pass(room, wire) {
+            self.take_in(now, Ok(wire), edge);
+        }
     }
 
     fn add(&mut self, mut wire: Wire) -> io::Result<ConnId> {
@@ -249,6 +275,14 @@ impl Clients {
                 }
                 (Ok(Some(_)), Phase::Lingering { reads, .. }) => *reads += 1,
                 (Ok(Some(bytes)), phase) => {
+                    if matches!(phase, Phase::Unticketed)
+                        && matches!(client.wire.carrier, Carrier::Stream(_))
+                        && let Some(room) = edge.seat_claimed(id, bytes)
+                        && self.usher.would_pass(room)
+                    {
+                        client.wire.put_back(bytes);
+                        return self.pass_on(now, id, room, edge);
+                    }
                     edge.receive(now, id, bytes);
                     if matches!(phase, Phase::Unticketed) && !edge.is_unticketed(id) {
                         *phase = Phase::Admitted;
@@ -298,12 +332,16 @@ impl Clients {
     }
 
     fn close(&mut self, id: ConnId, edge: &mut Edge) {
+        self.remove(id, edge).carrier.close(&self.registry, &mut self.scratch.udp);
+    }
+
+    fn remove(&mut self, id: ConnId, edge: &mut Edge) -> Wire {
         let client = self.clients.remove(id.0);
         if let Phase::Lingering { since, .. } = client.phase {
             self.lingering.remove(&(since, id));
         }
         self.unsent_bytes -= client.counted_bytes;
-        client.wire.carrier.close(&self.registry, &mut self.scratch.udp);
         edge.closed(id);
+        client.wire
     }
 }

@@ -1,5 +1,6 @@
 //! Starts the edge threads, and is the rest of the process's only hold on them.
 
+use crate::usher::Usher;
 use crate::worker::Worker;
 use crate::{Addresses, Config, datagrams, listeners, telemetry};
 use ironfield_edge::Stats;
@@ -70,10 +71,17 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
         threads: Mutex::default(),
         draining: AtomicBool::new(false),
     };
-    for (index, listeners) in listeners.into_iter().enumerate() {
+    let ushers = Usher::for_each_of(config.threads);
+    for (index, (listeners, usher)) in listeners.into_iter().zip(ushers).enumerate() {
         let shared = Arc::new(Shared::default());
-        let worker =
-            Worker::new(config.clone(), share.clone(), listeners, udp.next(), shared.clone())?;
+        let worker = Worker::new(
+            config.clone(),
+            share.clone(),
+            listeners,
+            udp.next(),
+            usher,
+            shared.clone(),
+        )?;
         let thread = std::thread::Builder::new().name(format!("edge-{index}"));
         lock(&handle.threads).push(thread.spawn(|| worker.run())?);
         handle.shared.push(shared);
@@ -85,6 +93,10 @@ impl Handle {
     /// Where it listens, with real ports in place of any 0.
     pub fn addresses(&self) -> Addresses {
         self.addresses
+    }
+
+    pub fn threads(&self) -> usize {
+        self.shared.len()
     }
 
     /// The sum over its threads, at most 50 ms old. It is `in_touch` if they all are.

@@ -12,6 +12,7 @@ mod datagrams;
 mod handle;
 mod listeners;
 mod telemetry;
+mod usher;
 mod websocket;
 mod wire;
 mod worker;

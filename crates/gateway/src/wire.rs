@@ -26,17 +26,24 @@ pub struct Wire {
     pub carrier: Carrier,
     websocket: Option<Box<WebSocket>>,
     unsent: Vec<u8>,
+    /// What another thread read before it passed this wire on.
+    unread: Option<Box<[u8]>>,
 }
 
 impl Wire {
     pub fn new(carrier: Carrier, is_websocket: bool) -> Wire {
         let websocket = is_websocket.then(|| Box::new(WebSocket::new()));
-        Wire { carrier, websocket, unsent: Vec::new() }
+        Wire { carrier, websocket, unsent: Vec::new(), unread: None }
     }
 
     /// The client's next bytes, which may be none. `None` means that it must be waited for, and an
     /// error that it is gone.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Option<&'a [u8]>> {
+        if let Some(unread) = self.unread.take() {
+            scratch.filtered.clear();
+            scratch.filtered.extend_from_slice(&unread);
+            return Ok(Some(&scratch.filtered));
+        }
         let raw = match self.carrier.read(&mut scratch.raw, &mut scratch.udp) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(len) => &scratch.raw[..len],
@@ -52,6 +59,11 @@ impl Wire {
             Err(error) if scratch.filtered.is_empty() => Err(error),
             _ => Ok(Some(&scratch.filtered)),
         }
+    }
+
+    /// The next `read` gives these bytes again.
+    pub fn put_back(&mut self, bytes: &[u8]) {
+        self.unread = Some(bytes.into());
     }
 
     pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) -> io::Result<()> {

@@ -11,6 +11,7 @@ use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::handle::{Order, Shared};
 use crate::listeners::Listener;
+use crate::usher::Usher;
 use ironfield_edge::{Edge, Lane, TrunkEffect};
 use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock};
 use ironfield_protocol::Time;
@@ -66,6 +67,7 @@ impl Worker {
         share: Share,
         mut listeners: Vec<Listener>,
         udp: Option<Datagrams>,
+        usher: Usher,
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
         let (poll, trunk_poll) = (Poll::new()?, Poll::new()?);
@@ -87,7 +89,7 @@ impl Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
             edge: Edge::new(share.edge.clone(), config.keys.tickets()),
-            clients: Clients::new(poll.registry().try_clone()?, share, udp),
+            clients: Clients::new(poll.registry().try_clone()?, share, udp, usher),
             trunks: Trunks::new(trunk_poll.registry(), trunks)?,
             trunk_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
@@ -165,6 +167,7 @@ impl Worker {
         self.live_took = clock::now() - now;
 
         self.write_clients(now, Lane::Resuming);
+        self.clients.take_arrivals(now, &mut self.edge);
         let budget = self.budget(Work::Accepting);
         for listener in &mut self.listeners {
             unfinished |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);

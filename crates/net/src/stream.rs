@@ -76,7 +76,7 @@ impl Stream {
         registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
         registry.deregister(&mut self.socket.tcp)
     }
 

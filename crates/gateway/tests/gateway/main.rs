@@ -160,3 +160,11 @@ fn an_edge_cut_off_from_its_hosts_sends_its_clients_elsewhere() {
     site.config.faults.apply("isolate_peers off").unwrap();
     until("ready again", || site.gateway.is_ready());
 }
+
+#[test]
+fn a_matchs_players_share_one_feed_whichever_threads_they_call() {
+    let site = site(|config| config.threads = 4);
+    let _players: Vec<Peer> = (0..8).map(|seat| site.player(site.tcp(), seat, OLD_TURNS)).collect();
+    until("all are counted", || site.gateway.stats().players == 8);
+    assert_eq!(site.gateway.stats().feeds_opened, 1);
+}

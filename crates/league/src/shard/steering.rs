@@ -3,9 +3,10 @@
 use crate::api::{self, Api};
 use anyhow::Context;
 use fastrand::Rng;
-use ironfield_protocol::api::Pass;
-use ironfield_protocol::{CellId, EdgeAddress, NodeInfo};
+use ironfield_protocol::api::{Pass, edge_rank};
+use ironfield_protocol::{CellId, EdgeAddress, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Enough to outlive any fault that leaves a majority. More would only cost each bot memory.
@@ -27,6 +28,7 @@ pub struct Steering {
     own: NodeInfo,
     /// Those of the shard's own cell.
     nodes: Vec<NodeInfo>,
+    edge_threads: BTreeMap<NodeId, usize>,
     /// Those that its nearest host can reach.
     cells: Vec<CellId>,
 }
@@ -36,11 +38,13 @@ impl Steering {
     pub fn new(edges: Edges, own: &Api, patience: Duration) -> anyhow::Result<Steering> {
         let ask = || own.ready().and_then(|()| Ok((own.node()?.info, own.cluster()?)));
         let (own, cell) = api::persist(patience, ask).context("the nearest host is not ready")?;
+        let edge_threads = cell.nodes.iter().map(|it| (it.info.id, it.edge_threads)).collect();
         let nodes = cell.nodes.into_iter().map(|node| node.info).collect();
-        Ok(Steering { edges, own, nodes, cells: cell.cells })
+        Ok(Steering { edges, own, nodes, edge_threads, cells: cell.cells })
     }
 
-    /// Fallbacks are shuffled, so that the clients of a dead edge spread evenly over the rest.
+    /// Fallbacks are shuffled as the API shuffles them, so that the clients of a dead edge spread
+    /// evenly over the threads of the rest.
     pub fn steer(&self, mut pass: Pass) -> Pass {
         let mut rng = Rng::new();
         let leader = pass.edges.first().map(|edge| edge.node);
@@ -51,7 +55,8 @@ impl Steering {
             edges.extend(unlisted.map(|it| it.edge.clone()).collect::<Vec<_>>());
         }
         edges.retain(|edge| *edge != EdgeAddress { node: edge.node, ..EdgeAddress::default() });
-        rng.shuffle(&mut edges);
+        let threads = |id| self.edge_threads.get(&id).copied().unwrap_or(1);
+        edges.sort_by_cached_key(|edge| edge_rank(threads(edge.node), rng.f64()));
         let info = |id| self.nodes.iter().find(|node| node.id == id);
         let machine = |id| info(id).map(|node| &node.machine);
         let first = match self.edges {
