@@ -2,7 +2,7 @@
 //! slow disk never shows in a bot's times.
 
 use crate::plan::MatchKey;
-use crossbeam_channel::{Sender, bounded};
+use crossbeam_channel::{Sender, TryRecvError, bounded};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{Digest, InputSeq, Seat, StateHash, Time, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use std::thread::JoinHandle;
 
 /// Some seconds of the busiest record. Beyond it, bots wait for the disk.
 const BATCHES_QUEUED_MAX: usize = 1 << 16;
+/// Waking the writer for each batch would cost a recorded bot more than its turn does.
+const WRITE_EVERY: std::time::Duration = std::time::Duration::from_millis(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Clock {
@@ -121,8 +123,13 @@ impl History {
         };
         let (batches, queue) = bounded::<Vec<u8>>(BATCHES_QUEUED_MAX);
         let thread = std::thread::spawn(move || {
-            queue.iter().take_while(|it| !it.is_empty()).try_for_each(|it| out.write_all(&it))?;
-            out.flush()
+            loop {
+                match queue.try_recv() {
+                    Ok(batch) if !batch.is_empty() => out.write_all(&batch)?,
+                    Err(TryRecvError::Empty) => std::thread::sleep(WRITE_EVERY),
+                    _ => return out.flush(),
+                }
+            }
         });
         let history = History { batches, origin_ns: clock.origin_ns };
         history.write(&Line::Begin { clock: &clock.name, err: clock.err_ms, files });

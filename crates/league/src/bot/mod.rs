@@ -134,8 +134,8 @@ impl Bot {
         }
     }
 
-    pub fn population(&self) -> usize {
-        self.game.population
+    pub fn game(&self) -> &MatchPlan {
+        &self.game
     }
 
     pub fn edge(&self) -> Option<ironfield_protocol::NodeId> {

@@ -26,7 +26,8 @@ use workers::Workers;
 
 /// A process may hold 20,000 descriptors, and in a failover a bot dials more than one edge.
 const BOTS_PER_WORKER_MAX: usize = 8000;
-const BOTS_PER_THREAD: usize = 3000;
+/// Under half a core's worth, where there are cores to spare.
+const BOTS_PER_WORKER: usize = 3000;
 const MATCHES_CREATED_PER_S: f64 = 1000.0;
 /// Long enough for any log to be replayed. Starting gives up sooner if it gets nowhere.
 const START_TIMEOUT_S: u32 = 3600;
@@ -96,7 +97,7 @@ fn play(run: &Run, plan: &Plan, cluster: &Cluster) -> Result<Evening> {
 fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<Assignment> {
     let players: usize = (0..plan.slot_count()).map(|slot| usize::from(plan.seats(slot))).sum();
     let bots = players + plan.viewers().len();
-    let shards = bots.div_ceil(BOTS_PER_WORKER_MAX) as u32;
+    let shards = workers_for(bots) as u32;
     let layout = Layout { shards, cells: 1, scattered: false, failing: vec![], sample: SAMPLE_MAX };
     let length = clock::seconds(f64::from(plan.slot_count()) / MATCHES_CREATED_PER_S);
     let assignment = |index| Assignment {
@@ -107,13 +108,20 @@ fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<
         edges: if run.workload.cluster.gateways > 0 { Edges::Gateways } else { Edges::Leader },
         run: RUN.into(),
         ramp: Ramp { from_ns: clock.origin_ns, length, start_timeout_s: START_TIMEOUT_S },
-        threads: (bots / shards as usize).div_ceil(BOTS_PER_THREAD),
+        threads: 1,
         tick: run.tick,
         history: run.out.join(format!("history/bots-{index}.jsonl")),
         history_files: shards + 1,
         clock: clock.clone(),
     };
     (0..shards).map(assignment).collect()
+}
+
+/// Each worker has one thread of bots, and the servers are left half of the cores. More threads would
+/// do the same work, but wait for each other far longer.
+fn workers_for(bots: usize) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    bots.div_ceil(BOTS_PER_WORKER).min(cores / 2).max(bots.div_ceil(BOTS_PER_WORKER_MAX))
 }
 
 fn await_players(workers: &Workers, cluster: &Cluster) -> Result<()> {

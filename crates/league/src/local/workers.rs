@@ -17,8 +17,6 @@ use std::time::Duration;
 
 pub const FOLDER: &str = "tallies";
 const STATUS_EVERY: Duration = Duration::from_millis(200);
-/// Has glibc keep the bots on huge pages, which saves them a twentieth of their time.
-const HUGE_PAGES: &str = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=16777216";
 
 pub struct Workers(Vec<Worker>);
 
@@ -68,7 +66,6 @@ impl Worker {
     fn start(assignment: &Assignment, tally: PathBuf) -> Result<Worker> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["league", "worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        command.env("GLIBC_TUNABLES", HUGE_PAGES);
         let mut process = Tethered::spawn(command).context("cannot start a process of bots")?;
         let pipes = process.0.stdin.take().zip(process.0.stdout.take());
         let (mut orders, reports) = pipes.expect("both were piped");

@@ -15,11 +15,13 @@ use ironfield_client as sdk;
 use ironfield_protocol::Time;
 use mio::{Events, Poll, Token};
 use slab::Slab;
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 const EVENTS_MAX: usize = 4096;
+/// As many bots as the processor can wait for at once.
+const FETCHED_TOGETHER: usize = 8;
 const ADMISSIONS_PER_PASS_MAX: usize = 32;
 /// A failover's worth of turns and their hashes.
 const LIVE_DUTIES_MAX: usize = 64;
@@ -37,8 +39,8 @@ pub struct Crowd<'a> {
     poll: Poll,
     dialer: sdk::Dialer,
     places: Slab<Place>,
-    /// A timer counts only if it is still its place's `wakes_at`.
-    timers: BinaryHeap<Reverse<(Time, usize)>>,
+    /// By place. Every turn moves a bot's alarm, and reading them all costs less than a heap does.
+    alarms: Vec<Time>,
     queues: [VecDeque<usize>; 2],
     tally: Tally,
 }
@@ -51,7 +53,6 @@ enum Queue {
 
 struct Place {
     bot: Bot,
-    wakes_at: Time,
     in_backlog: bool,
 }
 
@@ -76,7 +77,7 @@ impl<'a> Crowd<'a> {
             dialer,
             poll,
             places: Slab::new(),
-            timers: BinaryHeap::new(),
+            alarms: Vec::new(),
             queues: Default::default(),
             tally: Tally::new(stage.plan.slots.len()),
         })
@@ -90,9 +91,9 @@ impl<'a> Crowd<'a> {
                 let Ok(entry) = self.entries.try_recv() else { break };
                 self.admit(entry);
             }
-            // Events come first, so that a timer finds its bot knowing what has arrived.
+            // Events come first, so that an alarm finds its bot knowing what has arrived.
             let mut more = self.take_events(&mut events)?;
-            self.fire_timers(clock::now());
+            self.ring_alarms(clock::now());
             let playing = clock::now() - began;
             more |= self.work_off(Queue::Reconnecting, playing);
             more |= self.work_off(Queue::Replaying, playing / 8);
@@ -109,15 +110,17 @@ impl<'a> Crowd<'a> {
 
     fn admit(&mut self, entry: Entry) {
         let bot = Bot::new(entry, Token(self.places.vacant_key()), self.stage);
-        let key = self.places.insert(Place { bot, wakes_at: Time::NEVER, in_backlog: false });
+        let key = self.places.insert(Place { bot, in_backlog: false });
+        self.alarms.resize(self.alarms.len().max(key + 1), Time::NEVER);
         self.wake(key);
     }
 
-    fn fire_timers(&mut self, now: Time) {
-        while let Some(&Reverse((at, key))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
-            self.timers.pop();
-            if let Some(place) = self.places.get_mut(key).filter(|place| place.wakes_at == at) {
-                place.wakes_at = Time::NEVER;
+    fn ring_alarms(&mut self, now: Time) {
+        let due = self.alarms.iter().enumerate().filter(|&(_, &at)| at <= now);
+        for keys in due.map(|(key, _)| key).collect::<Vec<_>>().chunks(FETCHED_TOGETHER) {
+            self.fetch(keys.iter().copied());
+            for &key in keys {
+                self.alarms[key] = Time::NEVER;
                 self.wake(key);
             }
         }
@@ -129,15 +132,26 @@ impl<'a> Crowd<'a> {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(true),
             outcome => outcome?,
         }
-        let mut upcoming = events.iter().skip(1);
-        for event in events.iter() {
-            upcoming.next().and_then(|next| self.places.get(next.token().0)).map(prefetch);
-            if let Some(place) = self.places.get_mut(event.token().0) {
-                place.bot.sockets.on_event(event);
-                self.wake(event.token().0);
+        let events: Vec<_> = events.iter().collect();
+        for events in events.chunks(FETCHED_TOGETHER) {
+            let keys = events.iter().map(|event| event.token().0);
+            self.fetch(keys.clone());
+            for event in events {
+                if let Some(place) = self.places.get_mut(event.token().0) {
+                    place.bot.sockets.on_event(event);
+                }
             }
+            keys.for_each(|key| self.wake(key));
         }
-        Ok(events.iter().count() == EVENTS_MAX)
+        Ok(events.len() == EVENTS_MAX)
+    }
+
+    /// Thousands of bots fit no cache, so each step would stall a dozen times on memory. Asking for
+    /// several bots at once overlaps those waits.
+    fn fetch(&self, keys: impl Iterator<Item = usize> + Clone) {
+        let places = keys.filter_map(|key| self.places.get(key));
+        places.clone().for_each(prefetch);
+        places.for_each(|place| prefetch(place.bot.game()));
     }
 
     /// Returns whether there is more.
@@ -156,7 +170,7 @@ impl<'a> Crowd<'a> {
     }
 
     fn wake(&mut self, key: usize) {
-        let bot = &self.places[key].bot;
+        let Some(Place { bot, .. }) = self.places.get(key) else { return };
         if bot.is_adrift() || bot.is_catching_up() {
             self.defer(key)
         } else {
@@ -174,14 +188,11 @@ impl<'a> Crowd<'a> {
 
     fn step(&mut self, key: usize, duties_max: usize) {
         let place = &mut self.places[key];
-        let counts = &mut self.tally.populations[place.bot.population()];
+        let counts = &mut self.tally.populations[place.bot.game().population];
         let around = &mut Surroundings { stage: self.stage, counts, dialer: &mut self.dialer };
+        self.alarms[key] = Time::NEVER;
         match place.bot.step(duties_max, around) {
-            Next::At(at) if at < place.wakes_at => {
-                place.wakes_at = at;
-                self.timers.push(Reverse((at, key)));
-            }
-            Next::At(_) => {}
+            Next::At(at) => self.alarms[key] = at,
             Next::Busy => self.defer(key),
             Next::Gone(exit) => {
                 let (log, next_life) = self.places.remove(key).bot.finish(exit, around);
@@ -209,14 +220,11 @@ impl<'a> Crowd<'a> {
     }
 }
 
-/// Thousands of bots fit no cache, so each step would stall a dozen times on memory. Asking for the
-/// next bot while this one is in the kernel overlaps all those waits.
-fn prefetch(place: &Place) {
-    #[cfg(target_arch = "x86_64")]
-    for offset in (0..size_of_val(place)).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        let line = std::ptr::from_ref(place).cast::<i8>().wrapping_add(offset);
-        // SAFETY: a prefetch only hints, whatever the address, and every x86-64 has it.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(line) };
+/// Reads a byte of each cache line. Processors drop most prefetch hints that come in such numbers.
+fn prefetch<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<MaybeUninit<u8>>();
+    for offset in (0..size_of::<T>()).step_by(64).chain(size_of::<T>().checked_sub(1)) {
+        // SAFETY: the byte is inside `value`, and may be padding.
+        unsafe { start.add(offset).read_volatile() };
     }
 }
