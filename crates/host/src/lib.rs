@@ -57,7 +57,11 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { sync_batch: Duration::ZERO, disk_reserve_bytes: 256 << 20, budgets: true }
+        Tuning {
+            sync_batch: Duration::from_millis(2),
+            disk_reserve_bytes: 256 << 20,
+            budgets: true,
+        }
     }
 }
 

@@ -12,6 +12,10 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use std::process::ExitCode;
 
+/// Faster than glibc's for the buffers of thousands of rooms, which grow side by side.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated lockstep turn server. Try `ironfield dev` first.
 #[derive(Parser)]
 #[command(name = "ironfield", version, args_override_self = true)]
