@@ -37,6 +37,8 @@ const LIFTED_COPIES: usize = 10_000;
 /// The fastest match's own pace.
 const LIFTED_TURNS_MIN: usize = 3;
 
+const UNBATCHED_VIEWS_MAX: usize = 32;
+
 /// Where a feed's turns come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -122,6 +124,12 @@ impl Feed {
 
     pub fn has_clients(&self) -> bool {
         self.players.iter().any(Option::is_some) || !self.views.is_empty()
+    }
+
+    /// Whether its spectators are few enough to get each turn as it comes. Holding a turn for a batch
+    /// uses up half of what P10 allows it to be late by, which only a crowd's packets are worth.
+    pub fn has_few_views(&self) -> bool {
+        self.views.len() <= UNBATCHED_VIEWS_MAX
     }
 
     pub fn player(&self, seat: Seat) -> Option<ConnId> {

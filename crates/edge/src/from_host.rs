@@ -145,9 +145,12 @@ impl Edge {
         }
         feed.push(now, turn);
         self.counts.turns_received += 1;
-        // Spectators are left to the sweep, which spreads them out in time.
         for conn in feed.players.into_iter().flatten() {
             self.lanes.push(Lane::Live, conn);
+        }
+        // A crowd is left to the sweep, which spreads it out in time.
+        if feed.has_few_views() {
+            feed.views.values().for_each(|&conn| self.lanes.push(Lane::Watching, conn));
         }
         Ok(())
     }

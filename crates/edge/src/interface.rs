@@ -51,7 +51,7 @@ pub struct Settings {
     pub unticketed_max: usize,
     /// The least time between two writes of players' actions to one trunk.
     pub trunk_batch: Duration,
-    /// How long a spectator's turn waits for others to share its packet.
+    /// How long a crowd's turn waits for others to share its packet.
     pub spectator_batch: Duration,
     pub page_cache_bytes: usize,
     pub snapshot_cache_bytes: usize,

@@ -86,10 +86,27 @@ fn a_snapshot_that_the_host_has_lost_gives_way_to_the_seed() {
     );
 }
 
+fn one_of_a_crowd(rig: &mut Rig) -> usize {
+    (0..40).map(|_| rig.spectator(Start::Turn(0))).max().unwrap()
+}
+
+#[test]
+fn a_few_spectators_get_each_turn_as_it_comes() {
+    let mut rig = Rig::new();
+    let viewer = rig.spectator(Start::Turn(0));
+    rig.wait_ms(35);
+    for saved in 1..=20 {
+        rig.save_empty(1);
+        rig.wait_ms(10);
+        assert_eq!(rig.clients[viewer].turns().len(), saved);
+        rig.wait_ms(90);
+    }
+}
+
 #[test]
 fn a_turn_that_came_late_is_not_held_for_a_batch() {
     let mut rig = Rig::new();
-    let viewer = rig.spectator(Start::Turn(0));
+    let viewer = one_of_a_crowd(&mut rig);
     rig.play(3);
     rig.wait_ms(150);
     for saved in 4..=8 {
@@ -101,7 +118,7 @@ fn a_turn_that_came_late_is_not_held_for_a_batch() {
 #[test]
 fn turns_go_in_batches_that_keep_none_waiting_long() {
     let mut rig = Rig::new();
-    let viewer = rig.spectator(Start::Turn(0));
+    let viewer = one_of_a_crowd(&mut rig);
     rig.wait_ms(35);
     for saved in 1..=100 {
         rig.play(1);
