@@ -235,6 +235,10 @@ impl Write for Socket {
     }
 
     fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        // TLS writes every record this way, and `writev` takes a longer road through the kernel.
+        if let [only] = parts {
+            return self.write(only);
+        }
         let len = parts.iter().map(|part| part.len()).sum();
         self.write_with(len, |tcp| tcp.write_vectored(parts))
     }

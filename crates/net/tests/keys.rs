@@ -4,20 +4,40 @@ use ironfield_net::keys::{self, Kind, Stage, TRUST_FILE};
 use ironfield_net::{Keys, Trust};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{MatchId, Seat};
-use rustls::{ClientConnection, Connection, ServerConnection};
+use rustls::{ClientConnection, Connection, HandshakeKind, ServerConnection};
 use std::fs;
 
-fn handshake(keys: &Keys, trust: &Trust, name: &'static str) -> Result<(), rustls::Error> {
+fn handshake(
+    keys: &Keys,
+    trust: &Trust,
+    name: &'static str,
+) -> Result<HandshakeKind, rustls::Error> {
     let mut from: Connection = ClientConnection::new(trust.tls(), name.try_into().unwrap())?.into();
     let mut to: Connection = ServerConnection::new(keys.public_tls())?.into();
-    while from.is_handshaking() || to.is_handshaking() {
+    while from.wants_write() {
         let mut flight = Vec::new();
         from.write_tls(&mut flight).unwrap();
         to.read_tls(&mut &flight[..]).unwrap();
         to.process_new_packets()?;
         std::mem::swap(&mut from, &mut to);
     }
-    Ok(())
+    assert!(!from.is_handshaking() && !to.is_handshaking());
+    Ok(from.handshake_kind().unwrap())
+}
+
+#[test]
+fn a_client_resumes_its_own_session_at_another_server() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = Keys::generate(dir.path(), &[]).unwrap();
+    let second = Keys::open(dir.path()).unwrap();
+    let trust = first.trust();
+    let [client, stranger] = [(); 2].map(|()| trust.for_one_client());
+    assert_eq!(handshake(&first, &client, "192.0.2.1"), Ok(HandshakeKind::Full));
+    assert_eq!(handshake(&second, &stranger, "192.0.2.2"), Ok(HandshakeKind::Full));
+    assert_eq!(handshake(&second, &client, "192.0.2.2"), Ok(HandshakeKind::Resumed));
+
+    let other = tempfile::tempdir().unwrap();
+    assert!(handshake(&Keys::generate(other.path(), &[]).unwrap(), &client, "192.0.2.2").is_err());
 }
 
 #[test]
@@ -64,7 +84,7 @@ fn keys_are_never_overwritten_and_a_damaged_file_changes_nothing() {
 fn a_node_is_good_at_any_address_and_an_operators_certificate_only_at_its_name() {
     let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let keys = Keys::generate(dir.path(), &[]).unwrap();
-    assert_eq!(handshake(&keys, &keys.trust(), "10.1.2.3"), Ok(()));
+    assert_eq!(handshake(&keys, &keys.trust(), "10.1.2.3"), Ok(HandshakeKind::Full));
     let stranger = Keys::generate(other.path(), &[]).unwrap();
     assert!(handshake(&stranger, &keys.trust(), "localhost").is_err());
 
@@ -73,6 +93,6 @@ fn a_node_is_good_at_any_address_and_an_operators_certificate_only_at_its_name()
     fs::write(dir.path().join("public.pem"), own.cert.pem()).unwrap();
     fs::write(dir.path().join("public-authority.pem"), own.cert.pem()).unwrap();
     keys.reload().unwrap();
-    assert_eq!(handshake(&keys, &keys.trust(), "play.example"), Ok(()));
+    assert_eq!(handshake(&keys, &keys.trust(), "play.example"), Ok(HandshakeKind::Full));
     assert!(handshake(&keys, &keys.trust(), "other.example").is_err());
 }

@@ -2,8 +2,10 @@
 //!
 //! Games link this through the SDK, so it is kept apart from the code that makes and holds keys.
 
+mod sessions;
+
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{WebPkiServerVerifier, verify_server_name};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
@@ -22,11 +24,14 @@ pub const DATAGRAM_KEY_TAG: &str = "IRONFIELD DATAGRAM KEY";
 // secret years later, and ring builds anywhere with a C compiler alone.
 #[allow(deprecated)]
 pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    use rustls::crypto::ring::{default_provider, kx_group};
+    use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
     // A server picks P-384 wherever it is in the list, and that takes milliseconds: too long when
     // thousands reconnect. Every TLS client has one of these two.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+    let mut provider = CryptoProvider { kx_groups, ..default_provider() };
+    // As strong as the key exchange, and processors have instructions for its SHA-256.
+    provider.cipher_suites.sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 });
 
 #[derive(Clone, Debug)]
@@ -63,6 +68,13 @@ impl Trust {
 
     pub fn tls(&self) -> Arc<ClientConfig> {
         self.tls.clone()
+    }
+
+    /// The same trust for one client of one match, which resumes its TLS session from edge to edge.
+    pub fn for_one_client(&self) -> Trust {
+        let mut tls = ClientConfig::clone(&self.tls);
+        tls.resumption = Resumption::store(Arc::new(sessions::Sessions::default()));
+        Trust { tls: Arc::new(tls), ..*self }
     }
 
     /// The public X25519 key to which a datagram handshake is addressed.

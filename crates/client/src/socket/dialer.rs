@@ -55,6 +55,23 @@ impl fmt::Display for Target {
     }
 }
 
+/// What one session's connections have in common.
+pub(super) struct Caller {
+    token: Token,
+    /// Made for its first TLS connection.
+    trust: Option<Trust>,
+}
+
+impl Caller {
+    pub fn new(token: Token) -> Caller {
+        Caller { token, trust: None }
+    }
+
+    fn trust(&mut self, shared: &Trust) -> &Trust {
+        self.trust.get_or_insert_with(|| shared.for_one_client())
+    }
+}
+
 pub struct Dialer {
     registry: Arc<Registry>,
     transport: Transport,
@@ -108,19 +125,23 @@ impl Dialer {
         &mut self,
         now: Time,
         target: &mut Target,
-        token: Token,
+        caller: &mut Caller,
     ) -> io::Result<Option<Box<dyn Stream>>> {
         target.address = self.resolver.resolve(now, &target.host)?;
         let Some(address) = target.address else { return Ok(None) };
         if let Some(udp) = &target.udp {
-            return self.open_udp(now, SocketAddr::new(address, target.port), udp, token);
+            return self.open_udp(now, SocketAddr::new(address, target.port), udp, caller);
         }
         let connecting = tcp_connect(SocketAddr::new(address, target.port), self.loopback_source);
         let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
-        self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        self.registry.register(
+            &mut socket,
+            caller.token,
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
         let tcp = Tcp::new(socket);
         let stream: Box<dyn Stream> = if target.tls {
-            Box::new(Tls::new(tcp, &target.host, &self.trust)?)
+            Box::new(Tls::new(tcp, &target.host, caller.trust(&self.trust))?)
         } else {
             Box::new(tcp)
         };
@@ -135,8 +156,9 @@ impl Dialer {
         now: Time,
         address: SocketAddr,
         target: &UdpTarget,
-        token: Token,
+        caller: &mut Caller,
     ) -> io::Result<Option<Box<dyn Stream>>> {
+        let token = caller.token;
         let endpoint = |address| Endpoint {
             registry: self.registry.clone(),
             token,
@@ -149,7 +171,7 @@ impl Dialer {
         let detour = Detour {
             endpoint: endpoint(SocketAddr::new(tls_address, tls.port)),
             host: tls.host.clone(),
-            trust: self.trust.clone(),
+            trust: caller.trust(&self.trust).clone(),
             won_last: self.fell_back.clone(),
         };
         Ok(Some(Box::new(Fallback::new(now, udp().ok(), detour))))

@@ -11,7 +11,7 @@ mod websocket;
 pub use dialer::{Dialer, Transport};
 
 use crate::{ConnId, Effect, Session};
-use dialer::Target;
+use dialer::{Caller, Target};
 use ironfield_protocol::{EdgeAddress, Time};
 use mio::Token;
 use mio::event::Event;
@@ -38,7 +38,7 @@ struct Socket {
 
 /// One session's sockets: one as a rule, and a few during a failover.
 pub struct Sockets {
-    token: Token,
+    caller: Caller,
     open: Vec<Socket>,
     last_driven: Time,
     last_error: Option<io::Error>,
@@ -47,7 +47,12 @@ pub struct Sockets {
 impl Sockets {
     /// All of them are registered with `token`.
     pub fn new(token: Token) -> Sockets {
-        Sockets { token, open: Vec::new(), last_driven: Time::ZERO, last_error: None }
+        Sockets {
+            caller: Caller::new(token),
+            open: Vec::new(),
+            last_driven: Time::ZERO,
+            last_error: None,
+        }
     }
 
     /// Notes an event that has this token. `drive` acts on it.
@@ -72,9 +77,8 @@ impl Sockets {
         if session.hears_nothing(now) {
             self.wake(false);
         }
-        let token = self.token;
-        self.each(now, session, dialer, |socket, session, dialer| {
-            socket.connect(now, token, session, dialer)?;
+        self.each(now, session, dialer, |socket, session, dialer, caller| {
+            socket.connect(now, caller, session, dialer)?;
             socket.read(now, session, &mut dialer.buffer)
         });
         session.tick(now);
@@ -83,7 +87,7 @@ impl Sockets {
             while let Some(effect) = session.next_effect() {
                 self.apply(now, effect, session, dialer);
             }
-            if self.each(now, session, dialer, |socket, _, _| socket.write(now)) {
+            if self.each(now, session, dialer, |socket, _, _, _| socket.write(now)) {
                 break;
             }
         }
@@ -115,11 +119,11 @@ impl Sockets {
         now: Time,
         session: &mut Session,
         dialer: &mut Dialer,
-        mut work: impl FnMut(&mut Socket, &mut Session, &mut Dialer) -> io::Result<()>,
+        mut work: impl FnMut(&mut Socket, &mut Session, &mut Dialer, &mut Caller) -> io::Result<()>,
     ) -> bool {
         let mut failed = Vec::new();
         self.open.retain_mut(|socket| {
-            let Err(error) = work(socket, session, dialer) else { return true };
+            let Err(error) = work(socket, session, dialer, &mut self.caller) else { return true };
             self.last_error =
                 Some(io::Error::new(error.kind(), format!("{}: {error}", socket.target)));
             socket.give_up(dialer);
@@ -161,7 +165,7 @@ impl Sockets {
         dialer: &mut Dialer,
     ) -> io::Result<()> {
         let mut target = dialer.target(edge)?;
-        let stream = dialer.open(now, &mut target, self.token)?;
+        let stream = dialer.open(now, &mut target, &mut self.caller)?;
         self.open.reserve_exact(1);
         self.open.push(Socket {
             conn,
@@ -179,12 +183,12 @@ impl Socket {
     fn connect(
         &mut self,
         now: Time,
-        token: Token,
+        caller: &mut Caller,
         session: &mut Session,
         dialer: &mut Dialer,
     ) -> io::Result<()> {
         let Some(stream) = &mut self.stream else {
-            self.stream = dialer.open(now, &mut self.target, token)?;
+            self.stream = dialer.open(now, &mut self.target, caller)?;
             return Ok(());
         };
         stream.advance(now)?;

@@ -78,7 +78,11 @@ impl Write for Tcp {
     }
 
     fn write_vectored(&mut self, parts: &[io::IoSlice]) -> io::Result<usize> {
-        self.socket.write_vectored(parts)
+        match parts {
+            // TLS writes every record this way, and `writev` takes a longer road through the kernel.
+            [only] => self.socket.write(only),
+            _ => self.socket.write_vectored(parts),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -13,6 +13,7 @@
 //! | `trust.pem` | No secret: what a client needs in order to recognise the cluster. |
 
 mod issue;
+mod resumption;
 mod tls;
 
 pub use ironfield_trust::Trust;
@@ -102,7 +103,7 @@ impl Loaded {
             api: read_secrets(&dir.join(API_FILE))?,
             peer: tickets.iter().map(|key| blake3::derive_key(PEER_KEY_CONTEXT, key)).collect(),
             datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
-            tls: tls::Configs::read(dir)?,
+            tls: tls::Configs::read(dir, &tickets)?,
             trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
         })
     }

@@ -1,6 +1,7 @@
 //! Turns the keys directory into rustls configurations.
 
-use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, at, read};
+use super::resumption::Resumption;
+use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at, read};
 use crate::clock;
 use ironfield_trust::{PROVIDER, Trust};
 use rustls::pki_types::pem::PemObject;
@@ -18,7 +19,7 @@ pub(super) struct Configs {
 }
 
 impl Configs {
-    pub fn read(dir: &Path) -> Result<Configs, KeysError> {
+    pub fn read(dir: &Path, ticket_keys: &[Secret]) -> Result<Configs, KeysError> {
         let (authority, node) = (dir.join(AUTHORITY_FILE), dir.join(NODE_FILE));
         let roots = Arc::new(roots(read(&authority)?.as_bytes()).map_err(at(&authority))?);
         let nodes_only =
@@ -34,9 +35,13 @@ impl Configs {
             own if own.exists() => (own, dir.join(PUBLIC_KEY_FILE)),
             _ => (node.clone(), node.clone()),
         };
+        let mut public = server(WebPkiClientVerifier::no_client_auth(), &shown, &shown_key)?;
+        public.ticketer = Arc::new(Resumption::new(ticket_keys));
+        // A client's first try after a failure may go to an edge that has failed too.
+        public.send_tls13_tickets = 2;
         Ok(Configs {
-            public: server(WebPkiClientVerifier::no_client_auth(), &shown, &shown_key)?,
-            trunk_server: server(nodes_only, &node, &node)?,
+            public: Arc::new(public),
+            trunk_server: Arc::new(server(nodes_only, &node, &node)?),
             trunk_client: Arc::new(trunk_client),
         })
     }
@@ -46,7 +51,7 @@ fn server(
     clients: Arc<dyn rustls::server::danger::ClientCertVerifier>,
     chain_file: &Path,
     key_file: &Path,
-) -> Result<Arc<ServerConfig>, KeysError> {
+) -> Result<ServerConfig, KeysError> {
     let (chain, key) = identity(chain_file, key_file)?;
     let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(AnchoredClock))
         .with_safe_default_protocol_versions()
@@ -54,10 +59,10 @@ fn server(
         .with_client_cert_verifier(clients)
         .with_single_cert(chain, key)
         .map_err(at(chain_file))?;
-    // A client that reconnects goes to another server, where no session could be resumed.
+    // A client that reconnects goes to another server, so it is no use to keep sessions here.
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
-    Ok(Arc::new(config))
+    Ok(config)
 }
 
 pub(super) fn trust(pem: &str) -> std::io::Result<Trust> {

@@ -1,0 +1,80 @@
+//! Lets a TLS session that began at one server be resumed at any other.
+//!
+//! When a machine dies all its clients call the others at once, and resuming spares both ends the
+//! certificate's signatures. Each connection still makes a fresh key exchange.
+
+use super::Secret;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use rustls::server::ProducesTickets;
+
+const KEY_CONTEXT: &str = "Ironfield 2027-01 key for resuming TLS sessions";
+
+/// Longer than a match.
+const LIFETIME_S: u32 = 12 * 3600;
+
+const SALT_BYTES: usize = 24;
+
+/// Its keys follow from the cluster's ticket keys, and so are rotated with them.
+pub(super) struct Resumption(Vec<Secret>);
+
+impl Resumption {
+    pub fn new(ticket_keys: &[Secret]) -> Resumption {
+        Resumption(ticket_keys.iter().map(|key| blake3::derive_key(KEY_CONTEXT, key)).collect())
+    }
+}
+
+/// Every session has a key of its own, so no nonce can repeat however long a secret is in use.
+fn cipher(secret: &Secret, salt: &[u8; SALT_BYTES]) -> Option<(LessSafeKey, Nonce)> {
+    let key = UnboundKey::new(&CHACHA20_POLY1305, blake3::keyed_hash(secret, salt).as_bytes());
+    Some((LessSafeKey::new(key.ok()?), Nonce::assume_unique_for_key([0; NONCE_LEN])))
+}
+
+impl ProducesTickets for Resumption {
+    fn enabled(&self) -> bool {
+        true
+    }
+
+    fn lifetime(&self) -> u32 {
+        LIFETIME_S
+    }
+
+    fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
+        let (mut salt, mut sealed) = ([0; SALT_BYTES], session.to_vec());
+        getrandom::fill(&mut salt).ok()?;
+        let (key, nonce) = cipher(self.0.first()?, &salt)?;
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).ok()?;
+        Some([&salt[..], &sealed].concat())
+    }
+
+    fn decrypt(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (salt, sealed) = bytes.split_first_chunk()?;
+        self.0.iter().find_map(|secret| {
+            let (key, nonce) = cipher(secret, salt)?;
+            Some(key.open_in_place(nonce, Aad::empty(), &mut sealed.to_vec()).ok()?.to_vec())
+        })
+    }
+}
+
+impl std::fmt::Debug for Resumption {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("Resumption")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_opens_only_unchanged_and_while_its_key_is_accepted() {
+        let sealed = Resumption::new(&[[1; 32]]).encrypt(b"session").unwrap();
+        let rotated = Resumption::new(&[[2; 32], [1; 32]]);
+        assert_eq!(rotated.decrypt(&sealed).unwrap(), b"session");
+        assert_eq!(Resumption::new(&[[2; 32]]).decrypt(&sealed), None);
+        for at in 0..sealed.len() {
+            let mut forged = sealed.clone();
+            forged[at] ^= 1;
+            assert_eq!((rotated.decrypt(&forged), rotated.decrypt(&sealed[..at])), (None, None));
+        }
+    }
+}
