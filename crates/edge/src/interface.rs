@@ -8,8 +8,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub usize);
 
-/// Who has something to be sent, most urgent first. A driver empties the first lane and gives each
-/// of the others a budget, so that no crowd can delay a live turn.
+/// Who has something to be sent, most urgent first. A driver gives each lane a budget, so that no
+/// crowd can keep a live turn waiting for long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// A player's newest turn, and short notices.

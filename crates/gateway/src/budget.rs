@@ -1,18 +1,20 @@
-//! How long each kind of work that can wait may hold a thread before live turns are looked at again.
+//! How long each kind of work may hold a thread before it looks at its trunks and sockets again.
 //!
-//! The budgets add up to 10 ms, or 13 with UDP, which is thus the most that any crowd can add to a turn
-//! on a thread that is keeping up. A thread with work left over does not sleep. One that is behind with
-//! live turns makes few passes, so there the budgets of those who reconnect are stretched.
+//! The budgets of work that can wait add up to 5.5 ms, or 8.5 with UDP, which is thus the most that a
+//! crowd can add to a turn on a thread that is keeping up. A thread with work left over does not sleep,
+//! so those who reconnect get all the time that live turns leave.
+//!
+//! Live turns have a budget too. On a thread that is behind, a player then gets its newest turns in one
+//! packet when its place in the lane comes up, and those who reconnect keep a share of the time: a
+//! fifth at first, and half once they have been kept waiting.
 
 use ironfield_edge::Lane;
 use ironfield_net::clock;
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// Budgets stretch by as many times as live turns took this long.
-const STRETCH_PER: Duration = Duration::from_millis(10);
-/// So resuming, accepting and greeting add at most 30 ms, to a pass that took 50 ms without them.
-const STRETCH_MAX: u32 = 5;
+/// With the half second that it takes to notice a dead edge, this leaves over half of P8's 2 s.
+const PATIENCE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy)]
 pub enum Work {
@@ -24,33 +26,45 @@ pub enum Work {
     Datagrams,
 }
 
-impl Work {
-    fn allowance(self, live: Duration) -> Option<Duration> {
-        let stretch = live.div_duration_f64(STRETCH_PER).clamp(1.0, STRETCH_MAX.into());
-        let ms = match self {
-            Work::Writing(Lane::Live) => return None,
-            Work::Writing(Lane::Resuming) => 2.0 * stretch,
-            Work::Accepting => 1.0 * stretch,
-            Work::Greeting => 3.0 * stretch,
-            Work::Datagrams => 1.5,
-            Work::Writing(Lane::Watching) => 2.5,
-            Work::Writing(Lane::Joining) => 1.5,
-        };
-        Some(Duration::from_secs_f64(ms / 1e3))
-    }
+pub struct Budgets {
+    enforced: bool,
+    /// Since when every pass has left some who reconnect waiting.
+    crowded_since: Time,
 }
 
 pub struct Budget {
     until: Time,
 }
 
-impl Budget {
-    /// `live` is how long this pass has spent on live turns and inputs.
-    pub fn start(work: Work, enforced: bool, live: Duration) -> Budget {
-        let allowance = work.allowance(live).filter(|_| enforced);
-        Budget { until: allowance.map_or(Time::NEVER, |time| clock::now() + time) }
+impl Budgets {
+    pub fn new(enforced: bool) -> Budgets {
+        Budgets { enforced, crowded_since: Time::NEVER }
     }
 
+    pub fn note_pass(&mut self, now: Time, left_waiting: bool) {
+        self.crowded_since = if left_waiting { self.crowded_since.min(now) } else { Time::NEVER };
+    }
+
+    pub fn start(&self, work: Work) -> Budget {
+        let now = clock::now();
+        Budget { until: if self.enforced { now + self.allowance(now, work) } else { Time::NEVER } }
+    }
+
+    fn allowance(&self, now: Time, work: Work) -> Duration {
+        let haste = if now - self.crowded_since >= PATIENCE { 4 } else { 1 };
+        Duration::from_micros(match work {
+            Work::Writing(Lane::Live) => 6000,
+            Work::Writing(Lane::Resuming) => 500 * haste,
+            Work::Accepting => 250 * haste,
+            Work::Greeting => 750 * haste,
+            Work::Datagrams => 1500,
+            Work::Writing(Lane::Watching) => 2500,
+            Work::Writing(Lane::Joining) => 1500,
+        })
+    }
+}
+
+impl Budget {
     pub fn is_spent(&self) -> bool {
         self.until != Time::NEVER && clock::now() >= self.until
     }
@@ -61,11 +75,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_reconnecting_gets_more_time_on_a_thread_that_is_behind_and_only_so_much() {
-        let ms = Duration::from_millis;
-        let greeting = [0, 10, 20, 50, 5000].map(|live| Work::Greeting.allowance(ms(live)));
-        assert_eq!(greeting, [3, 3, 6, 15, 15].map(|it| Some(ms(it))));
-        let joining = Work::Writing(Lane::Joining);
-        assert_eq!(joining.allowance(ms(5000)), joining.allowance(ms(0)));
+    fn only_those_who_reconnect_get_more_time_and_only_after_an_unbroken_wait() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut budgets = Budgets::new(true);
+        let mut after_pass = |ms, left_waiting| {
+            budgets.note_pass(at(ms), left_waiting);
+            [Work::Greeting, Work::Writing(Lane::Joining)]
+                .map(|work| budgets.allowance(at(ms), work).as_micros())
+        };
+        for (ms, left_waiting) in [(0, true), (200, false), (250, true), (500, true)] {
+            assert_eq!(after_pass(ms, left_waiting), [750, 1500]);
+        }
+        assert_eq!(after_pass(550, true), [3000, 1500]);
+        assert_eq!(after_pass(560, false), [750, 1500]);
     }
 }

@@ -5,7 +5,7 @@
 //! it runs on a tick. Otherwise it waits for them, or until the next batch of inputs is due.
 
 use crate::Config;
-use crate::budget::{Budget, Work};
+use crate::budget::{Budgets, Work};
 use crate::clients::Clients;
 use crate::config::Share;
 use crate::datagrams::Datagrams;
@@ -53,8 +53,7 @@ pub struct Worker {
     clients: Clients,
     trunks: Trunks,
     out: Vec<u8>,
-    /// How long this pass took to get its live turns out.
-    live_took: Duration,
+    budgets: Budgets,
     batch_due: Time,
     chores_due: Time,
     keys_version: u64,
@@ -93,7 +92,7 @@ impl Worker {
             trunks: Trunks::new(trunk_poll.registry(), trunks)?,
             trunk_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
-            live_took: Duration::ZERO,
+            budgets: Budgets::new(config.tuning.budgets),
             batch_due: Time::ZERO,
             chores_due: Time::ZERO,
             config,
@@ -164,29 +163,28 @@ impl Worker {
         self.edge.tick(now);
         self.write_trunks(now);
         self.write_clients(now, Lane::Live);
-        self.live_took = clock::now() - now;
-
-        self.write_clients(now, Lane::Resuming);
-        self.clients.take_arrivals(now, &mut self.edge);
-        let budget = self.budget(Work::Accepting);
-        for listener in &mut self.listeners {
-            unfinished |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);
-        }
-        unfinished |= self.clients.greet(now, &self.budget(Work::Greeting), &mut self.edge);
+        let crowded = self.serve_newcomers(now);
+        self.budgets.note_pass(now, crowded);
         self.write_clients(now, Lane::Watching);
         self.write_clients(now, Lane::Joining);
         self.write_trunks(now);
-        let budget = || Budget::start(Work::Datagrams, self.config.tuning.budgets, self.live_took);
         if let Some(udp) = self.clients.udp() {
-            unfinished |= udp.greet(&budget());
-            unfinished |= udp.send_bulk(clock::now(), &budget());
+            unfinished |= udp.greet(&self.budgets.start(Work::Datagrams));
+            unfinished |= udp.send_bulk(clock::now(), &self.budgets.start(Work::Datagrams));
         }
 
-        unfinished || self.edge.has_backlog() || self.trunks.deadline() <= now
+        unfinished || crowded || self.edge.has_backlog() || self.trunks.deadline() <= now
     }
 
-    fn budget(&self, work: Work) -> Budget {
-        Budget::start(work, self.config.tuning.budgets, self.live_took)
+    /// Says whether any had to be left waiting.
+    fn serve_newcomers(&mut self, now: Time) -> bool {
+        self.write_clients(now, Lane::Resuming);
+        self.clients.take_arrivals(now, &mut self.edge);
+        let (budget, mut left) = (self.budgets.start(Work::Accepting), false);
+        for listener in &mut self.listeners {
+            left |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);
+        }
+        left | self.clients.greet(now, &self.budgets.start(Work::Greeting), &mut self.edge)
     }
 
     fn note_events(&mut self, now: Time, events: &Events) {
@@ -237,7 +235,7 @@ impl Worker {
     }
 
     fn write_clients(&mut self, now: Time, lane: Lane) {
-        let budget = self.budget(Work::Writing(lane));
+        let budget = self.budgets.start(Work::Writing(lane));
         for delivered in 1.. {
             let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) else { break };
             self.clients.deliver(now, delivery, &self.out, &mut self.edge);

@@ -27,9 +27,10 @@ const ADMISSIONS_PER_PASS_MAX: usize = 32;
 const LIVE_DUTIES_MAX: usize = 64;
 /// About a fifth of a millisecond, so that the budget below is kept.
 const BACKLOG_DUTIES_MAX: usize = 256;
-/// Each queue also gets a share of the time that the playing bots took: a fixed time alone would
-/// shrink to nothing beside the long passes of a busy machine.
-const QUEUE_TIME_PER_PASS_MIN: Duration = Duration::from_millis(1);
+/// The thread does not sleep while a queue waits, so the queues get whatever time the playing bots leave.
+const QUEUE_TIME_PER_PASS: Duration = Duration::from_millis(1);
+/// On a full machine that is none. After this long, those who reconnect get as much as the rest took.
+const RECONNECTING_PATIENCE: Duration = Duration::from_millis(400);
 const STATUS_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Crowd<'a> {
@@ -85,6 +86,7 @@ impl<'a> Crowd<'a> {
 
     pub fn run(mut self) -> Result<Tally> {
         let (mut events, mut status_at) = (Events::with_capacity(EVENTS_MAX), Time::ZERO);
+        let mut unqueued_at = Time::ZERO;
         while !(self.stage.is_closed() && self.places.is_empty()) {
             let began = clock::now();
             for _ in 0..ADMISSIONS_PER_PASS_MAX {
@@ -95,8 +97,14 @@ impl<'a> Crowd<'a> {
             let mut more = self.take_events(&mut events)?;
             self.ring_alarms(clock::now());
             let playing = clock::now() - began;
-            more |= self.work_off(Queue::Reconnecting, playing);
-            more |= self.work_off(Queue::Replaying, playing / 8);
+            let is_overdue = began - unqueued_at >= RECONNECTING_PATIENCE;
+            let share = if is_overdue { playing } else { Duration::ZERO };
+            if self.work_off(Queue::Reconnecting, share) {
+                more = true;
+            } else {
+                unqueued_at = began;
+            }
+            more |= self.work_off(Queue::Replaying, playing / 16);
             if began >= status_at {
                 status_at = began + STATUS_EVERY;
                 self.stage.progress.crowd_says(self.number, self.status(began));
@@ -156,7 +164,7 @@ impl<'a> Crowd<'a> {
 
     /// Returns whether there is more.
     fn work_off(&mut self, queue: Queue, time: Duration) -> bool {
-        let until = clock::now() + time.max(QUEUE_TIME_PER_PASS_MIN);
+        let until = clock::now() + time.max(QUEUE_TIME_PER_PASS);
         while let Some(key) = self.queues[queue as usize].pop_front() {
             if let Some(place) = self.places.get_mut(key).filter(|place| place.in_backlog) {
                 place.in_backlog = false;

@@ -201,11 +201,13 @@ impl Host {
     ) -> Vec<MatchStatus> {
         let led = self.replicas.active().filter(|group| group.leader().is_some());
         let rooms = led.flat_map(|group| group.state.rooms()).map(|(_, hosted)| hosted);
+        // Turns wait for this, and spelling out thousands of ids takes a millisecond.
+        let may_be_id = search.bytes().all(|byte| byte.is_ascii_hexdigit());
         let mut ids: Vec<_> = rooms
             .filter(|hosted| Some(hosted.id) > after)
             .filter(|hosted| phase.is_none_or(|phase| hosted.room.phase() == phase))
             .filter(|hosted| {
-                hosted.label.contains(search) || hosted.id.to_string().contains(search)
+                hosted.label.contains(search) || may_be_id && hosted.id.to_string().contains(search)
             })
             .map(|hosted| hosted.id)
             .collect();
