@@ -27,7 +27,7 @@ const ADMISSIONS_PER_PASS_MAX: usize = 32;
 const LIVE_DUTIES_MAX: usize = 64;
 /// About a fifth of a millisecond, so that the budget below is kept.
 const BACKLOG_DUTIES_MAX: usize = 256;
-/// The thread does not sleep while a queue waits, so the queues get whatever time the playing bots leave.
+/// The thread does not sleep while any bot is reconnecting, so those get whatever time is spare.
 const QUEUE_TIME_PER_PASS: Duration = Duration::from_millis(1);
 /// On a full machine that is none. After this long, those who reconnect get as much as the rest took.
 const RECONNECTING_PATIENCE: Duration = Duration::from_millis(400);
@@ -104,12 +104,15 @@ impl<'a> Crowd<'a> {
             } else {
                 unqueued_at = began;
             }
-            more |= self.work_off(Queue::Replaying, playing / 16);
+            let replaying = self.work_off(Queue::Replaying, playing / 16);
             if began >= status_at {
                 status_at = began + STATUS_EVERY;
                 self.stage.progress.crowd_says(self.number, self.status(began));
             }
-            if !more {
+            if !more && replaying {
+                // Replays take half of the spare time. With all of it they would fill the machine.
+                std::thread::sleep(QUEUE_TIME_PER_PASS);
+            } else if !more {
                 clock::sleep_until(began + self.stage.assignment.tick);
             }
         }
