@@ -34,8 +34,8 @@ const STALL: Duration = Duration::from_millis(500);
 /// The end of a delayed match owes every spectator the whole delay. A few get it at once. A crowd gets
 /// this many copies of turns in a sweep, some 20 MB a second, and so leaves the link free for players.
 const LIFTED_COPIES: usize = 10_000;
-/// The fastest match's own pace.
-const LIFTED_TURNS_MIN: usize = 3;
+/// However large the crowd, it has them all in 5 s: the host lets go of an ended match after a minute.
+const LIFTING_SWEEPS_MAX: TurnNumber = 100;
 
 const UNBATCHED_VIEWS_MAX: usize = 32;
 
@@ -159,9 +159,25 @@ impl Feed {
     /// Once a sweep, lets the spectators of an ended match have more of what was kept from them.
     pub fn lift_delay(&mut self) {
         if self.ended {
-            let turns = (LIFTED_COPIES / self.views.len().max(1)).max(LIFTED_TURNS_MIN);
-            self.lifted = self.delay().min(self.lifted + turns as TurnNumber);
+            let affordable = (LIFTED_COPIES / self.views.len().max(1)) as TurnNumber;
+            let turns = affordable.max(self.delay().div_ceil(LIFTING_SWEEPS_MAX));
+            self.lifted = self.delay().min(self.lifted + turns);
         }
+    }
+
+    /// A leader has opened it, and has saved `head` turns.
+    pub fn opened(&mut self, spec: MatchSpec, head: TurnNumber, ended: bool) {
+        // Nobody here was kept waiting for a match that was over before they came.
+        if ended && self.spec.is_none() {
+            self.lifted = spec.spectator_delay_turns;
+        }
+        (self.spec, self.head) = (Some(spec), self.head.max(head));
+        self.ended |= ended;
+    }
+
+    /// Whether a client that is owed turn `next` can be given the rest of the match without a host.
+    pub fn holds_the_rest(&self, next: TurnNumber) -> bool {
+        self.ended && self.ring.first() <= next && self.ring.next() == self.head
     }
 
     pub fn seen(&self, seat: Seat) -> Seen {

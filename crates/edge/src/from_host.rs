@@ -111,9 +111,7 @@ impl Edge {
     ) {
         let feed = &mut self.feeds[key];
         (feed.supply, feed.supply_since) = (Supply::Open(route), now);
-        feed.spec = Some(spec);
-        feed.head = feed.head.max(backlog.end);
-        feed.ended |= ended;
+        feed.opened(spec, backlog.end, ended);
         if backlog.start > feed.ring.next() {
             feed.ring.restart_at(backlog.start);
         }

@@ -113,10 +113,11 @@ impl Edge {
             Stage::Unticketed { .. } | Stage::Dismissed => return Ok(()),
         };
         let feed = &self.feeds[guest.feed];
-        if let Supply::Refused(why) = feed.supply {
+        let needs_host = !matches!(guest.cursor, Cursor::Turn(next) if feed.holds_the_rest(next));
+        if needs_host && let Supply::Refused(why) = feed.supply {
             return Err((why, "the match's leader refused this edge"));
         }
-        if let Some(since) = self.starved_since(now, guest.feed) {
+        if needs_host && let Some(since) = self.starved_since(now, guest.feed) {
             if !self.in_touch && feed.room.cell() == self.settings.cell {
                 return Err((Farewell::Unreachable, "this edge is cut off from its cell"));
             }

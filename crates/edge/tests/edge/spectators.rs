@@ -138,4 +138,47 @@ fn a_crowd_gets_the_delayed_turns_a_few_at_a_time_when_the_match_ends() {
     assert!(viewers.iter().all(|&viewer| (12..=81).contains(&has(&rig, viewer).len())));
     rig.wait_ms(600);
     assert!(viewers.iter().all(|&viewer| has(&rig, viewer) == run(0..111)));
+    assert!(viewers.iter().all(|&viewer| rig.clients[viewer].bye() == Some(Farewell::Ended)));
+}
+
+/// A crowd that has had every turn that the delay allows, when the match ends.
+fn crowd_at_the_end(delay: TurnNumber) -> (Rig, Vec<usize>) {
+    let mut rig = Rig::new();
+    rig.spec.spectator_delay_turns = delay;
+    let viewers = (0..2000).map(|_| rig.spectator(Start::Turn(0))).collect();
+    rig.wait_ms(200);
+    rig.save_empty(delay as usize + 10);
+    rig.save(|turn| turn.event(Event::Ended { hashes: Vec::new() }));
+    (rig, viewers)
+}
+
+#[test]
+fn a_long_delay_is_lifted_in_seconds_however_large_the_crowd() {
+    let (mut rig, viewers) = crowd_at_the_end(1500);
+    rig.wait_ms(6000);
+    for client in viewers.into_iter().map(|viewer| &rig.clients[viewer]) {
+        assert!(client.turns() == run(0..1511) && client.bye() == Some(Farewell::Ended));
+    }
+}
+
+#[test]
+fn a_crowd_gets_the_end_of_a_match_that_its_host_has_let_go() {
+    let (mut rig, viewers) = crowd_at_the_end(300);
+    rig.wait_ms(100);
+    let feed = rig.hosts[0].feed.unwrap();
+    rig.host_says(0, &ToEdge::Closed { feed, why: Closure::NoSuchMatch });
+    rig.wait_ms(4000);
+    for client in viewers.into_iter().map(|viewer| &rig.clients[viewer]) {
+        assert!(client.turns() == run(0..311) && client.bye() == Some(Farewell::Ended));
+    }
+}
+
+#[test]
+fn no_delay_holds_for_one_who_comes_after_the_end() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].snapshot = Some((950, vec![1; 1000]));
+    rig.save(|turn| turn.event(Event::Ended { hashes: Vec::new() }));
+    let viewer = rig.spectator(NEWEST);
+    rig.wait_ms(200);
+    assert_eq!(rig.clients[viewer].turns(), run(951..1001));
 }
