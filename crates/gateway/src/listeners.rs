@@ -39,7 +39,8 @@ impl Listener {
     pub fn wire(&self, tcp: TcpStream, config: &Config) -> io::Result<Wire> {
         let stream = match (self.transport, config.plaintext) {
             (Transport::Tcp, _) | (Transport::WebSocket, true) => Stream::plain(tcp),
-            _ => Stream::tls_server(tcp, config.keys.public_tls())?,
+            (Transport::Tls, _) => Stream::tls_server(tcp, config.keys.resumable_tls())?,
+            (Transport::WebSocket, false) => Stream::tls_server(tcp, config.keys.public_tls())?,
         };
         let stream = stream.obeying(config.faults.clone(), Traffic::Client);
         Ok(Wire::new(Carrier::Stream(stream), matches!(self.transport, Transport::WebSocket)))

@@ -13,7 +13,7 @@ fn handshake(
     name: &'static str,
 ) -> Result<HandshakeKind, rustls::Error> {
     let mut from: Connection = ClientConnection::new(trust.tls(), name.try_into().unwrap())?.into();
-    let mut to: Connection = ServerConnection::new(keys.public_tls())?.into();
+    let mut to: Connection = ServerConnection::new(keys.resumable_tls())?.into();
     while from.wants_write() {
         let mut flight = Vec::new();
         from.write_tls(&mut flight).unwrap();

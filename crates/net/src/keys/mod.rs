@@ -191,9 +191,14 @@ impl Keys {
         lock(&self.0.loaded).datagram.clone()
     }
 
-    /// For clients and the HTTP API. Ask again for each connection, to follow a rotation.
+    /// For browsers and the HTTP API. Ask again for each connection, to follow a rotation.
     pub fn public_tls(&self) -> Arc<ServerConfig> {
         lock(&self.0.loaded).tls.public.clone()
+    }
+
+    /// The same for the SDK's clients, in TLS 1.3 only, with sessions that any server can resume.
+    pub fn resumable_tls(&self) -> Arc<ServerConfig> {
+        lock(&self.0.loaded).tls.resumable.clone()
     }
 
     pub fn trust(&self) -> Trust {

@@ -2,8 +2,12 @@
 //!
 //! When a machine dies all its clients call the others at once, and resuming spares both ends the
 //! certificate's signatures. Each connection still makes a fresh key exchange.
+//!
+//! TLS resumes a session only under the name that it began with. So this works between edges that are
+//! dialled by address or by one name, and any other gets a full handshake.
 
 use super::Secret;
+use crate::clock;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::server::ProducesTickets;
 
@@ -20,6 +24,25 @@ pub(super) struct Resumption(Vec<Secret>);
 impl Resumption {
     pub fn new(ticket_keys: &[Secret]) -> Resumption {
         Resumption(ticket_keys.iter().map(|key| blake3::derive_key(KEY_CONTEXT, key)).collect())
+    }
+
+    fn seal(&self, unix_s: u64, session: &[u8]) -> Option<Vec<u8>> {
+        let mut salt = [0; SALT_BYTES];
+        getrandom::fill(&mut salt).ok()?;
+        let mut sealed = [&(unix_s + u64::from(LIFETIME_S)).to_le_bytes(), session].concat();
+        let (key, nonce) = cipher(self.0.first()?, &salt)?;
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).ok()?;
+        Some([&salt[..], &sealed].concat())
+    }
+
+    fn open(&self, unix_s: u64, bytes: &[u8]) -> Option<Vec<u8>> {
+        let (salt, sealed) = bytes.split_first_chunk()?;
+        self.0.iter().find_map(|secret| {
+            let ((key, nonce), mut sealed) = (cipher(secret, salt)?, sealed.to_vec());
+            let opened = key.open_in_place(nonce, Aad::empty(), &mut sealed).ok()?;
+            let (expires, session) = opened.split_first_chunk()?;
+            (unix_s < u64::from_le_bytes(*expires)).then(|| session.to_vec())
+        })
     }
 }
 
@@ -39,19 +62,11 @@ impl ProducesTickets for Resumption {
     }
 
     fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
-        let (mut salt, mut sealed) = ([0; SALT_BYTES], session.to_vec());
-        getrandom::fill(&mut salt).ok()?;
-        let (key, nonce) = cipher(self.0.first()?, &salt)?;
-        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).ok()?;
-        Some([&salt[..], &sealed].concat())
+        self.seal(clock::unix_s(), session)
     }
 
     fn decrypt(&self, bytes: &[u8]) -> Option<Vec<u8>> {
-        let (salt, sealed) = bytes.split_first_chunk()?;
-        self.0.iter().find_map(|secret| {
-            let (key, nonce) = cipher(secret, salt)?;
-            Some(key.open_in_place(nonce, Aad::empty(), &mut sealed.to_vec()).ok()?.to_vec())
-        })
+        self.open(clock::unix_s(), bytes)
     }
 }
 
@@ -66,11 +81,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_session_opens_only_unchanged_and_while_its_key_is_accepted() {
+    fn a_session_opens_only_unchanged_in_time_and_while_its_key_is_accepted() {
         let sealed = Resumption::new(&[[1; 32]]).encrypt(b"session").unwrap();
         let rotated = Resumption::new(&[[2; 32], [1; 32]]);
         assert_eq!(rotated.decrypt(&sealed).unwrap(), b"session");
         assert_eq!(Resumption::new(&[[2; 32]]).decrypt(&sealed), None);
+        assert_eq!(rotated.open(clock::unix_s() + u64::from(LIFETIME_S), &sealed), None);
         for at in 0..sealed.len() {
             let mut forged = sealed.clone();
             forged[at] ^= 1;

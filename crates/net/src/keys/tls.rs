@@ -8,12 +8,15 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
+use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+use rustls::{DEFAULT_VERSIONS, SupportedProtocolVersion};
 use std::path::Path;
 use std::sync::Arc;
 
 pub(super) struct Configs {
     pub public: Arc<ServerConfig>,
+    pub resumable: Arc<ServerConfig>,
     pub trunk_server: Arc<ServerConfig>,
     pub trunk_client: Arc<ClientConfig>,
 }
@@ -35,27 +38,31 @@ impl Configs {
             own if own.exists() => (own, dir.join(PUBLIC_KEY_FILE)),
             _ => (node.clone(), node.clone()),
         };
-        let mut public = server(WebPkiClientVerifier::no_client_auth(), &shown, &shown_key)?;
-        public.ticketer = Arc::new(Resumption::new(ticket_keys));
+        let anyone = WebPkiClientVerifier::no_client_auth;
+        // A resumed TLS 1.2 session makes no key exchange, so a stolen key would open old traffic.
+        let mut resumable = server(&[&TLS13], anyone(), &shown, &shown_key)?;
+        resumable.ticketer = Arc::new(Resumption::new(ticket_keys));
         // A client's first try after a failure may go to an edge that has failed too.
-        public.send_tls13_tickets = 2;
+        resumable.send_tls13_tickets = 2;
         Ok(Configs {
-            public: Arc::new(public),
-            trunk_server: Arc::new(server(nodes_only, &node, &node)?),
+            public: Arc::new(server(DEFAULT_VERSIONS, anyone(), &shown, &shown_key)?),
+            resumable: Arc::new(resumable),
+            trunk_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, &node, &node)?),
             trunk_client: Arc::new(trunk_client),
         })
     }
 }
 
 fn server(
+    versions: &[&'static SupportedProtocolVersion],
     clients: Arc<dyn rustls::server::danger::ClientCertVerifier>,
     chain_file: &Path,
     key_file: &Path,
 ) -> Result<ServerConfig, KeysError> {
     let (chain, key) = identity(chain_file, key_file)?;
     let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(AnchoredClock))
-        .with_safe_default_protocol_versions()
-        .expect("ring supports the default versions")
+        .with_protocol_versions(versions)
+        .expect("ring supports every version")
         .with_client_cert_verifier(clients)
         .with_single_cert(chain, key)
         .map_err(at(chain_file))?;
