@@ -30,6 +30,8 @@ pub struct Budgets {
     enforced: bool,
     /// Since when every pass has left some who reconnect waiting.
     crowded_since: Time,
+    /// Whether this pass has left live turns waiting.
+    pub behind: bool,
 }
 
 pub struct Budget {
@@ -38,7 +40,7 @@ pub struct Budget {
 
 impl Budgets {
     pub fn new(enforced: bool) -> Budgets {
-        Budgets { enforced, crowded_since: Time::NEVER }
+        Budgets { enforced, crowded_since: Time::NEVER, behind: false }
     }
 
     pub fn note_pass(&mut self, now: Time, left_waiting: bool) {
@@ -59,6 +61,7 @@ impl Budgets {
             Work::Greeting => 750 * haste,
             Work::Datagrams => 1500,
             Work::Writing(Lane::Watching) => 2500,
+            Work::Writing(Lane::Joining) if self.behind => 250,
             Work::Writing(Lane::Joining) => 1500,
         })
     }

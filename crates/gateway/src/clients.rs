@@ -122,6 +122,7 @@ impl Clients {
         {
             self.take_in(now, Ok(wire), edge);
         }
+        self.usher.note_places(self.share.edge.clients_max.saturating_sub(self.clients.len()));
     }
 
     fn take_in(&mut self, now: Time, wire: io::Result<Wire>, edge: &mut Edge) {
@@ -257,7 +258,8 @@ impl Clients {
     }
 
     fn read(&mut self, now: Time, id: ConnId, edge: &mut Edge) {
-        let Some(client) = self.clients.get_mut(id.0) else { return };
+        // One that is not queued has only inherited the id of one that was.
+        let Some(client) = self.clients.get_mut(id.0).filter(|it| it.queued) else { return };
         client.queued = false;
         // It gave up waiting, perhaps while this process was frozen, and has its seat elsewhere by
         // now. Its `Hello` would take that away.

@@ -162,7 +162,7 @@ impl Worker {
         self.clients.read_admitted(now, &mut self.edge);
         self.edge.tick(now);
         self.write_trunks(now);
-        self.write_clients(now, Lane::Live);
+        self.budgets.behind = self.write_clients(now, Lane::Live);
         let crowded = self.serve_newcomers(now);
         self.budgets.note_pass(now, crowded);
         self.write_clients(now, Lane::Watching);
@@ -178,9 +178,9 @@ impl Worker {
 
     /// Says whether any had to be left waiting.
     fn serve_newcomers(&mut self, now: Time) -> bool {
-        self.write_clients(now, Lane::Resuming);
+        let mut left = self.write_clients(now, Lane::Resuming);
         self.clients.take_arrivals(now, &mut self.edge);
-        let (budget, mut left) = (self.budgets.start(Work::Accepting), false);
+        let budget = self.budgets.start(Work::Accepting);
         for listener in &mut self.listeners {
             left |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);
         }
@@ -234,19 +234,20 @@ impl Worker {
         self.trunks.flush(now);
     }
 
-    fn write_clients(&mut self, now: Time, lane: Lane) {
-        let budget = self.budgets.start(Work::Writing(lane));
-        for delivered in 1.. {
-            let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) else { break };
+    /// Says whether the lane's budget ran out.
+    fn write_clients(&mut self, now: Time, lane: Lane) -> bool {
+        let (budget, mut delivered, mut spent) =
+            (self.budgets.start(Work::Writing(lane)), 0, false);
+        while !spent && let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) {
             self.clients.deliver(now, delivery, &self.out, &mut self.edge);
+            delivered += 1;
             if delivered % DELIVERIES_PER_SEND == 0 {
                 self.send_datagrams(now);
             }
-            if budget.is_spent() {
-                break;
-            }
+            spent = budget.is_spent();
         }
         self.send_datagrams(now);
+        spent
     }
 
     fn send_datagrams(&mut self, now: Time) {
