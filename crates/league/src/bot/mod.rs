@@ -269,7 +269,8 @@ impl Bot {
             return (end.min(stays_until), Exit::Left);
         }
         let delayed = self.visit.is_some() && self.game.spec.spectator_delay_turns > 0;
-        let awaits_last_turn = self.pen.is_some() && !delayed;
+        // A sampled match is ended, and then its whole crowd is owed the delay.
+        let awaits_last_turn = self.pen.is_some() || delayed && stage.is_sampled(self.game.key);
         let owed = self.hands.as_ref().is_some_and(|hands| hands.is_owed(stage));
         let is_in = self.session.edge().is_some() && self.caught_up;
         if stays_until <= now.min(end) && self.meter.has_joined() {

@@ -105,6 +105,10 @@ impl Stage {
         !game.vices.is_empty() || self.visited.contains(&game.key.slot)
     }
 
+    pub fn is_sampled(&self, key: MatchKey) -> bool {
+        self.placement.is_sampled(key)
+    }
+
     pub fn post(&self, job: Job) {
         self.agenda.post(clock::now(), Attempt::first(job));
     }
