@@ -4,6 +4,7 @@
 mod dialer;
 mod greeting;
 mod link;
+mod resending;
 
 pub use link::PEER_FRAME_MAX;
 
@@ -291,6 +292,7 @@ impl Trunks {
         if slot >= Trunks::TOKENS - 1 {
             return Err(io::Error::other("too many trunks"));
         }
+        resending::hasten(&tcp);
         let stream = match (&self.config.keys, dialed) {
             (None, _) => Stream::plain(tcp),
             (Some(keys), None) => Stream::tls_server(tcp, keys.trunk_server())?,

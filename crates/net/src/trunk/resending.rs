@@ -1,0 +1,26 @@
+//! Has TCP send a trunk's lost packet again well within a period.
+//!
+//! By default it waits 200 ms, and twice as long for each further loss, which suits the open Internet.
+//! Every match on the trunk waits too, so two losses in a row would cost them all 600 ms. Both
+//! settings are requests: the first takes Linux 6.15, and a trunk works the same without them.
+
+use mio::net::TcpStream;
+
+#[cfg(target_os = "linux")]
+pub fn hasten(tcp: &TcpStream) {
+    /// The `libc` crate does not have it yet.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    /// Just over the 40 ms for which the other end may hold its acknowledgement.
+    const WAIT_MIN_US: libc::c_int = 50_000;
+
+    use std::os::fd::AsRawFd;
+    for (name, value) in [(TCP_RTO_MIN_US, WAIT_MIN_US), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1)] {
+        let (value, len) =
+            (std::ptr::from_ref(&value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: the socket is open, and the pointer is to a live integer of that length.
+        unsafe { libc::setsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, name, value, len) };
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn hasten(_: &TcpStream) {}
