@@ -123,10 +123,14 @@ impl Role {
     }
 }
 
-#[derive(Default)]
 pub struct Conns(Vec<Option<Conn>>);
 
 impl Conns {
+    /// Room that is not used takes no memory, and growing would hold turns up just as a crowd arrives.
+    pub fn with_room_for(count: usize) -> Conns {
+        Conns(Vec::with_capacity(count))
+    }
+
     /// One more than the highest id that has been used.
     pub fn span(&self) -> usize {
         self.0.len()

@@ -68,7 +68,7 @@ impl Edge {
         Edge {
             keys,
             unix_s: 0,
-            conns: conn::Conns::default(),
+            conns: conn::Conns::with_room_for(settings.clients_max),
             lanes: lanes::Lanes::default(),
             unticketed: BTreeSet::new(),
             spectators: BTreeMap::new(),

@@ -63,7 +63,8 @@ impl Clients {
     pub fn new(registry: Registry, share: Share, udp: Option<Datagrams>, usher: Usher) -> Clients {
         Clients {
             registry,
-            clients: Slab::new(),
+            // Growing would hold turns up just as a crowd arrives.
+            clients: Slab::with_capacity(share.sockets_max),
             to_read: VecDeque::new(),
             to_greet: VecDeque::new(),
             lingering: BTreeSet::new(),

@@ -19,6 +19,9 @@ use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 use std::time::Duration;
 
+/// As many as a process may have sockets. They take no memory until they are used, and growing would
+/// hold every bot up while megabytes were moved.
+const PLACES_RESERVED: usize = 20_000;
 const EVENTS_MAX: usize = 4096;
 /// As many bots as the processor can wait for at once.
 const FETCHED_TOGETHER: usize = 8;
@@ -77,7 +80,7 @@ impl<'a> Crowd<'a> {
             entries: stage.door(number),
             dialer,
             poll,
-            places: Slab::new(),
+            places: Slab::with_capacity(PLACES_RESERVED),
             alarms: Vec::new(),
             queues: Default::default(),
             tally: Tally::new(stage.plan.slots.len()),
