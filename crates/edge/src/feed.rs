@@ -39,6 +39,9 @@ const LIFTING_SWEEPS_MAX: TurnNumber = 100;
 
 const UNBATCHED_VIEWS_MAX: usize = 32;
 
+/// Two fifths of what P10 allows a turn to be late by.
+const PAIRING_WAIT_MAX: Duration = Duration::from_millis(100);
+
 /// Where a feed's turns come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -124,6 +127,13 @@ impl Feed {
 
     pub fn has_clients(&self) -> bool {
         self.players.iter().any(Option::is_some) || !self.views.is_empty()
+    }
+
+    /// Whether the newest turn may wait for the next, to share its packet. Feeds take turns at that.
+    pub fn may_pair(&self, now: Time, key: FeedKey) -> bool {
+        let together = 1 + (PAIRING_WAIT_MAX.as_micros() / self.period().as_micros()) as usize;
+        let is_fresh = self.last_turn_at.is_some_and(|at| now - at <= self.period() * 11 / 10);
+        is_fresh && !self.ended && !(self.head as usize + key.0).is_multiple_of(together)
     }
 
     /// Whether its spectators are few enough to get each turn as it comes. Holding a turn for a batch

@@ -143,6 +143,9 @@ impl Edge {
         }
         feed.push(now, turn);
         self.counts.turns_received += 1;
+        if self.short_of_time && feed.may_pair(now, key) {
+            return Ok(());
+        }
         for conn in feed.players.into_iter().flatten() {
             self.lanes.push(Lane::Live, conn);
         }

@@ -82,6 +82,8 @@ pub struct Stats {
     pub feeds: usize,
     pub trunks: usize,
     pub cache_bytes: usize,
+    /// 1 while turns go out in pairs.
+    pub threads_short_of_time: usize,
     /// Whether some host of this edge's own cell answers, and hears from the others.
     pub in_touch: bool,
 

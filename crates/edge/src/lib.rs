@@ -60,6 +60,7 @@ pub struct Edge {
     in_touch: bool,
     draining: bool,
     short_of_memory: bool,
+    short_of_time: bool,
     counts: Stats,
 }
 
@@ -84,6 +85,7 @@ impl Edge {
             in_touch: false,
             draining: false,
             short_of_memory: false,
+            short_of_time: false,
             counts: Stats::default(),
             settings,
         }
@@ -104,6 +106,12 @@ impl Edge {
         self.short_of_memory = short;
     }
 
+    /// While the driver cannot keep up with live turns, they go out in pairs or more. Every other one
+    /// is then up to 100 ms late, where a queue would make them all later without limit.
+    pub fn set_short_of_time(&mut self, short: bool) {
+        self.short_of_time = short;
+    }
+
     /// The cells whose hosts the driver should keep trunks to.
     pub fn cells(&self) -> impl Iterator<Item = CellId> {
         std::iter::once(self.settings.cell).chain(self.foreign_cells.keys().copied())
@@ -117,6 +125,7 @@ impl Edge {
             feeds: self.feeds.len(),
             trunks: self.trunks.len(),
             cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
+            threads_short_of_time: self.short_of_time.into(),
             in_touch: self.in_touch,
             ..self.counts
         }

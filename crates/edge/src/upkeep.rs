@@ -146,6 +146,7 @@ impl Edge {
         let feed = &self.feeds[guest.feed];
         let is_owed = match guest.cursor {
             Cursor::Welcome(_) => false,
+            Cursor::Turn(_) if self.short_of_time && feed.may_pair(now, guest.feed) => false,
             Cursor::Turn(next) => feed.ended || next < feed.visible(guest.role.urgency()),
             Cursor::SnapshotHeader { .. } | Cursor::Chunk { .. } => true,
         };

@@ -16,6 +16,10 @@ use std::time::Duration;
 /// With the half second that it takes to notice a dead edge, this leaves over half of P8's 2 s.
 const PATIENCE: Duration = Duration::from_millis(300);
 
+/// A thread that has any time to spare clears the backlog of a stall sooner than this.
+const BEHIND_FOR_MAX: Duration = Duration::from_millis(200);
+const SHORT_OF_TIME_FOR: Duration = Duration::from_millis(400);
+
 #[derive(Clone, Copy)]
 pub enum Work {
     Writing(Lane),
@@ -30,8 +34,9 @@ pub struct Budgets {
     enforced: bool,
     /// Since when every pass has left some who reconnect waiting.
     crowded_since: Time,
-    /// Whether this pass has left live turns waiting.
-    pub behind: bool,
+    /// Since when every pass has left live turns waiting.
+    behind_since: Time,
+    short_until: Time,
 }
 
 pub struct Budget {
@@ -40,10 +45,28 @@ pub struct Budget {
 
 impl Budgets {
     pub fn new(enforced: bool) -> Budgets {
-        Budgets { enforced, crowded_since: Time::NEVER, behind: false }
+        Budgets {
+            enforced,
+            crowded_since: Time::NEVER,
+            behind_since: Time::NEVER,
+            short_until: Time::ZERO,
+        }
     }
 
-    pub fn note_pass(&mut self, now: Time, left_waiting: bool) {
+    pub fn note_live(&mut self, now: Time, left_waiting: bool) {
+        self.behind_since = if left_waiting { self.behind_since.min(now) } else { Time::NEVER };
+        let crowd_remains = self.is_short_of_time(now) && self.crowded_since != Time::NEVER;
+        if now - self.behind_since >= BEHIND_FOR_MAX || crowd_remains {
+            self.short_until = now + SHORT_OF_TIME_FOR;
+        }
+    }
+
+    /// Whether the thread has more live turns than it can send one at a time.
+    pub fn is_short_of_time(&self, now: Time) -> bool {
+        self.enforced && now < self.short_until
+    }
+
+    pub fn note_newcomers(&mut self, now: Time, left_waiting: bool) {
         self.crowded_since = if left_waiting { self.crowded_since.min(now) } else { Time::NEVER };
     }
 
@@ -61,7 +84,7 @@ impl Budgets {
             Work::Greeting => 750 * haste,
             Work::Datagrams => 1500,
             Work::Writing(Lane::Watching) => 2500,
-            Work::Writing(Lane::Joining) if self.behind => 250,
+            Work::Writing(Lane::Joining) if self.behind_since != Time::NEVER => 250,
             Work::Writing(Lane::Joining) => 1500,
         })
     }
@@ -82,7 +105,7 @@ mod tests {
         let at = |ms| Time::ZERO + Duration::from_millis(ms);
         let mut budgets = Budgets::new(true);
         let mut after_pass = |ms, left_waiting| {
-            budgets.note_pass(at(ms), left_waiting);
+            budgets.note_newcomers(at(ms), left_waiting);
             [Work::Greeting, Work::Writing(Lane::Joining)]
                 .map(|work| budgets.allowance(at(ms), work).as_micros())
         };
@@ -91,5 +114,19 @@ mod tests {
         }
         assert_eq!(after_pass(550, true), [3000, 1500]);
         assert_eq!(after_pass(560, false), [750, 1500]);
+    }
+
+    #[test]
+    fn only_a_lasting_backlog_of_turns_makes_a_thread_short_of_time() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut budgets = Budgets::new(true);
+        let mut after_pass = |ms, behind| {
+            budgets.note_live(at(ms), behind);
+            budgets.is_short_of_time(at(ms))
+        };
+        let passes = [(0, true), (150, false), (160, true), (350, true)];
+        assert_eq!(passes.map(|(ms, behind)| after_pass(ms, behind)), [false; 4]);
+        let passes = [(360, true), (750, false), (760, false)];
+        assert_eq!(passes.map(|(ms, behind)| after_pass(ms, behind)), [true, true, false]);
     }
 }

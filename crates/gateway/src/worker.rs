@@ -162,9 +162,11 @@ impl Worker {
         self.clients.read_admitted(now, &mut self.edge);
         self.edge.tick(now);
         self.write_trunks(now);
-        self.budgets.behind = self.write_clients(now, Lane::Live);
+        let behind = self.write_clients(now, Lane::Live);
+        self.budgets.note_live(now, behind);
+        self.edge.set_short_of_time(self.budgets.is_short_of_time(now));
         let crowded = self.serve_newcomers(now);
-        self.budgets.note_pass(now, crowded);
+        self.budgets.note_newcomers(now, crowded);
         self.write_clients(now, Lane::Watching);
         self.write_clients(now, Lane::Joining);
         self.write_trunks(now);

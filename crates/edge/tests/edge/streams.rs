@@ -52,3 +52,25 @@ fn the_page_cache_keeps_to_its_budget_and_still_serves() {
     assert!(rig.edge.stats().cache_bytes <= 8000);
     assert_eq!(players.map(|player| rig.clients[player].turns()), [run(0..5000), run(2500..5000)]);
 }
+
+#[test]
+fn an_edge_that_is_short_of_time_sends_turns_in_pairs_and_holds_none_longer() {
+    let mut rig = Rig::new();
+    let player = rig.player(0, 0);
+    rig.wait_ms(50);
+    rig.edge.set_short_of_time(true);
+    let before = rig.clients[player].writes.len();
+    for saved in 1..=20 {
+        rig.play(1);
+        assert!(rig.clients[player].turns().len() + 1 >= saved);
+    }
+    let writes = &rig.clients[player].writes[before..];
+    assert!(writes.len() <= 10, "{writes:?}");
+
+    // The second of a pair never comes, whichever of the two this is.
+    for saved in 21..=22 {
+        rig.save_empty(1);
+        rig.wait_ms(170);
+        assert_eq!(rig.clients[player].turns(), run(0..saved));
+    }
+}
