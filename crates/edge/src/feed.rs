@@ -82,6 +82,8 @@ pub struct Feed {
     last_turn_at: Option<Time>,
     flowing_since: Time,
     pause_changes: u32,
+    /// The newest turn paused or resumed the match, so the next may be long in coming.
+    off_beat: bool,
     /// How far behind their beat the newest turns came. It wears off, as a client's would.
     pub lateness: Duration,
 
@@ -109,6 +111,7 @@ impl Feed {
             last_turn_at: None,
             flowing_since: Time::ZERO,
             pause_changes: 0,
+            off_beat: false,
             lateness: Duration::ZERO,
             players: [None; SEATS],
             views: FxHashMap::default(),
@@ -130,10 +133,12 @@ impl Feed {
     }
 
     /// Whether the newest turn may wait for the next, to share its packet. Feeds take turns at that.
+    /// If the next is late, a sweep sends this one.
     pub fn may_pair(&self, now: Time, key: FeedKey) -> bool {
         let together = 1 + (PAIRING_WAIT_MAX.as_micros() / self.period().as_micros()) as usize;
         let is_fresh = self.last_turn_at.is_some_and(|at| now - at <= self.period() * 11 / 10);
-        is_fresh && !self.ended && !(self.head as usize + key.0).is_multiple_of(together)
+        let expects_more = is_fresh && !self.ended && !self.off_beat;
+        expects_more && !(self.head as usize + key.0).is_multiple_of(together)
     }
 
     /// Whether its spectators are few enough to get each turn as it comes. Holding a turn for a batch
@@ -198,6 +203,7 @@ impl Feed {
 
     /// `turn` must be the ring's next.
     pub fn push(&mut self, now: Time, turn: Turn) {
+        let pause_changes = self.pause_changes;
         for item in turn.items() {
             match item {
                 Item::Input(input) => {
@@ -210,6 +216,7 @@ impl Feed {
                 Item::Event(_) => {}
             }
         }
+        self.off_beat = self.pause_changes != pause_changes;
         let gap = self.last_turn_at.replace(now).map(|before| now - before);
         if let Some(gap) = gap {
             let waited = self.lateness + gap;

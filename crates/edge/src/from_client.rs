@@ -36,6 +36,14 @@ const RESUME_MARGIN_TURNS: u32 = 8;
 type Dismissal = (Farewell, &'static str);
 
 impl Edge {
+    /// Whether a caller can be taken without turning away one that has hardly had time to show its
+    /// ticket. In a crowd that would be everyone in turn, and nobody would ever get in.
+    pub fn may_accept(&self, now: Time) -> bool {
+        let is_overdue = |&(since, _): &(Time, ConnId)| now - since >= HELLO_EXPECTED_WITHIN;
+        self.unticketed.len() < self.settings.unticketed_max
+            || self.unticketed.first().is_some_and(is_overdue)
+    }
+
     pub fn accept(&mut self, now: Time, conn: ConnId) {
         if self.unticketed.len() >= self.settings.unticketed_max
             && let Some(&(_, oldest)) = self.unticketed.first()
@@ -232,6 +240,12 @@ impl Edge {
         }
         self.reach(now, ticket.room)?;
         let feed = self.feeds.of_room(ticket.room).map(|key| &self.feeds[key]);
+        // Asking the host afresh would take the end of the match from those who are still watching.
+        if let Some(Feed { supply: Supply::Refused(why), ended: true, .. }) = feed
+            && feed.is_some_and(Feed::has_clients)
+        {
+            return Err((*why, "the match's leader refused this edge"));
+        }
         let holder = feed.and_then(|feed| match ticket.grant {
             Grant::Seat(seat) => feed.player(seat),
             Grant::View { serial } => feed.views.get(&serial).copied(),

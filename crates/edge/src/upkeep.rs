@@ -144,9 +144,12 @@ impl Edge {
         let Some(conn) = self.conns.get_mut(id) else { return };
         let Stage::Admitted(guest) = &mut conn.stage else { return };
         let feed = &self.feeds[guest.feed];
+        // A crowd's turns are batched already.
+        let is_prompt = matches!(guest.role, Role::Player(_)) || feed.has_few_views();
+        let pairs = self.short_of_time && is_prompt && feed.may_pair(now, guest.feed);
         let is_owed = match guest.cursor {
             Cursor::Welcome(_) => false,
-            Cursor::Turn(_) if self.short_of_time && feed.may_pair(now, guest.feed) => false,
+            Cursor::Turn(_) if pairs => false,
             Cursor::Turn(next) => feed.ended || next < feed.visible(guest.role.urgency()),
             Cursor::SnapshotHeader { .. } | Cursor::Chunk { .. } => true,
         };

@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_millis(300);
 /// A thread that has any time to spare clears the backlog of a stall sooner than this.
 const BEHIND_FOR_MAX: Duration = Duration::from_millis(200);
 const SHORT_OF_TIME_FOR: Duration = Duration::from_millis(400);
+/// Or until a crowd of callers is in. One that outlasts any failover may be a flood, and earns nothing.
+const CROWD_LASTS_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub enum Work {
@@ -55,7 +57,8 @@ impl Budgets {
 
     pub fn note_live(&mut self, now: Time, left_waiting: bool) {
         self.behind_since = if left_waiting { self.behind_since.min(now) } else { Time::NEVER };
-        let crowd_remains = self.is_short_of_time(now) && self.crowded_since != Time::NEVER;
+        let crowd_remains = self.is_short_of_time(now)
+            && (self.crowded_since..self.crowded_since + CROWD_LASTS_MAX).contains(&now);
         if now - self.behind_since >= BEHIND_FOR_MAX || crowd_remains {
             self.short_until = now + SHORT_OF_TIME_FOR;
         }
@@ -128,5 +131,17 @@ mod tests {
         assert_eq!(passes.map(|(ms, behind)| after_pass(ms, behind)), [false; 4]);
         let passes = [(360, true), (750, false), (760, false)];
         assert_eq!(passes.map(|(ms, behind)| after_pass(ms, behind)), [true, true, false]);
+    }
+
+    #[test]
+    fn callers_keep_a_thread_short_of_time_for_as_long_as_a_failover_and_no_longer() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut budgets = Budgets::new(true);
+        let short = (0..10_000).step_by(100).filter(|&ms| {
+            budgets.note_newcomers(at(ms), true);
+            budgets.note_live(at(ms), ms <= 200);
+            budgets.is_short_of_time(at(ms))
+        });
+        assert!(short.eq((200..3300).step_by(100)));
     }
 }

@@ -21,6 +21,10 @@ use std::time::Duration;
 /// What one client may have read from it before the others get their turn: 64 KiB.
 const READS_PER_PASS: usize = 4;
 
+/// Accepting is quicker than greeting. Callers beyond this many wait in the kernel's backlog, so that
+/// the handshakes that have begun are finished first.
+const UNGREETED_MAX: usize = 256;
+
 /// Closing a socket that is still being sent to resets it, and the client loses whatever it has not
 /// read: its last turns, or the reason. So after `Bye` we wait this long for it to close first.
 const LINGER: Duration = Duration::from_secs(15);
@@ -92,7 +96,10 @@ impl Clients {
         budget: &Budget,
         edge: &mut Edge,
     ) -> bool {
-        while listener.called {
+        while listener.called && edge.may_accept(now) {
+            if self.to_greet.len() >= UNGREETED_MAX {
+                return true;
+            }
             if self.clients.len() >= self.share.sockets_max && !self.make_room(now, edge) {
                 return false;
             }

@@ -167,7 +167,9 @@ fn a_crowd_gets_the_end_of_a_match_that_its_host_has_let_go() {
     rig.wait_ms(100);
     let feed = rig.hosts[0].feed.unwrap();
     rig.host_says(0, &ToEdge::Closed { feed, why: Closure::NoSuchMatch });
+    let latecomer = rig.spectator(NEWEST);
     rig.wait_ms(4000);
+    assert_eq!(rig.clients[latecomer].bye(), Some(Farewell::NoSuchMatch));
     for client in viewers.into_iter().map(|viewer| &rig.clients[viewer]) {
         assert!(client.turns() == run(0..311) && client.bye() == Some(Farewell::Ended));
     }

@@ -74,3 +74,16 @@ fn an_edge_that_is_short_of_time_sends_turns_in_pairs_and_holds_none_longer() {
         assert_eq!(rig.clients[player].turns(), run(0..saved));
     }
 }
+
+#[test]
+fn a_turn_that_pauses_waits_for_no_other() {
+    for before in [0, 1] {
+        let mut rig = Rig::new();
+        let player = rig.player(0, 0);
+        rig.edge.set_short_of_time(true);
+        rig.play(2 + before);
+        rig.save(|turn| turn.event(Event::Paused));
+        rig.wait_ms(5);
+        assert_eq!(rig.clients[player].turns().len(), 3 + before);
+    }
+}
