@@ -48,8 +48,9 @@ finds the log idle never waits. At 0, a sync takes whatever arrived during the o
 
 With groups of 100 waiting buys nothing that can be told from noise. A host then logs only about 150
 entries a second, so there is seldom a second one to share a sync with: the groups have already done
-the batching. **The default is 0.**
+the batching. So the default was 0.
 
 Waiting pays where entries are many. At about 500 a second, 4 ms saves 7%, and at 12,500 it saves
 24%, for 2 ms of delay. A host that holds 5,000 replicas or more is in that range even with groups of
-100 and should gain from `--sync-batch-us 4000`; that is an inference, and was not measured.
+100. With the 9,000 of `burst.toml`, 2 ms took the four log threads from 0.56 cores to 0.41, and their
+wake-ups from 11,200 a second to 8,500, in one run each. **The default is now 2 ms.**

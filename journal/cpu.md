@@ -56,10 +56,28 @@ thread about 10 ms. At the 3,000 matches of `steady.toml` that breaks the bound 
 
 **The default stays 100.** A host with edge threads to spare can use `--rooms-per-group 250`.
 
+## A second look, side by side
+
+Runs one after another differ by more than most gains, so here the builds ran *at once* on one machine and met the same
+noise. Three hosts with three edge threads each, 2,000 matches of 6.6 players, 40 s. Each row is one run.
+
+| Change | Servers' µs a match-turn, before and after | Kept |
+|---|---|---|
+| A match's players are passed to one edge thread, so a turn crosses one trunk and not three | 108.0, 104.2 | yes |
+| mimalloc without huge pages; 381 MB became 462 | 100.8, 98.8 | yes |
+| jemalloc | 104.2, 102.7 | no |
+| All that was kept, against 4ff50ab | 103.6, 98.8 | |
+| Reno for BBR; CUBIC for BBR, over TLS | 104.2, 103.5; 112.5, 112.7 | no |
+| Thin LTO and one codegen unit, over TLS; the build takes twice as long | 112.5, 111.1 | no |
+
+**The kernel's part is not cache misses, as we had thought.** A program that only sends 60 bytes and reads them costs 16 µs
+a packet with 80,000 connections, and still 10 µs with 200 on one core. These machines guard every return and indirect
+call against speculation, so the cost goes with the length of the path. io_uring at either end, or both, changed it by 5% or less.
+
+Making clients acknowledge at once, while both sockets are warm, saved the machine 1.9 cores of 27.7 in `burst.toml`. But on
+loopback it moves that work into the edge's `send`, from 103 µs a match-turn to 126, and the edges are what a failover fills.
+
 ## Not tried
 
-- The spacer allows 30 µs for each room's turn, and an edge thread takes about 50. With the true figure, large groups
-  might stop running into each other, and 250 might hold the bound.
-- Copying is 2 to 4% of the server, in the replica thread, probably as each room's unsealed turns grow into fresh memory.
 - Letting the leader's own sync ride on a later one. It would make every turn wait for the slower follower.
-- io_uring was measured earlier and saves next to nothing ([edge.md](edge.md)).
+- Sending all of a match's players to one gateway. It would save trunk traffic as passing them to one thread did.

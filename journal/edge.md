@@ -43,7 +43,7 @@ it out. It saves the system call, and that is not the cost: in a profile of `ste
 thread was in the kernel, and 70% was inside `tcp_sendmsg`, missing the cache on sockets last touched 100 ms ago.
 
 mimalloc with huge pages saved 1 to 2% of server CPU at 2,000 matches (82.7 and 81.7 µs against 84.4 and 82.5, run
-side by side) and raised resident memory from 184 to 329 MB.
+side by side) and raised resident memory from 184 to 329 MB. Without huge pages it is now used: see [cpu.md](cpu.md).
 
 ## Direct connections against gateways
 

@@ -45,9 +45,37 @@ followers save turns without their leader's disk, and the handover that follows 
 ## Grids that collapse
 
 Lost time is never repaid, so a 100 ms stall moves every group's grid to the same instant, for good. The
-`Spacer` holds each group back until the one before has had its share, which spreads them again. Its first
-version let a busy thread close one group a pass, and the worst match in `burst.toml` closed only 60% of its
-turns ([burst.md](burst.md)).
+`Spacer` spreads them again. It took three tries.
+
+1. Hold each group back until the one before has had its share. A busy thread then closed one group a pass, and the
+   worst match in `burst.toml` closed only 60% of its turns.
+2. The same with 20 ms of credit, and gaps that fill half of the period (until 2d7b2af). A fifth of a host's groups
+   could then stay bunched for good, and all of them could sit in half of the period, where an edge thread that is 60%
+   busy on average is more than full.
+3. **Never hold a turn that is due, but move the next one.** A group that closes books a stretch of the next period,
+   and gives way by up to 4 ms if that is taken. The stretches fill four fifths of the period. Each rate has its own
+   book, since grids of two rates would push each other for ever.
+
+The third came with other changes, on a noisy machine, so we have no figure for it alone. Its tests show that 40 bunched
+groups end up 2 ms apart and then lose no more time.
+
+## A lost packet on a trunk
+
+On VMs, one path between two machines would stall for 300 to 700 ms now and then, and break P10. We had not traced it.
+So we logged every slow pass, sync and feed, pinged between the machines, and sampled TCP's counters. No thread, disk or
+VM stood still. One stall of 270 ms came in the second in which the sender's count of timeouts rose, and the two machines
+of another had both lost a packet twice. Linux waits 200 ms to resend, and then 400.
+
+Trunks now ask for 50 ms, and no doubling. Two cells of three VMs ran side by side for a minute with 2% of all packets lost, once:
+
+| | Command p99 on each machine, ms | Longest gap, ms | Smooth player-minutes |
+|---|---|---|---|
+| As Linux has it | 152, 143, 139 | 358 | 36, 62, 100% |
+| **50 ms, not doubled** | 125, 124, 128 | 199 | 100, 100, 100% |
+
+Wrong guess: that BBR, the machines' default, paced live turns behind a page of old ones. Its rates were gigabits a second,
+and the longest stall, of 600 ms, came in a cell that we had switched to CUBIC with a 50 ms wait that still doubled.
+A path that is dead for 250 ms will still break P10.
 
 ## On separate machines
 
