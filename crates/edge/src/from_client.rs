@@ -36,14 +36,6 @@ const RESUME_MARGIN_TURNS: u32 = 8;
 type Dismissal = (Farewell, &'static str);
 
 impl Edge {
-    /// Whether a caller can be taken without turning away one that has hardly had time to show its
-    /// ticket. In a crowd that would be everyone in turn, and nobody would ever get in.
-    pub fn may_accept(&self, now: Time) -> bool {
-        let is_overdue = |&(since, _): &(Time, ConnId)| now - since >= HELLO_EXPECTED_WITHIN;
-        self.unticketed.len() < self.settings.unticketed_max
-            || self.unticketed.first().is_some_and(is_overdue)
-    }
-
     pub fn accept(&mut self, now: Time, conn: ConnId) {
         if self.unticketed.len() >= self.settings.unticketed_max
             && let Some(&(_, oldest)) = self.unticketed.first()

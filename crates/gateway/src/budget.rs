@@ -39,6 +39,8 @@ pub struct Budgets {
     /// Since when every pass has left live turns waiting.
     behind_since: Time,
     short_until: Time,
+    /// How far callers can put `short_until` off.
+    crowd_until: Time,
 }
 
 pub struct Budget {
@@ -52,15 +54,16 @@ impl Budgets {
             crowded_since: Time::NEVER,
             behind_since: Time::NEVER,
             short_until: Time::ZERO,
+            crowd_until: Time::ZERO,
         }
     }
 
     pub fn note_live(&mut self, now: Time, left_waiting: bool) {
         self.behind_since = if left_waiting { self.behind_since.min(now) } else { Time::NEVER };
-        let crowd_remains = self.is_short_of_time(now)
-            && (self.crowded_since..self.crowded_since + CROWD_LASTS_MAX).contains(&now);
-        if now - self.behind_since >= BEHIND_FOR_MAX || crowd_remains {
-            self.short_until = now + SHORT_OF_TIME_FOR;
+        if now - self.behind_since >= BEHIND_FOR_MAX {
+            (self.short_until, self.crowd_until) = (now + SHORT_OF_TIME_FOR, now + CROWD_LASTS_MAX);
+        } else if self.is_short_of_time(now) && self.crowded_since != Time::NEVER {
+            self.short_until = self.crowd_until.min(now + SHORT_OF_TIME_FOR);
         }
     }
 
@@ -138,10 +141,10 @@ mod tests {
         let at = |ms| Time::ZERO + Duration::from_millis(ms);
         let mut budgets = Budgets::new(true);
         let short = (0..10_000).step_by(100).filter(|&ms| {
-            budgets.note_newcomers(at(ms), true);
+            budgets.note_newcomers(at(ms), ms % 1000 != 0);
             budgets.note_live(at(ms), ms <= 200);
             budgets.is_short_of_time(at(ms))
         });
-        assert!(short.eq((200..3300).step_by(100)));
+        assert!(short.eq((200..3200).step_by(100)));
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 const READS_PER_PASS: usize = 4;
 
 /// Accepting is quicker than greeting. Callers beyond this many wait in the kernel's backlog, so that
-/// the handshakes that have begun are finished first.
+/// the handshakes that have begun are finished first. Otherwise they would displace each other for ever.
 const UNGREETED_MAX: usize = 256;
 
 /// Closing a socket that is still being sent to resets it, and the client loses whatever it has not
@@ -37,6 +37,8 @@ struct Client {
     phase: Phase,
     /// Whether it is in `to_read` or `to_greet`.
     queued: bool,
+    /// Whether it has been read from once. Until then it counts in `Clients::ungreeted`.
+    greeted: bool,
     hung_up: bool,
     /// Whether the edge has been told that the socket is full.
     blocked: bool,
@@ -56,6 +58,8 @@ pub struct Clients {
     clients: Slab<Client>,
     to_read: VecDeque<ConnId>,
     to_greet: VecDeque<ConnId>,
+    /// Not the length of `to_greet`, which strangers who talk on and on can keep long.
+    ungreeted: usize,
     lingering: BTreeSet<(Time, ConnId)>,
     unsent_bytes: usize,
     share: Share,
@@ -71,6 +75,7 @@ impl Clients {
             clients: Slab::with_capacity(share.sockets_max),
             to_read: VecDeque::new(),
             to_greet: VecDeque::new(),
+            ungreeted: 0,
             lingering: BTreeSet::new(),
             unsent_bytes: 0,
             share,
@@ -96,8 +101,8 @@ impl Clients {
         budget: &Budget,
         edge: &mut Edge,
     ) -> bool {
-        while listener.called && edge.may_accept(now) {
-            if self.to_greet.len() >= UNGREETED_MAX {
+        while listener.called {
+            if self.ungreeted >= UNGREETED_MAX {
                 return true;
             }
             if self.clients.len() >= self.share.sockets_max && !self.make_room(now, edge) {
@@ -159,10 +164,12 @@ impl Clients {
                 udp.iter_mut().for_each(|udp| udp.adopt(*handle, id))
             }
         }
+        self.ungreeted += 1;
         Ok(ConnId(self.clients.insert(Client {
             wire,
             phase: Phase::Unticketed,
             queued: false,
+            greeted: false,
             hung_up: false,
             blocked: false,
             counted_bytes: 0,
@@ -269,6 +276,7 @@ impl Clients {
         // One that is not queued has only inherited the id of one that was.
         let Some(client) = self.clients.get_mut(id.0).filter(|it| it.queued) else { return };
         client.queued = false;
+        self.ungreeted -= usize::from(!std::mem::replace(&mut client.greeted, true));
         // It gave up waiting, perhaps while this process was frozen, and has its seat elsewhere by
         // now. Its `Hello` would take that away.
         if client.hung_up && matches!(client.phase, Phase::Unticketed) {
@@ -351,6 +359,7 @@ impl Clients {
             self.lingering.remove(&(since, id));
         }
         self.unsent_bytes -= client.counted_bytes;
+        self.ungreeted -= usize::from(!client.greeted);
         edge.closed(id);
         client.wire
     }

@@ -119,13 +119,3 @@ fn a_crowd_that_keeps_trying_does_not_keep_a_leaders_refusal_alive() {
     let player = rig.player(0, 0);
     assert_eq!(byes(&mut rig, [player]), [None]);
 }
-
-#[test]
-fn a_crowd_of_callers_waits_rather_than_displace_those_who_are_still_shaking_hands() {
-    let mut rig = Rig::with(Settings { unticketed_max: 3, ..Settings::default() });
-    let callers = [(); 3].map(|()| rig.connect());
-    assert!(!rig.edge.may_accept(rig.now));
-    rig.wait_ms(500);
-    assert!(rig.edge.may_accept(rig.now));
-    assert_eq!(callers.map(|caller| rig.clients[caller].bye()), [None; 3]);
-}

@@ -175,3 +175,13 @@ fn players_stay_where_they_called_when_their_matchs_thread_is_short_of_places() 
     let _players: Vec<Peer> = (0..8).map(|seat| site.player(site.tcp(), seat, OLD_TURNS)).collect();
     until("all are counted", || site.gateway.stats().players == 8);
 }
+
+#[test]
+fn more_callers_than_are_greeted_at_once_all_get_an_answer() {
+    let site = site(|config| config.threads = 1);
+    // Some hang up before they are greeted, and must give their places back too.
+    (0..300).for_each(|_| drop(site.tcp()));
+    let view = |serial| site.join(site.tcp(), site.host.room(), Grant::View { serial }, OLD_TURNS);
+    let viewers: Vec<Peer> = (0..300).map(view).collect();
+    viewers.into_iter().for_each(|mut viewer| assert_eq!(viewer.get(), Got::Welcome));
+}
