@@ -24,6 +24,9 @@ const RETRY_MAX: Duration = Duration::from_secs(1);
 const HOME_HEAD_START: Duration = Duration::from_secs(2);
 const HOME_PATIENCE: Duration = Duration::from_secs(20);
 const FINISHED_KEPT_MAX: usize = 1000;
+/// Hundreds of these threads make up aged matches' logs at once, which no real matchmaker does on the
+/// servers' and players' cores.
+const NICENESS: libc::c_int = 19;
 
 #[derive(Clone, Copy)]
 pub enum Job {
@@ -118,6 +121,8 @@ pub fn end_sampled_matches(stage: &Stage) {
 }
 
 pub fn serve(stage: &Stage) {
+    // SAFETY: no pointer is passed. On Linux it concerns only this thread.
+    unsafe { libc::nice(NICENESS) };
     stage.agenda.serve(|Attempt { job, since, failures }| {
         let since = since.min(clock::now());
         let outcome = match job {
