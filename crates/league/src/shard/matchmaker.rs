@@ -24,9 +24,6 @@ const RETRY_MAX: Duration = Duration::from_secs(1);
 const HOME_HEAD_START: Duration = Duration::from_secs(2);
 const HOME_PATIENCE: Duration = Duration::from_secs(20);
 const FINISHED_KEPT_MAX: usize = 1000;
-/// Hundreds of these threads make up aged matches' logs at once, which no real matchmaker does on the
-/// servers' and players' cores.
-const NICENESS: libc::c_int = 19;
 
 #[derive(Clone, Copy)]
 pub enum Job {
@@ -121,8 +118,6 @@ pub fn end_sampled_matches(stage: &Stage) {
 }
 
 pub fn serve(stage: &Stage) {
-    // SAFETY: no pointer is passed. On Linux it concerns only this thread.
-    unsafe { libc::nice(NICENESS) };
     stage.agenda.serve(|Attempt { job, since, failures }| {
         let since = since.min(clock::now());
         let outcome = match job {
@@ -256,12 +251,20 @@ fn obtain(
     }
     let created = match game.age {
         0 => api.create(&label, &game.spec)?,
-        _ => api.create_from(
-            &label,
-            inputs::recorded_log(game, &stage.plan.sources[game.population], &label),
-        )?,
+        _ => api.create_from(&label, make_up_log(stage, game, &label))?,
     };
     Ok((created.status, created.passes))
+}
+
+/// At the lowest priority: hundreds are made at once, which no real matchmaker does on the servers' and
+/// players' cores. A thread cannot raise its priority again, so each gets its own.
+fn make_up_log(stage: &Stage, game: &MatchPlan, label: &str) -> Vec<u8> {
+    let make = || {
+        // SAFETY: no pointer is passed. On Linux it concerns only this thread.
+        unsafe { libc::nice(19) };
+        inputs::recorded_log(game, &stage.plan.sources[game.population], label)
+    };
+    std::thread::scope(|scope| scope.spawn(make).join().expect("a panic has been reported already"))
 }
 
 fn show(stage: &Stage, game: &Arc<MatchPlan>, status: &MatchStatus) {
