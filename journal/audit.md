@@ -90,3 +90,18 @@ because the test did not require it. The contested vote now waited for the new s
 took an older snapshot. The silent seat has moved to the ladder, which has six seats for it, and the test
 also requires P15 and P16. Two runs on a busy machine held everything, with 1,266 and 1,249 cases of P11,
 and 5 and 4 of P15. Duels under faults are left to `smoke.toml`.
+
+## After the work on the burst
+
+Four more independent passes. The first read the changes, and found the lost ending and the TLS 1.2 weakness in
+[overload.md](overload.md), and six lesser faults. The second ran the audit at 462772f, which passed, and then `faults.toml` over
+TLS, and workloads of its own with delayed crowds over TLS and WebSocket, which held everything. Two that overloaded one edge
+thread on purpose gave no wrong answer. One broke P8, with a gap of 2.35 s, and the other found that a crowd could keep
+everybody out. Both reviewers judged the changed tests and the load generator; [burst.md](burst.md) has their one reservation.
+
+The third ran the audit again at cf0a22e, and `faults.toml` over UDP, and both passed. But the cure for the crowd had let
+strangers keep players out, in two new ways. A fourth, at f8567ee, found those cured and passed the audit once more.
+
+`evening.toml` broke P10 during its start-up when given only 12 cores, at 4ff50ab as well as later. The league's own threads
+were making up hundreds of old logs at once. They now do that at the lowest priority, and it passed on the same cores. That
+is a change to the load generator, not to the servers. The fourth reviewer found it as strict, and asked that it cover nothing else.

@@ -3,11 +3,83 @@
 **The problem.** In `burst.toml` a machine with 3,000 rooms and 20,000 clients dies silently, and no other
 match may notice. Servers and 82,000 bots share one 32-vCPU machine.
 
-**It does not pass at full size.** Over TCP the failover itself is now in time there, with a longest gap of
-1.2 s, but bystanders miss both their bounds and P10 is broken. Over TLS the gap is 5.8 s. Every promise holds at
-75% of the size, and every time bound too at 60%. No run gave a wrong answer or dropped a client.
+**Over TCP it holds every promise, in six runs of six, and every bound in three.** The others missed the bystanders' p99 of
+130 ms, by 14 to 40 ms, and one their gap too. **Over TLS it does not pass.** All 20,000 are back in about 2 s, but the
+machine is full even before the fault, and P10 is broken.
 
-Every run below was made once, on an otherwise idle EPYC. Those at less than full size are
+## Where it stands
+
+Every full-size run of the whole workload since 462772f, on 32 vCPUs that ran nothing else. Their host had other tenants:
+"waited" is how many seconds the vCPUs spent waiting for it. Times are in ms. Each run had over 20,300 reconnects,
+no unplanned election, no dropped client and no wrong answer.
+
+| Commit | Transport | Waited | Gap p99, max | Bystanders' gap, command p99 | Promises broken | |
+|---|---|---|---|---|---|---|
+| | *bounds* | | *1,000, 2,000* | *250, 130* | | |
+| 462772f | TCP | 1.7 | 840, 869 | 161, 122 | none | passed |
+| 462772f | TCP | 18.2 | 934, 981 | 237, **154** | none | failed |
+| 462772f | TCP | 1.5 | 804, 837 | 151, 122 | none | passed |
+| 462772f | TLS | 9.6 | 1,952, **2,086** | 396, 278 | P8, P10, P12 | failed |
+| 462772f | TLS | 11.3 | 1,864, 1,968 | 346, 246 | P10 | failed |
+| 462772f | TLS | 3.6 | 1,872, **2,045** | 307, 232 | P10 | failed |
+| cf0a22e | TCP | 7.4 | 972, 1,060 | 220, **144** | none | failed |
+| cf0a22e | TCP | 2.8 | 948, 977 | **257**, **170** | none | failed |
+| cf0a22e | TCP | 0.6 | 802, 834 | 152, 120 | none | passed |
+| cf0a22e | TLS | 9.4 | 1,788, 1,933 | 291, 228 | P10 | failed |
+
+Each TCP run that waited under 2 s passed, and each that waited longer failed. The aim of 500 ms for the gap's p99 is missed:
+noticing a silent edge takes 450. TLS at 80% of the size, on a host that kept it waiting 36 s, had a longest gap of 1,519 ms
+and broke P10 too. TLS costs some 3.5 cores more than TCP, in rustls's handling of each record at both ends. Its unbuffered interface
+and a faster key exchange are untried.
+
+## What was in the way
+
+The machine was full before the fault: 28 cores busy, and commands at 200 to 300 ms. About 17 of those cores are the
+kernel carrying a million packets a second, which nothing that we tried reduces ([cpu.md](cpu.md)). We had concluded that
+the load simply did not fit. **That was wrong.** Four cores were idle while threads waited for 22 cores' worth.
+
+- **Too many threads of bots.** 33 of them and 24 busy server threads each wanted half a core, and the scheduler kept
+  putting three on one. With 17 threads, and nothing else changed, p99 went from 267 ms to 134. With 64 it was 339.
+  There is a cliff near 24 busy cores: above it, pairs of threads no longer fit a core. Bots now get half of the cores' number.
+- **Huge pages,** which we had given the bots to save 5%. Each of 500 threads got its own, and zeroing them took 20 cores
+  for four seconds as the first matches began. That broke P10 during start-up.
+- **Tables that doubled.** Moving 4,096 bots to fresh memory fits stalls of 250 ms that came when each process reached that
+  many. Edges cross the same number in the failover. Both now reserve their room, and so does the kernel's table of
+  descriptors, which we had blamed first, wrongly.
+- **A search on the replica thread.** Each spectator looked its match up by label, and each host spelled out 3,000 ids to
+  compare. At 330 joins a second that was 0.9 cores of the threads that close turns.
+- **A host got as many clients as its sidecar,** with two edge threads to its three. Passes now go by threads.
+- **Bots waited for memory.** The processor dropped most of our prefetch hints. Reading eight bots at a time, and an array
+  of alarms for a heap, took their own code from 5.1 cores to 3.2.
+- **Reconnecting took time from turns** in a way that fed on itself: see [overload.md](overload.md).
+
+Tried and dropped: pinning each thread of bots to a core (p99 124 and 152 ms against 134 and 132, and a gap of 2.6 s over TLS),
+running bots at idle priority (159 to 218 ms), and raising the edges' priority (no change).
+
+Old and new in turn, over TCP, cut to 40 s:
+
+| Commit | Gap p99 | Bystanders' gap | Bystanders' command p99 | Violations | Servers' µs a match-turn |
+|---|---|---|---|---|---|
+| 4ff50ab | 1,184, 966, 964 | 314, 268, 292 | 332, 266, 238 | 438, 209, 106 | 106, 100, 104 |
+| 7860691 | 736, 770, 716 | 181, 205, 196 | 166, 168, 154 | 1, 0, 0 | 97, 96, 95 |
+| 8b41091, on another machine, for 38 s | 1,128, 904, 842 | 247, 161, 151 | 168, 138, 124 | 0, 1, 0 | 104, 100, 99 |
+
+Much of the gain is in the load generator, which was measuring itself. An independent review found that its changes hide no
+lateness and alter no limit, seed or record. It also noted that bots now reconnect in their threads' spare time for the first
+400 ms, which softens the burst that the servers meet. We ran it once without that, for 40 s: P12 held, the gap's p99 fell to 732 ms, and the
+bystanders' rose to 160. So their bound may depend on it. That run also broke P10, by 8 ms in the cases that we saw, during start-up.
+
+**The margin is thin.** On a machine whose host took 8 of its 32 cores away, the same workload broke P10 and P12, and still held P8.
+
+## `final.toml`
+
+It broke P10 in three runs of three at f1383fa, as the end of the match released 600 turns to 30,000 viewers at once.
+[overload.md](overload.md) has the cure. It has passed in every run since, the last three with the whole crowd waiting for its last turn, and every viewer in
+within 52 ms at p99.
+
+# The first attempts
+
+Each of these was made once, on an otherwise idle EPYC. Those at less than full size are
 `--scale S --set duration_s=40`, so they end before the dead host comes back, as does the last with TLS. Times are in ms.
 
 | Commit | Size | Transport | Budgets | Reconnects | Gap p99, max | Bystanders' gap, command p99 | Promises broken |
@@ -25,16 +97,7 @@ Every run below was made once, on an otherwise idle EPYC. Those at less than ful
 | 27ec8e5 | 1.0 | TLS | on | 20,650 | 4,752, 5,837 | 912, 717 | P7, P8, P10, P12 |
 | 27ec8e5 | 0.75 | TCP | on | 15,288 | 742, 776 | 248, 164 | none |
 
-## What is in the way
-
-The machine is full before the fault. At full size 28 of its 32 cores are busy: the bots take 14, the servers
-12.5. Commands already take 156 to 372 ms at p99, though an entry is saved in 4 to 10 ms, and the bots' threads
-spend longer waiting for a core than running. There is nothing left to reconnect with. Three fifths of a bot's
-time is in the kernel, and nearly half of that is TCP acknowledging each turn as it is read. With bots on other
-machines the servers would have 19 cores to spare; the runs above do not show what they would do with them.
-
-At 27ec8e5 the bots take 13 cores and the servers about 12, and commands that no fault touched take 142 to 346 ms
-at p99. So the bound of 130 ms is missed before the fault, and no change to reconnecting can meet it.
+At f1383fa three runs of three failed over TCP, with 112 to 328 breaches of P10.
 
 ## From 3.5 s to 1.2 s
 
@@ -43,14 +106,14 @@ has a cheaper log and replica thread, so we cannot say what each gave.
 
 - **A budget per pass shrinks as passes grow.** An edge gave handshakes 3 ms a pass, and a thread of bots 1 ms,
   however long the live turns had taken. The edge's budgets for reconnecting now stretch with that time, up to five
-  times. Bots that reconnect have their own queue, apart from spectators who replay, and as long as the rest took.
+  times (until dd7a5ea). Bots that reconnect have their own queue, apart from spectators who replay, and as long as the rest took.
 - **Clients raced themselves.** The 250 ms until the next dial ran from the last dial, and so could pass before the
   `Hello` had left. It now starts again on connecting, and an answer to the TLS handshake extends it.
 - **Ports.** After the fault an edge has nearly 14,000 clients, which is where Linux's search for a free port slows
   down. Each thread of bots now dials from its own address. This was a precaution: we took no profile that showed it.
 - **Huge pages.** Side by side at 22% of the size, on a busy machine, the bots took 3.06 cores with glibc's
   allocator, 2.89 with its huge pages, and 2.82 with mimalloc. The servers took 145, 139 and 145 µs a match-turn,
-  and 1.9, 1.9 and 3.4 GB. Only the bots use huge pages; mimalloc stays out.
+  and 1.9, 1.9 and 3.4 GB. Both choices were later reversed.
 
 Three more full-size runs of 40 s over TCP shared their machine with other work, and so do not compare:
 
@@ -61,8 +124,6 @@ Three more full-size runs of 40 s over TCP shared their machine with other work,
 | As 27ec8e5 | 18% | 2,504, 4,819 | 1,557 | 0 | P7, P8, P10, P12, P13 |
 
 The P3 was a spectator that had received no turn at all when the run ended.
-
-TLS is short of CPU. Resuming sessions across edges would save the certificate work, and is untried.
 
 ## Memory
 
@@ -92,21 +153,3 @@ who reconnect wait 270 ms longer. They stay on, since a failure should cost thos
   reads it. But it does spread the handshakes out, so the servers meet a softer burst than separate machines would make.
 - **The bots miss the cache more than they compute.** Prefetching the next bot, tried together with huge pages,
   saved 7% of their time. Only the prefetch was kept, and it was not measured alone.
-
-## Three runs of three, and `final.toml`
-
-At `f1383fa`, at full size over TCP, on an otherwise idle 32-vCPU machine. **All three failed.** P8 and P12 held in each.
-
-| Reconnects | Gap p99, max | Bystanders' gap, command p99 | Breaches of P10 |
-|---|---|---|---|
-| 20,444 | 1,024, 1,286 | 291, 290 | 328 |
-| 20,564 | 928, 1,297 | 301, 226 | 124 |
-| 20,537 | 990, 1,219 | 360, 252 | 112 |
-
-`final.toml` passed at `deac3a1`. In this sitting it held its five bounds, with all 30,000 viewers in at a p99 of 30 ms,
-but **broke P10** 52 times. The first were ladder players who waited 400 ms for one turn, just after the final was ended.
-Two more runs, one of them shortened to 32 s, did the same. In a profile of that moment the edges went from 3 cores to 15,
-mostly allocating pages, and the bots from 3 to 16, mostly hashing and faulting pages in. That fits the end of a match
-releasing the 600 turns of its spectator delay to all 30,000 viewers at once. Whether the players waited in the edge or
-behind viewers on their bots' threads is not known. Releasing those turns at the match's own pace should cure either,
-and has not been tried.

@@ -32,11 +32,24 @@ that it is owed by then.
 
 A packet costs about 17 µs at its two ends, whatever is in it. A thread that falls 100 ms behind finds two turns for
 each player and so halves its own work, but by then every queue on the machine is long, and P10 is broken.
-So a thread whose lane has not been empty for 200 ms does that on purpose, for 400 ms or until the crowd is in.
+So a thread whose lane has not been empty for 200 ms does that on purpose, for 400 ms, or up to 3 s while a crowd comes in.
 Every other turn waits for the next; rooms take turns at it. `ironfield_edge_threads_short_of_time` shows it.
 
 The price is that those players' commands take up to 100 ms longer, and so miss the bound of 130 ms. That is why it waits
 for a lasting backlog: one stall of 40 ms must not set it off. It does nothing for matches of under 10 turns a second.
+
+## A crowd that nobody could join
+
+An independent audit sent 7,600 TLS clients to one thread, and after the first few nobody got in, for good. Accepting is
+quicker than greeting, so the 4,096 places for callers without a ticket filled. Each new caller then displaced the oldest,
+whose handshake was half done, and who called again. The first version of the edge had this too. Callers now wait in the kernel's
+backlog while 256 have yet to be read from, and all 15,200 of that workload get in within seconds. Forced onto one thread by a
+fault they are late, by up to 9 s, and never wrong.
+
+Our first cure (56ce194) did harm, as the next audit showed. It counted everyone with bytes waiting, so 1,000 strangers who dripped
+bytes kept a real caller out for 1.5 s. And it displaced nobody in its first half second, so 14,000 silent callers a second filled
+the kernel's backlog and delayed one by up to 4 s. Those are now 20 and 9 ms at most. The price is that under such a flood a caller has
+only 290 ms to say `Hello`. Displacing the silent first would mend that, and is not built.
 
 ## Spectators
 

@@ -39,6 +39,18 @@ connections do not grow with the cluster ([cells.md](cells.md)). We did not take
 Half the load still cost 77% from outside, since the packets between ten machines hardly depend on it. Cells of
 five have under half as many, and that is what the runs at 35% used.
 
+We went back with cells of five and the cheaper code. At half load a machine among 100 was 59% busy, and at 35% one among 50 was
+25% busy, which is far less than in proportion. The hundred's worst machines waited a fifth of the time for their real cores.
+So the likeliest cause is that a larger cluster gets more crowded real machines, which we cannot see from inside.
+
+## What is left
+
+- **A second path for a turn.** Paths between these VMs stall for up to a second while both ends run on
+  ([docs/league.md](../docs/league.md)). Quicker resending cannot help with that ([failover.md](failover.md)). An edge that misses
+  a turn could ask a follower for it, over another path. That is not built, and is what a run without violations needs.
+- **Load by speed.** Every machine gets the same share, though one may be 2.4 times as fast as another. Most of that share is
+  the bots and their edge, which this experiment fixes to their machine, so moving leaders would not be enough.
+
 ## What only many machines showed
 
 - **Clocks differ in rate,** and a leader with a fast one broke P9: see [failover.md](failover.md).
