@@ -70,6 +70,16 @@ noise. Three hosts with three edge threads each, 2,000 matches of 6.6 players, 4
 | Reno for BBR; CUBIC for BBR, over TLS | 104.2, 103.5; 112.5, 112.7 | no |
 | Thin LTO and one codegen unit, over TLS; the build takes twice as long | 112.5, 111.1 | no |
 
+**`steady.toml` got no cheaper.** Its hosts have one edge thread each, so there is no trunk to save. Old and new in turn, for 15 s:
+
+| Commit | µs a match-turn | Command p99, ms | p99.9, ms | Memory, MB |
+|---|---|---|---|---|
+| 4ff50ab | 64.7, 61.6, 63.8 | 118, 115, 117 | 126, 121, 127 | 297 to 304 |
+| cf0a22e | 63.8, 67.8, 71.1 | 113, 115, 114 | 118, 120, 120 | 342 to 350 |
+
+The median is 6% dearer, though the ranges overlap, and the tail is shorter. Groups that are spread out share fewer wake-ups,
+which would explain both, but we did not take it apart.
+
 **The kernel's part is not cache misses, as we had thought.** A program that only sends 60 bytes and reads them costs 16 µs
 a packet with 80,000 connections, and still 10 µs with 200 on one core. These machines guard every return and indirect
 call against speculation, so the cost goes with the length of the path. io_uring at either end, or both, changed it by 5% or less.
