@@ -1,8 +1,8 @@
 //! How long each kind of work may hold a thread before it looks at its trunks and sockets again.
 //!
-//! The budgets of work that can wait add up to 5.5 ms, or 8.5 with UDP, which is thus the most that a
-//! crowd can add to a turn on a thread that is keeping up. A thread with work left over does not sleep,
-//! so those who reconnect get all the time that live turns leave.
+//! The budgets of work that can wait add up to 5.5 ms, or 10 once a crowd has been kept waiting, and 3
+//! more with UDP. That is the most that it can add to a turn on a thread that is keeping up. A thread with
+//! work left over does not sleep, so those who reconnect get all the time that live turns leave.
 //!
 //! Live turns have a budget too. On a thread that is behind, a player then gets its newest turns in one
 //! packet when its place in the lane comes up, and those who reconnect keep a share of the time: a
@@ -106,9 +106,12 @@ impl Budget {
 mod tests {
     use super::*;
 
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
     #[test]
     fn only_those_who_reconnect_get_more_time_and_only_after_an_unbroken_wait() {
-        let at = |ms| Time::ZERO + Duration::from_millis(ms);
         let mut budgets = Budgets::new(true);
         let mut after_pass = |ms, left_waiting| {
             budgets.note_newcomers(at(ms), left_waiting);
@@ -124,7 +127,6 @@ mod tests {
 
     #[test]
     fn only_a_lasting_backlog_of_turns_makes_a_thread_short_of_time() {
-        let at = |ms| Time::ZERO + Duration::from_millis(ms);
         let mut budgets = Budgets::new(true);
         let mut after_pass = |ms, behind| {
             budgets.note_live(at(ms), behind);
@@ -138,7 +140,6 @@ mod tests {
 
     #[test]
     fn callers_keep_a_thread_short_of_time_for_as_long_as_a_failover_and_no_longer() {
-        let at = |ms| Time::ZERO + Duration::from_millis(ms);
         let mut budgets = Budgets::new(true);
         let short = (0..10_000).step_by(100).filter(|&ms| {
             budgets.note_newcomers(at(ms), ms % 1000 != 0);

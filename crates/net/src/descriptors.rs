@@ -45,8 +45,8 @@ impl Descriptors {
 
 /// Linux doubles a process's table of descriptors when it is full. In a process with threads that
 /// waits until every core has been seen outside the kernel, and so does each thread that opens or
-/// accepts anything meanwhile. On a busy machine no turn would move for a long time, just as a crowd
-/// arrives. So one high descriptor is opened and closed at the start: the table never shrinks.
+/// accepts anything meanwhile. That could hold turns up just as a crowd arrives, though we never caught
+/// it doing so. One high descriptor is opened and closed at the start: the table never shrinks.
 #[cfg(target_os = "linux")]
 fn grow_table(size: u64) {
     use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
