@@ -13,7 +13,7 @@ use crate::handle::{Order, Shared};
 use crate::listeners::Listener;
 use crate::usher::Usher;
 use ironfield_edge::{Edge, Lane, TrunkEffect};
-use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock};
+use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock, wait_for_events};
 use ironfield_protocol::Time;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -146,11 +146,7 @@ impl Worker {
     }
 
     fn poll_trunks(&mut self, timeout: Duration) {
-        let mut timeout = Some(timeout);
-        while let Err(error) = self.trunk_poll.poll(&mut self.trunk_events, timeout) {
-            assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot poll: {error}");
-            timeout = Some(Duration::ZERO);
-        }
+        wait_for_events(&mut self.trunk_poll, &mut self.trunk_events, Some(timeout));
         for event in &self.trunk_events {
             self.trunks.ready(event);
         }

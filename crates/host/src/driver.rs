@@ -8,7 +8,7 @@ use crate::stats::Board;
 use crate::timer::Timer;
 use crossbeam_channel::Receiver;
 use ironfield_net::{
-    Faults, Keys, LinkId, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock,
+    Faults, Keys, LinkId, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock, wait_for_events,
 };
 use ironfield_protocol::{NodeId, Time};
 use ironfield_replica::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Lane, Member};
@@ -132,13 +132,7 @@ impl Driver {
             true => self.core.next_deadline().min(self.trunks.deadline()).min(edges_due),
             false => Time::ZERO,
         };
-        let mut timeout = self.timer.timeout_for(deadline);
-        // A process that was stopped comes back here. It must look at its sockets before it
-        // concludes that everyone else has been silent.
-        while let Err(error) = self.poll.poll(events, timeout) {
-            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
-            timeout = Some(Duration::ZERO);
-        }
+        wait_for_events(&mut self.poll, events, self.timer.timeout_for(deadline));
         for event in events.iter() {
             self.trunks.ready(event);
         }

@@ -3,7 +3,7 @@
 //! Links from edges have a poller of their own. The thread reads it in every pass, and so before
 //! every close, but is woken by it only while some edge is waiting for answers.
 
-use ironfield_net::{Trunks, clock};
+use ironfield_net::{Trunks, clock, wait_for_events};
 use ironfield_protocol::Time;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -44,9 +44,7 @@ impl EdgeLinks {
 
     /// Tells `trunks` of all that has happened on its links from edges.
     pub fn look(&mut self, trunks: &mut Trunks) {
-        while let Err(error) = self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
-            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
-        }
+        wait_for_events(&mut self.poll, &mut self.events, Some(Duration::ZERO));
         for event in &self.events {
             trunks.ready(event);
         }

@@ -6,7 +6,10 @@ mod descriptors;
 pub mod faults;
 pub mod keys;
 mod lookup;
+mod polling;
 mod roster;
+#[cfg(target_os = "linux")]
+mod socket_option;
 mod stream;
 mod trunk;
 mod udp;
@@ -15,6 +18,7 @@ pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
+pub use polling::wait_for_events;
 pub use roster::{Roster, Seed};
 pub use stream::{Stream, listen};
 pub use trunk::{LinkId, PEER_FRAME_MAX, Purpose, TrunkConfig, TrunkEvent, Trunks};

@@ -119,17 +119,11 @@ impl UdpSocket {
 #[cfg(target_os = "linux")]
 mod sys {
     use super::*;
+    use crate::socket_option;
     use socket2::SockAddrStorage;
     use std::os::fd::AsRawFd;
 
     pub const STEERS: bool = true;
-
-    fn set_option<T>(socket: &Socket, name: libc::c_int, value: &T) -> io::Result<()> {
-        let (value, len) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
-        // SAFETY: `value` is readable for `len` bytes, and the kernel keeps no pointer to it.
-        count(unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, name, value, len) })
-            .map(drop)
-    }
 
     fn count(result: libc::c_int) -> io::Result<usize> {
         result.try_into().map_err(|_| io::Error::last_os_error())
@@ -139,7 +133,8 @@ mod sys {
         socket.set_recv_buffer_size(KERNEL_BUFFER)?;
         socket.set_send_buffer_size(KERNEL_BUFFER)?;
         for forced in [libc::SO_RCVBUFFORCE, libc::SO_SNDBUFFORCE] {
-            set_option(socket, forced, &(KERNEL_BUFFER as libc::c_int)).ok();
+            socket_option::set(socket, libc::SOL_SOCKET, forced, &(KERNEL_BUFFER as libc::c_int))
+                .ok();
         }
         socket.set_reuse_port(shared)
     }
@@ -156,7 +151,7 @@ mod sys {
             step(BPF_RET | BPF_K, u32::MAX, 0),
         ];
         let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-        set_option(socket, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+        socket_option::set(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
     }
 
     fn blank() -> ([libc::mmsghdr; BATCH], [libc::iovec; BATCH]) {

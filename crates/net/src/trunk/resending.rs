@@ -13,12 +13,8 @@ pub fn hasten(tcp: &TcpStream) {
     /// Just over the 40 ms for which the other end may hold its acknowledgement.
     const WAIT_MIN_US: libc::c_int = 50_000;
 
-    use std::os::fd::AsRawFd;
     for (name, value) in [(TCP_RTO_MIN_US, WAIT_MIN_US), (libc::TCP_THIN_LINEAR_TIMEOUTS, 1)] {
-        let (value, len) =
-            (std::ptr::from_ref(&value).cast(), size_of_val(&value) as libc::socklen_t);
-        // SAFETY: the socket is open, and the pointer is to a live integer of that length.
-        unsafe { libc::setsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, name, value, len) };
+        crate::socket_option::set(tcp, libc::IPPROTO_TCP, name, &value).ok();
     }
 }
 
