@@ -5,8 +5,8 @@ use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::question::Question;
 use crate::{Error, Node, Result, passes};
-use ironfield_protocol::NodeId;
 use ironfield_protocol::api::{Cluster, NodeState};
+use ironfield_protocol::{EdgeOrder, NodeId};
 use ironfield_replica::Call;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering;
@@ -80,7 +80,7 @@ impl Node {
     pub async fn drain(&self) -> Result<()> {
         self.draining.store(true, Ordering::Relaxed);
         let members = ListMembers.answer(self).await?;
-        let mut elsewhere = passes::edges(&members, None);
+        let mut elsewhere = passes::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
         elsewhere.retain(|edge| members.iter().any(|m| m.serving && m.info.id == edge.node));
         let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
         let handed_over = tokio::task::spawn_blocking(move || {

@@ -6,9 +6,9 @@ use crate::question::rendezvous;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_net::clock;
-use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes, edge_rank};
+use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
-use ironfield_protocol::{EdgeAddress, MatchId, NodeId, Seat};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, NodeId, Seat};
 use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -89,9 +89,8 @@ impl Node {
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
         let members = self.members(status.id.cell()).await?;
-        let pass = |seat| {
-            self.pass(status.id, Grant::Seat(seat), lifetime, edges(&members, status.leader))
-        };
+        let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
+        let pass = |seat| self.pass(status.id, Grant::Seat(seat), lifetime, edges.clone());
         Ok(seats.into_iter().map(pass).collect())
     }
 
@@ -108,7 +107,7 @@ impl Node {
         let guests = self.guests(id, wanted).await;
         let pass = |_| {
             // A crowd on the leader's own machine would slow the match, so no edge is favoured.
-            let mut edges = edges(&members, None);
+            let mut edges = edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
             if let Some(guest) = guests.get(fastrand::usize(..(guests.len() + at_home).max(1))) {
                 edges.insert(0, guest.clone());
             }
@@ -149,13 +148,13 @@ impl Node {
 }
 
 /// Best first: gateways with a machine to themselves, which keep their clients through a host's
-/// failover; then one edge on the leader's machine, which saves a hop; then the rest at random, so
+/// failover; then one edge on the leader's machine, which saves a hop; then the rest in `order`, so
 /// that a dead machine's clients spread over the cell. Among equals, each thread has the same chance.
-pub fn edges(members: &[Member], leader: Option<NodeId>) -> Vec<EdgeAddress> {
+pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<EdgeAddress> {
     let hosts = || members.iter().map(|member| &member.info).filter(|node| node.trunk.is_some());
     let home = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
     let mut members: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
-    members.sort_by_cached_key(|member| edge_rank(member.edge_threads, fastrand::f64()));
+    members.sort_by_cached_key(|member| order.rank(member.info.id, member.edge_threads));
     let is_home = |member: &Member| Some(&member.info.machine) == home;
     let nearest = members.iter().find(|m| m.serving && is_home(m)).map(|member| member.info.id);
     members.sort_by_cached_key(|member| match member {
@@ -177,7 +176,7 @@ fn takes_clients(member: &Member) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ironfield_protocol::NodeInfo;
+    use ironfield_protocol::{CellId, GroupId, NodeInfo};
     use std::collections::BTreeSet;
 
     /// Ids below 10 are hosts.
@@ -189,8 +188,12 @@ mod tests {
     }
 
     fn orders(members: &[Member]) -> BTreeSet<Vec<u32>> {
-        let order = |_| edges(members, Some(NodeId(1))).iter().map(|edge| edge.node.0).collect();
-        (0..500).map(order).collect()
+        let edges = (0..500).map(|n| edges(members, Some(NodeId(1)), of_match(n)));
+        edges.map(|edges| edges.iter().map(|edge| edge.node.0).collect()).collect()
+    }
+
+    fn of_match(serial: u64) -> EdgeOrder {
+        EdgeOrder::for_players_of(MatchId::new(CellId(0), GroupId(1), serial))
     }
 
     #[test]
@@ -209,7 +212,8 @@ mod tests {
     #[test]
     fn an_edge_with_three_times_the_threads_comes_first_three_times_as_often() {
         let members = [member(11, "g", true), Member { edge_threads: 3, ..member(12, "h", true) }];
-        let firsts = (0..10_000).filter(|_| edges(&members, None)[0].node == NodeId(12)).count();
+        let first = |n| edges(&members, None, of_match(n))[0].node;
+        let firsts = (0..10_000).filter(|&n| first(n) == NodeId(12)).count();
         assert!((7200..7800).contains(&firsts), "{firsts}");
     }
 

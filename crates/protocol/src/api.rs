@@ -155,12 +155,6 @@ pub struct Cluster {
     pub problems: Vec<String>,
 }
 
-/// A key that shuffles edges so that each comes first in proportion to its threads. `chance` is drawn
-/// evenly from 0 to 1.
-pub fn edge_rank(edge_threads: usize, chance: f64) -> u64 {
-    (-chance.ln() / edge_threads.max(1) as f64 * 1e12) as u64
-}
-
 /// Also the answer to `GET /v1/node`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {

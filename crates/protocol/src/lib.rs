@@ -6,6 +6,7 @@
 
 pub mod api;
 pub mod client;
+mod edge_order;
 pub mod frame;
 mod ids;
 pub mod limits;
@@ -17,6 +18,7 @@ mod time;
 pub mod trunk;
 pub mod turn;
 
+pub use edge_order::EdgeOrder;
 pub use ids::{CellId, Digest, GroupId, Link, MatchId, NodeId, Seat, SeatSet, StateHash};
 pub use node::{EdgeAddress, NodeInfo};
 pub use spec::{MatchSpec, SpecError};

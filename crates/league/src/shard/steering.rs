@@ -2,9 +2,8 @@
 
 use crate::api::{self, Api};
 use anyhow::Context;
-use fastrand::Rng;
-use ironfield_protocol::api::{Pass, edge_rank};
-use ironfield_protocol::{CellId, EdgeAddress, NodeId, NodeInfo};
+use ironfield_protocol::api::Pass;
+use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,7 +45,10 @@ impl Steering {
     /// Fallbacks are shuffled as the API shuffles them, so that the clients of a dead edge spread
     /// evenly over the threads of the rest.
     pub fn steer(&self, mut pass: Pass) -> Pass {
-        let mut rng = Rng::new();
+        let order = match pass.seat {
+            Some(_) => EdgeOrder::for_players_of(pass.match_id),
+            None => EdgeOrder::drawn(fastrand::u128(..)),
+        };
         let leader = pass.edges.first().map(|edge| edge.node);
         let mut edges = std::mem::take(&mut pass.edges);
         if pass.match_id.cell() == self.own.cell {
@@ -56,7 +58,7 @@ impl Steering {
         }
         edges.retain(|edge| *edge != EdgeAddress { node: edge.node, ..EdgeAddress::default() });
         let threads = |id| self.edge_threads.get(&id).copied().unwrap_or(1);
-        edges.sort_by_cached_key(|edge| edge_rank(threads(edge.node), rng.f64()));
+        edges.sort_by_cached_key(|edge| order.rank(edge.node, threads(edge.node)));
         let info = |id| self.nodes.iter().find(|node| node.id == id);
         let machine = |id| info(id).map(|node| &node.machine);
         let first = match self.edges {
