@@ -2,6 +2,7 @@
 
 use crate::duty::{Duty, SavedTurn};
 use crate::vault::useful_turns;
+use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber};
@@ -163,5 +164,11 @@ impl Playback {
         if votes.iter().any(|&(_, hash)| hash != own && wins(hash)) {
             self.outvoted = Some(turn);
         }
+    }
+}
+
+impl Prefetch for Playback {
+    fn prefetch(&self, hint: Hint) {
+        hint.ends_of(&self.turns);
     }
 }

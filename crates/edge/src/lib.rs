@@ -26,6 +26,7 @@ mod to_client;
 mod trunk;
 mod unsaved;
 mod upkeep;
+mod warming;
 
 pub use interface::{ConnId, Delivery, Lane, Settings, Stats, TrunkEffect};
 

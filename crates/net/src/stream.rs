@@ -2,12 +2,13 @@
 //! plain one costs one `read` per readiness and one `write` per flush, and none to learn "not now".
 
 use crate::{Faults, Traffic};
+use ironfield_prefetch::Hint;
+use ironfield_tls::Tls;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use rustls::{ClientConfig, ServerConfig};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ pub fn listen(address: SocketAddr, reuse_port: bool) -> io::Result<std::net::Tcp
 
 pub struct Stream {
     socket: Socket,
-    tls: Option<Box<Connection>>,
+    tls: Option<Box<Tls>>,
 }
 
 impl Stream {
@@ -42,8 +43,7 @@ impl Stream {
     }
 
     pub fn tls_server(tcp: TcpStream, config: Arc<ServerConfig>) -> io::Result<Stream> {
-        let tls = ServerConnection::new(config).map_err(io::Error::other)?;
-        Ok(Stream { tls: Some(Box::new(tls.into())), ..Stream::plain(tcp) })
+        Ok(Stream { tls: Some(Box::new(Tls::server(config)?)), ..Stream::plain(tcp) })
     }
 
     /// `address` is the `host:port` that was dialed.
@@ -53,10 +53,8 @@ impl Stream {
         address: &str,
     ) -> io::Result<Stream> {
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
-        let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
-        let tls = ClientConnection::new(config, name.map_err(io::Error::other)?);
-        let tls = Box::new(tls.map_err(io::Error::other)?.into());
-        Ok(Stream { tls: Some(tls), ..Stream::plain(tcp) })
+        let tls = Tls::client(config, host.trim_matches(['[', ']']))?;
+        Ok(Stream { tls: Some(Box::new(tls)), ..Stream::plain(tcp) })
     }
 
     /// Makes the stream stall, in silence, while `faults` cut `traffic`.
@@ -95,30 +93,26 @@ impl Stream {
     /// Takes as much of `bytes` as there is room for. Call it again after the next event, with the
     /// rest or with nothing, if any is left or the stream [`has_unsent`](Self::has_unsent) bytes.
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Some(tls) = &mut self.tls else {
-            return if bytes.is_empty() { Ok(0) } else { or_zero(self.socket.write(bytes)) };
-        };
-        let mut taken = 0;
-        // A client's first flight waits here for the data, which rustls holds back until it is safe.
-        while push(tls, &mut self.socket)? && taken < bytes.len() {
-            match tls.writer().write(&bytes[taken..])? {
-                0 => break,
-                more => taken += more,
-            }
+        match &mut self.tls {
+            Some(tls) => tls.send(&mut self.socket, bytes),
+            None if bytes.is_empty() => Ok(0),
+            None => or_zero(self.socket.write(bytes)),
         }
-        Ok(taken)
     }
 
     /// Whether TLS records are waiting for room in the socket.
     pub fn has_unsent(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+        self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
+    }
+
+    pub fn prefetch(&self, hint: Hint) {
+        self.tls.iter().for_each(|tls| hint.follow(&**tls));
     }
 
     /// Unlike dropping, this keeps the other end from hearing of it through a cut link.
     pub fn close(mut self, registry: &Registry) {
-        if let Some(tls) = &mut self.tls {
-            tls.send_close_notify();
-            push(tls, &mut self.socket).ok();
+        if let Some(tls) = self.tls.take() {
+            tls.close(&mut self.socket);
         }
         if let Some((faults, traffic)) = self.socket.faults
             && !faults.can_send(traffic)
@@ -129,16 +123,6 @@ impl Stream {
     }
 }
 
-/// Writes waiting TLS records, and says whether that was all of them.
-fn push(tls: &mut Connection, socket: &mut Socket) -> io::Result<bool> {
-    while tls.wants_write() {
-        if or_zero(tls.write_tls(socket))? == 0 {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
 fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
     result.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
 }
@@ -146,21 +130,9 @@ fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
 impl Read for Stream {
     /// Read until `WouldBlock`. This also moves a TLS handshake along.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(tls) = &mut self.tls else { return self.socket.read(buffer) };
-        loop {
-            match tls.reader().read(buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                // Our frames carry their own lengths, so a missing close_notify hides nothing.
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(0),
-                other => return other,
-            }
-            push(tls, &mut self.socket)?;
-            tls.read_tls(&mut self.socket)?;
-            if let Err(error) = tls.process_new_packets() {
-                // The alert tells the other end why.
-                push(tls, &mut self.socket).ok();
-                return Err(io::Error::new(ErrorKind::InvalidData, error));
-            }
+        match &mut self.tls {
+            Some(tls) => tls.read(&mut self.socket, buffer),
+            None => self.socket.read(buffer),
         }
     }
 }
@@ -192,25 +164,6 @@ struct Socket {
     faults: Option<(Faults, Traffic)>,
 }
 
-impl Socket {
-    fn write_with(
-        &mut self,
-        len: usize,
-        write: impl FnOnce(&mut TcpStream) -> io::Result<usize>,
-    ) -> io::Result<usize> {
-        if !self.writable || self.faults.as_ref().is_some_and(|(f, to)| !f.can_send(*to)) {
-            return Err(ErrorKind::WouldBlock.into());
-        }
-        let result = write(&mut self.tcp).map_err(|error| match error.kind() {
-            // What the BSDs and Windows say of a socket that is still connecting.
-            ErrorKind::NotConnected if !self.ending => ErrorKind::WouldBlock.into(),
-            _ => error,
-        });
-        self.writable = !is_spent(&result, len) || self.ending;
-        result
-    }
-}
-
 fn is_spent(result: &io::Result<usize>, asked: usize) -> bool {
     match result {
         Ok(done) => SHORT_MEANS_SPENT && (1..asked).contains(done),
@@ -231,16 +184,16 @@ impl Read for Socket {
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.write_with(bytes.len(), |tcp| tcp.write(bytes))
-    }
-
-    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
-        // TLS writes every record this way, and `writev` takes a longer road through the kernel.
-        if let [only] = parts {
-            return self.write(only);
+        if !self.writable || self.faults.as_ref().is_some_and(|(f, to)| !f.can_send(*to)) {
+            return Err(ErrorKind::WouldBlock.into());
         }
-        let len = parts.iter().map(|part| part.len()).sum();
-        self.write_with(len, |tcp| tcp.write_vectored(parts))
+        let result = self.tcp.write(bytes).map_err(|error| match error.kind() {
+            // What the BSDs and Windows say of a socket that is still connecting.
+            ErrorKind::NotConnected if !self.ending => ErrorKind::WouldBlock.into(),
+            _ => error,
+        });
+        self.writable = !is_spent(&result, bytes.len()) || self.ending;
+        result
     }
 
     fn flush(&mut self) -> io::Result<()> {

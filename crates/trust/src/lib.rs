@@ -4,9 +4,9 @@
 
 mod sessions;
 
+use ironfield_tls::PROVIDER;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
-use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
@@ -19,20 +19,6 @@ use std::sync::{Arc, LazyLock};
 pub const NODE_NAME: &str = "node.ironfield.invalid";
 
 pub const DATAGRAM_KEY_TAG: &str = "IRONFIELD DATAGRAM KEY";
-
-// rustls frowns on ring for having no post-quantum key exchange. Nothing that we carry is still
-// secret years later, and ring builds anywhere with a C compiler alone.
-#[allow(deprecated)]
-pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
-    // A server picks P-384 wherever it is in the list, and that takes milliseconds: too long when
-    // thousands reconnect. Every TLS client has one of these two.
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    let mut provider = CryptoProvider { kx_groups, ..default_provider() };
-    // As strong as the key exchange, and processors have instructions for its SHA-256.
-    provider.cipher_suites.sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
-    Arc::new(provider)
-});
 
 #[derive(Clone, Debug)]
 pub struct Trust {

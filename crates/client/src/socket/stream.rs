@@ -1,11 +1,12 @@
 //! What every transport is to a session: a reliable stream of bytes that never blocks.
 
+use ironfield_prefetch::Prefetch;
 use ironfield_protocol::Time;
 use mio::net::TcpStream;
 use std::io::{self, ErrorKind, Read, Write};
 
 /// `read`, `write` and `flush` give `WouldBlock` when they must wait for an event.
-pub(super) trait Stream: Read + Write + Send {
+pub(super) trait Stream: Read + Write + Prefetch + Send {
     /// There has been an event, perhaps for this stream. `ending`: a hang-up or an error.
     fn wake(&mut self, ending: bool);
 
@@ -60,6 +61,8 @@ impl Stream for Tcp {
     }
 }
 
+impl Prefetch for Tcp {}
+
 impl Read for Tcp {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.drained {
@@ -75,14 +78,6 @@ impl Read for Tcp {
 impl Write for Tcp {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.socket.write(bytes)
-    }
-
-    fn write_vectored(&mut self, parts: &[io::IoSlice]) -> io::Result<usize> {
-        match parts {
-            // TLS writes every record this way, and `writev` takes a longer road through the kernel.
-            [only] => self.socket.write(only),
-            _ => self.socket.write_vectored(parts),
-        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -1,22 +1,18 @@
 //! TLS over a stream. Only `read` reads, so no bytes can hide here without an event to tell of them.
 
 use super::stream::{Stream, Tcp};
+use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_trust::Trust;
-use rustls::ClientConnection;
-use rustls::pki_types::ServerName;
 use std::io::{self, ErrorKind, Read, Write};
 
 pub(super) struct Tls {
     tcp: Tcp,
-    tls: ClientConnection,
-    answered: bool,
+    tls: ironfield_tls::Tls,
 }
 
 impl Tls {
     pub fn new(tcp: Tcp, host: &str, trust: &Trust) -> io::Result<Tls> {
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let tls = ClientConnection::new(trust.tls(), name).map_err(io::Error::other)?;
-        Ok(Tls { tcp, tls, answered: false })
+        Ok(Tls { tcp, tls: ironfield_tls::Tls::client(trust.tls(), host)? })
     }
 
     /// Moves the handshake along, and says whether it is done. `read` would do as much in passing.
@@ -24,9 +20,9 @@ impl Tls {
         if !self.tcp.is_connected()? {
             return Ok(false);
         }
-        match self.tls.complete_io(&mut self.tcp) {
-            Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
-            _ => Ok(!self.tls.is_handshaking()),
+        match self.tls.shake_hands(&mut self.tcp) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            outcome => outcome.map(|()| true),
         }
     }
 }
@@ -41,39 +37,32 @@ impl Stream for Tls {
     }
 
     fn is_answered(&self) -> bool {
-        self.answered
+        self.tls.is_answered()
+    }
+}
+
+impl Prefetch for Tls {
+    fn prefetch(&self, hint: Hint) {
+        self.tls.prefetch(hint);
     }
 }
 
 impl Read for Tls {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        loop {
-            match self.tls.reader().read(buffer) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                outcome => return outcome,
-            }
-            if self.tls.read_tls(&mut self.tcp)? == 0 {
-                return Ok(0);
-            }
-            self.tls.process_new_packets().map_err(io::Error::other)?;
-            self.answered = true;
-        }
+        self.tls.read(&mut self.tcp, buffer)
     }
 }
 
 impl Write for Tls {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.flush()?;
-        match self.tls.writer().write(bytes)? {
-            0 => Err(ErrorKind::WouldBlock.into()),
+        match self.tls.send(&mut self.tcp, bytes)? {
+            0 if !bytes.is_empty() => Err(ErrorKind::WouldBlock.into()),
             len => Ok(len),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        while self.tls.wants_write() {
-            self.tls.write_tls(&mut self.tcp)?;
-        }
-        Ok(())
+        self.tls.send(&mut self.tcp, &[])?;
+        if self.tls.has_unsent() { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
     }
 }

@@ -12,19 +12,17 @@ use crate::workload::Transport;
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use ironfield_client as sdk;
+use ironfield_prefetch::{self as prefetch, Hint, Prefetch};
 use ironfield_protocol::Time;
 use mio::{Events, Poll, Token};
 use slab::Slab;
 use std::collections::VecDeque;
-use std::mem::MaybeUninit;
 use std::time::Duration;
 
 /// As many as a process may have sockets. They take no memory until they are used, and growing would
 /// hold every bot up while megabytes were moved.
 const PLACES_RESERVED: usize = 20_000;
 const EVENTS_MAX: usize = 4096;
-/// As many bots as the processor can wait for at once.
-const FETCHED_TOGETHER: usize = 8;
 const ADMISSIONS_PER_PASS_MAX: usize = 32;
 /// A failover's worth of turns and their hashes.
 const LIVE_DUTIES_MAX: usize = 64;
@@ -131,7 +129,7 @@ impl<'a> Crowd<'a> {
 
     fn ring_alarms(&mut self, now: Time) {
         let due = self.alarms.iter().enumerate().filter(|&(_, &at)| at <= now);
-        for keys in due.map(|(key, _)| key).collect::<Vec<_>>().chunks(FETCHED_TOGETHER) {
+        for keys in due.map(|(key, _)| key).collect::<Vec<_>>().chunks(prefetch::BATCH) {
             self.fetch(keys.iter().copied());
             for &key in keys {
                 self.alarms[key] = Time::NEVER;
@@ -147,7 +145,7 @@ impl<'a> Crowd<'a> {
             outcome => outcome?,
         }
         let events: Vec<_> = events.iter().collect();
-        for events in events.chunks(FETCHED_TOGETHER) {
+        for events in events.chunks(prefetch::BATCH) {
             let keys = events.iter().map(|event| event.token().0);
             self.fetch(keys.clone());
             for event in events {
@@ -160,12 +158,8 @@ impl<'a> Crowd<'a> {
         Ok(events.len() == EVENTS_MAX)
     }
 
-    /// Thousands of bots fit no cache, so each step would stall a dozen times on memory. Asking for
-    /// several bots at once overlaps those waits.
     fn fetch(&self, keys: impl Iterator<Item = usize> + Clone) {
-        let places = keys.filter_map(|key| self.places.get(key));
-        places.clone().for_each(prefetch);
-        places.for_each(|place| prefetch(place.bot.game()));
+        prefetch::together(keys.filter_map(|key| self.places.get(key)));
     }
 
     /// Returns whether there is more.
@@ -234,11 +228,8 @@ impl<'a> Crowd<'a> {
     }
 }
 
-/// Reads a byte of each cache line. Processors drop most prefetch hints that come in such numbers.
-fn prefetch<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<MaybeUninit<u8>>();
-    for offset in (0..size_of::<T>()).step_by(64).chain(size_of::<T>().checked_sub(1)) {
-        // SAFETY: the byte is inside `value`, and may be padding.
-        unsafe { start.add(offset).read_volatile() };
+impl Prefetch for Place {
+    fn prefetch(&self, hint: Hint) {
+        self.bot.prefetch(hint);
     }
 }

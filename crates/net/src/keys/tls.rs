@@ -3,7 +3,8 @@
 use super::resumption::Resumption;
 use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at, read};
 use crate::clock;
-use ironfield_trust::{PROVIDER, Trust};
+use ironfield_tls::PROVIDER;
+use ironfield_trust::Trust;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};

@@ -1,0 +1,230 @@
+//! rustls on a non-blocking socket, for one of thousands of mostly idle connections.
+//!
+//! rustls's usual interface gives each connection buffers of its own, and reaching them costs more
+//! than the cryptography. Here a thread's connections share two, and one that is idle holds none.
+
+mod provider;
+mod side;
+
+pub use provider::PROVIDER;
+
+use ironfield_prefetch::{Hint, Prefetch};
+use provider::KeyPlaces;
+use rustls::client::UnbufferedClientConnection;
+use rustls::pki_types::ServerName;
+use rustls::server::UnbufferedServerConnection;
+use rustls::{ClientConfig, ServerConfig};
+use side::{Rest, Saying, Side};
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Arc;
+
+/// The most that is encrypted before the socket has taken it.
+const SEND_BYTES_MAX: usize = 64 << 10;
+/// The longest handshake message that rustls takes, with its records' headers.
+const UNFINISHED_BYTES_MAX: usize = 72 << 10;
+const RECEIVE_BYTES: usize = 128 << 10;
+
+struct Buffers {
+    incoming: Vec<u8>,
+    outgoing: Vec<u8>,
+}
+
+thread_local! {
+    static BUFFERS: RefCell<Buffers> =
+        RefCell::new(Buffers { incoming: vec![0; RECEIVE_BYTES], outgoing: Vec::new() });
+}
+
+/// After any error but `WouldBlock`, it is of no more use.
+pub struct Tls {
+    side: Side,
+    keys: KeyPlaces,
+    /// The start of a record or of a handshake message, as rustls left it.
+    unfinished: Vec<u8>,
+    /// Plain bytes that have come, and for which the reader had no room.
+    unread: VecDeque<u8>,
+    /// Plain bytes that wait for the handshake.
+    early: Vec<u8>,
+    /// Records for which the socket had no room.
+    unsent: Vec<u8>,
+    rest: Rest,
+    is_answered: bool,
+}
+
+impl Tls {
+    pub fn client(config: Arc<ClientConfig>, host: &str) -> io::Result<Tls> {
+        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+        let client = UnbufferedClientConnection::new(config, name).map_err(io::Error::other)?;
+        let (mut tls, mut hello) = (Tls::new(Side::Client(client)), Vec::new());
+        tls.advance(&mut [], &mut &mut [][..], Saying::Nothing, &mut hello)?;
+        Ok(Tls { unsent: hello, ..tls })
+    }
+
+    pub fn server(config: Arc<ServerConfig>) -> io::Result<Tls> {
+        let server = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
+        Ok(Tls::new(Side::Server(server)))
+    }
+
+    fn new(side: Side) -> Tls {
+        let (keys, unfinished, unread, early, unsent) = Default::default();
+        let rest = Rest::Handshaking;
+        Tls { side, keys, unfinished, unread, early, unsent, rest, is_answered: false }
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.rest == Rest::Handshaking
+    }
+
+    /// Whether the other end has said anything at all.
+    pub fn is_answered(&self) -> bool {
+        self.is_answered
+    }
+
+    /// Whether records are waiting for room in the socket.
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Like `Read::read`, to be called until `WouldBlock`. It also moves the handshake along.
+    /// An end with no `close_notify` is an end like any other: our frames carry their own lengths.
+    pub fn read(&mut self, socket: &mut (impl Read + Write), into: &mut [u8]) -> io::Result<usize> {
+        while self.unread.is_empty() && self.rest != Rest::PeerClosed {
+            match self.receive(socket, into)? {
+                Some(0) => {}
+                Some(len) => return Ok(len),
+                None => break,
+            }
+        }
+        let len = self.unread.read(into)?;
+        if self.unread.is_empty() {
+            self.unread = VecDeque::new();
+        }
+        Ok(len)
+    }
+
+    /// Gives `WouldBlock` until the handshake is done.
+    pub fn shake_hands(&mut self, socket: &mut (impl Read + Write)) -> io::Result<()> {
+        while self.is_handshaking() {
+            self.receive(socket, &mut [])?.ok_or(ErrorKind::UnexpectedEof)?;
+        }
+        Ok(())
+    }
+
+    /// Takes as much of `bytes` as there is room for, which may be none. Call it again when the
+    /// socket has room, with the rest or with nothing, if any is left or it [`has_unsent`](Self::has_unsent).
+    pub fn send(&mut self, socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
+        self.transmit(socket, &[])?;
+        if self.is_handshaking() {
+            let taken = bytes.len().min(SEND_BYTES_MAX - self.early.len());
+            self.early.extend_from_slice(&bytes[..taken]);
+            return Ok(taken);
+        }
+        let mut taken = 0;
+        while taken < bytes.len() && !self.has_unsent() {
+            let part = &bytes[taken..bytes.len().min(taken + SEND_BYTES_MAX)];
+            self.say(socket, Saying::Data(part))?;
+            taken += part.len();
+        }
+        Ok(taken)
+    }
+
+    /// Tells the other end that there is no more, if the socket has room for that.
+    pub fn close(mut self, socket: &mut impl Write) {
+        self.say(socket, Saying::Goodbye).ok();
+    }
+
+    /// Reads the socket once, and says how much that put in `into`. `None` is the socket's end.
+    fn receive(
+        &mut self,
+        socket: &mut (impl Read + Write),
+        mut into: &mut [u8],
+    ) -> io::Result<Option<usize>> {
+        self.transmit(socket, &[])?;
+        BUFFERS.with_borrow_mut(|Buffers { incoming, outgoing }| {
+            let (held, room) = (self.unfinished.len(), into.len());
+            let len = socket.read(&mut incoming[held..])?;
+            if len == 0 {
+                return Ok(None);
+            }
+            incoming[..held].copy_from_slice(&self.unfinished);
+            outgoing.clear();
+            let early = std::mem::take(&mut self.early);
+            let saying = if early.is_empty() { Saying::Nothing } else { Saying::Data(&early) };
+            let outcome = self.advance(&mut incoming[..held + len], &mut into, saying, outgoing);
+            // After an error this is the alert, which tells the other end why.
+            let sent = self.transmit(socket, outgoing);
+            outcome.and(sent)?;
+            if self.is_handshaking() {
+                self.early = early;
+            }
+            self.is_answered = true;
+            Ok(Some(room - into.len()))
+        })
+    }
+
+    fn say(&mut self, socket: &mut impl Write, saying: Saying) -> io::Result<()> {
+        BUFFERS.with_borrow_mut(|Buffers { outgoing, .. }| {
+            outgoing.clear();
+            let mut unfinished = std::mem::take(&mut self.unfinished);
+            self.advance(&mut unfinished, &mut &mut [][..], saying, outgoing)?;
+            self.transmit(socket, outgoing)
+        })
+    }
+
+    /// `incoming` must begin with what was unfinished. `into` is left as the room that remains.
+    fn advance(
+        &mut self,
+        incoming: &mut [u8],
+        into: &mut &mut [u8],
+        saying: Saying,
+        outgoing: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let heard = |plain: &[u8]| {
+            let fitted = into.write(plain).unwrap_or(0);
+            self.unread.extend(&plain[fitted..]);
+        };
+        let outcome = self.keys.watch(|| self.side.run(incoming, heard, saying, outgoing));
+        let (rest, unfinished) =
+            outcome.map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
+        if unfinished.len() > UNFINISHED_BYTES_MAX {
+            return Err(io::Error::new(ErrorKind::InvalidData, "a TLS message is too long"));
+        }
+        (self.rest, self.unfinished) = (self.rest.max(rest), unfinished.to_vec());
+        Ok(())
+    }
+
+    /// Writes what was unsent and then `records`, and keeps whatever finds no room.
+    fn transmit(&mut self, socket: &mut impl Write, records: &[u8]) -> io::Result<()> {
+        if self.has_unsent() {
+            self.unsent.extend_from_slice(records);
+            let taken = write_what_fits(socket, &self.unsent)?;
+            if taken > 0 {
+                self.unsent = self.unsent.split_off(taken);
+            }
+        } else {
+            self.unsent.extend_from_slice(&records[write_what_fits(socket, records)?..]);
+        }
+        Ok(())
+    }
+}
+
+fn write_what_fits(socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
+    let mut taken = 0;
+    while taken < bytes.len() {
+        match socket.write(&bytes[taken..]) {
+            Ok(0) => break,
+            Ok(more) => taken += more,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(taken)
+}
+
+impl Prefetch for Tls {
+    fn prefetch(&self, hint: Hint) {
+        hint.span(self.keys.opening);
+        hint.span(self.keys.sealing);
+    }
+}
