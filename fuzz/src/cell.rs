@@ -1,5 +1,5 @@
 //! Three real hosts, an edge, three players and two spectators, through one short match that uses
-//! nearly every message: a snapshot, seals, restarts, a wiped disk, an election and the end.
+//! nearly every message: a snapshot, seals, a stall, restarts, a wiped disk, an election and the end.
 
 use crate::player::Player;
 use crate::tamper::{Hop, Tamperer};
@@ -7,6 +7,7 @@ use ironfield_client::Effect as ClientEffect;
 use ironfield_edge::{ConnId, Edge, TrunkEffect};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::ticket::{Grant, Ticket, TicketKeys};
+use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{CellId, EdgeAddress, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use ironfield_replica::*;
 use std::collections::BTreeMap;
@@ -23,6 +24,8 @@ const SUSPECT: usize = 0;
 struct Machine {
     host: Option<Host>,
     trunk: Option<EdgeId>,
+    /// While its path to the edge is stalled, what waits on it.
+    held: Option<Vec<Effect>>,
     log: Vec<Vec<u8>>,
     segments: BTreeMap<SegmentId, Vec<Block>>,
 }
@@ -85,6 +88,11 @@ impl Cell {
             30 => self.give(first, Input::Call(CallId(0), Call::Allocate)),
             45 => (0..3).for_each(|seat| self.join(Grant::Seat(Seat(seat)))),
             60 | 70 => self.players[SUSPECT].session.want_pause(self.now, step == 60),
+            80 => self.machine(first).held = Some(Vec::new()),
+            105 => {
+                let held = self.machine(first).held.take().unwrap_or_default();
+                held.into_iter().for_each(|effect| self.perform(first, effect));
+            }
             110 | 275 => self.join(Grant::View { serial: step.into() }),
             130 => self.start(second),
             160 => {
@@ -218,7 +226,7 @@ impl Cell {
         };
         if trunk.is_none() {
             host.handle(now, Input::EdgeOpened(*trunk.insert(EdgeId(now.as_nanos()))));
-            self.edge.trunk_opened(now, id, CellId(0));
+            self.edge.trunk_opened(now, id, CellId(0), Version::NEWEST);
         }
         host.tick(now);
         let effects: Vec<Effect> = std::iter::from_fn(|| host.poll()).collect();
@@ -226,6 +234,9 @@ impl Cell {
     }
 
     fn perform(&mut self, from: NodeId, effect: Effect) {
+        if let (Effect::ToEdge { .. }, Some(held)) = (&effect, &mut self.machine(from).held) {
+            return held.push(effect);
+        }
         match effect {
             Effect::ToPeer { to, frames, .. } => {
                 for frame in &self.tamperer.pass(Hop::HostToHost, &frames) {

@@ -37,6 +37,9 @@ const LIFTED_COPIES: usize = 10_000;
 /// However large the crowd, it has them all in 5 s: the host lets go of an ended match after a minute.
 const LIFTING_SWEEPS_MAX: TurnNumber = 100;
 
+/// A follower hears that a turn is saved anywhere from at once to a heartbeat later.
+const RELAY_JITTER_MAX: Duration = Duration::from_millis(150);
+
 const UNBATCHED_VIEWS_MAX: usize = 32;
 
 /// Two fifths of what P10 allows a turn to be late by.
@@ -80,10 +83,15 @@ pub struct Feed {
     pub ring: Ring,
     saved_inputs: [Option<InputSeq>; SEATS],
     last_turn_at: Option<Time>,
+    /// When a follower was last ahead of the leader.
+    relayed_at: Option<Time>,
     flowing_since: Time,
     pause_changes: u32,
     /// The newest turn paused or resumed the match, so the next may be long in coming.
     off_beat: bool,
+    /// A turn has come live, and no pause since. Old turns prove nothing: a match that was made from
+    /// a recorded log has them while it waits for its players.
+    running: bool,
     /// How far behind their beat the newest turns came. It wears off, as a client's would.
     pub lateness: Duration,
 
@@ -109,9 +117,11 @@ impl Feed {
             ring: Ring::default(),
             saved_inputs: [None; SEATS],
             last_turn_at: None,
+            relayed_at: None,
             flowing_since: Time::ZERO,
             pause_changes: 0,
             off_beat: false,
+            running: false,
             lateness: Duration::ZERO,
             players: [None; SEATS],
             views: FxHashMap::default(),
@@ -139,6 +149,11 @@ impl Feed {
         let is_fresh = self.last_turn_at.is_some_and(|at| now - at <= self.period() * 11 / 10);
         let expects_more = is_fresh && !self.ended && !self.off_beat;
         expects_more && !(self.head as usize + key.0).is_multiple_of(together)
+    }
+
+    /// When the next turn should come, if the match is running.
+    pub fn next_turn_due(&self) -> Option<Time> {
+        Some(self.last_turn_at.filter(|_| self.running && !self.ended)? + self.period())
     }
 
     /// Whether its spectators are few enough to get each turn as it comes. Holding a turn for a batch
@@ -204,6 +219,7 @@ impl Feed {
     /// `turn` must be the ring's next.
     pub fn push(&mut self, now: Time, turn: Turn) {
         let pause_changes = self.pause_changes;
+        self.running |= turn.number() >= self.head;
         for item in turn.items() {
             match item {
                 Item::Input(input) => {
@@ -211,7 +227,10 @@ impl Feed {
                         *saved = Some(input.seq);
                     }
                 }
-                Item::Event(Event::Paused | Event::Resumed) => self.pause_changes += 1,
+                Item::Event(event @ (Event::Paused | Event::Resumed)) => {
+                    self.pause_changes += 1;
+                    self.running = event == Event::Resumed;
+                }
                 Item::Event(Event::Ended { .. }) => self.ended = true,
                 Item::Event(_) => {}
             }
@@ -227,7 +246,8 @@ impl Feed {
         if gap.is_none_or(|gap| gap > self.period() + STALL) {
             self.flowing_since = now;
         }
-        if now - self.supply_since < BACKLOG_KEPT_FOR {
+        // While turns are relayed there is no leader to fetch a page from.
+        if now - self.supply_since < BACKLOG_KEPT_FOR || self.is_relayed(now) {
             self.ring.trim(WATCHED_RING_TURNS_MAX, WATCHED_RING_BYTES);
         } else if self.views.is_empty() {
             self.ring.trim(RING_TURNS, RING_BYTES);
@@ -235,6 +255,17 @@ impl Feed {
             let turns = RING_TURNS + self.delay() as usize;
             self.ring.trim(turns.min(WATCHED_RING_TURNS_MAX), WATCHED_RING_BYTES);
         }
+    }
+
+    /// The same for a turn from a follower, which is no sign that the leader hears this edge.
+    pub fn push_relayed(&mut self, now: Time, turn: Turn) {
+        (self.relayed_at, self.flowing_since) = (Some(now), now);
+        self.push(now, turn);
+    }
+
+    /// Whether a follower is keeping its turns coming in time.
+    pub fn is_relayed(&self, now: Time) -> bool {
+        self.relayed_at.is_some_and(|at| now - at <= self.period() + RELAY_JITTER_MAX)
     }
 }
 

@@ -18,6 +18,7 @@ impl Edge {
     /// Takes one frame's body from `host`. After an error the driver must close that trunk.
     pub fn trunk_frame(&mut self, now: Time, host: NodeId, body: &[u8]) -> Result<(), Malformed> {
         let message = frame::decode(body)?;
+        self.trunks.entry(host).and_modify(|trunk| trunk.heard_at = now);
         let id = match message {
             ToEdge::Leads { group, term } => {
                 if self.trunks.contains_key(&host) {
@@ -27,6 +28,10 @@ impl Edge {
             }
             ToEdge::Pong { connected } => {
                 self.trunks.entry(host).and_modify(|trunk| trunk.pong(now, connected));
+                return Ok(());
+            }
+            ToEdge::Relayed { feed, bytes } => {
+                self.on_relayed(now, host, feed, Turn::parse(bytes)?);
                 return Ok(());
             }
             ToEdge::Turn { feed, .. }
@@ -95,7 +100,9 @@ impl Edge {
             ToEdge::SnapshotPart { turn, offset, bytes, .. } => {
                 self.on_snapshot_part(key, route, turn, offset, bytes);
             }
-            ToEdge::Leads { .. } | ToEdge::Pong { .. } => unreachable!("these name no feed"),
+            ToEdge::Leads { .. } | ToEdge::Pong { .. } | ToEdge::Relayed { .. } => {
+                unreachable!("these are about no feed of this host's")
+            }
         }
         Ok(())
     }
@@ -143,8 +150,14 @@ impl Edge {
         }
         feed.push(now, turn);
         self.counts.turns_received += 1;
+        self.pass_on_newest_turn(now, key);
+        Ok(())
+    }
+
+    pub(crate) fn pass_on_newest_turn(&mut self, now: Time, key: FeedKey) {
+        let feed = &self.feeds[key];
         if self.short_of_time && feed.may_pair(now, key) {
-            return Ok(());
+            return;
         }
         for conn in feed.players.into_iter().flatten() {
             self.lanes.push(Lane::Live, conn);
@@ -153,7 +166,6 @@ impl Edge {
         if feed.has_few_views() {
             feed.views.values().for_each(|&conn| self.lanes.push(Lane::Watching, conn));
         }
-        Ok(())
     }
 
     fn on_upload_wanted(&mut self, key: FeedKey, seat: Seat, turn: TurnNumber) {

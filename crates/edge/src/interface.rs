@@ -89,6 +89,10 @@ pub struct Stats {
 
     // The rest are totals since the edge was made.
     pub turns_received: u64,
+    /// Times that a group's turn was overdue from a silent leader, and other hosts were asked.
+    pub relays_sought: u64,
+    /// Turns that came from a follower before they came from the leader.
+    pub turns_relayed: u64,
     pub inputs_taken: u64,
     pub inputs_refused: u64,
     pub pages_received: u64,

@@ -21,6 +21,7 @@ mod pages;
 mod ring;
 mod routing;
 mod searches;
+mod second_path;
 mod snapshots;
 mod to_client;
 mod trunk;
@@ -54,6 +55,8 @@ pub struct Edge {
 
     trunks: BTreeMap<NodeId, trunk::Trunk>,
     leaders: BTreeMap<(CellId, GroupId), routing::Leader>,
+    /// Since the last tick, who has relayed a turn of each group before its leader sent it.
+    followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
     /// Other cells that this edge has served a match of, and when it last did.
     foreign_cells: BTreeMap<CellId, Time>,
 
@@ -81,6 +84,7 @@ impl Edge {
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
             trunks: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            followers_ahead: BTreeMap::new(),
             foreign_cells: BTreeMap::new(),
             sweep: upkeep::Sweep::default(),
             in_touch: false,

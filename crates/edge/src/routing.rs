@@ -1,21 +1,23 @@
 //! Keeps every feed open at its room's leader, as trunks and leaders come and go.
 
 use crate::feed::{FeedKey, Route, Supply};
+use crate::second_path::Asked;
 use crate::trunk::Trunk;
 use crate::{ConnId, Edge, TrunkEffect};
-use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::trunk::{ToHost, Version};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
 #[derive(Clone, Copy)]
 pub struct Leader {
-    host: NodeId,
+    pub host: NodeId,
     term: u64,
+    pub asked: Asked,
 }
 
 impl Edge {
-    pub fn trunk_opened(&mut self, now: Time, host: NodeId, cell: CellId) {
+    pub fn trunk_opened(&mut self, now: Time, host: NodeId, cell: CellId, version: Version) {
         self.trunk_closed(now, host);
-        self.trunks.insert(host, Trunk::new(now, cell));
+        self.trunks.insert(host, Trunk::new(now, cell, version));
         self.in_touch |= cell == self.settings.cell;
     }
 
@@ -52,7 +54,7 @@ impl Edge {
         if known > Some(term) {
             return;
         }
-        self.leaders.insert((cell, group), Leader { host, term });
+        self.leaders.insert((cell, group), Leader { host, term, asked: Asked::Nothing });
         for key in self.feeds.of_group(cell, group) {
             let feed = &mut self.feeds[key];
             let is_current = known == Some(term) && feed.route().is_some_and(|r| r.host == host);

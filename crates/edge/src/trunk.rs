@@ -1,8 +1,8 @@
 //! The edge's end of one trunk: what is waiting to go up it, and whether its host still answers.
 
 use crate::asks::Asks;
-use ironfield_protocol::trunk::ToHost;
-use ironfield_protocol::{CellId, Time, frame};
+use ironfield_protocol::trunk::{ToHost, Version};
+use ironfield_protocol::{CellId, MatchId, Time, frame};
 use std::time::Duration;
 
 const PING_EVERY: Duration = Duration::from_millis(150);
@@ -15,7 +15,9 @@ const RESET_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Trunk {
     pub cell: CellId,
+    version: Version,
     pub asks: Asks,
+    pub heard_at: Time,
     out: Vec<u8>,
     urgent: bool,
     flushed_at: Time,
@@ -26,10 +28,12 @@ pub struct Trunk {
 }
 
 impl Trunk {
-    pub fn new(now: Time, cell: CellId) -> Trunk {
+    pub fn new(now: Time, cell: CellId, version: Version) -> Trunk {
         let mut trunk = Trunk {
             cell,
+            version,
             asks: Asks::default(),
+            heard_at: now,
             out: Vec::new(),
             urgent: false,
             flushed_at: now,
@@ -78,6 +82,11 @@ impl Trunk {
     pub fn failing_since(&self, now: Time) -> Option<Time> {
         let silent = self.awaits_pong && now - self.pinged_at >= SILENT_AFTER;
         self.cut_off_since.or(silent.then_some(self.pinged_at))
+    }
+
+    /// Whether the host may hold a replica of `room`, and knows how to relay its turns.
+    pub fn can_relay(&self, room: MatchId) -> bool {
+        self.cell == room.cell() && self.version >= Version::RELAYS
     }
 
     pub fn is_dead(&self, now: Time) -> bool {

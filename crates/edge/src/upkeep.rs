@@ -24,6 +24,10 @@ const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
 /// Twice what an election takes, yet leaves a client time to move within its 2 s.
 const STARVED_FOR_MAX: Duration = Duration::from_millis(1100);
 
+/// While a follower relays its turns, a client has only its inputs to move for. They have 2 s too (P7),
+/// less a ping's interval, a sweep, a dial that may be across the same path, and a turn.
+const RELAYED_FOR_MAX: Duration = Duration::from_millis(1350);
+
 /// A player that drops its connection is usually back at once, and then finds its feed still open.
 const UNWANTED_FEED_KEPT_FOR: Duration = Duration::from_secs(1);
 
@@ -54,6 +58,7 @@ impl Edge {
         let home = self.settings.cell;
         self.in_touch =
             self.trunks.values().any(|t| t.cell == home && t.failing_since(now).is_none());
+        self.follow_those_ahead(now);
         while self.sweep.next_feed < share(self.feeds.span()) {
             self.visit_feed(now, FeedKey(self.sweep.next_feed));
             self.sweep.next_feed += 1;
@@ -101,6 +106,7 @@ impl Edge {
         if matches!(feed.supply, Supply::Unrouted { retry_at } if retry_at <= now) {
             self.open_feed(now, key);
         }
+        self.seek_overdue_turn(now, key);
     }
 
     fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), (Farewell, &'static str)> {
@@ -121,7 +127,8 @@ impl Edge {
             if !self.in_touch && feed.room.cell() == self.settings.cell {
                 return Err((Farewell::Unreachable, "this edge is cut off from its cell"));
             }
-            if now - since.max(guest.since) >= STARVED_FOR_MAX {
+            let patience = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { STARVED_FOR_MAX };
+            if now - since.max(guest.since) >= patience {
                 return Err((Farewell::Unreachable, "this edge hears from no leader of the match"));
             }
         }

@@ -26,7 +26,7 @@ macro_rules! figures {
 figures! {
     gauges: players, spectators, unticketed, feeds, trunks, cache_bytes, threads_short_of_time;
     counters: turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
-        feeds_opened, welcomed, unreachable, overloaded, rejected;
+        feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed;
 }
 
 pub fn publish(before: Stats, after: Stats, longest_pass: Duration) {

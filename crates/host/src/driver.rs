@@ -170,7 +170,9 @@ impl Driver {
                 TrunkEvent::Down { link, purpose: Purpose::Edge, .. } => {
                     Input::EdgeClosed(EdgeId(link.0))
                 }
-                TrunkEvent::Up { link, node, purpose: Purpose::PeerLive, dialed: false } => {
+                TrunkEvent::Up {
+                    link, node, purpose: Purpose::PeerLive, dialed: false, ..
+                } => {
                     heard_on.insert(node.id, link);
                     return;
                 }

@@ -2,6 +2,7 @@
 
 use ironfield_net::keys::{self, Kind, Stage};
 use ironfield_net::*;
+use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, frame};
 use std::io::{Read, Write};
 use std::time::Duration;
@@ -13,6 +14,7 @@ struct Node {
     faults: Faults,
     received: Vec<Vec<u8>>,
     downs: usize,
+    versions: Vec<Version>,
 }
 
 fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
@@ -29,7 +31,7 @@ fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
         first_token: 7,
     };
     let trunks = Trunks::new(poll.registry(), config).unwrap();
-    Node { poll, trunks, roster, faults, received: Vec::new(), downs: 0 }
+    Node { poll, trunks, roster, faults, received: Vec::new(), downs: 0, versions: Vec::new() }
 }
 
 fn host(id: u32, keys: Option<&Keys>) -> Node {
@@ -44,7 +46,7 @@ impl Node {
         self.trunks.poll(clock::now(), |event| match event {
             TrunkEvent::Frame { body, .. } => self.received.push(body.to_vec()),
             TrunkEvent::Down { .. } => self.downs += 1,
-            TrunkEvent::Up { .. } => {}
+            TrunkEvent::Up { version, .. } => self.versions.push(version),
         });
         self.trunks.flush(clock::now());
     }
@@ -102,6 +104,20 @@ fn frames_of_any_size_arrive_in_order_with_and_without_tls() {
         bodies.iter().for_each(|body| nodes[0].send(2, body));
         assert!(run(&mut nodes, 30.0, |nodes| nodes[1].received.len() == bodies.len()));
         assert!(nodes[1].received == bodies);
+    }
+}
+
+#[test]
+fn a_link_speaks_the_newest_version_that_both_ends_know() {
+    for (theirs, agreed) in [(1u8, Version::OLDEST), (200, Version::NEWEST)] {
+        let mut nodes = [host(1, None)];
+        let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
+        frame::put(&mut hello, &(0u8, (1u8, theirs), Purpose::Edge, me));
+        let address = nodes[0].roster.me().trunk.unwrap();
+        let mut caller = std::net::TcpStream::connect(address).unwrap();
+        caller.write_all(&hello).unwrap();
+        assert!(run(&mut nodes, 30.0, |nodes| !nodes[0].versions.is_empty()));
+        assert_eq!(nodes[0].versions, [agreed]);
     }
 }
 

@@ -3,10 +3,28 @@
 //! An edge opens one *feed* for each room that it has clients in, at that room's leader, so a turn
 //! crosses a trunk once however many want it. Feeds and attachments end with the trunk and with the
 //! leader's term. The edge then opens them again and resends what it has not seen saved, in order.
+//!
+//! While that trunk is stalled, the edge may have a follower *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
 use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A revision of all that servers say to each other. A trunk speaks the newest that both its ends
+/// know, which is what lets a cluster be upgraded one node at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u8);
+
+impl Version {
+    pub const OLDEST: Version = Version(1);
+    /// Added `Relay` and `Relayed`.
+    pub const RELAYS: Version = Version(2);
+    pub const NEWEST: Version = Version::RELAYS;
+}
+
+/// How long a host goes on relaying after it was last asked to.
+pub const RELAY_LEASE: Duration = Duration::from_millis(1500);
 
 /// Chosen by the edge, and never used twice on one trunk: so no late answer meets the wrong room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,6 +95,14 @@ pub enum ToHost<'a> {
     },
     /// Answered by `Pong`.
     Ping,
+    /// About a feed that is open at another host. A replica of the room that is not recovering
+    /// sends `Relayed` turns from `from` on, for [`RELAY_LEASE`], if those so far are in memory
+    /// and come to no more than the largest turn. Any other host says nothing.
+    Relay {
+        feed: FeedId,
+        room: MatchId,
+        from: TurnNumber,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +172,12 @@ pub enum ToEdge<'a> {
     /// `connected`: whether the host hears from other hosts. A cut-off host is no use to an edge.
     Pong {
         connected: bool,
+    },
+    /// A saved turn, the same bytes as its `Turn`. Either may come first.
+    Relayed {
+        feed: FeedId,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
     },
 }
 

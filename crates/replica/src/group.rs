@@ -7,11 +7,12 @@ use crate::leader::{Leader, Leading};
 use crate::log::{Ballot, Body, Checkpoint, Entry, Image, Log, Position};
 use crate::members::Members;
 use crate::pace::Closings;
+use crate::relays::{Relays, Wish};
 use crate::sealing::Sealing;
 use crate::state::{Outcome, SavedTurn, State};
 use crate::wire::{self, RaftMessage};
 use crate::{GroupView, Role};
-use ironfield_protocol::{GroupId, NodeId, Time, frame};
+use ironfield_protocol::{GroupId, MatchId, NodeId, Time, frame};
 
 /// The most that one pass applies: about a millisecond's work, so catching up holds up no turn.
 const APPLY_BYTES_MAX: usize = 128 << 10;
@@ -26,6 +27,7 @@ pub struct Group {
     unsealed_bytes: usize,
     /// Present once this replica leads and has applied everything from earlier terms.
     leader: Option<Box<Leader>>,
+    relays: Relays,
 }
 
 impl Group {
@@ -52,6 +54,7 @@ impl Group {
             sealing: Sealing::default(),
             unsealed_bytes: 0,
             leader: None,
+            relays: Relays::default(),
         })
     }
 
@@ -69,7 +72,12 @@ impl Group {
         self.check_role(cx);
     }
 
+    pub fn relay(&mut self, wish: Wish, room: MatchId, cx: &mut Context) {
+        self.relays.grant(wish, room, &self.state, cx);
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
+        self.relays.expire(cx.now);
         self.consensus.flush(cx);
         self.apply(cx);
         self.sealing.tick(&mut self.consensus, &mut self.state, cx);
@@ -134,6 +142,9 @@ impl Group {
             if let Outcome::Closed { rates } = outcome {
                 self.closings.note(rates, arrived);
             }
+            if let Outcome::Released(slot) = outcome {
+                self.relays.release(slot);
+            }
             if let Some(mut leading) = self.leading(cx) {
                 leading.on_applied(at.index, &outcome);
             }
@@ -150,6 +161,7 @@ impl Group {
             if let Some(leader) = &self.leader {
                 leader.publish(slot, &turn, cx);
             }
+            self.relays.publish(slot, &turn, cx);
         })
     }
 

@@ -7,7 +7,7 @@ mod feeds;
 mod pending;
 mod upkeep;
 
-pub use feeds::Feeds;
+pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
 pub use pending::{Pending, Purpose, page_read};
 
 use crate::command::{self, Command, Slot};

@@ -22,6 +22,7 @@ mod outbox;
 mod pace;
 mod placement;
 mod recovery;
+mod relays;
 mod sealing;
 mod segments;
 mod spacer;

@@ -7,6 +7,7 @@ use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
 use ironfield_edge::{ConnId, Delivery, Edge, Lane, Settings, TrunkEffect};
 use ironfield_protocol::ticket::TicketKeys;
+use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{CellId, EdgeAddress};
 use std::time::Duration;
 
@@ -77,7 +78,7 @@ impl EdgeDriver {
     fn on_trunk(&mut self, host: usize, packet: Packet, world: &mut World) {
         let now = self.process.now(world);
         match packet {
-            Packet::Opened => self.core.trunk_opened(now, node(host), CellId(0)),
+            Packet::Opened => self.core.trunk_opened(now, node(host), CellId(0), Version::NEWEST),
             Packet::Bytes(bytes) => {
                 if frames(&bytes).any(|body| self.core.trunk_frame(now, node(host), body).is_err())
                 {

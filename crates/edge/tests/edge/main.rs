@@ -5,5 +5,6 @@ mod failover;
 mod garbage;
 mod inputs;
 mod rig;
+mod second_path;
 mod spectators;
 mod streams;

@@ -100,7 +100,7 @@ pub struct Rig {
     pub spec: MatchSpec,
     pub hosts: [Host; 2],
     pub clients: Vec<Client>,
-    log: Vec<Vec<u8>>,
+    pub log: Vec<Vec<u8>>,
     leader: usize,
     term: u64,
 }
@@ -129,7 +129,9 @@ impl Rig {
             leader: 0,
             term: 0,
         };
-        (0..2).for_each(|host| rig.edge.trunk_opened(rig.now, node(host), CellId(0)));
+        (0..2).for_each(|host| {
+            rig.edge.trunk_opened(rig.now, node(host), CellId(0), Version::NEWEST)
+        });
         rig.elect(0);
         rig
     }
@@ -267,6 +269,7 @@ impl Rig {
                 ToEdge::SnapshotPart { feed, turn, offset, bytes: &bytes }
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
+            ToHost::Relay { .. } => return,
         };
         self.host_says(host, &answer);
     }

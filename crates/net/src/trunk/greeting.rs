@@ -3,6 +3,7 @@
 use super::link::{Control, Incoming, Link, Remote, VERSIONS};
 use super::{Purpose, TrunkEvent};
 use crate::Roster;
+use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{NodeId, NodeInfo};
 use std::io;
 
@@ -27,8 +28,9 @@ pub(super) fn deliver(
             (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => roster.hear_of(nodes),
             (Some(Incoming::Control(Control::Hello { versions, purpose, node })), None) => {
                 admit(link, roster, versions, purpose, &node)?;
-                let dialed = link.dialed.is_some();
-                handle(TrunkEvent::Up { link: link.id, node: &node, purpose, dialed });
+                let (dialed, version) =
+                    (link.dialed.is_some(), Version(versions.1.min(VERSIONS.1)));
+                handle(TrunkEvent::Up { link: link.id, node: &node, purpose, dialed, version });
             }
             (Some(Incoming::Control(Control::Refused(why))), _) => {
                 return Err(io::Error::other(format!("refused: {why}")));

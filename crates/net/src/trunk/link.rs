@@ -5,6 +5,7 @@
 use super::{LinkId, Purpose};
 use crate::Stream;
 use ironfield_protocol::limits::TRUNK_FRAME_MAX;
+use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{NodeId, NodeInfo, Time, frame};
 use mio::{Registry, Token};
 use serde::{Deserialize, Serialize};
@@ -27,8 +28,8 @@ const READ_BUDGET: usize = 1 << 20;
 const BUFFER_KEPT: usize = 1 << 20;
 
 /// The oldest and newest trunk protocols that this build speaks. Two builds work together if their
-/// ranges overlap, which is what lets a cluster be upgraded one node at a time.
-pub(super) const VERSIONS: (u8, u8) = (1, 1);
+/// ranges overlap.
+pub(super) const VERSIONS: (u8, u8) = (Version::OLDEST.0, Version::NEWEST.0);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Control {

@@ -10,6 +10,7 @@ pub use link::PEER_FRAME_MAX;
 
 use crate::{Faults, Keys, Roster, Stream, Traffic};
 use dialer::Dialer;
+use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use link::{Control, Link, Remote};
 use mio::net::{TcpListener, TcpStream};
@@ -74,6 +75,8 @@ pub enum TrunkEvent<'a> {
         node: &'a NodeInfo,
         purpose: Purpose,
         dialed: bool,
+        /// No message of a later version may be sent on this link.
+        version: Version,
     },
     Frame {
         link: LinkId,

@@ -1,6 +1,8 @@
 //! Messages from edges.
 
 use super::Host;
+use super::replicas::Replica;
+use crate::relays::Wish;
 use crate::{EdgeId, Effect};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::frame;
@@ -11,10 +13,13 @@ use std::time::Duration;
 const CONVERSATION_PAUSE_MAX: Duration = Duration::from_millis(100);
 
 /// Whether nothing comes of this message before the next turn closes, or nobody is in a hurry.
+/// A `Relay` is most often a false alarm from a busy cell, which must not make this host busier.
 fn can_wait(message: &ToHost) -> bool {
     matches!(
         message,
-        ToHost::Ping | ToHost::Act { action: Action::Input { .. } | Action::Report { .. }, .. }
+        ToHost::Ping
+            | ToHost::Relay { .. }
+            | ToHost::Act { action: Action::Input { .. } | Action::Report { .. }, .. }
     )
 }
 
@@ -63,6 +68,11 @@ impl Host {
                 | ToHost::FindSnapshot { feed, .. }
                 | ToHost::FetchSnapshot { feed, .. }),
             ) => self.on_feed(edge, feed, message),
+            Ok(ToHost::Relay { feed, room, from }) => {
+                if let Some(Replica::Active(group)) = self.replicas.wake(room.group()) {
+                    group.relay(Wish { edge, feed, from }, room, cx);
+                }
+            }
             Ok(ToHost::Open { .. }) | Err(_) => {
                 cx.stats.frames_malformed += 1;
                 cx.out.push(Effect::CloseEdge(edge));

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
 /// What one room can cost its leader: a copy of each turn for each of this many edges.
-const FEEDS_PER_ROOM_MAX: usize = 256;
+pub const FEEDS_PER_ROOM_MAX: usize = 256;
 
 /// The most old turns that are pushed down a new feed, or put in one page.
 pub const PAGE_BYTES: usize = 64 << 10;
@@ -117,8 +117,9 @@ impl Leading<'_> {
         self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));
 
         let head = hosted.history.len();
-        let missed =
-            from.and_then(|from| turns_in_memory(&hosted.history, from)).unwrap_or_default();
+        let missed = from
+            .and_then(|from| turns_in_memory(&hosted.history, from, PAGE_BYTES))
+            .unwrap_or_default();
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
         let from = head - missed.len() as TurnNumber;
         self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended });
@@ -180,7 +181,7 @@ impl Leading<'_> {
                 let bytes = &rest[..rest.len().min(SNAPSHOT_PART_BYTES)];
                 self.cx.out.edge(edge, &ToEdge::SnapshotPart { feed: id, turn, offset, bytes });
             }
-            ToHost::Act { .. } | ToHost::Open { .. } | ToHost::Ping => {}
+            ToHost::Act { .. } | ToHost::Open { .. } | ToHost::Ping | ToHost::Relay { .. } => {}
         }
         self.do_duties(slot);
     }
@@ -234,15 +235,19 @@ pub fn send_page(feed: Feed, from: TurnNumber, turns: &[u8], out: &mut crate::ou
     );
 }
 
-/// Every turn from `from` on, if they are all in memory and come to a page at most.
-fn turns_in_memory(history: &History, from: TurnNumber) -> Option<Vec<&[u8]>> {
+/// Every turn from `from` on, if they are all in memory and come to `bytes_max` at most.
+pub fn turns_in_memory(
+    history: &History,
+    from: TurnNumber,
+    bytes_max: usize,
+) -> Option<Vec<&[u8]>> {
     let (mut turns, mut bytes) = (Vec::new(), 0);
     while from + (turns.len() as TurnNumber) < history.len() {
         let Found::Memory(run) = history.find(from + turns.len() as TurnNumber) else {
             return None;
         };
         bytes += run.len();
-        if run.is_empty() || bytes > PAGE_BYTES {
+        if run.is_empty() || bytes > bytes_max {
             return None;
         }
         turns.extend(frame::each(run).flatten());

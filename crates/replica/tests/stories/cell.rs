@@ -27,6 +27,8 @@ pub struct Cell {
     pub archive_is_down: bool,
     /// Each turn that reached the edge, and when it first did.
     pub turns: Vec<(Time, Vec<u8>)>,
+    /// Each relayed turn, and when it came.
+    pub relayed: Vec<(Time, Vec<u8>)>,
     hosts: BTreeMap<NodeId, Host>,
     /// Stands in for a segment file's bytes, which only the store understands.
     exported: Vec<Vec<Block>>,
@@ -126,6 +128,12 @@ impl Cell {
         self.give(leader, Input::Edge { from: EDGE, frame: &body });
     }
 
+    pub fn ask_for_relay(&mut self, host: NodeId, room: MatchId, from: usize) {
+        let (mut body, from) = (Vec::new(), from as u32);
+        frame::put_value(&mut body, &ToHost::Relay { feed: FeedId(0), room, from });
+        self.give(host, Input::Edge { from: EDGE, frame: &body });
+    }
+
     fn perform(&mut self, from: NodeId, effect: Effect) {
         let disk = self.disks.get_mut(&from).unwrap();
         match effect {
@@ -163,6 +171,7 @@ impl Cell {
                 }
                 assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
             }
+            ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
             _ => {}
         }
     }
