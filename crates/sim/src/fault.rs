@@ -29,6 +29,9 @@ pub enum Fault {
     Deafen,
     /// Only its way to one other machine is cut.
     CutOneLink,
+    /// Its path to this machine holds every packet back, both ways, and loses none. No machine has
+    /// failed, so it excuses no late turn.
+    StallPathTo(usize),
     /// It and about half the machines lose touch with the rest.
     Split,
     /// It loses power, and returns with this damage.
@@ -76,6 +79,7 @@ pub enum Undo {
     Start(usize),
     Thaw(usize),
     Mend(Vec<(usize, usize)>),
+    Unstall([(usize, usize); 2]),
     Disk(usize),
     Archive,
     /// The second half of a drain.
@@ -93,6 +97,7 @@ impl Fault {
             Fault::Freeze => "faults: freeze",
             Fault::Isolate | Fault::IsolateFromServers | Fault::Split => "faults: partition",
             Fault::Mute | Fault::Deafen | Fault::CutOneLink => "faults: one-way partition",
+            Fault::StallPathTo(_) => "faults: stalled path",
             Fault::Damage(Damage::Wipe) => "faults: wipe",
             Fault::Damage(Damage::Rollback) => "faults: rollback",
             Fault::Damage(Damage::Corruption) | Fault::BitRot => "faults: corruption",
@@ -137,7 +142,9 @@ impl Sim<'_> {
         }
         tracing::warn!("{fault:?} on node {} for {lasts:?}", node(at));
         self.world.oracle.tally.add(fault.name(), 1);
-        self.world.oracle.pace.disturbed(self.world.agenda.now, fault == Fault::Drain);
+        if !matches!(fault, Fault::StallPathTo(_)) {
+            self.world.oracle.pace.disturbed(self.world.agenda.now, fault == Fault::Drain);
+        }
         self.world.operator.disturbed_at = self.world.agenda.now;
         if let Fault::Ambush(damage) = fault {
             return self.ambush(damage, &replicas, lasts);
@@ -208,6 +215,12 @@ impl Sim<'_> {
             Fault::ArchiveDown => {
                 world.archive_down = true;
                 vec![Undo::Archive]
+            }
+            Fault::StallPathTo(other) if other == at => Vec::new(),
+            Fault::StallPathTo(other) => {
+                let path = [(at, other), (other, at)];
+                world.net.cut(&path);
+                vec![Undo::Unstall(path)]
             }
             Fault::PacketLoss => {
                 self.undo(Undo::Disturb { left: lasts.as_millis() as u32 / 50 });
@@ -280,7 +293,9 @@ impl Sim<'_> {
         }
         let world = &mut self.world;
         world.operator.disturbed_at = world.agenda.now;
-        world.oracle.pace.undone(world.agenda.now);
+        if !matches!(undo, Undo::Unstall(_)) {
+            world.oracle.pace.undone(world.agenda.now);
+        }
         match undo {
             Undo::Start(at) => self.machines[at].start(world),
             Undo::Stop(at) if self.machines[at].is_up() => {
@@ -288,6 +303,7 @@ impl Sim<'_> {
             }
             Undo::Thaw(at) => self.machines[at].thaw(world),
             Undo::Mend(links) => world.net.mend(&links, &mut world.agenda),
+            Undo::Unstall(path) => world.net.release(&path, 1, &mut world.agenda),
             Undo::Disk(at) => self.set_disk(at, false, false),
             Undo::Archive => world.archive_down = false,
             Undo::Disturb { left } if left > 0 && world.agenda.now < self.heal_at => {

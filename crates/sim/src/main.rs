@@ -16,6 +16,9 @@ struct Args {
     /// How many seeds.
     #[arg(long, default_value_t = 1000)]
     count: u64,
+    /// In place of each seed's faults, stall single paths between servers.
+    #[arg(long)]
+    stalls: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -53,14 +56,15 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
         if offset >= args.count || failed.load(Relaxed) >= args.failures_max {
             return;
         }
-        let scenario = Scenario::from_seed(args.first.wrapping_add(offset));
+        let draw = if args.stalls { Scenario::with_stalls } else { Scenario::from_seed };
+        let scenario = draw(args.first.wrapping_add(offset));
         tracing::info!("{scenario:?}");
         match run(&scenario) {
             Ok(tally) => total.lock().expect("no worker panics").merge(&tally),
             Err(violation) => {
                 failed.fetch_add(1, Relaxed);
-                let seed = scenario.seed;
-                println!("seed {seed}: {violation}\n    {}", repeat_command(seed));
+                let (seed, flag) = (scenario.seed, if args.stalls { " --stalls" } else { "" });
+                println!("seed {seed}: {violation}\n    {}{flag}", repeat_command(seed));
             }
         }
     }

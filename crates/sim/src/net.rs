@@ -109,8 +109,13 @@ impl Net {
     }
 
     pub fn mend(&mut self, links: &[(usize, usize)], agenda: &mut Agenda) {
+        self.release(links, 200, agenda);
+    }
+
+    /// Undoes a cut. What it held back arrives within this many milliseconds.
+    pub fn release(&mut self, links: &[(usize, usize)], within_ms: u64, agenda: &mut Agenda) {
         links.iter().for_each(|&(from, to)| self.cuts[from][to] -= 1);
-        self.retransmit(200, agenda);
+        self.retransmit(within_ms, agenda);
     }
 
     /// Tries every stalled packet again, within this many milliseconds.

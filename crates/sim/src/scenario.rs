@@ -11,6 +11,7 @@ use crate::fault::{Fault, Planned, Target};
 use fastrand::Rng;
 use ironfield_protocol::{CellId, MatchSpec, NodeId};
 use ironfield_replica::Config;
+use std::ops::Range;
 use std::time::Duration;
 
 /// By now the cell has formed, and its first matches are under way.
@@ -18,6 +19,10 @@ const FIRST_FAULT: Duration = ms(5000);
 
 /// In a calm run, the time from one fault's undoing to the next fault.
 const CALM_BETWEEN: Duration = ms(5000);
+
+/// Those measured between real machines were of 240 to 1,040 ms.
+const STALL_MS: Range<u64> = 240..1300;
+const BETWEEN_STALLS_MS: Range<u64> = 300..3000;
 
 const ONE_MACHINE: [Fault; 13] = [
     Fault::Kill,
@@ -135,6 +140,26 @@ impl Scenario {
             heal_at,
         };
         scenario.faults = scenario.draw_faults(rng);
+        scenario
+    }
+
+    /// The seed's cluster and matches, with no faults but paths that stall, one at a time. Each is
+    /// between a leader and an edge, or now and then any two machines.
+    pub fn with_stalls(seed: u64) -> Scenario {
+        let (weather, last_host_at, faults) = (Weather::Calm, Duration::ZERO, Vec::new());
+        let mut scenario = Scenario { weather, last_host_at, faults, ..Scenario::from_seed(seed) };
+        let (rng, mut at) = (&mut Rng::with_seed(!seed).fork(), FIRST_FAULT);
+        while at < scenario.heal_at {
+            let (target, other) = if rng.u32(..4) == 0 {
+                (Target::Machine(rng.usize(..scenario.machines())), rng.usize(..scenario.hosts))
+            } else {
+                let room = rng.usize(..scenario.matches.len());
+                (Target::Replica { room, rank: 0 }, pick(rng, &scenario.edges))
+            };
+            let lasts = ms(rng.u64(STALL_MS));
+            scenario.faults.push(Planned { at, lasts, target, fault: Fault::StallPathTo(other) });
+            at += lasts + ms(rng.u64(BETWEEN_STALLS_MS));
+        }
         scenario
     }
 

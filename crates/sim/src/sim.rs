@@ -124,6 +124,11 @@ impl<'a> Sim<'a> {
             .iter()
             .flat_map(|machine| &machine.host)
             .for_each(|h| oracle.count(h.stats()));
+        for stats in self.machines.iter().flat_map(|machine| &machine.edge).map(|e| e.core.stats())
+        {
+            oracle.tally.add("relays sought", stats.relays_sought);
+            oracle.tally.add("turns relayed", stats.turns_relayed);
+        }
         oracle.tally.add("seeds", 1);
         oracle.tally.add("events", agenda.planned.into());
         oracle.tally.add("simulated seconds", (agenda.now - Time::ZERO).as_secs());

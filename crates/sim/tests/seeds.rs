@@ -3,6 +3,7 @@
 use ironfield_sim::{Scenario, Tally, repeat_command, run};
 
 const SEEDS: u64 = 300;
+const STALL_SEEDS: u64 = 100;
 
 /// If the seeds stopped reaching one of these, the checks that go with it would pass for nothing.
 const MUST_REACH: [&str; 18] = [
@@ -38,6 +39,18 @@ fn the_fixed_seeds_keep_every_promise() {
     for what in MUST_REACH {
         assert!(total.get(what) > 0, "no seed reached \"{what}\":\n{total}");
     }
+}
+
+#[test]
+fn a_stalled_path_makes_no_turn_late() {
+    let mut total = Tally::default();
+    for seed in 0..STALL_SEEDS {
+        match run(&Scenario::with_stalls(seed)) {
+            Ok(tally) => total.merge(&tally),
+            Err(violation) => panic!("seed {seed}: {violation}\n{} --stalls", repeat_command(seed)),
+        }
+    }
+    assert!(total.get("turns relayed") > 0, "no stall kept a turn from an edge:\n{total}");
 }
 
 #[test]

@@ -42,6 +42,28 @@ impl Pace {
         require("P13", to - from <= CATCH_UP, || format!("a join took {:?}", to - from))
     }
 
+    /// P10 is about any run of turns, and gaps that each pass could add up. `behind` is the most by
+    /// which a quiet run that ends at `from` was late, and becomes the same for `to`.
+    pub(super) fn check_run(
+        &self,
+        (from, to): (Time, Time),
+        period: Duration,
+        behind: &mut Duration,
+        tally: &mut Tally,
+    ) -> Verdict {
+        if self.weather == Weather::Storm || self.upsets_near(from, to).next().is_some() {
+            *behind = Duration::ZERO;
+            return Ok(());
+        }
+        *behind = (*behind + (to - from)).saturating_sub(period * 21 / 20);
+        tally.peak("ms behind at most, with no fault", behind.as_millis() as u64);
+        require("P10", *behind <= QUIET, || format!("a steady player fell {behind:?} behind"))
+    }
+
+    fn upsets_near(&self, from: Time, to: Time) -> impl Iterator<Item = &(Time, bool)> {
+        self.upsets.iter().filter(move |&&(at, _)| at < to && from < at + FAILOVER)
+    }
+
     pub(super) fn check(
         &self,
         from: Time,
@@ -53,7 +75,7 @@ impl Pace {
         if self.weather == Weather::Storm || late <= ms(50) {
             return Ok(());
         }
-        let near = || self.upsets.iter().filter(|&&(at, _)| at < to && from < at + FAILOVER);
+        let near = || self.upsets_near(from, to);
         let (promise, limit, peak) = match near().filter(|(_, planned)| !planned).count() as u32 {
             0 if near().count() > 0 => ("drain", HANDOVER, "ms late at most, in a drain"),
             0 => ("P10", QUIET, "ms late at most, with no fault"),

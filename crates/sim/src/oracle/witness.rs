@@ -8,6 +8,7 @@ use ironfield_protocol::client::{Farewell, SnapshotClaim};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{InputSeq, Seat, StateHash, Time, TurnNumber};
 use std::fmt;
+use std::time::Duration;
 
 pub struct Witness {
     session: u32,
@@ -21,6 +22,7 @@ pub struct Witness {
     acknowledged: Time,
     /// When its last turn arrived, if it is level with its match and that was not paused.
     last_arrival: Option<Time>,
+    behind: Duration,
     /// When it set out to join, until it first got there.
     joined: Time,
     level: bool,
@@ -56,6 +58,7 @@ impl Witness {
             newest_seq: None,
             acknowledged: Time::ZERO,
             last_arrival: None,
+            behind: Duration::ZERO,
             joined,
             level: false,
             misled: false,
@@ -131,10 +134,13 @@ impl Witness {
         }
         let paused = saved.turn().events().any(|event| event == Event::Paused);
         let steady = self.conduct == Conduct::Honest && self.level && n >= book.fresh && !paused;
-        match std::mem::replace(&mut self.last_arrival, steady.then_some(at)) {
-            Some(before) => oracle.pace.check(before, at, book.spec.period(), &mut oracle.tally),
-            None => Ok(()),
-        }
+        let Some(before) = std::mem::replace(&mut self.last_arrival, steady.then_some(at)) else {
+            self.behind = Duration::ZERO;
+            return Ok(());
+        };
+        let (period, tally) = (book.spec.period(), &mut oracle.tally);
+        oracle.pace.check(before, at, period, tally)?;
+        oracle.pace.check_run((before, at), period, &mut self.behind, tally)
     }
 
     pub fn heard(&mut self, notice: Notice, oracle: &mut Oracle) {
