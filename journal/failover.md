@@ -75,7 +75,7 @@ Trunks now ask for 50 ms, and no doubling. Two cells of three VMs ran side by si
 
 Wrong guess: that BBR, the machines' default, paced live turns behind a page of old ones. Its rates were gigabits a second,
 and the longest stall, of 600 ms, came in a cell that we had switched to CUBIC with a 50 ms wait that still doubled.
-A path that is dead for 250 ms will still break P10.
+A path that is dead for 250 ms needs [a second path](second-path.md).
 
 ## On separate machines
 

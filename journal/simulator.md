@@ -6,6 +6,7 @@ seed of 50), their cheats, and a mix of faults. After 11 to 27 simulated seconds
 turns must flow and the cell must be whole within 30 s, and every match must end and reach the archive.
 
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000
+    cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --stalls
     cargo run --profile sim -p ironfield-sim -- --first 46898 --count 1 --verbose
 
 `cargo test` runs seeds 0 to 299, and fails if they stop reaching any of 18 named situations.
