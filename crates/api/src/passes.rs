@@ -193,7 +193,7 @@ mod tests {
     }
 
     fn of_match(serial: u64) -> EdgeOrder {
-        EdgeOrder::for_players_of(MatchId::new(CellId(0), GroupId(1), serial))
+        EdgeOrder::for_players_of(MatchId::new(CellId(0), GroupId([1; 6]), serial))
     }
 
     #[test]

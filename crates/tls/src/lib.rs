@@ -180,6 +180,11 @@ impl Tls {
         saying: Saying,
         outgoing: &mut Vec<u8>,
     ) -> io::Result<()> {
+        if self.rest == Rest::Failed {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the TLS connection has failed"));
+        }
+        // After an error rustls may still point into `incoming`, and would panic if it ran without it.
+        let before = std::mem::replace(&mut self.rest, Rest::Failed);
         let heard = |plain: &[u8]| {
             let fitted = into.write(plain).unwrap_or(0);
             self.unread.extend(&plain[fitted..]);
@@ -190,7 +195,7 @@ impl Tls {
         if unfinished.len() > UNFINISHED_BYTES_MAX {
             return Err(io::Error::new(ErrorKind::InvalidData, "a TLS message is too long"));
         }
-        (self.rest, self.unfinished) = (self.rest.max(rest), unfinished.to_vec());
+        (self.rest, self.unfinished) = (before.max(rest), unfinished.to_vec());
         Ok(())
     }
 

@@ -29,6 +29,7 @@ pub enum Rest {
     Handshaking,
     Open,
     PeerClosed,
+    Failed,
 }
 
 impl Side {

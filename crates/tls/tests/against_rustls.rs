@@ -221,3 +221,27 @@ fn a_stranger_cannot_make_it_hold_more_and_more() {
     }
     assert_eq!(pair.first_error().kind(), ErrorKind::InvalidData);
 }
+
+#[test]
+fn a_damaged_handshake_is_refused_and_whatever_is_called_after_that_is_harmless() {
+    let mut refusals = 0;
+    for seed in 0..2000 {
+        let mut pair = Pair::new(if seed % 4 < 3 { &TLS13 } else { &TLS12 }, seed % 8 < 4, seed);
+        pair.socket.piece_max = 1500;
+        let (mut intact, mut is_refused) = (pair.socket.rng.usize(..500), false);
+        for _ in 0..60 {
+            let before = pair.socket.incoming.len();
+            pair.they_speak();
+            for byte in pair.socket.incoming.range_mut(before..) {
+                *byte ^= if intact == 0 { pair.socket.rng.u8(1..) } else { 0 };
+                intact = intact.wrapping_sub(1);
+            }
+            is_refused |= pair.we_listen().is_err();
+            pair.ours.send(&mut pair.socket, b"a turn").ok();
+            pair.they_listen().ok();
+        }
+        refusals += u32::from(is_refused);
+        pair.ours.close(&mut pair.socket);
+    }
+    assert!(refusals > 1000, "{refusals}");
+}
