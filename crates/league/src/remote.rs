@@ -9,7 +9,7 @@ use crate::clock;
 use crate::history::Clock;
 use crate::local::ProgressLine;
 use crate::placement::Layout;
-use crate::shard::{self, Assignment, Crew, Edges, Ramp, Stage};
+use crate::shard::{self, Assignment, Edges, Ramp, Stage};
 use crate::tally::{self, Tally};
 use crate::watch::Watcher;
 use anyhow::{Context, Result, ensure};
@@ -125,11 +125,7 @@ pub fn run(run: Run, (index, shards): (u32, u32), options: &Options) -> Result<b
             length: clock::seconds(options.ramp_s * CREATING_SHARE),
             start_timeout_s: (options.ramp_s * START_TIMEOUT_SHARE) as u32,
         },
-        crew: Crew {
-            threads: options.bot_threads.max(1),
-            crowds: options.bot_threads.max(1),
-            gives_way: false,
-        },
+        threads: options.bot_threads.max(1),
         tick: run.tick,
         history: run.out.join(HISTORY_FILE),
         history_files: 0,

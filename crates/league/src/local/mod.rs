@@ -14,7 +14,7 @@ use crate::history::Clock;
 use crate::placement::Layout;
 use crate::plan::Plan;
 use crate::report::{self, Evening, Shard, Strike};
-use crate::shard::{Assignment, Crew, Edges, Ramp};
+use crate::shard::{Assignment, Edges, Ramp};
 use crate::tally::{ServerLog, Violations};
 use crate::watch::Watcher;
 use crate::workload::Target;
@@ -97,7 +97,7 @@ fn play(run: &Run, plan: &Plan, cluster: &Cluster) -> Result<Evening> {
 fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<Assignment> {
     let players: usize = (0..plan.slot_count()).map(|slot| usize::from(plan.seats(slot))).sum();
     let bots = players + plan.viewers().len();
-    let (shards, crew) = workers_for(bots);
+    let shards = workers_for(bots) as u32;
     let layout = Layout { shards, cells: 1, scattered: false, failing: vec![], sample: SAMPLE_MAX };
     let length = clock::seconds(f64::from(plan.slot_count()) / MATCHES_CREATED_PER_S);
     let assignment = |index| Assignment {
@@ -108,7 +108,7 @@ fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<
         edges: if run.workload.cluster.gateways > 0 { Edges::Gateways } else { Edges::Leader },
         run: RUN.into(),
         ramp: Ramp { from_ns: clock.origin_ns, length, start_timeout_s: START_TIMEOUT_S },
-        crew,
+        threads: 1,
         tick: run.tick,
         history: run.out.join(format!("history/bots-{index}.jsonl")),
         history_files: shards + 1,
@@ -117,14 +117,11 @@ fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<
     (0..shards).map(assignment).collect()
 }
 
-fn workers_for(bots: usize) -> (u32, Crew) {
-    let knob = |name: &str, or| std::env::var(name).map_or(or, |it| it.parse().unwrap());
-    let _ = BOTS_PER_WORKER;
-    let workers = knob("W", bots.div_ceil(BOTS_PER_WORKER_MAX));
-    (
-        workers as u32,
-        Crew { threads: knob("T", 4), crowds: knob("C", 8), gives_way: knob("G", 1) == 1 },
-    )
+/// Each worker has one thread of bots, and the servers are left half of the cores. More threads would
+/// do the same work, but wait for each other far longer.
+fn workers_for(bots: usize) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    bots.div_ceil(BOTS_PER_WORKER).min(cores / 2).max(bots.div_ceil(BOTS_PER_WORKER_MAX))
 }
 
 fn await_players(workers: &Workers, cluster: &Cluster) -> Result<()> {

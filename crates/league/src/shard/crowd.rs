@@ -1,7 +1,8 @@
-//! Some bots under one poll.
+//! One thread's bots, under one poll.
 //!
-//! Those who are reconnecting, and then those who are replaying a log, wait in a queue each, for a
-//! limited time in every pass.
+//! The thread sleeps for a tick and then takes all that has arrived: waking for each packet would
+//! cost more than the bots do. Those who are reconnecting, and then those who are replaying a log,
+//! wait in a queue each, for a limited time in every pass.
 
 use super::{Stage, Status};
 use crate::bot::{Bot, Entry, Next, Surroundings};
@@ -27,7 +28,7 @@ const ADMISSIONS_PER_PASS_MAX: usize = 32;
 const LIVE_DUTIES_MAX: usize = 64;
 /// About a fifth of a millisecond, so that the budget below is kept.
 const BACKLOG_DUTIES_MAX: usize = 256;
-/// No thread sleeps while any bot is reconnecting, so those get whatever time is spare.
+/// The thread does not sleep while any bot is reconnecting, so those get whatever time is spare.
 const QUEUE_TIME_PER_PASS: Duration = Duration::from_millis(1);
 /// On a full machine that is none. After this long, those who reconnect get as much as the rest took.
 const RECONNECTING_PATIENCE: Duration = Duration::from_millis(400);
@@ -38,25 +39,12 @@ pub struct Crowd<'a> {
     number: usize,
     entries: Receiver<Entry>,
     poll: Poll,
-    events: Events,
     dialer: sdk::Dialer,
     places: Slab<Place>,
     /// By place. Every turn moves a bot's alarm, and reading them all costs less than a heap does.
     alarms: Vec<Time>,
     queues: [VecDeque<usize>; 2],
     tally: Tally,
-    /// When the queue of those who reconnect was last empty.
-    unqueued_at: Time,
-    status_at: Time,
-}
-
-/// What a pass has left undone.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pass {
-    Level,
-    Replaying,
-    Behind,
-    Over,
 }
 
 #[derive(Clone, Copy)]
@@ -90,9 +78,6 @@ impl<'a> Crowd<'a> {
             entries: stage.door(number),
             dialer,
             poll,
-            events: Events::with_capacity(EVENTS_MAX),
-            unqueued_at: Time::ZERO,
-            status_at: Time::ZERO,
             places: Slab::with_capacity(PLACES_RESERVED),
             alarms: Vec::new(),
             queues: Default::default(),
@@ -100,39 +85,39 @@ impl<'a> Crowd<'a> {
         })
     }
 
-    /// Does what is due at `began`, which is now.
-    pub fn pass(&mut self, began: Time) -> Result<Pass> {
-        if self.stage.is_closed() && self.places.is_empty() {
-            return Ok(Pass::Over);
+    pub fn run(mut self) -> Result<Tally> {
+        let (mut events, mut status_at) = (Events::with_capacity(EVENTS_MAX), Time::ZERO);
+        let mut unqueued_at = Time::ZERO;
+        while !(self.stage.is_closed() && self.places.is_empty()) {
+            let began = clock::now();
+            for _ in 0..ADMISSIONS_PER_PASS_MAX {
+                let Ok(entry) = self.entries.try_recv() else { break };
+                self.admit(entry);
+            }
+            // Events come first, so that an alarm finds its bot knowing what has arrived.
+            let mut more = self.take_events(&mut events)?;
+            self.ring_alarms(clock::now());
+            let playing = clock::now() - began;
+            let is_overdue = began - unqueued_at >= RECONNECTING_PATIENCE;
+            let share = if is_overdue { playing } else { Duration::ZERO };
+            if self.work_off(Queue::Reconnecting, share) {
+                more = true;
+            } else {
+                unqueued_at = began;
+            }
+            let replaying = self.work_off(Queue::Replaying, playing / 16);
+            if began >= status_at {
+                status_at = began + STATUS_EVERY;
+                self.stage.progress.crowd_says(self.number, self.status(began));
+            }
+            if !more && replaying {
+                // Replays take half of the spare time. With all of it they would fill the machine.
+                std::thread::sleep(QUEUE_TIME_PER_PASS);
+            } else if !more {
+                clock::sleep_until(began + self.stage.assignment.tick);
+            }
         }
-        for _ in 0..ADMISSIONS_PER_PASS_MAX {
-            let Ok(entry) = self.entries.try_recv() else { break };
-            self.admit(entry);
-        }
-        // Events come first, so that an alarm finds its bot knowing what has arrived.
-        let unread = self.take_events()?;
-        self.ring_alarms(clock::now());
-        let playing = clock::now() - began;
-        let is_overdue = began - self.unqueued_at >= RECONNECTING_PATIENCE;
-        let share = if is_overdue { playing } else { Duration::ZERO };
-        let reconnecting = self.work_off(Queue::Reconnecting, share);
-        if !reconnecting {
-            self.unqueued_at = began;
-        }
-        let replaying = self.work_off(Queue::Replaying, playing / 16);
-        if began >= self.status_at {
-            self.status_at = began + STATUS_EVERY;
-            self.stage.progress.crowd_says(self.number, self.status(began));
-        }
-        Ok(match (unread || reconnecting, replaying) {
-            (true, _) => Pass::Behind,
-            (false, true) => Pass::Replaying,
-            (false, false) => Pass::Level,
-        })
-    }
-
-    pub fn into_tally(self) -> Tally {
-        self.tally
+        Ok(self.tally)
     }
 
     fn admit(&mut self, entry: Entry) {
@@ -154,12 +139,12 @@ impl<'a> Crowd<'a> {
     }
 
     /// Returns whether there may be more.
-    fn take_events(&mut self) -> Result<bool> {
-        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
+    fn take_events(&mut self, events: &mut Events) -> Result<bool> {
+        match self.poll.poll(events, Some(Duration::ZERO)) {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(true),
             outcome => outcome?,
         }
-        let events: Vec<_> = self.events.iter().cloned().collect();
+        let events: Vec<_> = events.iter().collect();
         for events in events.chunks(prefetch::BATCH) {
             let keys = events.iter().map(|event| event.token().0);
             self.fetch(keys.clone());

@@ -260,7 +260,8 @@ fn obtain(
 /// players' cores. A thread cannot raise its priority again, so each gets its own.
 fn make_up_log(stage: &Stage, game: &MatchPlan, label: &str) -> Vec<u8> {
     let make = || {
-        super::give_way();
+        // SAFETY: no pointer is passed. On Linux it concerns only this thread.
+        unsafe { libc::nice(19) };
         inputs::recorded_log(game, &stage.plan.sources[game.population], label)
     };
     std::thread::scope(|scope| scope.spawn(make).join().expect("a panic has been reported already"))

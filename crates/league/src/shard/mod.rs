@@ -3,7 +3,6 @@
 mod agenda;
 mod crowd;
 mod matchmaker;
-mod pool;
 mod progress;
 mod replays;
 mod stage;
@@ -42,21 +41,12 @@ pub struct Assignment {
     /// Begins every label, and so keeps this run's matches apart from any others.
     pub run: String,
     pub ramp: Ramp,
-    pub crew: Crew,
+    pub threads: usize,
     /// How long a crowd sleeps between looks at its sockets. It adds to the times measured.
     pub tick: Duration,
     pub history: PathBuf,
     pub history_files: u32,
     pub clock: Clock,
-}
-
-/// Who runs a shard's bots.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Crew {
-    pub threads: usize,
-    pub crowds: usize,
-    /// Whether the threads leave a core at once to any other that wants it, as a server's does.
-    pub gives_way: bool,
 }
 
 /// When the first matches are created.
@@ -71,43 +61,28 @@ pub struct Ramp {
 pub fn run(stage: &Stage, history: Writing) -> Result<Tally> {
     // Every bot has a socket, and the usual soft limit is 1,024.
     ironfield_net::Descriptors::shares();
-    let crew = stage.assignment.crew;
-    let crowds = (0..crew.crowds).map(|_| crowd::Crowd::new(stage));
-    let pool = pool::Pool::new(crowds.collect::<Result<_>>()?, stage.assignment.tick);
-    let serve = || {
-        if crew.gives_way {
-            give_way();
-        }
-        pool.serve()
-    };
+    let crowds = (0..stage.assignment.threads).map(|_| crowd::Crowd::new(stage));
+    let crowds = crowds.collect::<Result<Vec<_>>>()?;
     let mut tally = Tally::new(stage.plan.slots.len());
     std::thread::scope(|scope| {
         let thread = || std::thread::Builder::new().name("crowd".into());
-        let threads = (0..crew.threads).map(|_| thread().spawn_scoped(scope, serve));
-        let threads = threads.collect::<Result<Vec<_>, _>>()?;
+        let crowds = crowds.into_iter().map(|crowd| thread().spawn_scoped(scope, || crowd.run()));
+        let crowds = crowds.collect::<Result<Vec<_>, _>>()?;
         for _ in 0..MATCHMAKER_THREADS {
             scope.spawn(|| matchmaker::serve(stage));
         }
         tally.bot_cpu_s = conduct(stage);
         stage.close();
-        threads.into_iter().try_for_each(|it| it.join().expect("a panic has been reported already"))
+        for crowd in crowds {
+            tally.absorb(crowd.join().expect("a panic has been reported already")?);
+        }
+        anyhow::Ok(())
     })?;
-    pool.into_tallies().for_each(|crowd| tally.absorb(crowd));
     tally.absorb(std::mem::take(&mut lock(&stage.tally)));
     tally.clients.sort_by_key(|client| (client.key, client.seat));
     history.finish()?;
     Ok(tally)
 }
-
-/// Gives the calling thread only the time that no other wants.
-#[cfg(target_os = "linux")]
-fn give_way() {
-    // SAFETY: the kernel only reads the parameters. If it refuses, the thread goes on as it was.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
-}
-
-#[cfg(not(target_os = "linux"))]
-fn give_way() {}
 
 /// Returns the CPU seconds that this process used in the measured time.
 fn conduct(stage: &Stage) -> f64 {

@@ -75,7 +75,7 @@ impl Stage {
             timetable: Timetable::new(workload.duration_s),
             steering: Steering::new(assignment.edges, &nearest, HOST_PATIENCE)?,
             tally: Mutex::new(Tally::new(plan.slots.len())),
-            doors: (0..assignment.crew.crowds).map(|_| crossbeam_channel::unbounded()).collect(),
+            doors: (0..assignment.threads).map(|_| crossbeam_channel::unbounded()).collect(),
             progress: Progress::default(),
             agenda: Agenda::new(),
             ledger: Mutex::default(),
