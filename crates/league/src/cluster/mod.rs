@@ -2,11 +2,13 @@
 //! Nothing that it starts outlives it.
 
 mod child;
+mod cores;
 pub mod disk;
 mod node;
 mod ports;
 
 pub use child::Tethered;
+pub use cores::Cores;
 pub use node::{Node, Role};
 pub use ports::Ports;
 
@@ -36,6 +38,8 @@ pub struct Launch {
     pub browsers: bool,
     pub host_flags: Vec<String>,
     pub gateway_flags: Vec<String>,
+    /// Where the servers must run, if not anywhere.
+    pub cores: Option<Cores>,
 }
 
 pub struct Cluster {
@@ -60,6 +64,7 @@ impl Launch {
             shape,
             etcd: false,
             browsers: false,
+            cores: None,
             host_flags: vec![],
             gateway_flags: vec![],
         }

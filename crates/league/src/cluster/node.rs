@@ -86,6 +86,7 @@ impl Node {
         command.arg("--fault-socket").arg(&self.fault_socket);
         command.arg(format!("--id={}", self.id)).arg(format!("--api={}", self.api_address));
         command.arg(format!("--machine=machine-{}", self.machine));
+        launch.cores.iter().for_each(|cores| cores.confine(&mut command));
         command.arg(format!("--threads={}", launch.shape.threads));
         command.arg(format!("--{}={}", word(launch.shape.transport), self.edge));
         if launch.shape.transport == Transport::Udp {

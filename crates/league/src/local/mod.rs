@@ -1,5 +1,6 @@
 //! A whole evening on this machine: a cluster, some shards, and the faults.
 
+mod division;
 mod faults;
 mod harm;
 mod workers;
@@ -9,7 +10,7 @@ pub use workers::work;
 use crate::api::Api;
 use crate::cli::Run;
 use crate::clock::{self, Timetable};
-use crate::cluster::{Cluster, Launch, Role, disk};
+use crate::cluster::{Cluster, Cores, Launch, Role, disk};
 use crate::history::Clock;
 use crate::placement::Layout;
 use crate::plan::Plan;
@@ -19,15 +20,12 @@ use crate::tally::{ServerLog, Violations};
 use crate::watch::Watcher;
 use crate::workload::Target;
 use anyhow::{Context, Result, bail};
+use division::Division;
 use ironfield_protocol::Time;
 use std::io::IsTerminal;
 use std::time::Duration;
 use workers::Workers;
 
-/// A process may hold 20,000 descriptors, and in a failover a bot dials more than one edge.
-const BOTS_PER_WORKER_MAX: usize = 8000;
-/// Under half a core's worth, where there are cores to spare.
-const BOTS_PER_WORKER: usize = 3000;
 const MATCHES_CREATED_PER_S: f64 = 1000.0;
 /// Long enough for any log to be replayed. Starting gives up sooner if it gets nowhere.
 const START_TIMEOUT_S: u32 = 3600;
@@ -49,12 +47,19 @@ pub struct Options {
     /// Keep the servers' data and the archive afterwards
     #[arg(long)]
     keep_data: bool,
+    /// Let bots and servers share all the cores, where a large run would give each side half
+    #[arg(long)]
+    share_cores: bool,
 }
 
 pub fn run(run: &Run, options: &Options) -> Result<bool> {
     let plan = Plan::new(run.workload.clone(), START_TIMEOUT_S)?;
     report::clear(&run.out)?;
+    let players: usize = (0..plan.slot_count()).map(|slot| usize::from(plan.seats(slot))).sum();
+    let bots = players + plan.viewers().len();
+    let division = Division::new(bots, Cores::allowed()?, !options.share_cores);
     let launch = Launch {
+        cores: division.for_servers(),
         shape: run.workload.cluster,
         etcd: run.workload.fault.iter().any(|fault| fault.target == Target::Registry),
         host_flags: options.host_flag.clone(),
@@ -63,7 +68,7 @@ pub fn run(run: &Run, options: &Options) -> Result<bool> {
     };
     let evening = Cluster::start(launch.clone())
         .context("cannot start the cluster")
-        .and_then(|cluster| play(run, &plan, &cluster));
+        .and_then(|cluster| play(run, &plan, &cluster, &division));
     if !options.keep_data {
         launch.clean()?;
     }
@@ -71,9 +76,10 @@ pub fn run(run: &Run, options: &Options) -> Result<bool> {
     report::publish(&evening?, &run.out)
 }
 
-fn play(run: &Run, plan: &Plan, cluster: &Cluster) -> Result<Evening> {
+fn play(run: &Run, plan: &Plan, cluster: &Cluster, division: &Division) -> Result<Evening> {
     let clock = Clock { name: "machine".into(), err_ms: 0.0, origin_ns: clock::now().as_nanos() };
-    let mut workers = Workers::start(&assignments(run, plan, cluster, &clock), &run.out)?;
+    let assignments = assignments(run, plan, cluster, &clock, division.workers as u32);
+    let mut workers = Workers::start(&assignments, division, &run.out)?;
     await_players(&workers, cluster)?;
     let timetable = Timetable::new(run.workload.duration_s);
     timetable.begin_at(clock::now() + SETTLE);
@@ -94,10 +100,13 @@ fn play(run: &Run, plan: &Plan, cluster: &Cluster) -> Result<Evening> {
     })
 }
 
-fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<Assignment> {
-    let players: usize = (0..plan.slot_count()).map(|slot| usize::from(plan.seats(slot))).sum();
-    let bots = players + plan.viewers().len();
-    let shards = workers_for(bots) as u32;
+fn assignments(
+    run: &Run,
+    plan: &Plan,
+    cluster: &Cluster,
+    clock: &Clock,
+    shards: u32,
+) -> Vec<Assignment> {
     let layout = Layout { shards, cells: 1, scattered: false, failing: vec![], sample: SAMPLE_MAX };
     let length = clock::seconds(f64::from(plan.slot_count()) / MATCHES_CREATED_PER_S);
     let assignment = |index| Assignment {
@@ -115,13 +124,6 @@ fn assignments(run: &Run, plan: &Plan, cluster: &Cluster, clock: &Clock) -> Vec<
         clock: clock.clone(),
     };
     (0..shards).map(assignment).collect()
-}
-
-/// Each worker has one thread of bots, and the servers are left half of the cores. More threads would
-/// do the same work, but wait for each other far longer.
-fn workers_for(bots: usize) -> usize {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    bots.div_ceil(BOTS_PER_WORKER).min(cores / 2).max(bots.div_ceil(BOTS_PER_WORKER_MAX))
 }
 
 fn await_players(workers: &Workers, cluster: &Cluster) -> Result<()> {

@@ -3,7 +3,8 @@
 //! A worker reads two lines: its assignment, and later the start of the measured time. It prints
 //! its status as it goes, and leaves its tally in a file.
 
-use crate::cluster::Tethered;
+use super::division::Division;
+use crate::cluster::{Cores, Tethered};
 use crate::lock;
 use crate::shard::{self, Assignment, Stage, Status};
 use crate::tally::{self, Tally};
@@ -28,10 +29,12 @@ struct Worker {
 }
 
 impl Workers {
-    pub fn start(assignments: &[Assignment], out: &Path) -> Result<Workers> {
+    pub fn start(assignments: &[Assignment], division: &Division, out: &Path) -> Result<Workers> {
         std::fs::create_dir_all(out.join(FOLDER))?;
-        let start =
-            |it: &Assignment| Worker::start(it, out.join(FOLDER).join(it.index.to_string()));
+        let start = |it: &Assignment| {
+            let tally = out.join(FOLDER).join(it.index.to_string());
+            Worker::start(it, division.for_worker(it.index as usize), tally)
+        };
         assignments.iter().map(start).collect::<Result<_>>().map(Workers)
     }
 
@@ -63,9 +66,10 @@ impl Workers {
 }
 
 impl Worker {
-    fn start(assignment: &Assignment, tally: PathBuf) -> Result<Worker> {
+    fn start(assignment: &Assignment, cores: Option<Cores>, tally: PathBuf) -> Result<Worker> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["league", "worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        cores.iter().for_each(|cores| cores.confine(&mut command));
         let mut process = Tethered::spawn(command).context("cannot start a process of bots")?;
         let pipes = process.0.stdin.take().zip(process.0.stdout.take());
         let (mut orders, reports) = pipes.expect("both were piped");

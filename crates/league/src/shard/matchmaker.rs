@@ -256,12 +256,13 @@ fn obtain(
     Ok((created.status, created.passes))
 }
 
-/// At the lowest priority: hundreds are made at once, which no real matchmaker does on the servers' and
+/// In idle time alone: hundreds are made at once, which no real matchmaker does on the servers' and
 /// players' cores. A thread cannot raise its priority again, so each gets its own.
 fn make_up_log(stage: &Stage, game: &MatchPlan, label: &str) -> Vec<u8> {
     let make = || {
-        // SAFETY: no pointer is passed. On Linux it concerns only this thread.
-        unsafe { libc::nice(19) };
+        let unranked = libc::sched_param { sched_priority: 0 };
+        // SAFETY: the kernel only reads `unranked`. On Linux it concerns only this thread.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &unranked) };
         inputs::recorded_log(game, &stage.plan.sources[game.population], label)
     };
     std::thread::scope(|scope| scope.spawn(make).join().expect("a panic has been reported already"))

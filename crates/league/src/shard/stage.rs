@@ -118,7 +118,7 @@ impl Stage {
     }
 
     pub(super) fn admit(&self, entry: Entry) {
-        let entry = Entry { pass: self.steering.steer(entry.pass), ..entry };
+        let entry = Entry { pass: self.steering.steer(entry.pass, entry.recorded), ..entry };
         self.progress.bot_came();
         let door = &self.doors[self.admitted.fetch_add(1, Relaxed) % self.doors.len()];
         door.0.send(entry).expect("the stage holds the receiver too");

@@ -44,10 +44,11 @@ impl Steering {
 
     /// Fallbacks are shuffled as the API shuffles them, so that the clients of a dead edge spread
     /// evenly over the threads of the rest.
-    pub fn steer(&self, mut pass: Pass) -> Pass {
+    /// Players whose history `is_recorded` go their own ways, so that it compares different edges.
+    pub fn steer(&self, mut pass: Pass, is_recorded: bool) -> Pass {
         let order = match pass.seat {
-            Some(_) => EdgeOrder::for_players_of(pass.match_id),
-            None => EdgeOrder::drawn(fastrand::u128(..)),
+            Some(_) if !is_recorded => EdgeOrder::for_players_of(pass.match_id),
+            _ => EdgeOrder::drawn(fastrand::u128(..)),
         };
         let leader = pass.edges.first().map(|edge| edge.node);
         let mut edges = std::mem::take(&mut pass.edges);
