@@ -163,7 +163,7 @@ impl Node {
 
 /// The HTTP libraries make TLS settings of their own, for S3 and etcd, from the process's default.
 fn install_crypto() {
-    // See `ironfield_net::keys` for why it is ring.
+    // See `ironfield_tls` for why it is ring.
     #[allow(deprecated)]
     let _already_installed = rustls::crypto::ring::default_provider().install_default();
 }

@@ -148,7 +148,9 @@ impl Feed {
         let together = 1 + (PAIRING_WAIT_MAX.as_micros() / self.period().as_micros()) as usize;
         let is_fresh = self.last_turn_at.is_some_and(|at| now - at <= self.period() * 11 / 10);
         let expects_more = is_fresh && !self.ended && !self.off_beat;
-        expects_more && !(self.head as usize + key.0).is_multiple_of(together)
+        // A relayed turn has used up its allowance of lateness.
+        let may_wait = expects_more && !self.is_relayed(now);
+        may_wait && !(self.head as usize + key.0).is_multiple_of(together)
     }
 
     /// When the next turn should come, if the match is running.

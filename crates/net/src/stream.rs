@@ -2,7 +2,7 @@
 //! plain one costs one `read` per readiness and one `write` per flush, and none to learn "not now".
 
 use crate::{Faults, Traffic};
-use ironfield_prefetch::Hint;
+use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_tls::Tls;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -105,10 +105,6 @@ impl Stream {
         self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
     }
 
-    pub fn prefetch(&self, hint: Hint) {
-        self.tls.iter().for_each(|tls| hint.follow(&**tls));
-    }
-
     /// Unlike dropping, this keeps the other end from hearing of it through a cut link.
     pub fn close(mut self, registry: &Registry) {
         if let Some(tls) = self.tls.take() {
@@ -125,6 +121,12 @@ impl Stream {
 
 fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
     result.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}
+
+impl Prefetch for Stream {
+    fn prefetch(&self, hint: Hint) {
+        self.tls.iter().for_each(|tls| hint.follow(&**tls));
+    }
 }
 
 impl Read for Stream {

@@ -14,7 +14,7 @@ use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
 use rustls::{ClientConfig, ServerConfig};
-use side::{Rest, Saying, Side};
+use side::{Phase, Saying, Side};
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
@@ -24,7 +24,9 @@ use std::sync::Arc;
 const SEND_BYTES_MAX: usize = 64 << 10;
 /// The longest handshake message that rustls takes, with its records' headers.
 const UNFINISHED_BYTES_MAX: usize = 72 << 10;
-const RECEIVE_BYTES: usize = 128 << 10;
+/// Between these, it takes as much from the socket as its reader has room for.
+const READ_BYTES_MIN: usize = 4 << 10;
+const READ_BYTES_MAX: usize = 64 << 10;
 
 struct Buffers {
     incoming: Vec<u8>,
@@ -33,7 +35,7 @@ struct Buffers {
 
 thread_local! {
     static BUFFERS: RefCell<Buffers> =
-        RefCell::new(Buffers { incoming: vec![0; RECEIVE_BYTES], outgoing: Vec::new() });
+        RefCell::new(Buffers { incoming: vec![0; UNFINISHED_BYTES_MAX + READ_BYTES_MAX], outgoing: Vec::new() });
 }
 
 /// After any error but `WouldBlock`, it is of no more use.
@@ -48,7 +50,7 @@ pub struct Tls {
     early: Vec<u8>,
     /// Records for which the socket had no room.
     unsent: Vec<u8>,
-    rest: Rest,
+    phase: Phase,
     is_answered: bool,
 }
 
@@ -68,12 +70,12 @@ impl Tls {
 
     fn new(side: Side) -> Tls {
         let (keys, unfinished, unread, early, unsent) = Default::default();
-        let rest = Rest::Handshaking;
-        Tls { side, keys, unfinished, unread, early, unsent, rest, is_answered: false }
+        let phase = Phase::Handshaking;
+        Tls { side, keys, unfinished, unread, early, unsent, phase, is_answered: false }
     }
 
     pub fn is_handshaking(&self) -> bool {
-        self.rest == Rest::Handshaking
+        self.phase == Phase::Handshaking
     }
 
     /// Whether the other end has said anything at all.
@@ -89,7 +91,7 @@ impl Tls {
     /// Like `Read::read`, to be called until `WouldBlock`. It also moves the handshake along.
     /// An end with no `close_notify` is an end like any other: our frames carry their own lengths.
     pub fn read(&mut self, socket: &mut (impl Read + Write), into: &mut [u8]) -> io::Result<usize> {
-        while self.unread.is_empty() && self.rest != Rest::PeerClosed {
+        while self.unread.is_empty() && self.phase != Phase::PeerClosed {
             match self.receive(socket, into)? {
                 Some(0) => {}
                 Some(len) => return Ok(len),
@@ -112,7 +114,7 @@ impl Tls {
     }
 
     /// Takes as much of `bytes` as there is room for, which may be none. Call it again when the
-    /// socket has room, with the rest or with nothing, if any is left or it [`has_unsent`](Self::has_unsent).
+    /// socket has room, with the phase or with nothing, if any is left or it [`has_unsent`](Self::has_unsent).
     pub fn send(&mut self, socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
         self.transmit(socket, &[])?;
         if self.is_handshaking() {
@@ -140,10 +142,12 @@ impl Tls {
         socket: &mut (impl Read + Write),
         mut into: &mut [u8],
     ) -> io::Result<Option<usize>> {
-        self.transmit(socket, &[])?;
+        // A socket that cannot be written to may still hold the last turns. `send` will report it.
+        self.transmit(socket, &[]).ok();
         BUFFERS.with_borrow_mut(|Buffers { incoming, outgoing }| {
             let (held, room) = (self.unfinished.len(), into.len());
-            let len = socket.read(&mut incoming[held..])?;
+            let len =
+                socket.read(&mut incoming[held..][..room.clamp(READ_BYTES_MIN, READ_BYTES_MAX)])?;
             if len == 0 {
                 return Ok(None);
             }
@@ -153,8 +157,8 @@ impl Tls {
             let saying = if early.is_empty() { Saying::Nothing } else { Saying::Data(&early) };
             let outcome = self.advance(&mut incoming[..held + len], &mut into, saying, outgoing);
             // After an error this is the alert, which tells the other end why.
-            let sent = self.transmit(socket, outgoing);
-            outcome.and(sent)?;
+            self.transmit(socket, outgoing).ok();
+            outcome?;
             if self.is_handshaking() {
                 self.early = early;
             }
@@ -180,51 +184,49 @@ impl Tls {
         saying: Saying,
         outgoing: &mut Vec<u8>,
     ) -> io::Result<()> {
-        if self.rest == Rest::Failed {
+        if self.phase == Phase::Failed {
             return Err(io::Error::new(ErrorKind::InvalidData, "the TLS connection has failed"));
         }
         // After an error rustls may still point into `incoming`, and would panic if it ran without it.
-        let before = std::mem::replace(&mut self.rest, Rest::Failed);
+        let before = std::mem::replace(&mut self.phase, Phase::Failed);
         let heard = |plain: &[u8]| {
             let fitted = into.write(plain).unwrap_or(0);
             self.unread.extend(&plain[fitted..]);
         };
         let outcome = self.keys.watch(|| self.side.run(incoming, heard, saying, outgoing));
-        let (rest, unfinished) =
+        let (phase, unfinished) =
             outcome.map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
         if unfinished.len() > UNFINISHED_BYTES_MAX {
             return Err(io::Error::new(ErrorKind::InvalidData, "a TLS message is too long"));
         }
-        (self.rest, self.unfinished) = (before.max(rest), unfinished.to_vec());
+        (self.phase, self.unfinished) = (before.max(phase), unfinished.to_vec());
         Ok(())
     }
 
     /// Writes what was unsent and then `records`, and keeps whatever finds no room.
     fn transmit(&mut self, socket: &mut impl Write, records: &[u8]) -> io::Result<()> {
-        if self.has_unsent() {
-            self.unsent.extend_from_slice(records);
-            let taken = write_what_fits(socket, &self.unsent)?;
-            if taken > 0 {
-                self.unsent = self.unsent.split_off(taken);
-            }
-        } else {
-            self.unsent.extend_from_slice(&records[write_what_fits(socket, records)?..]);
+        let mut joined = std::mem::take(&mut self.unsent);
+        let mut left = records;
+        if !joined.is_empty() {
+            joined.extend_from_slice(records);
+            left = &joined;
         }
-        Ok(())
+        let outcome = write_what_fits(socket, &mut left);
+        self.unsent = if left.len() == joined.len() { joined } else { left.to_vec() };
+        outcome
     }
 }
 
-fn write_what_fits(socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
-    let mut taken = 0;
-    while taken < bytes.len() {
-        match socket.write(&bytes[taken..]) {
+fn write_what_fits(socket: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match socket.write(bytes) {
             Ok(0) => break,
-            Ok(more) => taken += more,
+            Ok(taken) => *bytes = &bytes[taken..],
             Err(error) if error.kind() == ErrorKind::WouldBlock => break,
             Err(error) => return Err(error),
         }
     }
-    Ok(taken)
+    Ok(())
 }
 
 impl Prefetch for Tls {

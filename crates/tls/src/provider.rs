@@ -1,4 +1,5 @@
 //! The cryptography: ring's, in our order of preference, and with a note of where it keeps keys.
+//! With the `aws-lc` feature, X25519 alone is that library's.
 
 // rustls frowns on ring for having no post-quantum key exchange. Nothing that we carry is still
 // secret years later, and ring builds anywhere with a C compiler alone.

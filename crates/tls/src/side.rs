@@ -23,9 +23,9 @@ pub enum Saying<'a> {
     Goodbye,
 }
 
-/// Where a run stops, in the order of a connection's life.
+/// In the order of a connection's life.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rest {
+pub enum Phase {
     Handshaking,
     Open,
     PeerClosed,
@@ -41,7 +41,7 @@ impl Side {
         heard: impl FnMut(&[u8]),
         saying: Saying,
         outgoing: &mut Vec<u8>,
-    ) -> Result<(Rest, &'i [u8]), Error> {
+    ) -> Result<(Phase, &'i [u8]), Error> {
         match self {
             Side::Client(client) => run(client, incoming, heard, saying, outgoing),
             Side::Server(server) => run(server, incoming, heard, saying, outgoing),
@@ -83,11 +83,11 @@ fn run<'i>(
     mut heard: impl FnMut(&[u8]),
     saying: Saying,
     outgoing: &mut Vec<u8>,
-) -> Result<(Rest, &'i [u8]), Error> {
-    let mut open = Rest::Open;
+) -> Result<(Phase, &'i [u8]), Error> {
+    let mut open = Phase::Open;
     loop {
         let UnbufferedStatus { mut discard, state } = machine.step(incoming);
-        let mut rest = None;
+        let mut stop = None;
         match state {
             Ok(ConnectionState::ReadTraffic(mut traffic)) => {
                 while let Some(record) = traffic.next_record().transpose()? {
@@ -99,12 +99,12 @@ fn run<'i>(
             Ok(ConnectionState::TransmitTlsData(records)) => records.done(),
             Ok(ConnectionState::WriteTraffic(traffic)) => {
                 encrypt(traffic, saying, outgoing)?;
-                rest = Some(open);
+                stop = Some(open);
             }
-            Ok(ConnectionState::BlockedHandshake) if open == Rest::Open => {
-                rest = Some(Rest::Handshaking);
+            Ok(ConnectionState::BlockedHandshake) if open == Phase::Open => {
+                stop = Some(Phase::Handshaking);
             }
-            Ok(ConnectionState::PeerClosed) => open = Rest::PeerClosed,
+            Ok(ConnectionState::PeerClosed) => open = Phase::PeerClosed,
             Ok(_) => return Err("the TLS connection is closed".into()),
             Err(error) => {
                 while machine.has_record()
@@ -116,8 +116,8 @@ fn run<'i>(
             }
         }
         incoming = &mut incoming[discard..];
-        if let Some(rest) = rest {
-            return Ok((rest, incoming));
+        if let Some(phase) = stop {
+            return Ok((phase, incoming));
         }
     }
 }

@@ -223,6 +223,14 @@ fn a_stranger_cannot_make_it_hold_more_and_more() {
 }
 
 #[test]
+fn a_stranger_who_announces_too_long_a_message_is_only_refused() {
+    let mut pair = Pair::new(&TLS13, true, 0);
+    pair.socket.incoming.extend([22, 3, 3, 0, 4, 1, 0xff, 0xff, 0xff]);
+    assert_eq!(pair.first_error().kind(), ErrorKind::InvalidData);
+    pair.ours.close(&mut pair.socket);
+}
+
+#[test]
 fn a_damaged_handshake_is_refused_and_whatever_is_called_after_that_is_harmless() {
     let mut refusals = 0;
     for seed in 0..2000 {

@@ -142,6 +142,7 @@ fn asking_stops_if_a_match_stands_still_without_saying_why() {
     let (mut rig, _) = playing();
     rig.wait_ms(1600);
     let sought = rig.edge.stats().relays_sought;
+    assert!(sought > 0);
     rig.wait_ms(5000);
     assert_eq!(rig.edge.stats().relays_sought, sought);
 }

@@ -54,6 +54,12 @@ fn a_recovering_replica_relays_nothing() {
         cell.run_ms(100);
     }
     assert_eq!(cell.relayed, []);
+
+    cell.cut_off.clear();
+    cell.run_ms(3000);
+    cell.ask_for_relay(follower, room, cell.turns.len() - 3);
+    cell.run_ms(100);
+    assert_ne!(cell.relayed, [], "once it has recovered");
 }
 
 #[test]
