@@ -90,4 +90,5 @@ loopback it moves that work into the edge's `send`, from 103 µs a match-turn to
 ## Not tried
 
 - Letting the leader's own sync ride on a later one. It would make every turn wait for the slower follower.
-- Sending all of a match's players to one gateway. It would save trunk traffic as passing them to one thread did.
+
+Sending all of a match's players to one edge, and full LTO, were tried later and kept: see [tls.md](tls.md).

@@ -57,7 +57,7 @@ side by side) and raised resident memory from 184 to 329 MB. Without huge pages 
 | their leader's host | 3,000 | 70.2 | 67, 120 | 281 |
 
 The edge threads took about two thirds of the 76 µs, which is what the whole relay takes. Gateways cost 15% more,
-since a room's players are spread over more edges and each needs its own copy of the turn. They add no delay,
+since a room's players were then spread over more edges, and each needed its own copy of the turn. They add no delay,
 because a host's own edge reaches it over a trunk too. What they buy is that a host's death reconnects nobody,
 and that crowds can be carried away from the replicas. So they are optional: direct for a small cluster, and
 gateways for a large audience.
