@@ -25,7 +25,7 @@ from client import Client
 from cluster import HOSTS, Cluster
 from faults import SINGLES, Faults, figures, live
 from record import expect, now, say
-from room import Room, rooms
+from room import Room, rooms, spreads
 
 HERE = Path(__file__).resolve().parent
 CHECKER = HERE.parent / "check-history"
@@ -117,6 +117,9 @@ async def play(cluster, options):
     await fail_nodes(faults)
     expect("the background load was there", min(f["clients"] or 0 for f in figures[:len(SINGLES)])
            >= 4 * options.matches, [f["clients"] for f in figures])
+    apart = sum(edges > 1 for edges in spreads)
+    say(f"a match's players were on several edges in {apart} of {len(spreads)} looks")
+    expect("players were compared across edges", apart >= len(spreads) / 4, f"{apart} of {len(spreads)}")
     say("playing on, until no fault excuses anything")
     await sleep(31)
     crowd.result() if crowd.done() else crowd.cancel()

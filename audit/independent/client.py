@@ -8,6 +8,7 @@ import lz4.block
 from blake3 import blake3
 
 import wire
+from cluster import GATEWAY
 from record import expect, now, write
 from wire import action, sized, varint
 
@@ -68,7 +69,7 @@ class Client:
         self.room, self.seat, self.ticket = room, ticket["seat"], ticket["ticket"]
         role = "spectator" if self.seat is None else "player"
         self.name = f"{type(self).__name__}{'' if self.seat is None else self.seat}.{len(room.clients)}"
-        self.edges, self.tried = deque(ticket["edges"]), {}
+        self.edges, self.tried = deque(self.own_order(ticket["edges"])), {}
         self.link, self.tries, self.unwelcomed = None, [], 0
         self.moving = self.deaf = self.ready = self.ending = self.gone = False
         self.playing, self.next, self.state, self.chain = not snapshot, first, None, None
@@ -82,6 +83,13 @@ class Client:
         seat = {} if self.seat is None else {"seat": self.seat}
         self.write("join", role=role, **{"from": first}, **seat, **self.traits)
         self.dial()
+
+    def own_order(self, edges):
+        """A match's players are all given one order. These part after its best, so that edges are compared."""
+        best = len(edges) if self.seat is None else 2 if edges[0]["node"] == GATEWAY else 1
+        rest = edges[best:]
+        random.Random(f"edges of {self.room.name} {self.name}").shuffle(rest)
+        return edges[:best] + rest
 
     def write(self, kind, **fields):
         write(kind, room=self.room.name, c=self.name, **fields)

@@ -13,6 +13,7 @@ DEFAULTS = dict(turn_hz=10, setup="100", spectator_delay_turns=0, hash_every_tur
                 snapshot_every_turns=50, snapshot_bytes_max=1 << 20, seat_bytes_per_s=16384,
                 start_timeout_s=60, drop_after_s=30, abandon_after_s=120, pause_limit_s=300)
 rooms = {}
+spreads = []  # at each look at a match, how many edges its players were on
 
 
 class Room:
@@ -60,6 +61,7 @@ class Room:
         self.followers = sorted(self.replicas - {self.leader})
         links = [link for c in self.clients for link in (c.link, *c.tries) if link and link.open]
         self.touched = self.replicas | {link.node for link in links}
+        spreads.append(len({c.link.node for c in self.clients if c.seat is not None and c.connected()}))
 
     def watch(self, kind=Client, at=None, **how):
         if self.ended_at < inf:
