@@ -105,3 +105,21 @@ strangers keep players out, in two new ways. A fourth, at f8567ee, found those c
 `evening.toml` broke P10 during its start-up when given only 12 cores, at 4ff50ab as well as later. The league's own threads
 were making up hundreds of old logs at once. They now do that at the lowest priority, and it passed on the same cores. That
 is a change to the load generator, not to the servers. The fourth reviewer found it as strict, and asked that it cover nothing else.
+
+## After the TLS driver and the second path
+
+An independent review of a69a8c2. The audit's players now shuffle their own fallback edges, since the API gives a match one order.
+
+| Run | Result |
+|---|---|
+| The audit, once | P1 to P18 and both P19 experiments held. A match's players were on several edges in 231 of 369 looks. |
+| `scripts/stall-paths`, and again with stalls of 1,075 to 1,290 ms | No violation, and every minute smooth. Both end in `FAILED`, for a command p99 of 205 and 792 ms: inputs have no second path. |
+| 30,000 hostile connections to the TLS, WebSocket and trunk ports | No panic. Memory was level at 20 MB, and no descriptor leaked. |
+| The new fuzz target `tls`, for a minute | Nothing in 49,000 runs. Three earlier stops were the target's own: it used the peer, or believed a read, after the connection's end. |
+| Strangers who send empty records and key updates in turn, beside 60 matches over TLS | **P10 was broken** by two of them, with a gap of 488 ms, and by eight. It held with one, and with two that sent nothing. |
+
+Each of those two records resets rustls's limit on the other, and `Tls::read` went on until it had a plain byte or an empty
+socket. The loop before the new driver had the same shape.
+
+The changes to the load generator and the tests hide no lateness, and loosen no limit. But separate cores are a new condition
+for `burst.toml`, so its runs before and after e46061a do not compare like with like.
