@@ -3,13 +3,14 @@
 //! rustls's usual interface gives each connection buffers of its own, and reaching them costs more
 //! than the cryptography. Here a thread's connections share two, and one that is idle holds none.
 
+mod keys;
 mod provider;
 mod side;
 
 pub use provider::PROVIDER;
 
 use ironfield_prefetch::{Hint, Prefetch};
-use provider::KeyPlaces;
+use keys::Keys;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
@@ -28,6 +29,12 @@ const UNFINISHED_BYTES_MAX: usize = 72 << 10;
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 64 << 10;
 
+/// Records that carry nothing cost time that no reader's budget sees. Session tickets fit in this.
+const FRUITLESS_BYTES_MAX: usize = 32 << 10;
+/// A new key costs as much as twenty records. Honest peers ask for one after gigabytes.
+const KEYS_FREE: u64 = 32;
+const BYTES_PER_KEY: u64 = 1 << 20;
+
 struct Buffers {
     incoming: Vec<u8>,
     outgoing: Vec<u8>,
@@ -41,7 +48,11 @@ thread_local! {
 /// After any error but `WouldBlock`, it is of no more use.
 pub struct Tls {
     side: Side,
-    keys: KeyPlaces,
+    keys: Keys,
+    /// Plain bytes in all.
+    heard_bytes: u64,
+    /// Of the records since the handshake or the last plain byte.
+    fruitless_bytes: usize,
     /// The start of a record or of a handshake message, as rustls left it.
     unfinished: Vec<u8>,
     /// Plain bytes that have come, and for which the reader had no room.
@@ -69,9 +80,21 @@ impl Tls {
     }
 
     fn new(side: Side) -> Tls {
-        let (keys, unfinished, unread, early, unsent) = Default::default();
+        let (keys, heard_bytes, fruitless_bytes, is_answered) = Default::default();
+        let (unfinished, unread, early, unsent) = Default::default();
         let phase = Phase::Handshaking;
-        Tls { side, keys, unfinished, unread, early, unsent, phase, is_answered: false }
+        Tls {
+            side,
+            keys,
+            heard_bytes,
+            fruitless_bytes,
+            unfinished,
+            unread,
+            early,
+            unsent,
+            phase,
+            is_answered,
+        }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -114,7 +137,7 @@ impl Tls {
     }
 
     /// Takes as much of `bytes` as there is room for, which may be none. Call it again when the
-    /// socket has room, with the phase or with nothing, if any is left or it [`has_unsent`](Self::has_unsent).
+    /// socket has room, with the rest or with nothing, if any is left or it [`has_unsent`](Self::has_unsent).
     pub fn send(&mut self, socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
         self.transmit(socket, &[])?;
         if self.is_handshaking() {
@@ -184,21 +207,27 @@ impl Tls {
         saying: Saying,
         outgoing: &mut Vec<u8>,
     ) -> io::Result<()> {
-        if self.phase == Phase::Failed {
-            return Err(io::Error::new(ErrorKind::InvalidData, "the TLS connection has failed"));
-        }
         // After an error rustls may still point into `incoming`, and would panic if it ran without it.
         let before = std::mem::replace(&mut self.phase, Phase::Failed);
+        ensure(before != Phase::Failed, "the TLS connection has failed")?;
+        let (len, heard_before) = (incoming.len(), self.heard_bytes);
         let heard = |plain: &[u8]| {
             let fitted = into.write(plain).unwrap_or(0);
             self.unread.extend(&plain[fitted..]);
+            self.heard_bytes += plain.len() as u64;
         };
         let outcome = self.keys.watch(|| self.side.run(incoming, heard, saying, outgoing));
         let (phase, unfinished) =
             outcome.map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
-        if unfinished.len() > UNFINISHED_BYTES_MAX {
-            return Err(io::Error::new(ErrorKind::InvalidData, "a TLS message is too long"));
-        }
+        let is_fruitless = before != Phase::Handshaking && self.heard_bytes == heard_before;
+        self.fruitless_bytes =
+            if is_fruitless { self.fruitless_bytes + len - unfinished.len() } else { 0 };
+        ensure(unfinished.len() <= UNFINISHED_BYTES_MAX, "a TLS message is too long")?;
+        ensure(self.fruitless_bytes <= FRUITLESS_BYTES_MAX, "too many TLS records carry nothing")?;
+        ensure(
+            self.keys.count <= KEYS_FREE + self.heard_bytes / BYTES_PER_KEY,
+            "TLS keys change too often",
+        )?;
         (self.phase, self.unfinished) = (before.max(phase), unfinished.to_vec());
         Ok(())
     }
@@ -215,6 +244,10 @@ impl Tls {
         self.unsent = if left.len() == joined.len() { joined } else { left.to_vec() };
         outcome
     }
+}
+
+fn ensure(holds: bool, otherwise: &'static str) -> io::Result<()> {
+    if holds { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, otherwise)) }
 }
 
 fn write_what_fits(socket: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()> {

@@ -58,6 +58,9 @@ pub fn run(run: &Run, options: &Options) -> Result<bool> {
     let players: usize = (0..plan.slot_count()).map(|slot| usize::from(plan.seats(slot))).sum();
     let bots = players + plan.viewers().len();
     let division = Division::new(bots, Cores::allowed()?, !options.share_cores);
+    if let Some(Cores(cores)) = division.for_servers() {
+        println!("The servers have {} cores to themselves, and the bots the rest.", cores.len());
+    }
     let launch = Launch {
         cores: division.for_servers(),
         shape: run.workload.cluster,
