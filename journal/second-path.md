@@ -46,7 +46,8 @@ It raised 40 alarms, one for each end of each stall. The simulator's `--stalls` 
 
 With no stalls, a match's turn cost 176 and 173 µs with it, and 173 and 169 without, on a machine where other runs varied
 by far more. With everything on one full core, there was one alarm in three runs of 20 s. A leader's power cut, at 300
-matches, cost 502 and 511 ms with it and 499 and 487 without. None of this was run on VMs, or with 3,000 rooms.
+matches, cost 502 and 511 ms with it and 499 and 487 without. Later, 20 VMs ran [without a violation](../docs/league.md),
+and an independent review had none with stalls of 1,075 to 1,290 ms.
 
 ## Wrong guesses
 
@@ -57,6 +58,7 @@ matches, cost 502 and 511 ms with it and 499 and 487 without. None of this was r
   had to come from the leader (1 seed in 10,000). A relayed feed now keeps what a new one does.
 - **That a match with turns is running.** One made from a recorded log has them while it waits. It raised hundreds of false
   alarms, and could be the one room that was asked for (4 seeds in 50,000). Only a live turn now counts.
+- **That a relayed turn may wait for a pair,** on a thread short of time. The two delays add up to more than P10 allows.
 
 ## Not covered
 
