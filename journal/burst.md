@@ -3,19 +3,61 @@
 **The problem.** In `burst.toml` a machine with 3,000 rooms and 20,000 clients dies silently, and no other
 match may notice. Servers and 82,000 bots share one 32-vCPU machine.
 
-**Over TCP it holds every promise, in six runs of six, and every bound in three.** The others missed the bystanders' p99 of
-130 ms, by 14 to 40 ms, and one their gap too. **Over TLS it does not pass.** All 20,000 are back in about 2 s, but the
-machine is full even before the fault, and P10 is broken.
+**Over TCP it passes, in three runs of three. Over TLS every promise holds and all are back inside 2 s, but three bounds are missed.**
+That is with the bots on 16 of the cores and the servers on the other 16, which the league now arranges for a run this large.
+It is a new condition, made after the runs below had failed, and it did more than any change to the servers.
 
 ## Where it stands
 
-Every full-size run of the whole workload since 462772f, on 32 vCPUs that ran nothing else. Their host had other tenants:
+Every run of the whole workload at a69a8c2, on 32 vCPUs that ran nothing else. Their host had other tenants:
 "waited" is how many seconds the vCPUs spent waiting for it. Times are in ms. Each run had over 20,300 reconnects,
-no unplanned election, no dropped client and no wrong answer.
+P12 exercised, no violation, no unplanned election and no dropped client.
+
+| Transport | Waited | Gap p99, max | Bystanders' gap, command p99 | Command p99 of the whole run | |
+|---|---|---|---|---|---|
+| *bounds* | | *1,000, 2,000* | *250, 130* | | |
+| TCP | 6.4 | 876, 922 | 168, 124 | 116 | passed |
+| TCP | 1.2 | 850, 876 | 150, 122 | 115 | passed |
+| TCP | 7.5 | 826, 873 | 217, 130 | 116 | passed, with nothing to spare |
+| TLS | 8.2 | **1,548**, 1,619 | **277**, **210** | 162 | missed |
+| TLS | 11.7 | **1,504**, 1,554 | **306**, **230** | 186 | missed |
+| TLS | 1.1 | **1,520**, 1,583 | **278**, **208** | 141 | missed |
+
+The aim of 500 ms for the gap's p99 is missed: noticing a silent edge takes 450. Over TLS, 26 or 27 cores are busy before the fault.
+Edge threads already send some turns in pairs then, and 20,000 handshakes take all that is left for about a second. [tls.md](tls.md) has what was tried.
+
+## Who gets which core
+
+With cheaper TLS the machine was still 27 cores busy, and P10 still broke, with four or five cores idle. A thread of bots needs 0.85
+of a core, and the scheduler would leave it sharing one with an edge thread. **An edge that is behind sends pairs, and keeps P10. Bots
+that are behind are simply late,** and no edge can tell. These runs are over TLS, cut to 32 s with the fault at 12:
+
+| Arrangement | Longest gap | Bystanders' gap, command p99 | Promises broken |
+|---|---|---|---|
+| 16 threads of bots, all cores shared; two runs | 1,989; 1,744 | 355, 258; 297, 224 | P8, P10; P10 |
+| 20 threads | 1,887 | 649, 304 | P10, P12 |
+| 44 threads that take turns at small crowds (08629a8)* | 2,143 | 1,004, 390 | P10, P12 |
+| The same at idle priority* | 2,517 | 723, 582 | P8, P10, P12 |
+| **16 threads with a core each, and the servers on the rest**; two runs | 1,686; 1,701 | 307, 218; 305, 226 | none |
+| The same, with bots reconnecting at once and not in spare time | 1,545 | 299, 250 | P10, during start-up |
+
+\* Other work took about a core on average, so these overstate the harm. The last four rows also have one order of edges for a match, and one of the two bold runs has LTO.
+
+We expected most from the pool, since a thread that waits would hold up only a few bots. But there were more threads to wait behind,
+and one that lost its core kept its crowd for hundreds of milliseconds. In the run that broke P10 during start-up, the making of old
+logs shared the bots' cores at `nice` 19. It now takes only idle time. Over TCP, reconnecting at once gave a gap p99 of 724 ms and a
+bystanders' p99 of 150, so **that bound still depends on bots reconnecting in their spare time for the first 400 ms.**
+
+Separate cores leave no room for anything else: three runs beside eight busy cores of other work broke P8, P10 and P12, with gaps of up
+to 11 s. An independent review found that the arrangement hides no lateness. `--share-cores` gives the old one.
+
+A match's players now share one order of edges, so a failover opens one feed for a room and not four. That is a change to the API, which the league
+copies, except for the sampled matches: their history would no longer compare edges.
+
+## Before the cores were divided
 
 | Commit | Transport | Waited | Gap p99, max | Bystanders' gap, command p99 | Promises broken | |
 |---|---|---|---|---|---|---|
-| | *bounds* | | *1,000, 2,000* | *250, 130* | | |
 | 462772f | TCP | 1.7 | 840, 869 | 161, 122 | none | passed |
 | 462772f | TCP | 18.2 | 934, 981 | 237, **154** | none | failed |
 | 462772f | TCP | 1.5 | 804, 837 | 151, 122 | none | passed |
@@ -27,10 +69,7 @@ no unplanned election, no dropped client and no wrong answer.
 | cf0a22e | TCP | 0.6 | 802, 834 | 152, 120 | none | passed |
 | cf0a22e | TLS | 9.4 | 1,788, 1,933 | 291, 228 | P10 | failed |
 
-Each TCP run that waited under 2 s passed, and each that waited longer failed. The aim of 500 ms for the gap's p99 is missed:
-noticing a silent edge takes 450. TLS at 80% of the size, on a host that kept it waiting 36 s, had a longest gap of 1,519 ms
-and broke P10 too. TLS costs some 3.5 cores more than TCP, in rustls's handling of each record at both ends. Its unbuffered interface
-and a faster key exchange are untried.
+Each TCP run that waited under 2 s passed, and each that waited longer failed.
 
 ## What was in the way
 

@@ -47,7 +47,7 @@ So the likeliest cause is that a larger cluster gets more crowded real machines,
 
 - **A second path for a turn.** Paths between these VMs stall for up to a second while both ends run on
   ([docs/league.md](../docs/league.md)). Quicker resending cannot help with that ([failover.md](failover.md)). An edge that misses
-  a turn now asks a follower for it ([second-path.md](second-path.md)), but that has not been run on these VMs.
+  a turn now asks a follower for it ([second-path.md](second-path.md)), but that has been run on only 20 of these VMs.
 - **Load by speed.** Every machine gets the same share, though one may be 2.4 times as fast as another. Most of that share is
   the bots and their edge, which this experiment fixes to their machine, so moving leaders would not be enough.
 
