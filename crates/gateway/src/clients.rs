@@ -297,7 +297,11 @@ impl Clients {
             if matches!(client.phase, Phase::Admitted) && !edge.may_read(now, id) {
                 break;
             }
-            match (client.wire.read(&mut self.scratch), &mut client.phase) {
+            let read = match client.phase {
+                Phase::Lingering { .. } => client.wire.discard(&mut self.scratch),
+                Phase::Unticketed | Phase::Admitted => client.wire.read(&mut self.scratch),
+            };
+            match (read, &mut client.phase) {
                 (Ok(None), _) => return,
                 (Err(_), _) | (_, Phase::Lingering { reads: LINGER_READS_MAX, .. }) => {
                     return self.close(id, edge);

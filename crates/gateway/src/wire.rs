@@ -44,12 +44,9 @@ impl Wire {
             scratch.filtered.extend_from_slice(&unread);
             return Ok(Some(&scratch.filtered));
         }
-        let raw = match self.carrier.read(&mut scratch.raw, &mut scratch.udp) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(len) => &scratch.raw[..len],
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
-            Err(error) => return Err(error),
-        };
+        let read = self.carrier.read(&mut scratch.raw, &mut scratch.udp);
+        let Some(len) = or_wait(read)? else { return Ok(None) };
+        let raw = &scratch.raw[..len];
         let Some(websocket) = &mut self.websocket else { return Ok(Some(raw)) };
         scratch.filtered.clear();
         let unwrapped = websocket.unwrap(raw, &mut scratch.filtered, &mut self.unsent);
@@ -59,6 +56,15 @@ impl Wire {
             Err(error) if scratch.filtered.is_empty() => Err(error),
             _ => Ok(Some(&scratch.filtered)),
         }
+    }
+
+    /// Like `read`, but gives no bytes, and spends no time on making sense of them.
+    pub fn discard<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Option<&'a [u8]>> {
+        let read = match &mut self.carrier {
+            Carrier::Stream(stream) => stream.read_raw(&mut scratch.raw),
+            datagram => datagram.read(&mut scratch.raw, &mut scratch.udp),
+        };
+        Ok(or_wait(read)?.map(|_| &[][..]))
     }
 
     /// The next `read` gives these bytes again.
@@ -98,5 +104,14 @@ impl Wire {
 
     pub fn is_full(&self) -> bool {
         !self.unsent.is_empty() || self.carrier.has_unsent()
+    }
+}
+
+fn or_wait(read: io::Result<usize>) -> io::Result<Option<usize>> {
+    match read {
+        Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+        Ok(len) => Ok(Some(len)),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        Err(error) => Err(error),
     }
 }

@@ -100,6 +100,11 @@ impl Stream {
         }
     }
 
+    /// Like `read`, but decrypts nothing. What it gives is only fit to be thrown away.
+    pub fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.socket.read(buffer)
+    }
+
     /// Whether TLS records are waiting for room in the socket.
     pub fn has_unsent(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.has_unsent())

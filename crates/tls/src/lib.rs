@@ -29,8 +29,10 @@ const UNFINISHED_BYTES_MAX: usize = 72 << 10;
 const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 64 << 10;
 
-/// Records that carry nothing cost time that no reader's budget sees. Session tickets fit in this.
-const FRUITLESS_BYTES_MAX: usize = 32 << 10;
+/// Records that carry nothing cost time that no reader's budget sees. A handshake and its tickets
+/// fit in this many bytes, and each plain byte then pays for some more: enough for any padding.
+const OVERHEAD_BYTES_MAX: usize = 48 << 10;
+const OVERHEAD_PER_PLAIN_BYTE: usize = 128;
 /// A new key costs as much as twenty records. Honest peers ask for one after gigabytes.
 const KEYS_FREE: u64 = 32;
 const BYTES_PER_KEY: u64 = 1 << 20;
@@ -49,10 +51,10 @@ thread_local! {
 pub struct Tls {
     side: Side,
     keys: Keys,
-    /// Plain bytes in all.
-    heard_bytes: u64,
-    /// Of the records since the handshake or the last plain byte.
-    fruitless_bytes: usize,
+    /// Both ways, in all.
+    plain_bytes: u64,
+    /// Bytes of records that plain bytes have not paid for.
+    overhead_bytes: usize,
     /// The start of a record or of a handshake message, as rustls left it.
     unfinished: Vec<u8>,
     /// Plain bytes that have come, and for which the reader had no room.
@@ -80,14 +82,14 @@ impl Tls {
     }
 
     fn new(side: Side) -> Tls {
-        let (keys, heard_bytes, fruitless_bytes, is_answered) = Default::default();
+        let (keys, plain_bytes, overhead_bytes, is_answered) = Default::default();
         let (unfinished, unread, early, unsent) = Default::default();
         let phase = Phase::Handshaking;
         Tls {
             side,
             keys,
-            heard_bytes,
-            fruitless_bytes,
+            plain_bytes,
+            overhead_bytes,
             unfinished,
             unread,
             early,
@@ -151,6 +153,7 @@ impl Tls {
             self.say(socket, Saying::Data(part))?;
             taken += part.len();
         }
+        self.plain_bytes += taken as u64;
         Ok(taken)
     }
 
@@ -210,24 +213,22 @@ impl Tls {
         // After an error rustls may still point into `incoming`, and would panic if it ran without it.
         let before = std::mem::replace(&mut self.phase, Phase::Failed);
         ensure(before != Phase::Failed, "the TLS connection has failed")?;
-        let (len, heard_before) = (incoming.len(), self.heard_bytes);
+        let (len, mut heard_bytes) = (incoming.len(), 0);
         let heard = |plain: &[u8]| {
             let fitted = into.write(plain).unwrap_or(0);
             self.unread.extend(&plain[fitted..]);
-            self.heard_bytes += plain.len() as u64;
+            heard_bytes += plain.len();
         };
         let outcome = self.keys.watch(|| self.side.run(incoming, heard, saying, outgoing));
         let (phase, unfinished) =
             outcome.map_err(|why| io::Error::new(ErrorKind::InvalidData, why))?;
-        let is_fruitless = before != Phase::Handshaking && self.heard_bytes == heard_before;
-        self.fruitless_bytes =
-            if is_fruitless { self.fruitless_bytes + len - unfinished.len() } else { 0 };
+        self.plain_bytes += heard_bytes as u64;
+        self.overhead_bytes = (self.overhead_bytes + len - unfinished.len())
+            .saturating_sub(heard_bytes * OVERHEAD_PER_PLAIN_BYTE);
         ensure(unfinished.len() <= UNFINISHED_BYTES_MAX, "a TLS message is too long")?;
-        ensure(self.fruitless_bytes <= FRUITLESS_BYTES_MAX, "too many TLS records carry nothing")?;
-        ensure(
-            self.keys.count <= KEYS_FREE + self.heard_bytes / BYTES_PER_KEY,
-            "TLS keys change too often",
-        )?;
+        ensure(self.overhead_bytes <= OVERHEAD_BYTES_MAX, "too many TLS records carry nothing")?;
+        let keys_max = KEYS_FREE + self.plain_bytes / BYTES_PER_KEY;
+        ensure(self.keys.count <= keys_max, "TLS keys change too often")?;
         (self.phase, self.unfinished) = (before.max(phase), unfinished.to_vec());
         Ok(())
     }
