@@ -19,10 +19,22 @@ run. A difference of 1% is within that noise.
 | A match's players share one order of edges | 112.4, 109.6 | 3.97, 3.94 | yes |
 | Full LTO and one codegen unit. The build takes 4 minutes and not 75 s | 99.9, 96.6 | 3.64, 3.54 | yes |
 
+Old and new in turn on a quiet machine, `steady.toml` for 15 s, with the second path as well:
+
+| | Commit | µs a match-turn | Command p99, ms | Memory, MB |
+|---|---|---|---|---|
+| TCP | e9e12ae | 64.0, 63.9, 67.1 | 113 to 114 | 348 to 353 |
+| TCP | 01b0aa6 | 62.4, 66.3, 61.2 | 113 to 114 | 346 to 352 |
+| TLS | e9e12ae | 77.5, 72.2, 76.7 | 115 to 117 | 474 to 491 |
+| TLS | 01b0aa6 | 66.7, 74.6, 72.5 | 114 to 117 | 408 to 417 |
+
+**There only the memory is a clear gain.** The medians are 2% and 5% lower, but the ranges overlap, and the gains above do not add up.
+That load has one edge for each match already, and a fifth of the clients.
+
 The cache would be an allocator of our own, for 1%. Protecting records ourselves, with keys taken from rustls, would probably
 halve what is left. We did not try it: that is TLS of our own.
 
-**TLS still costs about 3 cores more than TCP there.** We had expected to halve the difference, but TCP got cheaper too,
+**In `burst.toml` TLS still costs about 3 cores more than TCP.** We had expected to halve the difference, but TCP got cheaper too,
 and much of the waiting only moved into the prefetching.
 
 ## Handshakes
@@ -38,3 +50,6 @@ The SDK, built alone, does not: a game makes one handshake at a time. Bots are p
 - **That rustls can be run again after an error.** It may still point into the last buffer. Nine bytes from a stranger made
   the edge close the connection, and the closing panicked. Two old tests of trunks and an independent review each found it before
   it was released. The new tests had never closed a connection that had failed.
+- **That a budget on plain bytes bounds the work.** Records that carry nothing cost time too, and two strangers could break P10 with
+  them: key updates, then records skipped during a handshake, then empty WebSocket frames. Our first cure mended only the first. Now
+  both layers let a connection send a fixed amount of overhead, and more only in proportion to what it carries.
