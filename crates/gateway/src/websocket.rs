@@ -43,6 +43,10 @@ impl WebSocket {
             WebSocket::Open { context, overhead_bytes } => (context, overhead_bytes),
             WebSocket::Upgrading { .. } => return self.upgrade(bytes, answers),
         };
+        // Before the frames, since an error that comes with carried bytes is put off.
+        if *overhead_bytes > OVERHEAD_BYTES_MAX {
+            return Err(io::Error::other("too many frames carry nothing"));
+        }
         let mut pipe = Pipe { input: bytes, output: answers };
         let before = carried.len();
         loop {
@@ -56,9 +60,6 @@ impl WebSocket {
         }
         let paid_for = (carried.len() - before) * OVERHEAD_PER_CARRIED_BYTE;
         *overhead_bytes = (*overhead_bytes + bytes.len()).saturating_sub(paid_for);
-        if *overhead_bytes > OVERHEAD_BYTES_MAX {
-            return Err(io::Error::other("too many frames carry nothing"));
-        }
         Ok(())
     }
 
@@ -88,8 +89,10 @@ impl WebSocket {
     }
 
     /// Appends `bytes` as one message. Before the upgrade there is no way to say anything.
-    pub fn wrap(&self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
-        if let WebSocket::Open { .. } = self {
+    pub fn wrap(&mut self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
+        if let WebSocket::Open { overhead_bytes, .. } = self {
+            // This pays for the pings of a spectator, which may send nothing else.
+            *overhead_bytes = overhead_bytes.saturating_sub(bytes.len());
             let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
             header.format(bytes.len() as u64, out).expect("a Vec takes any write");
             out.extend_from_slice(bytes);

@@ -73,7 +73,7 @@ impl Wire {
     }
 
     pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) -> io::Result<()> {
-        let bytes = match &self.websocket {
+        let bytes = match &mut self.websocket {
             None => bytes,
             Some(websocket) => {
                 scratch.filtered.clear();

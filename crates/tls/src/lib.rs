@@ -30,7 +30,7 @@ const READ_BYTES_MIN: usize = 4 << 10;
 const READ_BYTES_MAX: usize = 64 << 10;
 
 /// Records that carry nothing cost time that no reader's budget sees. A handshake and its tickets
-/// fit in this many bytes, and each plain byte then pays for some more: enough for any padding.
+/// fit in this many bytes, and each plain byte then pays for some more, such as modest padding.
 const OVERHEAD_BYTES_MAX: usize = 48 << 10;
 const OVERHEAD_PER_PLAIN_BYTE: usize = 128;
 /// A new key costs as much as twenty records. Honest peers ask for one after gigabytes.

@@ -2,6 +2,7 @@
 //! the cell and admits those who call, so that a driver deals only in frames.
 
 mod dialer;
+mod doorway;
 mod greeting;
 mod link;
 mod resending;
@@ -99,6 +100,7 @@ pub struct Trunks {
     aside: Option<Registry>,
     listener: Option<TcpListener>,
     called: bool,
+    doorway: doorway::Doorway,
     links: Slab<Link>,
     links_made: u64,
     dialers: BTreeMap<Remote, Dialer>,
@@ -128,6 +130,7 @@ impl Trunks {
             listener: listener.transpose()?,
             config,
             called: true,
+            doorway: Default::default(),
             links: Slab::new(),
             links_made: 0,
             dialers: BTreeMap::new(),
@@ -167,11 +170,14 @@ impl Trunks {
             self.accept(now);
         }
         let (mut unfinished, mut failed) = (false, Vec::new());
+        let mut strangers = self.doorway.open();
         for (slot, link) in &mut self.links {
-            if link.failure.is_none() {
+            let is_stranger = link.dialed.is_none() && link.remote.is_none();
+            if link.failure.is_none() && (!is_stranger || strangers.has_turn(slot)) {
                 let was_up = link.remote.is_some();
+                let mut fill = || link.fill(now, &mut self.scratch);
                 // What came before an error is still good.
-                let filled = link.fill(now, &mut self.scratch);
+                let filled = if is_stranger { strangers.charge(fill) } else { fill() };
                 match greeting::deliver(link, &self.config.roster, &mut handle).and(filled) {
                     Ok(more) => unfinished |= more,
                     Err(error) => link.failure = Some(error),
@@ -191,6 +197,7 @@ impl Trunks {
                 failed.push(slot);
             }
         }
+        unfinished |= strangers.close();
         failed.into_iter().for_each(|slot| self.remove(now, slot, &mut handle));
         if now >= self.deadline || self.config.roster.version() != self.roster_version {
             self.deadline = Time::NEVER;
