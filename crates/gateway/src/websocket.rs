@@ -43,7 +43,6 @@ impl WebSocket {
             WebSocket::Open { context, overhead_bytes } => (context, overhead_bytes),
             WebSocket::Upgrading { .. } => return self.upgrade(bytes, answers),
         };
-        // Before the frames, since an error that comes with carried bytes is put off.
         if *overhead_bytes > OVERHEAD_BYTES_MAX {
             return Err(io::Error::other("too many frames carry nothing"));
         }

@@ -28,12 +28,14 @@ pub struct Wire {
     unsent: Vec<u8>,
     /// What another thread read before it passed this wire on.
     unread: Option<Box<[u8]>>,
+    /// Why reading must end, once the bytes that came before it have been given.
+    failure: Option<io::Error>,
 }
 
 impl Wire {
     pub fn new(carrier: Carrier, is_websocket: bool) -> Wire {
         let websocket = is_websocket.then(|| Box::new(WebSocket::new()));
-        Wire { carrier, websocket, unsent: Vec::new(), unread: None }
+        Wire { carrier, websocket, unsent: Vec::new(), unread: None, failure: None }
     }
 
     /// The client's next bytes, which may be none. `None` means that it must be waited for, and an
@@ -44,6 +46,7 @@ impl Wire {
             scratch.filtered.extend_from_slice(&unread);
             return Ok(Some(&scratch.filtered));
         }
+        self.failure.take().map_or(Ok(()), Err)?;
         let read = self.carrier.read(&mut scratch.raw, &mut scratch.udp);
         let Some(len) = or_wait(read)? else { return Ok(None) };
         let raw = &scratch.raw[..len];
@@ -51,11 +54,8 @@ impl Wire {
         scratch.filtered.clear();
         let unwrapped = websocket.unwrap(raw, &mut scratch.filtered, &mut self.unsent);
         self.flush(&mut scratch.udp)?;
-        match unwrapped {
-            // What came before a close is still good. The next read fails in its turn.
-            Err(error) if scratch.filtered.is_empty() => Err(error),
-            _ => Ok(Some(&scratch.filtered)),
-        }
+        self.failure = unwrapped.err();
+        Ok(Some(&scratch.filtered))
     }
 
     /// Like `read`, but gives no bytes, and spends no time on making sense of them.
