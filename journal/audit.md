@@ -123,3 +123,13 @@ socket. The loop before the new driver had the same shape.
 
 The changes to the load generator and the tests hide no lateness, and loosen no limit. But separate cores are a new condition
 for `burst.toml`, so its runs before and after e46061a do not compare like with like.
+
+Each cure was then checked by someone new, who ran the audit again. **The audit passed every time, and each of the first three found another hole.**
+
+| Commit | What a stranger could still do | Cure |
+|---|---|---|
+| 01b0aa6 | Break P10 with records that rustls skips during a handshake, or with empty WebSocket frames after being dismissed | 6c536b3: a bound on overhead, and the dismissed are not parsed |
+| 6c536b3 | Break P10 with 100 connections to the trunk port, each just under that bound | 29d9735: 1 ms a pass for all of them |
+| 29d9735 | Escape the WebSocket bound, since an error that came with a carried byte was forgotten | 14f4c0a |
+
+Accepting and closing at the trunk port are still outside that budget. The suite tests the bounds, but does not replay these attacks.
