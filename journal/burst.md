@@ -4,6 +4,7 @@
 match may notice. Servers and 82,000 bots share one 32-vCPU machine.
 
 **Over TCP it passes, in three runs of three. Over TLS every promise holds and all are back inside 2 s, but three bounds are missed.**
+A later run over TCP, on a machine whose host kept taking its cores, broke P10.
 That is with the bots on 16 of the cores and the servers on the other 16, which the league now arranges for a run this large.
 It is a new condition, made after the runs below had failed, and it did more than any change to the servers.
 
@@ -22,6 +23,14 @@ P12 exercised, no violation, no unplanned election and no dropped client.
 | TLS | 8.2 | **1,548**, 1,619 | **277**, **210** | 162 | missed |
 | TLS | 11.7 | **1,504**, 1,554 | **306**, **230** | 186 | missed |
 | TLS | 1.1 | **1,520**, 1,583 | **278**, **208** | 141 | missed |
+
+Two more runs were made at 29d9735, and not repeated. **The one over TCP broke P10.** Its vCPUs waited fourteen times as long as in
+any other, which is the likely cause, though we did not trace it. The run needs all 32 cores.
+
+| Transport | Waited | Gap p99, max | Bystanders' gap, command p99 | Promises broken |
+|---|---|---|---|---|
+| TCP | 355 | 960, 1,089 | **342**, **214** | **P10**, 196 times |
+| TLS | 25 | **1,740**, 1,836 | **313**, **224** | none |
 
 The aim of 500 ms for the gap's p99 is missed: noticing a silent edge takes 450. Over TLS, 26 or 27 cores are busy before the fault.
 Edge threads already send some turns in pairs then, and 20,000 handshakes take all that is left for about a second. [tls.md](tls.md) has what was tried.
