@@ -33,7 +33,7 @@ const READ_BYTES_MAX: usize = 64 << 10;
 /// fit in this many bytes, and each plain byte then pays for some more, such as modest padding.
 const OVERHEAD_BYTES_MAX: usize = 48 << 10;
 const OVERHEAD_PER_PLAIN_BYTE: usize = 128;
-/// A new key costs as much as twenty records. Honest peers ask for one after gigabytes.
+/// A new key costs far more than a record. Honest peers ask for one after gigabytes.
 const KEYS_FREE: u64 = 32;
 const BYTES_PER_KEY: u64 = 1 << 20;
 

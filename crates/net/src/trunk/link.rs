@@ -108,6 +108,11 @@ impl Link {
         Ok(())
     }
 
+    /// Whether it has called us, and has yet to say who it is.
+    pub fn is_stranger(&self) -> bool {
+        self.dialed.is_none() && self.remote.is_none()
+    }
+
     pub fn say(&mut self, control: &Control) {
         frame::put_bytes(&mut self.outbox, &[]);
         frame::put(&mut self.outbox, control);

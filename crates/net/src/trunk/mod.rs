@@ -172,7 +172,7 @@ impl Trunks {
         let (mut unfinished, mut failed) = (false, Vec::new());
         let mut strangers = self.doorway.open();
         for (slot, link) in &mut self.links {
-            let is_stranger = link.dialed.is_none() && link.remote.is_none();
+            let is_stranger = link.is_stranger();
             if link.failure.is_none() && (!is_stranger || strangers.has_turn(slot)) {
                 let was_up = link.remote.is_some();
                 let mut fill = || link.fill(now, &mut self.scratch);
@@ -281,9 +281,7 @@ impl Trunks {
             let Some(Ok((tcp, _))) = self.listener.as_ref().map(TcpListener::accept) else {
                 return;
             };
-            let is_stranger = |link: &&Link| {
-                link.dialed.is_none() && link.remote.is_none() && link.failure.is_none()
-            };
+            let is_stranger = |link: &&Link| link.is_stranger() && link.failure.is_none();
             let strangers = || self.links.iter().map(|(_, link)| link).filter(is_stranger);
             if strangers().count() >= strangers_max
                 && let Some(oldest) = strangers().map(|link| link.id).min()
