@@ -6,6 +6,7 @@ use fastrand::Rng;
 use ironfield_protocol::{GroupId, MatchId, frame};
 use ironfield_replica::{BatchNumber, Block, Restored, SegmentId, SegmentNumber};
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 /// What can happen to a disk while its host is down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +38,8 @@ pub struct Disk {
     /// Written, and waiting for a sync.
     unsynced: VecDeque<(BatchNumber, Bytes)>,
     backups: Vec<Files>,
-    pub slow: bool,
+    /// How long a sync takes while the disk is slow.
+    pub slow: Option<Duration>,
     pub full: bool,
 }
 

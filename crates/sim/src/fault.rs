@@ -13,6 +13,9 @@ use crate::sim::{Sim, World};
 use ironfield_replica::Call;
 use std::time::Duration;
 
+/// A sync that no turn could wait for.
+const VERY_SLOW_SYNC: Duration = ms(500);
+
 /// How long a host that is asked to leave has before it is stopped.
 const DRAIN_TIME: Duration = ms(1500);
 
@@ -29,6 +32,10 @@ pub enum Fault {
     Deafen,
     /// Only its way to one other machine is cut.
     CutOneLink,
+    /// It can dial other servers, but they cannot dial it, as with a wrong `--advertise`.
+    Undiallable,
+    /// Its packets to and from other servers take this much longer, each way.
+    SlowLink(Duration),
     /// Its path to this machine holds every packet back, both ways, and loses none. No machine has
     /// failed, so it excuses no late turn.
     StallPathTo(usize),
@@ -39,8 +46,13 @@ pub enum Fault {
     /// Segments go bad under a running host.
     BitRot,
     SlowDisk,
+    /// Each sync of its disk takes this long.
+    SlowSync(Duration),
     DiskFull,
     ClockJump,
+    /// The clocks of all servers leap ahead together, as if the cell had been suspended for this
+    /// long. It brings the timers that run for minutes or hours within reach of a short run.
+    SkipTime(Duration),
     /// It is asked to leave, is stopped, and returns: a step of a rolling upgrade.
     Drain,
     /// It loses power and never returns.
@@ -74,6 +86,13 @@ pub struct Planned {
     pub fault: Fault,
 }
 
+impl Planned {
+    /// How long a fault lasts that is never undone, not even at [`Scenario::heal_at`].
+    ///
+    /// [`Scenario::heal_at`]: crate::Scenario::heal_at
+    pub const FOR_EVER: Duration = Duration::MAX;
+}
+
 #[derive(Debug)]
 pub enum Undo {
     Start(usize),
@@ -81,6 +100,8 @@ pub enum Undo {
     Mend(Vec<(usize, usize)>),
     Unstall([(usize, usize); 2]),
     Disk(usize),
+    Lag(usize, Duration),
+    Firewall(usize),
     Archive,
     /// The second half of a drain.
     Stop(usize),
@@ -90,6 +111,12 @@ pub enum Undo {
 }
 
 impl Fault {
+    /// Whether a host that has this fault can do none of a replica's work.
+    pub(crate) fn disables(self) -> bool {
+        use Fault::*;
+        !matches!(self, SlowDisk | SlowSync(_) | SlowLink(_) | CutOneLink | StallPathTo(_))
+    }
+
     fn name(self) -> &'static str {
         match self {
             Fault::Kill => "faults: kill",
@@ -101,7 +128,10 @@ impl Fault {
             Fault::Damage(Damage::Wipe) => "faults: wipe",
             Fault::Damage(Damage::Rollback) => "faults: rollback",
             Fault::Damage(Damage::Corruption) | Fault::BitRot => "faults: corruption",
-            Fault::SlowDisk | Fault::DiskFull => "faults: slow or full disk",
+            Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => "faults: slow or full disk",
+            Fault::SlowLink(_) => "faults: slow link",
+            Fault::Undiallable => "faults: undiallable host",
+            Fault::SkipTime(_) => "faults: skipped time",
             Fault::ClockJump => "faults: clock jump",
             Fault::Drain => "faults: drain",
             Fault::Destroy => "faults: machine destroyed",
@@ -150,7 +180,14 @@ impl Sim<'_> {
             return self.ambush(damage, &replicas, lasts);
         }
         let undo = self.strike(fault, at, lasts);
-        undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
+        if lasts == Planned::FOR_EVER {
+            self.world.oracle.tally.add("faults that never heal", 1);
+            let machine = &mut self.machines[at];
+            machine.gone |= !machine.is_up() && matches!(undo[..], [Undo::Start(_)]);
+            machine.sickness = Some(fault);
+        } else {
+            undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
+        }
     }
 
     /// Clients need one edge, and a new match needs three hosts. One that has begun needs only two.
@@ -190,9 +227,21 @@ impl Sim<'_> {
                 machine.freeze(world);
                 vec![Undo::Thaw(at)]
             }
-            Fault::SlowDisk | Fault::DiskFull => {
-                self.set_disk(at, fault == Fault::SlowDisk, fault == Fault::DiskFull);
+            Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => {
+                self.set_disk(at, Some(fault));
                 vec![Undo::Disk(at)]
+            }
+            Fault::SlowLink(lag) => {
+                world.net.lag[at] += lag;
+                vec![Undo::Lag(at, lag)]
+            }
+            Fault::Undiallable => {
+                world.net.raise_firewall(at, &mut world.agenda);
+                vec![Undo::Firewall(at)]
+            }
+            Fault::SkipTime(leap) => {
+                world.skipped += leap;
+                Vec::new()
             }
             Fault::ClockJump => {
                 let unix_s = if world.agenda.one_in(2) { UNIX_S + 3600 } else { UNIX_S - 3600 };
@@ -270,8 +319,15 @@ impl Sim<'_> {
         }
     }
 
-    fn set_disk(&mut self, at: usize, slow: bool, full: bool) {
+    /// Makes a disk as slow or as full as this fault says, and otherwise sound.
+    fn set_disk(&mut self, at: usize, fault: Option<Fault>) {
         let machine = &mut self.machines[at];
+        let full = fault == Some(Fault::DiskFull);
+        let slow = match fault {
+            Some(Fault::SlowDisk) => Some(VERY_SLOW_SYNC),
+            Some(Fault::SlowSync(sync)) => Some(sync),
+            _ => None,
+        };
         (machine.disk.slow, machine.disk.full) = (slow, full);
         self.world.a_disk_has_filled |= full;
         if let Some(host) = &machine.host {
@@ -304,7 +360,9 @@ impl Sim<'_> {
             Undo::Thaw(at) => self.machines[at].thaw(world),
             Undo::Mend(links) => world.net.mend(&links, &mut world.agenda),
             Undo::Unstall(path) => world.net.release(&path, 1, &mut world.agenda),
-            Undo::Disk(at) => self.set_disk(at, false, false),
+            Undo::Disk(at) => self.set_disk(at, self.machines[at].sickness),
+            Undo::Lag(at, lag) => world.net.lag[at] -= lag,
+            Undo::Firewall(at) => world.net.lower_firewall(at),
             Undo::Archive => world.archive_down = false,
             Undo::Disturb { left } if left > 0 && world.agenda.now < self.heal_at => {
                 world.net.disturb(&mut world.agenda);

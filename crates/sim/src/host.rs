@@ -15,8 +15,6 @@ use ironfield_replica::{
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-const SLOW_SYNC: Duration = ms(500);
-
 /// Who is waiting for a reply.
 #[derive(Clone, Copy)]
 pub enum Caller {
@@ -309,7 +307,7 @@ pub fn read_replay(recording: &Recording, disk: &Disk) -> Option<Vec<u8>> {
 }
 
 fn disk_time(disk: &Disk, world: &mut World) -> Duration {
-    if disk.slow { SLOW_SYNC } else { world.agenda.about(world.scenario.sync_time) }
+    disk.slow.unwrap_or_else(|| world.agenda.about(world.scenario.sync_time))
 }
 
 pub fn frames(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -3,6 +3,7 @@
 use crate::agenda::{Event, ms};
 use crate::disk::Disk;
 use crate::edge::EdgeDriver;
+use crate::fault::Fault;
 use crate::host::{HostChore, HostDriver};
 use crate::net::{Owner, Packet, Presence, Socket};
 use crate::sim::World;
@@ -37,7 +38,7 @@ pub struct Process {
 impl Process {
     pub fn now(self, world: &World) -> Time {
         let nanos = world.agenda.now.as_nanos();
-        Time::from_nanos(nanos - nanos / self.loses_one_in) + self.origin
+        Time::from_nanos(nanos - nanos / self.loses_one_in) + self.origin + world.skipped
     }
 
     pub fn later(self, wait: Duration, chore: Chore, world: &mut World) {
@@ -56,16 +57,37 @@ pub struct Machine {
     put_off: Vec<Chore>,
     /// It will never be back.
     pub gone: bool,
+    /// The fault that it will have to the end of the run, if any.
+    pub sickness: Option<Fault>,
 }
 
 impl Machine {
     pub fn new(index: usize) -> Machine {
         let (disk, put_off) = Default::default();
-        Machine { index, starts: 0, disk, host: None, edge: None, put_off, gone: false }
+        Machine {
+            index,
+            starts: 0,
+            disk,
+            host: None,
+            edge: None,
+            put_off,
+            gone: false,
+            sickness: None,
+        }
     }
 
     pub fn is_up(&self) -> bool {
         self.host.is_some() || self.edge.is_some()
+    }
+
+    /// Whether it can never again do a replica's work, so that the cell must replace it.
+    pub fn is_lost(&self) -> bool {
+        self.gone || self.sickness.is_some_and(Fault::disables)
+    }
+
+    /// Whether it is neither gone nor sick, so that everything is expected of it.
+    pub fn is_healthy(&self) -> bool {
+        !self.gone && self.sickness.is_none()
     }
 
     pub fn start(&mut self, world: &mut World) {

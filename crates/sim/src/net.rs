@@ -88,6 +88,10 @@ pub struct Net {
     /// How many faults block the way from one place to another.
     cuts: [[u8; OUTSIDE + 1]; OUTSIDE + 1],
     pub presence: [Presence; OUTSIDE + 1],
+    /// How much longer packets take between each machine and the other servers, each way.
+    pub lag: [Duration; MACHINES_MAX],
+    /// How many faults keep other servers from opening connections to each machine.
+    firewalls: [u8; MACHINES_MAX],
 }
 
 impl Net {
@@ -101,7 +105,28 @@ impl Net {
 
     /// Whether a handshake would get through and be answered by a running process.
     pub fn reaches(&self, from: usize, to: usize) -> bool {
-        self.passes(from, to) && self.passes(to, from) && self.presence[to] == Presence::Running
+        self.may_dial(from, to) && self.presence[to] == Presence::Running
+    }
+
+    fn may_dial(&self, from: usize, to: usize) -> bool {
+        let is_walled_off = is_between_servers(from, to) && self.firewalls[to] > 0;
+        self.passes(from, to) && self.passes(to, from) && !is_walled_off
+    }
+
+    /// Other servers can no longer dial this machine, and the connections that they dialled are
+    /// reset. The ones that it dials go on working, in both directions.
+    pub fn raise_firewall(&mut self, machine: usize, agenda: &mut Agenda) {
+        self.firewalls[machine] += 1;
+        for socket in self.open.clone() {
+            let (from, to) = (self.owner(socket).place(), self.owner(socket.far()).place());
+            if socket.is_dialler() && to == machine && is_between_servers(from, to) {
+                self.reset(socket, agenda);
+            }
+        }
+    }
+
+    pub fn lower_firewall(&mut self, machine: usize) {
+        self.firewalls[machine] -= 1;
     }
 
     pub fn cut(&mut self, links: &[(usize, usize)]) {
@@ -133,7 +158,7 @@ impl Net {
     pub fn dial(&mut self, from: Owner, to: Owner, delay: Duration, agenda: &mut Agenda) -> Socket {
         let socket = Socket(self.ends.len());
         let (here, there) = (from.place(), to.place());
-        let way = self.passes(here, there) && self.passes(there, here);
+        let way = self.may_dial(here, there);
         let accepted = way && matches!(self.presence[there], Presence::Running | Presence::Frozen);
         for (owner, open) in [(from, true), (to, accepted)] {
             let (inbox, heard) = (VecDeque::new(), agenda.now);
@@ -150,8 +175,12 @@ impl Net {
     }
 
     fn post(&mut self, to: Socket, packet: Packet, agenda: &mut Agenda) {
+        let (here, there) = (self.owner(to.far()).place(), self.owner(to).place());
         let end = &mut self.ends[to.0];
-        let due = agenda.now + agenda.about(end.delay);
+        let mut due = agenda.now + agenda.about(end.delay);
+        if is_between_servers(here, there) {
+            due += self.lag[here] + self.lag[there];
+        }
         end.inbox.push_back((due, packet));
         if !std::mem::replace(&mut end.awaited, true) {
             agenda.at(due, Event::Arrival(to));
@@ -245,10 +274,19 @@ impl Net {
             self.post(socket, Packet::Bytes(Vec::new()), agenda);
             self.ends[socket.0].inbox.iter_mut().for_each(|(due, _)| *due += wait);
         } else {
-            for socket in [socket, socket.far()] {
-                self.ends[socket.0].inbox.retain(|(_, packet)| matches!(packet, Packet::Opened));
-                self.post(socket, Packet::Closed, agenda);
-            }
+            self.reset(socket, agenda);
         }
     }
+
+    /// Ends a connection at both ends, and loses whatever was in flight.
+    fn reset(&mut self, socket: Socket, agenda: &mut Agenda) {
+        for socket in [socket, socket.far()] {
+            self.ends[socket.0].inbox.retain(|(_, packet)| matches!(packet, Packet::Opened));
+            self.post(socket, Packet::Closed, agenda);
+        }
+    }
+}
+
+fn is_between_servers(from: usize, to: usize) -> bool {
+    from != to && from != OUTSIDE && to != OUTSIDE
 }

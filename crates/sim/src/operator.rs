@@ -3,7 +3,7 @@
 
 use crate::machine::{Machine, machine_of, node};
 use crate::net::MACHINES_MAX;
-use ironfield_protocol::{GroupId, Time};
+use ironfield_protocol::{GroupId, NodeId, Time};
 use ironfield_replica::{GroupView, Overview, Role, SegmentId};
 
 #[derive(Default)]
@@ -49,16 +49,20 @@ impl Operator {
     }
 
     /// Why the cell is not whole: whole means that every group has a leader and three replicas
-    /// that keep up, or as many as there are hosts left, and that no segment is damaged.
+    /// that keep up, or as many as there are hosts left, and that no segment is damaged. A sick
+    /// host may lead or lag, and nothing is asked of it, but one that is lost must be replaced.
     pub fn ailment(&self, hosts: &[Machine]) -> Option<String> {
-        let is_gone = |node| hosts[machine_of(node)].gone;
-        let staying = || hosts.iter().enumerate().filter(|(_, machine)| !machine.gone);
-        let mut groups = Vec::new();
-        for (index, machine) in staying() {
+        let (mut groups, mut led) = (Vec::new(), Vec::new());
+        for (index, machine) in hosts.iter().enumerate().filter(|(_, machine)| !machine.is_lost()) {
             let view = self.views[index].as_ref().filter(|(at, _)| *at > self.disturbed_at);
             let (Some(host), Some((_, overview))) = (&machine.host, view) else {
                 return Some(format!("machine {index} has not answered"));
             };
+            let leads = overview.groups.iter().filter(|view| view.role == Role::Leader);
+            led.extend(leads.map(|view| view.id));
+            if !machine.is_healthy() {
+                continue;
+            }
             // Files of a group that it no longer holds are swept up only after ten minutes.
             let is_held = |id: SegmentId| overview.groups.iter().any(|view| view.id == id.group);
             if host.stats().segments_missing > 0 || machine.disk.damaged_segments().any(is_held) {
@@ -66,12 +70,15 @@ impl Operator {
             }
             groups.extend(&overview.groups);
         }
+        let machine = |node: &NodeId| &hosts[machine_of(*node)];
+        let usable = hosts.iter().filter(|machine| !machine.is_lost()).count();
+        let healthy = hosts.iter().filter(|machine| machine.is_healthy()).count();
         let is_sound = |view: &GroupView| {
-            let live = view.replicas.iter().filter(|&&replica| !is_gone(replica)).count();
-            let led = groups.iter().any(|other| other.id == view.id && other.role == Role::Leader);
-            led && view.role != Role::Recovering
-                && live == staying().count().min(3)
-                && view.waiting_for.iter().all(|&replica| is_gone(replica))
+            let live = view.replicas.iter().filter(|node| !machine(node).is_lost()).count();
+            led.contains(&view.id)
+                && view.role != Role::Recovering
+                && (healthy.min(3)..=usable.min(3)).contains(&live)
+                && view.waiting_for.iter().all(|node| !machine(node).is_healthy())
         };
         groups.iter().find(|view| !is_sound(view)).map(|view| format!("{view:?}"))
     }

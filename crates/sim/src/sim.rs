@@ -36,6 +36,8 @@ pub struct World<'a> {
     pub operator: Operator,
     pub archive_down: bool,
     pub a_disk_has_filled: bool,
+    /// How far every server's clock has leapt, by [`Fault::SkipTime`](crate::Fault::SkipTime).
+    pub skipped: Duration,
     /// A fault that waits for a [`Target::Busy`].
     pub trap: Option<Planned>,
 }
@@ -85,6 +87,7 @@ impl<'a> Sim<'a> {
             operator: Operator::default(),
             archive_down: false,
             a_disk_has_filled: false,
+            skipped: Duration::ZERO,
             trap: None,
         };
         let heal_at = Time::ZERO + scenario.heal_at;
@@ -201,7 +204,7 @@ impl<'a> Sim<'a> {
         let (hosts, healed) = (self.world.scenario.hosts, self.world.agenda.now > self.heal_at);
         let ailment = self.world.operator.ailment(&self.machines[..hosts]);
         let gone = self.machines[..hosts].iter().position(|machine| machine.gone);
-        if ailment.is_none() && gone.is_none() {
+        if ailment.is_none() && !self.machines[..hosts].iter().any(Machine::is_lost) {
             self.world.operator.damaged = None;
         }
         for at in 0..hosts {
