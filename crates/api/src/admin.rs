@@ -1,19 +1,25 @@
-//! What an operator can do to a cell. Each order is safe to repeat, and answers with its health.
+//! What an operator can do to a cell. An order that took effect is answered with the cell's health.
+//! One that changed nothing is answered with an error that says why, so repeating it is harmless.
 
-use crate::cluster::Survey;
+use crate::health::{Evidence, Survey, listed};
 use crate::leader::AtCore;
-use crate::members::ListMembers;
+use crate::members::{Introduction, ListMembers};
 use crate::question::Question;
 use crate::{Error, Node, Result, passes};
 use ironfield_protocol::api::{Cluster, NodeState};
 use ironfield_protocol::{EdgeOrder, NodeId};
-use ironfield_replica::Call;
+use ironfield_replica::{Call, Refusal};
 use serde::{Deserialize, Serialize};
+use std::fmt::Display;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(15);
 const CLIENTS_GRACE: Duration = Duration::from_secs(10);
+
+/// Hosts take half a second to notice that one has stopped. An order given sooner waits for that.
+const SILENCE_NOTICED_WITHIN: Duration = Duration::from_secs(2);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Order {
@@ -30,16 +36,17 @@ impl Question for Order {
 
     async fn answer(self, node: &Node) -> Result<Cluster> {
         match self {
-            Order::Add { api } => drop(node.introduce(api.trim_end_matches('/')).await?),
+            Order::Add { api } => add(node, api.trim_end_matches('/')).await?,
             Order::Drain(id) => node.ask_at(&node.api_of(id)?, &Drain).await?,
             Order::GiveUp { host, given_up } => {
-                node.api_of(host)?;
-                node.tell_hosts(Call::GiveUp { host, given_up }).await;
+                ensure_host(node, host)?;
+                node.tell_hosts(Call::GiveUp { host, given_up }, host).await?;
             }
             Order::AcceptLoss(id) => {
-                ensure_stopped(&Survey.answer(node).await?, id)?;
+                ensure_host(node, id)?;
+                ensure_stopped(node, id).await?;
+                node.tell_hosts(Call::AcceptLoss(id), id).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
-                node.tell_hosts(Call::AcceptLoss(id)).await;
             }
             Order::Remove(id) => remove(node, id).await?,
         }
@@ -47,22 +54,57 @@ impl Question for Order {
     }
 }
 
-fn ensure_stopped(cluster: &Cluster, id: NodeId) -> Result<()> {
-    match cluster.nodes.iter().find(|node| node.info.id == id) {
-        Some(node) if node.state != NodeState::Unreachable => {
-            Err(Error::conflict(format_args!("node {id} is still running; stop it first")))
+fn nothing_changed(why: impl Display) -> Error {
+    Error::conflict(format_args!("nothing changed: {why}"))
+}
+
+fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
+    if node.own_host(id).is_some() {
+        return Ok(());
+    }
+    node.api_of(id)?;
+    Err(nothing_changed(format_args!("node {id} is a gateway, and holds no replicas")))
+}
+
+/// A node counts as stopped when its API does not answer and no host hears it either.
+async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
+    let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
+    loop {
+        let evidence = Evidence::gather(node).await;
+        let mut statuses = evidence.reports.iter().map(|report| &report.status);
+        if statuses.any(|status| status.info.id == id && status.state != NodeState::Unreachable) {
+            return Err(nothing_changed(format_args!("node {id} is still running; stop it first")));
         }
-        _ => Ok(()),
+        let hearers = evidence.hosts_that_hear(id);
+        if hearers.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            return Err(nothing_changed(format_args!(
+                "node {id} is still running, since host(s) {} hear it; stop it first",
+                listed(&hearers)
+            )));
+        }
+        tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    }
+}
+
+async fn add(node: &Node, url: &str) -> Result<()> {
+    match node.introduce(url).await? {
+        Introduction::Made => Ok(()),
+        Introduction::AlreadyKnown(id) => {
+            Err(nothing_changed(format_args!("node {id} is already a member")))
+        }
     }
 }
 
 async fn remove(node: &Node, id: NodeId) -> Result<()> {
     node.api_of(id)?;
+    ensure_stopped(node, id).await?;
     let cluster = Survey.answer(node).await?;
-    ensure_stopped(&cluster, id)?;
     let held = cluster.groups.iter().filter(|group| group.replicas.contains(&id)).count();
     if held > 0 {
-        return Err(Error::conflict(format_args!(
+        return Err(nothing_changed(format_args!(
             "{held} group(s) still count on host {id}; give it up, and let them be replaced first"
         )));
     }
@@ -71,9 +113,36 @@ async fn remove(node: &Node, id: NodeId) -> Result<()> {
 }
 
 impl Node {
-    /// A host that misses it is listed as not answering in the health that the operator gets.
-    async fn tell_hosts(&self, call: Call) {
-        self.ask_each(&self.own_hosts(), &AtCore(call)).await;
+    /// Gives every host's core an order about the host `subject`. It succeeds if some core acted on
+    /// it, none refused it, and no running host other than the subject missed it.
+    async fn tell_hosts(&self, call: Call, subject: NodeId) -> Result<()> {
+        let hosts = self.own_hosts();
+        let answers = self.ask_each(&hosts, &AtCore(call)).await;
+        let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
+        for (host, answer) in hosts.iter().map(|host| host.id).zip(answers) {
+            match answer {
+                Ok(Ok(_)) => acted = true,
+                Ok(Err(Refusal::NoEffect(why))) => no_effect = Some(why),
+                Err(_) | Ok(Err(Refusal::Unavailable)) => missed.push(host),
+                Ok(Err(why)) => {
+                    return Err(Error::conflict(format_args!("host {host} refused: {why}")));
+                }
+            }
+        }
+        missed.retain(|&host| host != subject);
+        if !missed.is_empty() {
+            let evidence = Evidence::gather(self).await;
+            missed.retain(|&host| !evidence.hosts_that_hear(host).is_empty());
+        }
+        match no_effect {
+            _ if !missed.is_empty() => Err(Error::unavailable(format_args!(
+                "host(s) {} are running but did not get the order; give it again",
+                listed(&missed)
+            ))),
+            _ if acted => Ok(()),
+            Some(why) => Err(nothing_changed(why)),
+            None => Err(Error::unavailable("nothing changed: no host answered")),
+        }
     }
 
     /// Hands over this node's leaderships and then its clients. Only a restart undoes it.
@@ -103,6 +172,11 @@ impl Question for Drain {
     type Answer = ();
 
     async fn answer(self, node: &Node) -> Result<()> {
+        let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
+        let edge = node.edge.stats();
+        if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {
+            return Err(nothing_changed(format_args!("node {} is already drained", node.info.id)));
+        }
         node.drain().await
     }
 }

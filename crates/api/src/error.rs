@@ -56,6 +56,7 @@ impl From<Refusal> for Error {
             Refusal::Full => ProblemCode::Overloaded,
             Refusal::NoSuchMatch => ProblemCode::NotFound,
             Refusal::Archived | Refusal::NotEnded | Refusal::KeyReused => ProblemCode::Conflict,
+            Refusal::NoEffect(_) => ProblemCode::Conflict,
             Refusal::Invalid(_) => ProblemCode::BadRequest,
         };
         Error::new(code, refusal)

@@ -12,6 +12,7 @@ mod copies;
 mod create;
 mod error;
 mod feed;
+mod health;
 mod http;
 mod leader;
 mod matches;

@@ -189,11 +189,21 @@ impl Node {
     }
 
     /// Makes the node at `url` a member, if it belongs to this cell, and tells it of this node.
-    pub(crate) async fn introduce(&self, url: &str) -> Result<NodeId> {
+    pub(crate) async fn introduce(&self, url: &str) -> Result<Introduction> {
+        let members = self.own_members();
         let answer = self.ask_at(url, &self.greeting()).await?;
+        if answer.entries.is_empty() && members.iter().any(|member| member.id == answer.id) {
+            return Ok(Introduction::AlreadyKnown(answer.id));
+        }
         self.registry.update(|directory| directory.merge_all(answer.entries));
-        Ok(answer.id)
+        Ok(Introduction::Made)
     }
+}
+
+pub enum Introduction {
+    Made,
+    /// The node was a member already, and both sides had the same list of members.
+    AlreadyKnown(NodeId),
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

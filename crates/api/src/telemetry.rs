@@ -1,7 +1,7 @@
 //! The process's Prometheus metrics. Other crates record theirs through the `metrics` facade.
 
 use crate::Node;
-use crate::cluster::Report;
+use crate::health::Report;
 use crate::question::Question;
 use ironfield_protocol::api::NodeState;
 use metrics::gauge;
@@ -64,7 +64,7 @@ fn help_for(name: &str) -> Option<&'static str> {
 impl Node {
     pub(crate) async fn scrape(&self) -> String {
         let report = Report.answer(self).await;
-        let is_ready = report.is_ok_and(|(status, _)| status.state == NodeState::Ready);
+        let is_ready = report.is_ok_and(|report| report.status.state == NodeState::Ready);
         let usage = Usage::now();
         gauge!("ironfield_ready").set(u8::from(is_ready));
         gauge!("ironfield_clock_skew_seconds").set(ironfield_net::clock::skew_s() as f64);

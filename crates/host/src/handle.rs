@@ -1,5 +1,6 @@
 //! What the rest of the process holds of a running host.
 
+use crate::jobs::Scrubbed;
 use crate::mailbox::{Caller, Download, Letter, Mailbox};
 use crate::stats::Board;
 use ironfield_protocol::replay::Codec;
@@ -20,6 +21,7 @@ const DOWNLOADS_MAX: usize = 256;
 pub struct Handle {
     mailbox: Mailbox,
     board: Board,
+    scrubbed: Scrubbed,
     calls: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
     thread: Arc<Mutex<Option<JoinHandle<()>>>>,
@@ -28,10 +30,16 @@ pub struct Handle {
 type Answer<T> = oneshot::Receiver<Result<T, Refusal>>;
 
 impl Handle {
-    pub(crate) fn new(mailbox: Mailbox, board: Board, thread: JoinHandle<()>) -> Handle {
+    pub(crate) fn new(
+        mailbox: Mailbox,
+        board: Board,
+        scrubbed: Scrubbed,
+        thread: JoinHandle<()>,
+    ) -> Handle {
         Handle {
             mailbox,
             board,
+            scrubbed,
             calls: Arc::new(Semaphore::new(CALLS_MAX)),
             downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)),
             thread: Arc::new(Mutex::new(Some(thread))),
@@ -67,6 +75,12 @@ impl Handle {
     /// At most a few tenths of a second old.
     pub fn stats(&self) -> Stats {
         self.board.latest()
+    }
+
+    /// Whether every segment on the disk has been read and checked since the host started. The core
+    /// hears of the damaged ones before it answers any call made after this returned true.
+    pub fn has_scrubbed(&self) -> bool {
+        self.scrubbed.get()
     }
 
     /// Hands every leadership over, and says whether that was done within `limit`. It blocks.

@@ -94,6 +94,7 @@ pub fn start(
     let (jobs, writer_thread) =
         jobs::Jobs::start(dir.segments(), &tuning, &mailbox, Arc::new(archiver))?;
     let board = stats::Board::new();
+    let scrubbed = jobs.scrubbed.clone();
     let network = driver::Network { listener, roster, keys, faults };
     let helpers = driver::Helpers { inbox, log, jobs, board: board.clone() };
     let driver = driver::Driver::new(core, poll, network, helpers)?;
@@ -107,7 +108,7 @@ pub fn start(
         }
         drop(dir);
     })?;
-    Ok(Handle::new(mailbox, board, thread))
+    Ok(Handle::new(mailbox, board, scrubbed, thread))
 }
 
 fn disk(faults: &Faults) -> Disk {

@@ -24,7 +24,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show the nodes, and what is wrong. Exits with 1 if anything is
+    /// Show the nodes, and what is wrong. Exits with 0 only if it is safe to take one more host away
     Health,
     /// Add a running node to the cell. One that names a member with --peer adds itself
     Add {
@@ -75,7 +75,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 fn print(cluster: &Cluster) {
     let Cluster { cell, cells, nodes, groups, problems } = cluster;
     let matches: u64 = groups.iter().map(|group| group.rooms).sum();
-    println!("Cell {cell} (of {}): {matches} matches in {} groups\n", cells.len(), groups.len());
+    print!("Cell {cell} (of {}): {matches} matches in {} groups", cells.len(), groups.len());
+    match groups.iter().filter(|group| group.stalled).map(|group| group.rooms).sum::<u64>() {
+        0 => println!("\n"),
+        stalled => println!("; {stalled} matches are stalled\n"),
+    }
     println!(" node  kind     state         leads   holds  clients  machine       zone      api");
     for node in nodes {
         let info = &node.info;
@@ -92,5 +96,8 @@ fn print(cluster: &Cluster) {
             info.api.as_deref().unwrap_or_default(),
         );
     }
-    println!("\n{}", if problems.is_empty() { "All is well.".into() } else { problems.join("\n") });
+    match problems.is_empty() {
+        true => println!("\nAll is well. It is safe to take one host away."),
+        false => println!("\n{}\nDo not take another host away yet.", problems.join("\n")),
+    }
 }

@@ -151,7 +151,8 @@ pub struct Cluster {
     pub cells: Vec<CellId>,
     pub nodes: Vec<NodeStatus>,
     pub groups: Vec<GroupStatus>,
-    /// What an operator should know, in sentences. Empty if all is well.
+    /// What an operator should know, in sentences. Empty only if it is safe to take one more host
+    /// away.
     pub problems: Vec<String>,
 }
 
@@ -198,6 +199,9 @@ pub struct GroupStatus {
     pub term: u64,
     pub replicas: Vec<NodeId>,
     pub rooms: u64,
+    /// Whether its matches stand still: it has no leader, or one that cannot save turns.
+    #[serde(default)]
+    pub stalled: bool,
     /// Replicas that are unreachable or still catching up.
     pub behind: Vec<NodeId>,
     /// Replicas that a restarted one must hear from before the group can go on.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{Digest, GroupId, MatchId, MatchSpec, NodeId};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
@@ -16,6 +17,9 @@ pub struct CallId(pub u64);
 /// The most framed turns in one `Preload`, unless it holds a single turn.
 pub const PRELOAD_BYTES_MAX: usize = 128 * 1024;
 pub const LABEL_BYTES_MAX: usize = 128;
+
+/// How far back [`GroupView::recent_elections`] looks.
+pub const RECENT_ELECTIONS: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
@@ -83,6 +87,9 @@ pub enum Refusal {
     KeyReused,
     #[error("{0}")]
     Invalid(String),
+    /// An operator's order changed nothing on this host, for the reason given.
+    #[error("{0}")]
+    NoEffect(String),
 }
 
 /// Where an ended match's turns are: its block in each of `segments` on this host, then `tail`.
@@ -102,12 +109,16 @@ pub struct Overview {
     pub hosts: Vec<HostView>,
     /// The groups with a replica on this host.
     pub groups: Vec<GroupView>,
+    /// Segments that this host should have, and of which it has no sound copy.
+    pub segments_missing: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostView {
     pub id: NodeId,
     pub health: Health,
+    /// Whether its status messages are arriving. A host that was given up may still be heard.
+    pub heard: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,
@@ -131,7 +142,13 @@ pub struct GroupView {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub replicas: Vec<NodeId>,
+    /// Those of `replicas` that are being added, and have no vote yet.
+    pub learners: Vec<NodeId>,
     pub rooms: u32,
+    /// Whether this replica leads, a majority has just answered it, and no turn is stuck unsaved.
+    pub commits: bool,
+    /// Elections that this replica won within [`RECENT_ELECTIONS`]. Handovers are not counted.
+    pub recent_elections: u32,
     /// Recovering: the hosts that it must still hear from. Leading: replicas that are not keeping up.
     pub waiting_for: Vec<NodeId>,
 }

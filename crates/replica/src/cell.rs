@@ -175,12 +175,9 @@ impl Cell {
             && doubtful.next().is_none()
     }
 
-    pub fn give_up(&mut self, host: NodeId, given_up: bool) {
-        if given_up {
-            self.given_up.insert(host);
-        } else {
-            self.given_up.remove(&host);
-        }
+    /// Returns false if that changes nothing.
+    pub fn give_up(&mut self, host: NodeId, given_up: bool) -> bool {
+        if given_up { self.given_up.insert(host) } else { self.given_up.remove(&host) }
     }
 
     pub fn accept_loss(&mut self, host: NodeId) {
@@ -194,7 +191,8 @@ impl Cell {
     pub fn views(&self, now: Time) -> Vec<HostView> {
         let view = |(id, peer): (NodeId, &Peer)| {
             let Status { rooms_led, rooms_held, groups_recovering, .. } = peer.status;
-            HostView { id, health: self.health(now, id), rooms_led, rooms_held, groups_recovering }
+            let (health, heard) = (self.health(now, id), !self.is_silent(now, id));
+            HostView { id, health, heard, rooms_led, rooms_held, groups_recovering }
         };
         self.hosts().map(view).collect()
     }

@@ -11,8 +11,9 @@ use crate::relays::{Relays, Wish};
 use crate::sealing::Sealing;
 use crate::state::{Outcome, SavedTurn, State};
 use crate::wire::{self, RaftMessage};
-use crate::{GroupView, Role};
+use crate::{GroupView, RECENT_ELECTIONS, Role};
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time, frame};
+use std::collections::VecDeque;
 
 /// The most that one pass applies: about a millisecond's work, so catching up holds up no turn.
 const APPLY_BYTES_MAX: usize = 128 << 10;
@@ -28,6 +29,8 @@ pub struct Group {
     /// Present once this replica leads and has applied everything from earlier terms.
     leader: Option<Box<Leader>>,
     relays: Relays,
+    /// When this replica won its recent elections, oldest first.
+    elections_won: VecDeque<Time>,
 }
 
 impl Group {
@@ -55,6 +58,7 @@ impl Group {
             unsealed_bytes: 0,
             leader: None,
             relays: Relays::default(),
+            elections_won: VecDeque::new(),
         })
     }
 
@@ -105,6 +109,10 @@ impl Group {
             self.resign(cx);
         }
         if self.leader.is_none() && term == Some(self.applied.term) {
+            if !self.consensus.handed_over && self.consensus.has_had_leader() {
+                self.elections_won.retain(|&at| cx.now - at < RECENT_ELECTIONS);
+                self.elections_won.push_back(cx.now);
+            }
             self.leader =
                 Some(Box::new(Leader::new(&self.consensus, &self.state, &self.closings, cx)));
         }
@@ -167,13 +175,19 @@ impl Group {
 
     pub fn view(&self, cx: &Context) -> GroupView {
         let consensus = &self.consensus;
+        let is_recent = |&&at: &&Time| cx.now - at < RECENT_ELECTIONS;
         GroupView {
             id: consensus.group,
             role: if self.leader.is_some() { Role::Leader } else { Role::Follower },
             leader: consensus.leader(),
             term: consensus.term(),
             replicas: consensus.members.all().collect(),
+            learners: consensus.members.learners.clone(),
             rooms: self.state.len() as u32,
+            commits: self
+                .leader()
+                .is_some_and(|leader| !leader.is_stuck(cx.now) && consensus.surely_leads(cx)),
+            recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
             waiting_for: self.leader().map_or(Vec::new(), |_| consensus.stragglers(cx).collect()),
         }
     }

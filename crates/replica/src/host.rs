@@ -3,6 +3,7 @@
 mod api;
 mod edges;
 mod jobs;
+mod overview;
 mod peers;
 mod replicas;
 mod routine;
@@ -12,6 +13,7 @@ use crate::recovery::Recovery;
 use crate::{Config, Effect, Input, Restored, Stats};
 use api::Allocations;
 use ironfield_protocol::Time;
+use overview::RoomCounts;
 use replicas::{Replica, Replicas};
 use routine::Routine;
 use std::time::Duration;
@@ -27,6 +29,7 @@ pub struct Host {
     replicas: Replicas,
     allocations: Allocations,
     routine: Routine,
+    room_counts: RoomCounts,
     last_tick: Time,
     conversing_until: Time,
 }
@@ -42,7 +45,15 @@ impl Host {
             replicas.insert(group, Replica::Recovering(Recovery::new(group, Some(log), &mut cx)));
         }
         let (allocations, routine) = (Allocations::default(), Routine::new(now));
-        Host { cx, replicas, allocations, routine, last_tick: now, conversing_until: now }
+        Host {
+            cx,
+            replicas,
+            allocations,
+            routine,
+            room_counts: RoomCounts::default(),
+            last_tick: now,
+            conversing_until: now,
+        }
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {

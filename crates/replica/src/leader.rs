@@ -166,9 +166,13 @@ impl Leader {
         cx.stats.divergences += events.filter(|e| matches!(e, Event::Diverged(_))).count() as u64;
     }
 
+    /// Whether a turn has waited so long to be saved that no more are closed.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.unsaved.front().is_some_and(|&(_, closed)| now - closed > UNSAVED_MAX)
+    }
+
     fn can_close(&self, consensus: &Consensus, now: Time) -> bool {
-        let stuck = self.unsaved.front().is_some_and(|&(_, closed)| now - closed > UNSAVED_MAX);
-        consensus.can_propose() && !stuck
+        consensus.can_propose() && !self.is_stuck(now)
     }
 
     pub fn deadline(&self, consensus: &Consensus, cx: &Context) -> Time {

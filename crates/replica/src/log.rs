@@ -139,7 +139,7 @@ impl Log {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
     }
 
-    fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.entries.range(((index - self.base.index) as usize).min(self.entries.len())..)
     }
 

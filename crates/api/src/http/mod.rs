@@ -11,7 +11,7 @@ pub use connection::serve;
 pub use guard::Budgets;
 
 use crate::question::{self, Question};
-use crate::{Error, Node};
+use crate::{Error, Node, health};
 use crate::{admin, cluster, copies, create, feed, leader, matches, members, repair, replays};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
@@ -56,15 +56,15 @@ fn internal() -> Router<Arc<Node>> {
     let routes = [
         route::<admin::Drain>(),
         route::<admin::Order>(),
-        route::<cluster::Report>(),
         route::<cluster::Scrape>(),
-        route::<cluster::Survey>(),
         route::<copies::Fetch>(),
         route::<copies::Has>(),
         route::<copies::Keep>(),
         route::<create::Allocate>(),
         route::<feed::ListBatches>(),
         route::<feed::ReadFeed>(),
+        route::<health::Report>(),
+        route::<health::Survey>(),
         route::<leader::AtCore>(),
         route::<leader::AtLeader>(),
         route::<matches::End>(),
@@ -83,7 +83,7 @@ fn internal() -> Router<Arc<Node>> {
 /// It needs no key and costs the replica thread a little, so only so many get their turn a second.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
     node.budgets.pace_probe().await;
-    let look = async { cluster::Report.answer(&node).await.ok().map(|(status, _)| status.state) };
+    let look = async { health::Report.answer(&node).await.ok().map(|it| it.status.state) };
     match node.budgets.readiness.get(look).await {
         Some(NodeState::Ready) => (StatusCode::OK, "ready\n"),
         Some(NodeState::Draining) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),

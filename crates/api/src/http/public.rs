@@ -4,9 +4,10 @@ use super::Shared;
 use super::extract::{self, Id, IdempotencyKey, Json, Query};
 use super::guard::LOG_KIB_MAX;
 use crate::admin::Order;
-use crate::cluster::{Report, Scrape, Survey};
+use crate::cluster::Scrape;
 use crate::create::Log;
 use crate::feed::ReadFeed;
+use crate::health::{Report, Survey};
 use crate::matches::{End, Inspect};
 use crate::question::Question;
 use crate::{Error, Node, Result};
@@ -164,7 +165,7 @@ async fn cluster(State(node): Shared, Query(scope): Query<InCell>) -> Result<Rep
 }
 
 async fn this_node(State(node): Shared) -> Result<Reply<NodeStatus>> {
-    Ok(Reply(Report.answer(&node).await?.0))
+    Ok(Reply(Report.answer(&node).await?.status))
 }
 
 async fn node_metrics(

@@ -8,6 +8,8 @@ mod reader;
 mod scrub;
 mod writer;
 
+pub use scrub::Scrubbed;
+
 use crate::Tuning;
 use crate::archive::{ArchiveJob, Archiver, Receipt};
 use crate::mailbox::{Caller, Download, Letter, Mailbox};
@@ -54,6 +56,7 @@ pub struct Jobs {
     repair: Sender<Task>,
     writer: Sender<Change>,
     _scrub: Sender<()>,
+    pub scrubbed: Scrubbed,
     archiver: Archiver,
 }
 
@@ -68,6 +71,7 @@ impl Jobs {
         let class = |class: Class| class.unless_off(tuning.budgets);
         let reader = |of| reader::spawn(class(of), segments.clone(), mailbox.clone());
         let (writer, thread) = writer::spawn(class(WRITER), segments.clone(), mailbox.clone())?;
+        let scrubbed = Scrubbed::default();
         let jobs = Jobs {
             players: reader(PLAYERS)?,
             spectators: reader(SPECTATORS)?,
@@ -75,7 +79,8 @@ impl Jobs {
             downloads: reader(DOWNLOADS)?,
             repair: reader(REPAIR)?,
             writer,
-            _scrub: scrub::spawn(SCRUB, segments.clone(), mailbox.clone())?,
+            _scrub: scrub::spawn(SCRUB, segments.clone(), mailbox.clone(), scrubbed.clone())?,
+            scrubbed,
             archiver,
         };
         Ok((jobs, thread))

@@ -7,17 +7,39 @@ use crate::mailbox::{Letter, Mailbox};
 use crossbeam_channel::{RecvTimeoutError, Sender, TryRecvError};
 use ironfield_store::segment::{SegmentError, Segments};
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 /// The first pass is at once: a host that has just started is the likeliest to have been hurt.
 const REST: Duration = Duration::from_secs(600);
 
+/// A pass that could not read everything is tried again this soon.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// Whether the latest pass read every segment. It is false until the first pass has finished.
+#[derive(Clone, Default)]
+pub struct Scrubbed(Arc<AtomicBool>);
+
+impl Scrubbed {
+    pub fn get(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+}
+
 /// The thread ends once the sender is dropped.
-pub fn spawn(class: Class, segments: Segments, mailbox: Mailbox) -> io::Result<Sender<()>> {
+pub fn spawn(
+    class: Class,
+    segments: Segments,
+    mailbox: Mailbox,
+    scrubbed: Scrubbed,
+) -> io::Result<Sender<()>> {
     let (running, stopped) = crossbeam_channel::bounded(0);
     class.spawn(move |mut budget| {
         loop {
-            for id in segments.list().unwrap_or_default() {
+            let listed = segments.list();
+            let mut is_complete = listed.is_ok();
+            for id in listed.unwrap_or_default() {
                 if stopped.try_recv() == Err(TryRecvError::Disconnected) {
                     return;
                 }
@@ -27,11 +49,17 @@ pub fn spawn(class: Class, segments: Segments, mailbox: Mailbox) -> io::Result<S
                         tracing::warn!(group = %id.group, id.number, "a segment is damaged");
                         mailbox.post(Letter::Damaged(in_core(id)));
                     }
-                    // Deleted since it was listed, or unreadable for now.
-                    Err(SegmentError::Missing | SegmentError::Io(_)) => {}
+                    // It has been deleted since it was listed.
+                    Err(SegmentError::Missing) => {}
+                    Err(SegmentError::Io(error)) => {
+                        tracing::warn!(group = %id.group, id.number, %error, "cannot read a segment");
+                        is_complete = false;
+                    }
                 }
             }
-            if stopped.recv_timeout(REST) == Err(RecvTimeoutError::Disconnected) {
+            scrubbed.0.store(is_complete, Ordering::Release);
+            let rest = if is_complete { REST } else { RETRY_AFTER };
+            if stopped.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
                 return;
             }
         }

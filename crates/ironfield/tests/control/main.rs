@@ -3,6 +3,7 @@
 
 mod archive;
 mod cells;
+mod health;
 mod lab;
 mod matchmaker;
 mod openapi;

@@ -43,7 +43,9 @@ fn every_operation_works_over_tls_as_it_is_described() {
     let resumed: Created = api.send("POST /v1/matches/from-replay?turns=20", None, file).json();
     assert_eq!((resumed.status.room.turns, &*resumed.status.label), (20, "first"));
 
-    lab.plan(4, "gateway", &lab.as_peer(2));
+    // It is given a wrong address for its only peer, so it cannot add itself.
+    let nowhere = lab.ports.claim().unwrap();
+    lab.plan(4, "gateway", &format!("--peer=2@{nowhere}@{nowhere}"));
     lab.start(4);
     until("the gateway is up", || lab.api(4).try_get::<NodeStatus>("/v1/node"));
     api.post("/v1/nodes", json!({ "api": lab.url(4) })).bytes();

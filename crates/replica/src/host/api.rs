@@ -4,7 +4,7 @@ use super::Host;
 use super::replicas::Replica;
 use crate::group::Group;
 use crate::log::Position;
-use crate::{Call, CallId, GroupView, Overview, Refusal, Reply, Role, placement};
+use crate::{Call, CallId, Refusal, Reply, placement};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{GroupId, MatchId, Time};
 use std::collections::VecDeque;
@@ -66,12 +66,18 @@ impl Host {
                 cx.draining = draining;
                 Ok(Reply::Done)
             }
-            Call::GiveUp { host, given_up } => {
-                cx.cell.give_up(host, given_up);
-                Ok(Reply::Done)
-            }
+            Call::GiveUp { host, given_up } => match (cx.cell.give_up(host, given_up), given_up) {
+                (true, _) => Ok(Reply::Done),
+                (false, true) => Err(Refusal::NoEffect(format!("host {host} is already given up"))),
+                (false, false) => {
+                    Err(Refusal::NoEffect(format!("no operator has given host {host} up")))
+                }
+            },
             Call::AcceptLoss(host) if !cx.cell.is_silent(cx.now, host) => {
                 Err(Refusal::Invalid(format!("host {host} is not lost: it is running")))
+            }
+            Call::AcceptLoss(host) if cx.cell.is_lost(host) => {
+                Err(Refusal::NoEffect(format!("the loss of host {host} is already accepted")))
             }
             Call::AcceptLoss(host) => {
                 cx.cell.accept_loss(host);
@@ -217,30 +223,5 @@ impl Host {
             Some(leading.status(leading.state.find(id).ok()?.1))
         };
         ids.into_iter().take(limit.min(LIST_MAX)).filter_map(status).collect()
-    }
-
-    fn overview(&self) -> Overview {
-        let cx = &self.cx;
-        let view = |(id, replica): (GroupId, &Replica)| match replica {
-            Replica::Active(group) => group.view(cx),
-            Replica::Recovering(recovery) => GroupView {
-                id,
-                role: Role::Recovering,
-                leader: None,
-                term: recovery.log().map_or(0, |log| log.ballot.term),
-                replicas: recovery
-                    .log()
-                    .map_or(Vec::new(), |log| log.possible_members().all().collect()),
-                rooms: 0,
-                waiting_for: recovery.waiting_for(cx).into_iter().collect(),
-            },
-        };
-        let mut groups: Vec<_> = self.replicas.iter().map(view).collect();
-        groups.sort_unstable_by_key(|group| group.id);
-        let directory = cx.cell.directory.and_then(|directory| cx.cell.last_leader(directory));
-        let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
-        let ready =
-            caught_up && directory.is_some() && cx.cell.is_connected(cx.now) && !cx.draining;
-        Overview { ready, hosts: cx.cell.views(cx.now), groups }
     }
 }

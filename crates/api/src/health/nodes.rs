@@ -1,0 +1,47 @@
+//! The checks on nodes: every member answers and is ready, and every host hears every other.
+
+use super::{Evidence, NodeReport, listed};
+use ironfield_protocol::NodeId;
+use ironfield_protocol::api::NodeState;
+use ironfield_replica::Health;
+use std::collections::BTreeSet;
+
+pub fn all_are_ready(evidence: &Evidence) -> Vec<String> {
+    let members: BTreeSet<_> = evidence.reports.iter().map(|it| it.status.info.id).collect();
+    let known_to_cores: BTreeSet<_> =
+        evidence.cores().flat_map(|(_, core)| &core.hosts).map(|host| host.id).collect();
+    let unasked = known_to_cores.difference(&members).map(|id| {
+        format!("Host {id} is known to other hosts but not to this node, so it was not asked.")
+    });
+    evidence.reports.iter().filter_map(|report| problem(report, evidence)).chain(unasked).collect()
+}
+
+fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
+    let (id, is_host) = (report.status.info.id, report.status.info.trunk.is_some());
+    let is_seen_as = |health| {
+        let mut views = evidence.cores().flat_map(|(_, core)| &core.hosts);
+        views.any(|host| host.id == id && host.health == health)
+    };
+    let trouble = match report.status.state {
+        _ if is_seen_as(Health::GivenUp) => "has been given up",
+        NodeState::Unreachable => "does not answer",
+        NodeState::Draining => "is draining",
+        _ if is_seen_as(Health::Ailing) => "has a slow or full disk",
+        NodeState::Unready => "is not ready: it is catching up, or hears too few hosts",
+        NodeState::Ready => return None,
+    };
+    Some(format!("{} {id} {trouble}.", if is_host { "Host" } else { "Gateway" }))
+}
+
+/// A broken link between two hosts does no harm until a third is taken away and they need it.
+pub fn hosts_hear_each_other(evidence: &Evidence) -> Vec<String> {
+    let answering: Vec<NodeId> = evidence.cores().map(|(id, _)| id).collect();
+    let problems = evidence.cores().filter_map(|(id, core)| {
+        let hears = |other: NodeId| core.hosts.iter().any(|host| host.id == other && host.heard);
+        let unheard: Vec<_> =
+            answering.iter().copied().filter(|&other| other != id && !hears(other)).collect();
+        (!unheard.is_empty())
+            .then(|| format!("Host {id} does not hear host(s) {}.", listed(&unheard)))
+    });
+    problems.collect()
+}

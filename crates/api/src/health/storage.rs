@@ -1,0 +1,24 @@
+//! The checks on what hosts keep outside their logs: sealed segments, and the archive's copies.
+
+use super::Evidence;
+
+pub fn segments_are_sound(evidence: &Evidence) -> Vec<String> {
+    let problems = evidence.reports.iter().filter_map(|report| {
+        let id = report.status.info.id;
+        match report.core.as_ref()?.segments_missing {
+            0 if report.segments_verified => None,
+            0 => Some(format!("Host {id} has not finished verifying the segments on its disk.")),
+            count => Some(format!("Segments that host {id} lacks, or has damaged: {count}.")),
+        }
+    });
+    problems.collect()
+}
+
+pub fn archive_has_its_copies(evidence: &Evidence) -> Vec<String> {
+    let repairing = evidence.reports.iter().filter(|report| report.status.repairing_archive);
+    let problems = repairing.map(|report| {
+        let id = report.status.info.id;
+        format!("Host {id} is copying its archive, in place of copies that were lost.")
+    });
+    problems.collect()
+}

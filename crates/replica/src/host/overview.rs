@@ -1,0 +1,83 @@
+//! This host's account of itself and its cell, from which the cell's health is judged.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::command::Command;
+use crate::context::Context;
+use crate::log::{Body, Log, Position};
+use crate::recovery::Recovery;
+use crate::state::State;
+use crate::{GroupView, Overview, Role};
+use ironfield_protocol::{GroupId, frame};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How many rooms are in the logs of the replicas that are recovering. Such a replica has applied
+/// nothing, so its rooms are counted from its log, once for each position that the log ends at.
+#[derive(Default)]
+pub struct RoomCounts(BTreeMap<GroupId, (Position, u32)>);
+
+impl RoomCounts {
+    fn of(&mut self, group: GroupId, log: &Log) -> u32 {
+        if self.0.get(&group).is_none_or(|&(at, _)| at != log.last()) {
+            self.0.insert(group, (log.last(), count_rooms(log)));
+        }
+        self.0[&group].1
+    }
+}
+
+fn count_rooms(log: &Log) -> u32 {
+    if log.checkpoint.directory {
+        return 0;
+    }
+    let state: State = frame::decode(&log.checkpoint.state).unwrap_or_default();
+    let mut rooms: BTreeSet<_> = state.rooms().map(|(_, hosted)| hosted.id).collect();
+    for entry in log.after(log.checkpoint.at.index) {
+        let Body::Command(command) = &entry.body else { continue };
+        match frame::decode(command) {
+            Ok(Command::Create { id, .. }) => rooms.insert(id),
+            Ok(Command::Release(id)) => rooms.remove(&id),
+            _ => continue,
+        };
+    }
+    rooms.len() as u32
+}
+
+impl Host {
+    pub(super) fn overview(&mut self) -> Overview {
+        let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.room_counts);
+        counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));
+        let view = |(id, replica): (GroupId, &Replica)| match replica {
+            Replica::Active(group) => group.view(cx),
+            Replica::Recovering(recovery) => recovering_view(id, recovery, counts, cx),
+        };
+        let mut groups: Vec<_> = replicas.iter().map(view).collect();
+        groups.sort_unstable_by_key(|group| group.id);
+        let directory = cx.cell.directory.and_then(|directory| cx.cell.last_leader(directory));
+        let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
+        let ready =
+            caught_up && directory.is_some() && cx.cell.is_connected(cx.now) && !cx.draining;
+        let segments_missing = cx.segments.missing() as u32;
+        Overview { ready, hosts: cx.cell.views(cx.now), groups, segments_missing }
+    }
+}
+
+fn recovering_view(
+    id: GroupId,
+    recovery: &Recovery,
+    counts: &mut RoomCounts,
+    cx: &Context,
+) -> GroupView {
+    let members = recovery.log().map(Log::possible_members).unwrap_or_default();
+    GroupView {
+        id,
+        role: Role::Recovering,
+        leader: None,
+        term: recovery.log().map_or(0, |log| log.ballot.term),
+        replicas: members.all().collect(),
+        learners: members.learners,
+        rooms: recovery.log().map_or(0, |log| counts.of(id, log)),
+        commits: false,
+        recent_elections: 0,
+        waiting_for: recovery.waiting_for(cx).into_iter().collect(),
+    }
+}
