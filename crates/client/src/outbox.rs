@@ -133,6 +133,9 @@ impl Outbox {
         if now - self.last_turn_at > period + STALL {
             self.forget_saved_reports();
             self.flowing_since = now;
+            if self.reports_sent > 0 && self.reports[0].1 + REPORT_DOUBT <= now {
+                cov_mark::hit!(client_keeps_a_report_after_a_stalled_turn);
+            }
         }
         self.last_turn_at = now;
     }

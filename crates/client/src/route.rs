@@ -330,6 +330,9 @@ impl Route {
 
     fn dial(&mut self, now: Time, at: usize, start: Start, out: &mut Outlet) {
         let edge = self.edges[at].address.clone();
+        if self.current.as_ref().is_some_and(|conn| conn.leaving && conn.node == edge.node) {
+            cov_mark::hit!(edge_that_said_move_dialled_again);
+        }
         self.next_id += 1;
         // Once an edge has failed often, some attempts wait longer, in case the path is just slow.
         let patient = self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0;

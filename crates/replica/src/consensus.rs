@@ -120,8 +120,10 @@ impl Consensus {
 
     /// A peer's word that this entry is committed. It counts only if this log has that very entry.
     pub fn learn_commit(&mut self, at: Position) {
-        if self.log().get(at.index).is_some_and(|entry| entry.at == at) {
-            self.node.raft.raft_log.maybe_commit(at.index, at.term);
+        if self.log().get(at.index).is_some_and(|entry| entry.at == at)
+            && self.node.raft.raft_log.maybe_commit(at.index, at.term)
+        {
+            cov_mark::hit!(commit_learned_from_a_recovering_peer);
         }
     }
 
@@ -190,6 +192,7 @@ impl Consensus {
         if answer.reject.is_some_and(|holds| holds < progress.matched) {
             self.forget_progress(from);
         } else if progress.next_idx <= self.log().base().index && cx.now >= self.next_behind {
+            cov_mark::hit!(follower_told_that_it_is_behind);
             self.next_behind = cx.now + BEHIND_EVERY;
             cx.out.group(from, self.group, GroupMessage::Behind { term: self.term() });
         }
@@ -314,6 +317,7 @@ impl Consensus {
         }
         // A host can be elected with its own removal still in its log. The crate would let it lead.
         if self.is_leader() && !self.node.raft.promotable() {
+            cov_mark::hit!(leader_applied_its_own_removal);
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
     }

@@ -9,6 +9,7 @@ mod replicas;
 mod routine;
 
 use crate::context::Context;
+use crate::inspect::ActiveReplica;
 use crate::recovery::Recovery;
 use crate::{Config, Effect, Input, Restored, Stats};
 use api::Allocations;
@@ -101,6 +102,15 @@ impl Host {
     /// to hand in edges' frames before each `tick`, and every few tens of milliseconds.
     pub fn is_conversing(&self) -> bool {
         self.cx.now < self.conversing_until
+    }
+
+    /// For checking invariants: see [`crate::inspect`].
+    pub fn active_replicas(&self) -> impl Iterator<Item = ActiveReplica<'_>> {
+        self.replicas.active().map(|group| ActiveReplica {
+            group: group.consensus.group,
+            leads: group.consensus.is_leader(),
+            log: group.consensus.log(),
+        })
     }
 
     /// Levels are as of the last 100 ms.

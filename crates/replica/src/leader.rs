@@ -98,6 +98,7 @@ impl Leader {
         }
 
         if consensus.handed_over {
+            cov_mark::hit!(leadership_handed_over);
             cx.stats.handovers += 1;
         } else if consensus.has_had_leader() {
             tracing::info!(%group, term, "elected");

@@ -14,6 +14,7 @@ mod election;
 mod group;
 mod history;
 mod host;
+pub mod inspect;
 mod interface;
 mod leader;
 mod log;

@@ -117,6 +117,7 @@ impl Log {
         if joint.index > older.checkpoint.at.index
             && older.get(joint.index).is_some_and(|entry| entry.at == joint)
         {
+            cov_mark::hit!(lent_log_grafted);
             let ours = self.after(joint.index);
             let theirs = older
                 .after(older.checkpoint.at.index)

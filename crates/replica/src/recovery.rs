@@ -201,6 +201,11 @@ impl Recovery {
         if !waiting_for.is_empty() || cx.cell.get(cx.me()).is_none() {
             if cx.now >= *next_ask {
                 *next_ask = cx.now + ASK_EVERY;
+                let is_outdone = best.as_ref().is_some_and(|(holder, ..)| holder.is_some());
+                if is_outdone && waiting_for.iter().all(|&host| !cx.cell.may_be_alive(cx.now, host))
+                {
+                    cov_mark::hit!(stale_replica_waits_for_an_absent_voter);
+                }
                 for &host in &waiting_for {
                     let member = best.as_ref().is_some_and(|(.., members)| members.contains(host));
                     cx.out.group(
@@ -240,6 +245,9 @@ impl Recovery {
         let Step::Borrowing { lender, until, .. } = &mut self.step else { return };
         let is_late = until.is_some_and(|until| cx.now >= until);
         let is_alive = cx.cell.may_be_alive(cx.now, *lender);
+        if is_late && is_alive {
+            cov_mark::hit!(lent_log_timed_out);
+        }
         if is_late && is_alive && self.trusted && self.patience < BORROW_TIMEOUT_MAX {
             // Its lender is the leader, so there is nobody better to ask.
             cx.borrowing.remove(&self.group);

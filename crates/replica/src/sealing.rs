@@ -81,6 +81,9 @@ impl Sealing {
         }
         let is_cool = |next: &mut Cooling| cx.now >= next.at && cx.wal.is_logged(next.batch);
         while let Some(cool) = self.cooling.pop_front_if(is_cool) {
+            if self.cooling.back().is_some_and(|newest| !cx.wal.is_logged(newest.batch)) {
+                cov_mark::hit!(seal_cooled_while_a_newer_one_was_unsaved);
+            }
             consensus.compact(cool.index);
             state.cool(cool.number + 1);
             let unneeded =

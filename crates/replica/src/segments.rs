@@ -129,7 +129,11 @@ impl Segments {
 
     pub fn tick(&mut self, now: Time, cell: &Cell, out: &mut Outbox) {
         self.fetches.retain(|_, fetch| match *fetch {
-            Fetch::Asked { from, until } => now < until && !cell.is_silent(now, from),
+            Fetch::Asked { until, .. } if now >= until => {
+                cov_mark::hit!(segment_fetch_timed_out);
+                false
+            }
+            Fetch::Asked { from, .. } => !cell.is_silent(now, from),
             Fetch::Installing => true,
         });
         for (&id, missing) in &mut self.missing {
@@ -145,6 +149,9 @@ impl Segments {
                 out.peer(from, &PeerMessage::WantSegment(id));
                 self.fetches.insert(id, Fetch::Asked { from, until: now + missing.patience });
             } else {
+                if missing.may_have.iter().any(|&host| !cell.may_be_alive(now, host)) {
+                    cov_mark::hit!(segment_awaited_from_an_absent_host);
+                }
                 missing.untried.clone_from(&missing.holders);
                 missing.retry_at = Some(now + RETRY_AFTER);
                 missing.patience = FETCH_TIMEOUT_MAX.min(2 * missing.patience);

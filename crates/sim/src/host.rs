@@ -5,12 +5,13 @@ use crate::disk::Disk;
 use crate::machine::{Chore, Process, machine_of, node};
 use crate::matchmaker::Errand;
 use crate::net::{MACHINES_MAX, Owner, Packet, Socket};
+use crate::oracle::Checked;
 use crate::sim::World;
 use bytes::Bytes;
 use ironfield_protocol::{Time, frame};
 use ironfield_replica::{
     BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Member,
-    Recording, Refusal, Reply, Stats,
+    Recording, Refusal, Reply, SegmentId, Stats,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -45,6 +46,9 @@ pub struct HostDriver {
     writes: VecDeque<Job>,
     callers: BTreeMap<CallId, Caller>,
     calls: u64,
+    checked: Checked,
+    /// The segments in `writes` that no checkpoint may name yet.
+    unwritten: Vec<SegmentId>,
 }
 
 impl HostDriver {
@@ -63,6 +67,8 @@ impl HostDriver {
             writes: VecDeque::new(),
             callers: BTreeMap::new(),
             calls: 0,
+            checked: Checked::default(),
+            unwritten: Vec::new(),
         };
         host.redial(world);
         host.later(Duration::ZERO, HostChore::DiskChanged, world);
@@ -154,6 +160,9 @@ impl HostDriver {
             }
             HostChore::Wrote => {
                 let job = self.writes.pop_front().expect("one chore for each write");
+                if let Job::WriteSegment { id, .. } = job {
+                    self.unwritten.retain(|&unwritten| unwritten != id);
+                }
                 if !self.writes.is_empty() {
                     self.later(disk_time(disk, world), HostChore::Wrote, world);
                 }
@@ -190,9 +199,11 @@ impl HostDriver {
     fn pass(&mut self, disk: &mut Disk, world: &mut World) {
         let now = self.process.now(world);
         self.core.tick(now);
+        world.oracle.on_pass(self.process.machine, &self.core, &mut self.checked);
         while let Some(effect) = self.core.poll() {
             self.carry_out(effect, disk, world);
         }
+        self.check_checkpoints(world);
         if let Some(batch) = disk.newest_unsynced().filter(|_| !self.syncing) {
             self.syncing = true;
             self.later(disk_time(disk, world), HostChore::Synced(batch), world);
@@ -211,9 +222,25 @@ impl HostDriver {
         }
     }
 
+    /// A checkpoint lets go of the entries that its segments were cut from, so a replica must not
+    /// take one while a segment that it names is still on its way to the disk.
+    fn check_checkpoints(&mut self, world: &mut World) {
+        self.unwritten.retain(|id| {
+            let replica = self.core.active_replicas().find(|replica| replica.group == id.group);
+            // One that has gone into recovery may take over a peer's checkpoint.
+            let Some(replica) = replica else { return false };
+            let is_named = replica.log.checkpoint.segments.contains(&id.number);
+            world
+                .oracle
+                .expect("P18", !is_named, || format!("a checkpoint names the unwritten {id:?}"));
+            true
+        });
+    }
+
     fn carry_out(&mut self, effect: Effect, disk: &mut Disk, world: &mut World) {
         match effect {
             Effect::ToPeer { to, lane, frames } => {
+                world.oracle.on_peer_frames(node(self.process.machine), to, &frames);
                 if let Some(socket) =
                     self.peers.get(machine_of(to)).and_then(|lanes| lanes[lane as usize])
                 {
@@ -237,6 +264,9 @@ impl HostDriver {
             ) => {
                 if self.writes.is_empty() {
                     self.later(disk_time(disk, world), HostChore::Wrote, world);
+                }
+                if let Job::WriteSegment { id, .. } = job {
+                    self.unwritten.push(id);
                 }
                 self.writes.push_back(job);
                 if world.agenda.one_in(8) {
@@ -292,6 +322,7 @@ impl HostDriver {
                 let room = recording.status.id;
                 let replay = read_replay(&recording, disk).filter(|_| !world.archive_down);
                 let ok = replay.is_some();
+                world.oracle.tally.add("archive jobs failed", u64::from(!ok));
                 replay.into_iter().for_each(|turns| world.oracle.on_archived(room, &turns));
                 Done::Archived { room, ok }
             }

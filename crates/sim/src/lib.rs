@@ -4,7 +4,7 @@
 //!
 //! Faults are injected for a while and then all undone, after which every match must go on, end
 //! and reach the archive. Throughout, the `oracle` checks the promises from the outside: it sees
-//! what clients send and get, and the bytes that disks hold, and never looks inside a core.
+//! what clients send and get, and the bytes that disks hold. It also watches Raft's invariants.
 //!
 //! Not simulated: sockets, TLS, HTTP, the registry, and the store's file formats.
 

@@ -1,16 +1,17 @@
 //! Checks the promises, from what clients send and get and from the bytes on disks.
 //!
 //! It keeps its own history and shares no logic with the server, so that one mistake cannot be
-//! made in both. P19 has no check of its own: a stale replica that takes part loses or changes a
-//! turn, which P2 and P18 catch.
+//! made in both. Only the checks in `raft` look inside a host.
 
 mod book;
 mod disks;
 mod flags;
 mod pace;
+mod raft;
 mod snapshots;
 mod witness;
 
+pub use raft::Checked;
 pub use witness::Witness;
 
 use crate::bot::Conduct;
@@ -19,9 +20,10 @@ use crate::scenario::Weather;
 use crate::tally::Tally;
 use book::Book;
 use disks::Disks;
-use ironfield_protocol::{MatchId, MatchSpec, Seat, Time};
-use ironfield_replica::Stats;
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat, Time};
+use ironfield_replica::{Host, Stats, inspect};
 use pace::Pace;
+use raft::Raft;
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +51,7 @@ pub struct Oracle {
     pub books: Vec<Book>,
     pub disks: Disks,
     pub pace: Pace,
+    raft: Raft,
     pub tally: Tally,
     witnesses: u32,
     first_violation: Option<Violation>,
@@ -61,6 +64,7 @@ impl Oracle {
             books: Vec::new(),
             disks: Disks::default(),
             pace: Pace::new(weather),
+            raft: Raft::default(),
             tally: Tally::default(),
             witnesses: 0,
             first_violation: None,
@@ -121,6 +125,22 @@ impl Oracle {
         }
     }
 
+    /// Frames that one host sends to another, whether or not they arrive.
+    pub fn on_peer_frames(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
+        for (group, message) in frames(bytes).filter_map(inspect::raft_message) {
+            let verdict = self.raft.on_sent(from, to, group, &message);
+            self.judge(verdict);
+        }
+    }
+
+    /// A host's replicas, at the end of a pass of its loop.
+    pub fn on_pass(&mut self, machine: usize, host: &Host, checked: &mut Checked) {
+        for replica in host.active_replicas() {
+            let verdict = self.raft.check(machine, &replica, checked);
+            self.judge(verdict);
+        }
+    }
+
     /// What a host did, when its process ends.
     pub fn count(&mut self, stats: Stats) {
         self.expect("protocol", stats.frames_malformed == 0, || "a host got a malformed frame");
@@ -136,6 +156,7 @@ impl Oracle {
         if let Some(violation) = self.first_violation {
             return Err(violation);
         }
+        self.tally.peak("directories founded at most", self.raft.directories.len() as u64);
         for book in &self.books {
             self.tally.add("turns", book.turns().into());
             book.check_losses()?;

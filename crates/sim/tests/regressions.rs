@@ -1,6 +1,8 @@
 //! Bugs that seeds found, retold as scripts: a seed's meaning drifts as the code changes.
 //!
 //! Each needs a fault at just the wrong moment, so each is played with that moment swept along.
+//! Scripts drift too, so each also asserts that it reached the branch that it aims at: the code
+//! there says `cov_mark::hit!(name)`, and the script says `cov_mark::check!(name)`.
 
 mod script;
 
@@ -9,6 +11,7 @@ use script::*;
 
 #[test]
 fn a_wiped_or_rolled_back_replica_does_not_outvote_the_one_that_is_away() {
+    cov_mark::check!(stale_replica_waits_for_an_absent_voter);
     for damage in [Damage::Wipe, Damage::Rollback] {
         sweep(3, 6, |cell, _| cell.faults = vec![fault(5000, Fault::Ambush(damage), LEADER, 3000)]);
     }
@@ -16,14 +19,16 @@ fn a_wiped_or_rolled_back_replica_does_not_outvote_the_one_that_is_away() {
 
 #[test]
 fn a_directory_that_vanishes_with_its_founder_is_founded_again() {
-    sweep(3, 8, |cell, step| {
+    let tally = sweep(3, 8, |cell, step| {
         let wipe = fault(600, Fault::Damage(Damage::Wipe), FOUNDER, 100);
         cell.faults = vec![fault(100 + step, Fault::Deafen, FOUNDER, 550), wipe];
     });
+    assert!(tally.get("directories founded at most") > 1, "the first directory never vanished");
 }
 
 #[test]
 fn a_directory_that_outlives_its_founder_is_not_founded_again() {
+    cov_mark::check!(directory_awaited_from_another_founder);
     sweep(3, 40, |cell, step| {
         cell.sync_time = ms(15);
         cell.matches = vec![duel(10); 4];
@@ -35,6 +40,7 @@ fn a_directory_that_outlives_its_founder_is_not_founded_again() {
 
 #[test]
 fn a_directory_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
+    cov_mark::check!(overtaken_directory_dropped);
     sweep(4, 30, |cell, _| {
         let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
         cell.matches = (0..20).map(created).collect();
@@ -45,6 +51,7 @@ fn a_directory_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
 
 #[test]
 fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote_it() {
+    cov_mark::check!(lent_log_grafted);
     sweep(3, 30, |cell, step| {
         cell.config.seal_every = ms(700);
         let at = 6000 + 25 * step;
@@ -61,6 +68,7 @@ fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote
 
 #[test]
 fn a_group_does_not_go_on_without_the_only_replica_that_can_cut_a_segment_again() {
+    cov_mark::check!(segment_awaited_from_an_absent_host);
     sweep(3, 30, |cell, step| {
         cell.config.seal_every = ms(700);
         let at = 6000 + 25 * step;
@@ -75,6 +83,7 @@ fn a_group_does_not_go_on_without_the_only_replica_that_can_cut_a_segment_again(
 
 #[test]
 fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
+    cov_mark::check!(commit_learned_from_a_recovering_peer);
     sweep(3, 60, |cell, step| {
         cell.config.seal_every = ms(700);
         let at = 6000 + 25 * step;
@@ -82,7 +91,8 @@ fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
         faults.push(fault(2000, Fault::IsolateFromServers, OTHER_FOLLOWER, at - 2000));
         // The leader's log is then the longest, so the other follower copies it.
         faults.push(fault(at - 100, Fault::IsolateFromServers, FOLLOWER, 3500));
-        faults.push(fault(at, Fault::Kill, LEADER, 100));
+        // A killed leader's kernel would still deliver the news of the commit when the link heals.
+        faults.push(fault(at, Fault::PowerLoss, LEADER, 100));
         faults.push(fault(at, Fault::Kill, OTHER_FOLLOWER, 100));
         (cell.faults, cell.heal_at) = (faults, ms(12_000));
     });
@@ -90,6 +100,7 @@ fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
 
 #[test]
 fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it() {
+    cov_mark::check!(client_keeps_a_report_after_a_stalled_turn);
     sweep(3, 20, |cell, step| {
         cell.matches[0].spec.hash_every_turns = 1;
         cell.matches[0].players[1] = Conduct::Fickle;
@@ -100,10 +111,25 @@ fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it(
             fault(at, Fault::Isolate, Target::Machine(1), 5000),
         ];
     });
+    // Above, the edges live and resend the reports themselves. Here the only edge dies while it is
+    // cut off, so the client has the only copy when the stalled turn reaches it.
+    sweep(3, 40, |cell, step| {
+        cell.matches = vec![duel(60)];
+        cell.matches[0].spec.hash_every_turns = 1;
+        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.edges = vec![3];
+        let (at, gateway) = (3000 + 5 * step, Target::Machine(3));
+        cell.faults = vec![
+            fault(at, Fault::Isolate, gateway, 4000),
+            fault(at + 100, Fault::Kill, gateway, 4500),
+        ];
+        cell.heal_at = ms(8000);
+    });
 }
 
 #[test]
 fn a_wiped_host_that_hears_nobody_denies_no_match() {
+    cov_mark::check!(isolated_host_asked_about_an_unknown_group);
     sweep(3, 3, |cell, _| {
         cell.config.replace_after = ms(2000);
         let wipe = fault(2000, Fault::Damage(Damage::Wipe), FOLLOWER, 100);
@@ -113,6 +139,7 @@ fn a_wiped_host_that_hears_nobody_denies_no_match() {
 
 #[test]
 fn a_handover_costs_a_slow_match_no_turn() {
+    cov_mark::check!(leadership_handed_over);
     sweep(3, 8, |cell, step| {
         cell.weather = Weather::Calm;
         cell.matches = vec![duel(1)];
@@ -122,6 +149,7 @@ fn a_handover_costs_a_slow_match_no_turn() {
 
 #[test]
 fn a_leader_hands_over_though_its_turns_take_longer_to_save_than_a_period() {
+    cov_mark::check!(handover_begun_while_turns_overlap);
     sweep(3, 3, |cell, _| {
         (cell.weather, cell.sync_time) = (Weather::Calm, ms(20));
         cell.matches = vec![duel(60)];
@@ -131,6 +159,7 @@ fn a_leader_hands_over_though_its_turns_take_longer_to_save_than_a_period() {
 
 #[test]
 fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged() {
+    cov_mark::check!(recall_probes_for_more_damage);
     sweep(3, 10, |cell, _| {
         (cell.config.seal_every, cell.trunk_delay) = (ms(700), ms(8));
         cell.matches = vec![MatchPlan { mischief_at: ms(20_000), ..duel(60) }];
@@ -142,6 +171,7 @@ fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged
 
 #[test]
 fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
+    cov_mark::check!(lent_log_timed_out);
     sweep(3, 4, |cell, _| {
         cell.weather = Weather::Calm;
         let blink = fault(5000, Fault::PowerLoss, FOLLOWER, 300);
@@ -151,6 +181,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
 
 #[test]
 fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
+    cov_mark::check!(segment_fetch_timed_out);
     for (at, target) in [(9500, LEADER), (10_500, OTHER_FOLLOWER)] {
         sweep(3, 6, |cell, _| {
             (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
@@ -162,6 +193,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
 
 #[test]
 fn a_host_that_fell_far_behind_is_not_forgotten_by_a_busy_group() {
+    cov_mark::check!(follower_told_that_it_is_behind);
     sweep(3, 30, |cell, step| {
         (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
         let away = fault(2000, Fault::IsolateFromServers, LEADER, 7000 + 31 * step);
@@ -171,6 +203,7 @@ fn a_host_that_fell_far_behind_is_not_forgotten_by_a_busy_group() {
 
 #[test]
 fn a_deposed_leader_gives_a_restarted_player_no_used_input_numbers() {
+    cov_mark::check!(welcome_waits_for_confirmed_leadership);
     sweep(3, 30, |cell, step| {
         // The old leader thaws as the only edge returns, and neither hears of the new one.
         cell.edges = vec![3];
@@ -187,6 +220,7 @@ fn a_deposed_leader_gives_a_restarted_player_no_used_input_numbers() {
 
 #[test]
 fn old_lies_are_flagged_in_time_at_a_high_rate() {
+    cov_mark::check!(recall_waits_for_its_allowance);
     sweep(3, 8, |cell, _| {
         cell.matches = vec![duel(30)];
         cell.matches[0].spec.hash_every_turns = 1;
@@ -197,6 +231,7 @@ fn old_lies_are_flagged_in_time_at_a_high_rate() {
 
 #[test]
 fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group() {
+    cov_mark::check!(second_voter_lost_during_a_replacement);
     sweep(4, 12, |cell, step| {
         cell.config.replace_after = ms(2000);
         let away = fault(3000, Fault::IsolateFromServers, OTHER_FOLLOWER, 8000);
@@ -206,6 +241,7 @@ fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group(
 
 #[test]
 fn a_host_elected_with_its_own_removal_in_its_log_steps_down() {
+    cov_mark::check!(leader_applied_its_own_removal);
     sweep(4, 40, |cell, step| {
         (cell.trunk_delay, cell.sync_time) = (ms(1) / 10, ms(1) / 5);
         cell.config.replace_after = ms(2000);
@@ -218,6 +254,7 @@ fn a_host_elected_with_its_own_removal_in_its_log_steps_down() {
 
 #[test]
 fn segments_are_deleted_though_seals_fall_in_step_with_their_cooling() {
+    cov_mark::check!(seal_cooled_while_a_newer_one_was_unsaved);
     sweep(3, 10, |cell, _| {
         (cell.config.seal_every, cell.config.linger) = (ms(5000), ms(4000));
         cell.matches[0].end_at = Some(ms(6000));
@@ -228,6 +265,7 @@ fn segments_are_deleted_though_seals_fall_in_step_with_their_cooling() {
 
 #[test]
 fn a_spectator_returns_to_an_edge_that_said_move_and_then_lost_power() {
+    cov_mark::check!(edge_that_said_move_dialled_again);
     sweep(4, 2, |cell, _| {
         cell.matches[0].spectators_at = vec![ms(1000)];
         let (edge, gateway) = (Target::Machine(0), Target::Machine(4));
@@ -237,4 +275,14 @@ fn a_spectator_returns_to_an_edge_that_said_move_and_then_lost_power() {
             fault(5500, Fault::PowerLoss, edge, 2000),
         ];
     });
+}
+
+#[test]
+fn a_match_stays_on_its_hosts_for_as_long_as_the_archive_is_down() {
+    let tally = sweep(3, 3, |cell, _| {
+        cell.config.linger = ms(4000);
+        cell.matches[0].end_at = Some(ms(3000));
+        cell.faults = vec![fault(2000, Fault::ArchiveDown, LEADER, 12_000)];
+    });
+    assert!(tally.get("archive jobs failed") > 0);
 }

@@ -97,6 +97,9 @@ impl Host {
         let hint = cx.cell.last_leader(group);
         // The group of an id being created exists, though word of it may still be on its way.
         let may_be_bogus = matches!(call, Call::Inspect(_) | Call::End(_) | Call::Recording(_));
+        if may_be_bogus && !is_held && hint.is_none() && !cx.cell.is_connected(cx.now) {
+            cov_mark::hit!(isolated_host_asked_about_an_unknown_group);
+        }
         let refusal =
             if may_be_bogus && !is_held && hint.is_none() && cx.cell.knows_every_group(cx.now) {
                 Refusal::NoSuchMatch

@@ -73,6 +73,7 @@ impl Host {
             }
             (Purpose::Recall { room, term, segments, .. }, Err(number)) => {
                 if self.cx.segments.missing() > was_missing {
+                    cov_mark::hit!(recall_probes_for_more_damage);
                     let unread = &segments[segments.partition_point(|&read| read <= number)..];
                     self.cx.pending.probe(room, unread, &mut self.cx.out);
                 }

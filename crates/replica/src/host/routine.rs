@@ -131,6 +131,7 @@ impl Host {
             .find(|(id, log)| !log.is_directory() && is_overtaken(*id))
             .map(|(id, _)| id);
         if let Some(id) = stillborn {
+            cov_mark::hit!(overtaken_directory_dropped);
             self.forget(id);
         }
 
@@ -138,6 +139,9 @@ impl Host {
         let is_founding = cell.hosts().any(|(host, peer)| {
             peer.status.holds_directory.is_some() && !cell.is_silent(now, host)
         });
+        if cell.directory.is_none() && is_founding && self.directories().next().is_none() {
+            cov_mark::hit!(directory_awaited_from_another_founder);
+        }
         if cell.directory.is_some() || is_founding {
             return;
         }

@@ -154,6 +154,7 @@ impl Leading<'_> {
         if self.consensus.surely_leads(self.cx) || self.leader.waiters.len() >= WAITERS_MAX {
             return self.cx.out.edge(feed.edge, &message);
         }
+        cov_mark::hit!(welcome_waits_for_confirmed_leadership);
         let (asker, until) = (Asker::Owed(feed, Box::new(message)), self.cx.now + PATIENCE);
         self.leader.waiters.unconfirmed.push(Waiter { asker, until });
     }

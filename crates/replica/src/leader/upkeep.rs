@@ -190,6 +190,11 @@ impl Leading<'_> {
                 // If the lost one is back, whichever is least ready can go.
                 let others = members.voters.iter().copied().filter(|&host| host != cx.me());
                 let laggard = others.max_by_key(|&host| !self.consensus.keeps_up(host, cx.now));
+                if members.voters.iter().filter(|&&host| cx.cell.is_silent(cx.now, host)).count()
+                    > 1
+                {
+                    cov_mark::hit!(second_voter_lost_during_a_replacement);
+                }
                 lost.or(laggard).map(Change::Remove)
             }
             None if short || lost.is_some() => {
@@ -233,6 +238,9 @@ impl Leading<'_> {
         let candidates = members.voters.iter().copied().take(if urgent { usize::MAX } else { 1 });
         let Some(successor) = { candidates }.find(is_fit) else { return };
 
+        if self.leader.unsaved.len() > 1 {
+            cov_mark::hit!(handover_begun_while_turns_overlap);
+        }
         self.consensus.hand_over(successor);
         upkeep.handover_until = Some(now + HANDOVER_TIMEOUT);
         upkeep.next_handover = now + HANDOVER_RETRY_AFTER;

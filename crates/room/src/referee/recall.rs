@@ -51,6 +51,8 @@ impl Recall {
     ) -> Option<TurnNumber> {
         if self.is_idle() && self.paid_until < now + BURST * self.spacing {
             self.state = State::Wanted { filed };
+        } else if self.is_idle() {
+            cov_mark::hit!(recall_waits_for_its_allowance);
         }
         match &mut self.state {
             State::Wanted { filed } if room.ledger.filed >= *filed => {

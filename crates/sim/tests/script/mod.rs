@@ -4,7 +4,7 @@
 
 use ironfield_protocol::{CellId, MatchSpec, NodeId};
 use ironfield_replica::Config;
-use ironfield_sim::{Conduct, Fault, MatchPlan, Planned, Scenario, Target, Weather, run};
+use ironfield_sim::{Conduct, Fault, MatchPlan, Planned, Scenario, Tally, Target, Weather, run};
 use std::time::Duration;
 
 pub const LEADER: Target = replica(0);
@@ -45,7 +45,9 @@ pub fn duel(turn_hz: u8) -> MatchPlan {
 }
 
 /// Plays a script `steps` times, on a cell with one duel and a gateway.
-pub fn sweep(hosts: usize, steps: u64, script: impl Fn(&mut Scenario, u64)) {
+/// Returns what those runs exercised.
+pub fn sweep(hosts: usize, steps: u64, script: impl Fn(&mut Scenario, u64)) -> Tally {
+    let mut total = Tally::default();
     for step in 0..steps {
         let mut scenario = Scenario {
             seed: step,
@@ -61,8 +63,7 @@ pub fn sweep(hosts: usize, steps: u64, script: impl Fn(&mut Scenario, u64)) {
             heal_at: ms(14_000),
         };
         script(&mut scenario, step);
-        if let Err(violation) = run(&scenario) {
-            panic!("step {step}: {violation}");
-        }
+        total.merge(&run(&scenario).unwrap_or_else(|violation| panic!("step {step}: {violation}")));
     }
+    total
 }
