@@ -50,7 +50,7 @@ fn resume(replay: &Replay) {
         now += Duration::from_millis(500);
         record.clear();
         if referee.close(now, &mut record)
-            && let Some(turn) = room.apply(&record)
+            && let Some(turn) = room.apply(&record).unwrap()
         {
             let turn = ironfield_protocol::turn::Turn::parse(turn).expect("a room's own turn");
             assert!(turn.follows(std::mem::replace(&mut link, turn.link())));

@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let node =
         |id| NodeInfo { id: NodeId(id), trunk: Some("[::1]:1".into()), ..Default::default() };
     let mut bytes = vec![0];
-    frame::put(&mut bytes, &(0u8, (1u8, 1u8), Purpose::Edge, node(2)));
+    frame::put(&mut bytes, &(4u8, (1u8, 1u8), Purpose::Edge, node(2)));
     bytes.push(0);
     frame::put(&mut bytes, &(2u8, vec![node(3), node(4)]));
     frame::put_bytes(&mut bytes, b"message");

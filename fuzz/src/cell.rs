@@ -6,8 +6,8 @@ use crate::tamper::{Hop, Tamperer};
 use ironfield_client::Effect as ClientEffect;
 use ironfield_edge::{ConnId, Edge, TrunkEffect};
 use ironfield_protocol::api::Pass;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::{Grant, Ticket, TicketKeys};
-use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{CellId, EdgeAddress, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use ironfield_replica::*;
 use std::collections::BTreeMap;
@@ -225,8 +225,9 @@ impl Cell {
             return;
         };
         if trunk.is_none() {
-            host.handle(now, Input::EdgeOpened(*trunk.insert(EdgeId(now.as_nanos()))));
-            self.edge.trunk_opened(now, id, CellId(0), Version::NEWEST);
+            let edge = *trunk.insert(EdgeId(now.as_nanos()));
+            host.handle(now, Input::EdgeOpened { edge, format: Format::NEWEST, foreign: false });
+            self.edge.trunk_opened(now, id, CellId(0), Format::NEWEST);
         }
         host.tick(now);
         let effects: Vec<Effect> = std::iter::from_fn(|| host.poll()).collect();
@@ -274,7 +275,7 @@ impl Cell {
                 self.room = id;
                 self.give(from, Input::Call(CallId(1), create));
             }
-            Effect::Reply(..) | Effect::Trim { .. } => {}
+            Effect::Reply(..) | Effect::Trim { .. } | Effect::Adopt(_) => {}
         }
     }
 

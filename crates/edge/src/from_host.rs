@@ -17,7 +17,8 @@ const REOPEN_AFTER: Duration = Duration::from_millis(200);
 impl Edge {
     /// Takes one frame's body from `host`. After an error the driver must close that trunk.
     pub fn trunk_frame(&mut self, now: Time, host: NodeId, body: &[u8]) -> Result<(), Malformed> {
-        let message = frame::decode(body)?;
+        let format = self.trunks.get(&host).map(|trunk| trunk.format).unwrap_or_default();
+        let message = format.scope(|| frame::decode(body))?;
         self.trunks.entry(host).and_modify(|trunk| trunk.heard_at = now);
         let id = match message {
             ToEdge::Leads { group, term } => {

@@ -4,7 +4,8 @@ use crate::feed::{FeedKey, Route, Supply};
 use crate::second_path::Asked;
 use crate::trunk::Trunk;
 use crate::{ConnId, Edge, TrunkEffect};
-use ironfield_protocol::trunk::{ToHost, Version};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::trunk::ToHost;
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
 #[derive(Clone, Copy)]
@@ -15,9 +16,9 @@ pub struct Leader {
 }
 
 impl Edge {
-    pub fn trunk_opened(&mut self, now: Time, host: NodeId, cell: CellId, version: Version) {
+    pub fn trunk_opened(&mut self, now: Time, host: NodeId, cell: CellId, format: Format) {
         self.trunk_closed(now, host);
-        self.trunks.insert(host, Trunk::new(now, cell, version));
+        self.trunks.insert(host, Trunk::new(now, cell, format));
         self.in_touch |= cell == self.settings.cell;
     }
 

@@ -1,7 +1,8 @@
 //! The edge's end of one trunk: what is waiting to go up it, and whether its host still answers.
 
 use crate::asks::Asks;
-use ironfield_protocol::trunk::{ToHost, Version};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::trunk::ToHost;
 use ironfield_protocol::{CellId, MatchId, Time, frame};
 use std::time::Duration;
 
@@ -15,7 +16,8 @@ const RESET_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Trunk {
     pub cell: CellId,
-    version: Version,
+    /// What may be said on it, and how.
+    pub format: Format,
     pub asks: Asks,
     pub heard_at: Time,
     out: Vec<u8>,
@@ -28,10 +30,10 @@ pub struct Trunk {
 }
 
 impl Trunk {
-    pub fn new(now: Time, cell: CellId, version: Version) -> Trunk {
+    pub fn new(now: Time, cell: CellId, format: Format) -> Trunk {
         let mut trunk = Trunk {
             cell,
-            version,
+            format,
             asks: Asks::default(),
             heard_at: now,
             out: Vec::new(),
@@ -47,7 +49,7 @@ impl Trunk {
 
     /// Sends `message` with the next batch.
     pub fn send(&mut self, message: &ToHost) {
-        frame::put(&mut self.out, message);
+        self.format.scope(|| frame::put(&mut self.out, message));
     }
 
     /// Sends `message`, and all before it, without waiting for the batch to fill.
@@ -84,9 +86,9 @@ impl Trunk {
         self.cut_off_since.or(silent.then_some(self.pinged_at))
     }
 
-    /// Whether the host may hold a replica of `room`, and knows how to relay its turns.
+    /// Whether the host may hold a replica of `room`, and so be able to relay its turns.
     pub fn can_relay(&self, room: MatchId) -> bool {
-        self.cell == room.cell() && self.version >= Version::RELAYS
+        self.cell == room.cell()
     }
 
     pub fn is_dead(&self, now: Time) -> bool {

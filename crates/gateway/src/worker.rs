@@ -207,7 +207,7 @@ impl Worker {
     fn read_trunks(&mut self, now: Time) -> bool {
         let (mut heard, mut garbled) = (false, None);
         self.trunks.poll(now, |event| match event {
-            TrunkEvent::Up { node, version, .. } => self.edge.trunk_opened(now, node.id, node.cell, version),
+            TrunkEvent::Up { node, format, .. } => self.edge.trunk_opened(now, node.id, node.cell, format),
             TrunkEvent::Down { node, .. } => self.edge.trunk_closed(now, node),
             TrunkEvent::Frame { link, node, body, .. } => {
                 heard = true;

@@ -99,7 +99,7 @@ impl Driver {
         })
     }
 
-    /// Returns when told to stop.
+    /// Returns when told to stop, or when the core has met something that it cannot read.
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1024);
         loop {
@@ -113,12 +113,16 @@ impl Driver {
             // A turn must not be dated earlier than the inputs in it were read.
             let now = clock::now();
             self.core.tick(now);
+            if let Some(unreadable) = self.core.halted() {
+                return self.roster.versions().halt(unreadable.clone());
+            }
             while let Some(effect) = self.core.poll() {
                 self.perform(effect);
             }
             self.trunks.flush(now);
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
+                self.roster.versions().advance_to(self.core.format());
                 self.helpers.board.publish(self.core.stats());
             }
             self.wait(&mut events);
@@ -157,15 +161,16 @@ impl Driver {
     }
 
     fn read_trunks(&mut self, now: Time) {
-        let Driver { core, trunks, heard_on, .. } = self;
+        let Driver { core, trunks, heard_on, roster, .. } = self;
         trunks.poll(now, |event| {
             let input = match event {
                 TrunkEvent::Frame { link, purpose: Purpose::Edge, body, .. } => {
                     Input::Edge { from: EdgeId(link.0), frame: body }
                 }
                 TrunkEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
-                TrunkEvent::Up { link, purpose: Purpose::Edge, .. } => {
-                    Input::EdgeOpened(EdgeId(link.0))
+                TrunkEvent::Up { link, node, purpose: Purpose::Edge, format, .. } => {
+                    let foreign = node.cell != roster.me().cell;
+                    Input::EdgeOpened { edge: EdgeId(link.0), format, foreign }
                 }
                 TrunkEvent::Down { link, purpose: Purpose::Edge, .. } => {
                     Input::EdgeClosed(EdgeId(link.0))
@@ -235,6 +240,7 @@ impl Driver {
                 assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");
                 self.order(Order::Append(bytes));
             }
+            Effect::Adopt(format) => self.order(Order::Adopt(format)),
             Effect::Trim { before } => self.order(Order::Trim { before }),
             Effect::Job(job) => self.helpers.jobs.submit(job),
             Effect::Reply(id, reply) => {

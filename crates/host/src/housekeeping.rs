@@ -6,7 +6,8 @@ use crate::Tuning;
 use crate::mailbox::{Alarm, Mailbox, Trouble};
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use ironfield_net::Roster;
-use ironfield_protocol::{NodeInfo, frame};
+use ironfield_protocol::NodeInfo;
+use ironfield_protocol::format::Format;
 use ironfield_store::DataDir;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -37,7 +38,7 @@ pub fn spawn(
     tuning: &Tuning,
     mailbox: &Mailbox,
 ) -> io::Result<Housekeeping> {
-    let mut saved = dir.load(ROSTER_FILE)?.as_deref().and_then(decode).unwrap_or_default();
+    let mut saved = dir.load(ROSTER_FILE)?.as_deref().map_or(Ok(Vec::new()), decode)?;
     roster.hear_of(saved.clone());
     let mut alarm = Alarm::new(Trouble::NearlyFull, mailbox.clone());
     let (reserve, free_gauge) =
@@ -75,14 +76,17 @@ fn free_bytes(root: &Path) -> Option<u64> {
 }
 
 fn encode(hosts: &[NodeInfo]) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::put_value(&mut bytes, hosts);
+    // Any build may have to read it after a rollback, and the hosts in it repeat the rest.
+    let mut bytes = Format::FIRST.tagged(hosts);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
 /// A damaged copy is no loss: the hosts in it will call.
-fn decode(bytes: &[u8]) -> Option<Vec<NodeInfo>> {
-    let (body, checksum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| frame::decode(body).ok())?
+fn decode(bytes: &[u8]) -> io::Result<Vec<NodeInfo>> {
+    let intact =
+        bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);
+    let Some((body, _)) = intact else { return Ok(Vec::new()) };
+    let hosts = Format::NEWEST.read_tagged(body).map(|(_, hosts)| hosts);
+    hosts.map_err(|why| io::Error::other(why.in_reading("the saved roster")))
 }

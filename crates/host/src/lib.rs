@@ -81,16 +81,22 @@ pub fn start(
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
 ) -> Result<Handle, StartError> {
     let Config { mut replica, data, listener, roster, keys, faults, tuning } = config;
-    let dir = Arc::new(DataDir::open(&data, replica.id, disk(&faults))?);
+    let dir =
+        Arc::new(DataDir::open_speaking(&data, replica.id, disk(&faults), replica.format_max)?);
     let (restored, wal) = restore(&dir)?;
     replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let core = Host::new(replica, restored, clock::now());
+    if let Some(unreadable) = core.halted() {
+        return Err(OpenError::from(unreadable.clone()).into());
+    }
+    roster.versions().advance_to(core.format());
 
     let poll = mio::Poll::new()?;
     let waker = Arc::new(mio::Waker::new(poll.registry(), driver::WAKER)?);
     let (mailbox, inbox) = mailbox::Mailbox::new(waker);
     let housekeeping = housekeeping::spawn(dir.clone(), data, roster.clone(), &tuning, &mailbox)?;
-    let (log, log_thread) = log_thread::spawn(wal, tuning.sync_batch, mailbox.clone())?;
+    let (log, log_thread) =
+        log_thread::spawn(wal, dir.clone(), tuning.sync_batch, mailbox.clone())?;
     let (jobs, writer_thread) =
         jobs::Jobs::start(dir.segments(), &tuning, &mailbox, Arc::new(archiver))?;
     let board = stats::Board::new();
@@ -131,6 +137,7 @@ fn disk(faults: &Faults) -> Disk {
 
 fn restore(dir: &DataDir) -> io::Result<(Restored, Wal)> {
     let mut restored = Restored::default();
+    restored.adopted(dir.format().unwrap_or_default());
     let wal = dir.recover()?.replay(|found| match found {
         Found::Batch { bytes, .. } => restored.batch(bytes),
         Found::Gap(_) => restored.gap(),

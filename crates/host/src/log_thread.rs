@@ -4,9 +4,12 @@
 //! longer queue of them.
 
 use crate::mailbox::{Alarm, Letter, Mailbox, Trouble};
+use ironfield_protocol::format::Format;
 use ironfield_replica::BatchNumber;
+use ironfield_store::DataDir;
 use ironfield_store::wal::Wal;
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -16,6 +19,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 pub enum Order {
     /// Batches come in the order of their numbers, from 1.
     Append(Vec<u8>),
+    /// Marks the data directory before any later batch is written.
+    Adopt(Format),
     Trim {
         before: BatchNumber,
     },
@@ -23,6 +28,8 @@ pub enum Order {
 
 struct LogThread {
     wal: Wal,
+    dir: Arc<DataDir>,
+    unsaved_format: Option<Format>,
     /// The core counts from 1 at every start, and the log counts on: this is the difference.
     offset: u64,
     /// The core bounds how much it has unsaved.
@@ -38,6 +45,7 @@ struct LogThread {
 /// Syncs begin at least `sync_batch` apart. The thread ends once the sender is dropped.
 pub fn spawn(
     wal: Wal,
+    dir: Arc<DataDir>,
     sync_batch: Duration,
     mailbox: Mailbox,
 ) -> io::Result<(Sender<Order>, JoinHandle<()>)> {
@@ -46,6 +54,8 @@ pub fn spawn(
     let log = LogThread {
         offset: wal.next_batch() - 1,
         wal,
+        dir,
+        unsaved_format: None,
         orders,
         unsaved: Vec::new(),
         trim: None,
@@ -88,11 +98,16 @@ impl LogThread {
     fn take(&mut self, order: Order) {
         match order {
             Order::Append(bytes) => self.unsaved.push(bytes),
+            Order::Adopt(format) => self.unsaved_format = Some(format),
             Order::Trim { before } => self.trim = Some(before),
         }
     }
 
     fn save(&mut self) -> io::Result<()> {
+        if let Some(format) = self.unsaved_format {
+            self.dir.save_format(format)?;
+            self.unsaved_format = None;
+        }
         if self.unsaved.is_empty() {
             return Ok(());
         }
@@ -125,8 +140,7 @@ mod tests {
     use super::*;
     use ironfield_protocol::NodeId;
     use ironfield_store::wal::Found;
-    use ironfield_store::{DataDir, Disk, Switches};
-    use std::sync::Arc;
+    use ironfield_store::{Disk, Switches};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
     #[test]
@@ -135,11 +149,11 @@ mod tests {
         let full = Arc::new(AtomicBool::new(false));
         let switch = full.clone();
         let disk = Disk::with_faults(move || Switches { slow: false, full: switch.load(Relaxed) });
-        let dir = DataDir::open(root.path(), NodeId(1), disk).unwrap();
+        let dir = Arc::new(DataDir::open(root.path(), NodeId(1), disk).unwrap());
         let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
         wal.append(&[[0]]).unwrap();
         let (mailbox, inbox) = crate::mailbox::for_test();
-        let (orders, thread) = spawn(wal, Duration::ZERO, mailbox).unwrap();
+        let (orders, thread) = spawn(wal, dir.clone(), Duration::ZERO, mailbox).unwrap();
 
         full.store(true, Relaxed);
         orders.send(Order::Append(vec![1])).unwrap();

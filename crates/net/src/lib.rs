@@ -13,6 +13,7 @@ mod socket_option;
 mod stream;
 mod trunk;
 mod udp;
+mod versions;
 
 pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
@@ -23,6 +24,7 @@ pub use roster::{Roster, Seed};
 pub use stream::{Stream, listen};
 pub use trunk::{LinkId, PEER_FRAME_MAX, Purpose, TrunkConfig, TrunkEvent, Trunks};
 pub use udp::{Steering, UdpSocket};
+pub use versions::Versions;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

@@ -1,7 +1,8 @@
 //! The nodes that this process knows of, shared by its threads. It is only an address book: who
 //! holds or leads a group is never decided from it, so being out of date costs time and no more.
 
-use crate::{clock, lock};
+use crate::{Versions, clock, lock};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -44,6 +45,7 @@ pub struct Roster(Arc<Shared>);
 
 struct Shared {
     me: NodeInfo,
+    versions: Versions,
     version: AtomicU64,
     book: Mutex<Book>,
 }
@@ -80,7 +82,18 @@ impl Book {
 
 impl Roster {
     pub fn new(me: NodeInfo) -> Roster {
-        Roster(Arc::new(Shared { me, version: AtomicU64::new(1), book: Mutex::default() }))
+        Roster::speaking(me, Format::NEWEST)
+    }
+
+    /// For a node that speaks formats up to `newest`.
+    pub fn speaking(me: NodeInfo, newest: Format) -> Roster {
+        let (versions, book) = (Versions::new(newest), Mutex::default());
+        Roster(Arc::new(Shared { me, versions, version: AtomicU64::new(1), book }))
+    }
+
+    /// This node's own.
+    pub fn versions(&self) -> &Versions {
+        &self.0.versions
     }
 
     pub fn me(&self) -> NodeInfo {

@@ -2,7 +2,7 @@
 
 use ironfield_net::keys::{self, Kind, Stage};
 use ironfield_net::*;
-use ironfield_protocol::trunk::Version;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, frame};
 use std::io::{Read, Write};
 use std::time::Duration;
@@ -14,7 +14,7 @@ struct Node {
     faults: Faults,
     received: Vec<Vec<u8>>,
     downs: usize,
-    versions: Vec<Version>,
+    versions: Vec<Format>,
 }
 
 fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
@@ -46,7 +46,7 @@ impl Node {
         self.trunks.poll(clock::now(), |event| match event {
             TrunkEvent::Frame { body, .. } => self.received.push(body.to_vec()),
             TrunkEvent::Down { .. } => self.downs += 1,
-            TrunkEvent::Up { version, .. } => self.versions.push(version),
+            TrunkEvent::Up { format, .. } => self.versions.push(format),
         });
         self.trunks.flush(clock::now());
     }
@@ -109,10 +109,10 @@ fn frames_of_any_size_arrive_in_order_with_and_without_tls() {
 
 #[test]
 fn a_link_speaks_the_newest_version_that_both_ends_know() {
-    for (theirs, agreed) in [(1u8, Version::OLDEST), (200, Version::NEWEST)] {
+    for (theirs, agreed) in [(1u8, Format::FIRST), (200, Format::NEWEST)] {
         let mut nodes = [host(1, None)];
         let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
-        frame::put(&mut hello, &(0u8, (1u8, theirs), Purpose::Edge, me));
+        frame::put(&mut hello, &(4u8, (1u8, theirs), Purpose::Edge, me));
         let address = nodes[0].roster.me().trunk.unwrap();
         let mut caller = std::net::TcpStream::connect(address).unwrap();
         caller.write_all(&hello).unwrap();

@@ -18,7 +18,7 @@ const PREFIX_MAX: usize = 5;
 
 /// Appends `value` with no frame around it.
 pub fn put_value<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
-    postcard::to_io(value, out).expect("our types serialise, and a Vec takes any write");
+    postcard::to_io(value, out).expect("a value holds nothing of a later format than its own");
 }
 
 /// Appends `body` as one frame.

@@ -2,11 +2,13 @@
 //!
 //! Messages are [postcard](https://postcard.jamesmunns.com/wire-format) values in length-prefixed
 //! frames, so **the order of fields and variants is the wire format**: append, never reorder.
+//! What servers store and say to each other is versioned: see [`mod@format`].
 //! `docs/protocol.md` spells out the client's half byte by byte.
 
 pub mod api;
 pub mod client;
 mod edge_order;
+pub mod format;
 pub mod frame;
 mod ids;
 pub mod limits;

@@ -5,23 +5,13 @@
 //! leader's term. The edge then opens them again and resends what it has not seen saved, in order.
 //!
 //! While that trunk is stalled, the edge may have a follower *relay* the feed's turns.
+//!
+//! A trunk speaks the newest [format](crate::format) that both its ends do.
 
 use crate::client::{Action, SnapshotHeader};
 use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-
-/// A revision of all that servers say to each other. A trunk speaks the newest that both its ends
-/// know, which is what lets a cluster be upgraded one node at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Version(pub u8);
-
-impl Version {
-    pub const OLDEST: Version = Version(1);
-    /// Added `Relay` and `Relayed`.
-    pub const RELAYS: Version = Version(2);
-    pub const NEWEST: Version = Version::RELAYS;
-}
 
 /// How long a host goes on relaying after it was last asked to.
 pub const RELAY_LEASE: Duration = Duration::from_millis(1500);

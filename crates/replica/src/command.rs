@@ -1,5 +1,7 @@
 //! What a leader puts in its group's log.
 
+use ironfield_protocol::format::{Needs, REHEARSAL};
+use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{Digest, MatchId, MatchSpec, frame};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,8 @@ pub enum Command<'a> {
     },
     /// Nothing. Once it is saved, its leader knows that it still led when it was proposed.
     Barrier,
+    /// Counted in the state, and proposed only in a rehearsal of an upgrade.
+    Rehearse(Needs<REHEARSAL>),
 }
 
 /// Appends what `write` appends as `slot`'s record, or nothing if it returns false.
@@ -48,9 +52,8 @@ pub fn put_record(records: &mut Vec<u8>, slot: Slot, write: impl FnOnce(&mut Vec
     }
 }
 
-pub fn records(mut bytes: &[u8]) -> impl Iterator<Item = (Slot, &[u8])> {
-    std::iter::from_fn(move || {
-        let slot = frame::take_value(&mut bytes).ok()?;
-        Some((slot, frame::take(&mut bytes, usize::MAX).ok()??))
-    })
+/// Takes the next slot and its record off the front of a `Records`.
+pub fn take_record<'a>(records: &mut &'a [u8]) -> Result<(Slot, &'a [u8]), Malformed> {
+    let slot = frame::take_value(records)?;
+    Ok((slot, frame::take(records, usize::MAX)?.ok_or(Malformed::BadLength)?))
 }

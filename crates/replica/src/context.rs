@@ -2,6 +2,7 @@
 
 use crate::cache::Cache;
 use crate::cell::Cell;
+use crate::formats::Formats;
 use crate::leader::{Feeds, Pending};
 use crate::outbox::Outbox;
 use crate::segments::Segments;
@@ -34,6 +35,7 @@ pub struct Context {
     pub out: Outbox,
     pub wal: Wal,
     pub cell: Cell,
+    pub formats: Formats,
     pub segments: Segments,
     pub feeds: Feeds,
     pub pending: Pending,
@@ -63,6 +65,7 @@ impl Context {
             out: Outbox::default(),
             wal: Wal::default(),
             cell: Cell::new(&config),
+            formats: Formats::new(config.format_max),
             segments: Segments::new(segments),
             feeds: Feeds::default(),
             pending: Pending::default(),

@@ -12,7 +12,9 @@ use crate::sealing::Sealing;
 use crate::state::{Outcome, SavedTurn, State};
 use crate::wire::{self, RaftMessage};
 use crate::{GroupView, RECENT_ELECTIONS, Role};
-use ironfield_protocol::{GroupId, MatchId, NodeId, Time, frame};
+use ironfield_protocol::format::{Format, FormatError, Unreadable};
+use ironfield_protocol::frame::Malformed;
+use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::VecDeque;
 
 /// The most that one pass applies: about a millisecond's work, so catching up holds up no turn.
@@ -40,16 +42,15 @@ impl Group {
         let checkpoint = Checkpoint { at, members, directory, segments: Vec::new(), state };
         let ballot = Ballot { term: at.term, vote: 0, commit: at.index };
         let log = Log::from_image(Image { ballot, checkpoint, entries: Vec::new() });
-        let mut group = log.and_then(|log| Group::resume(id, log, cx)).expect("a sound first log");
+        let mut group =
+            log.and_then(|log| Group::resume(id, log, cx).ok()).expect("a sound first log");
         group.consensus.campaign(cx);
         group
     }
 
-    /// `None` if the checkpoint cannot be read.
-    pub fn resume(id: GroupId, log: Log, cx: &mut Context) -> Option<Group> {
-        let state = frame::decode(&log.checkpoint.state).ok()?;
-
-        Some(Group {
+    pub fn resume(id: GroupId, log: Log, cx: &mut Context) -> Result<Group, Unreadable> {
+        let state = read_checkpoint(id, &log.checkpoint, cx.formats.newest)?;
+        Ok(Group {
             applied: log.checkpoint.at,
             consensus: Consensus::new(id, log, cx),
             closings: Closings::new(cx.now),
@@ -83,7 +84,10 @@ impl Group {
     pub fn tick(&mut self, cx: &mut Context) {
         self.relays.expire(cx.now);
         self.consensus.flush(cx);
-        self.apply(cx);
+        if let Err(why) = self.apply(cx) {
+            let (group, index) = (self.consensus.group, self.applied.index);
+            return cx.out.halt(why.in_reading(format_args!("entry {index} of group {group}")));
+        }
         self.sealing.tick(&mut self.consensus, &mut self.state, cx);
         self.consensus.tick(cx);
         self.check_role(cx);
@@ -128,23 +132,28 @@ impl Group {
         self.applied.index < self.consensus.committed() && !self.sealing.is_backed_up()
     }
 
-    fn apply(&mut self, cx: &mut Context) {
+    /// An entry that cannot be read is never skipped: the replicas that can read it would differ.
+    fn apply(&mut self, cx: &mut Context) -> Result<(), FormatError> {
         let mut bytes = 0;
         while self.can_apply() && bytes < APPLY_BYTES_MAX {
             let entry = self.consensus.log().get(self.applied.index + 1).cloned();
             let Entry { at, body } = entry.expect("committed entries are in the log");
             self.applied = at;
             let arrived = self.consensus.arrivals.take(at.index);
+            let mut format = Format::current();
             let outcome = match body {
                 Body::Members(change) => {
                     self.consensus.apply_change(at.index, change);
                     Outcome::Nothing
                 }
+                Body::Command(command) if command.is_empty() => Outcome::Nothing,
                 Body::Command(command) => {
                     bytes += command.len();
                     self.unsealed_bytes += command.len();
-                    frame::decode(&command)
-                        .map_or(Outcome::Nothing, |command| self.run(command, cx))
+                    let (its_format, command) = cx.formats.newest.read_tagged(&command)?;
+                    format = its_format;
+                    let outcome = format.scope(|| self.run(command, cx));
+                    outcome.map_err(|_| FormatError::Mismatch(format))?
                 }
             };
             if let Outcome::Closed { rates } = outcome {
@@ -158,12 +167,16 @@ impl Group {
             }
             if let Outcome::Sealed { number, blocks } = outcome {
                 self.unsealed_bytes = 0;
-                self.sealing.begin(at, (number, blocks), &self.consensus, &self.state, cx);
+                // In the format of the `Seal`, so that every replica writes the same checkpoint.
+                format.scope(|| {
+                    self.sealing.begin(at, (number, blocks), &self.consensus, &self.state, cx)
+                });
             }
         }
+        Ok(())
     }
 
-    fn run(&mut self, command: Command, cx: &mut Context) -> Outcome {
+    fn run(&mut self, command: Command, cx: &mut Context) -> Result<Outcome, Malformed> {
         self.state.skip_to_segment(self.applied.first_segment_of_era());
         self.state.apply(command, |slot, turn: SavedTurn| {
             if let Some(leader) = &self.leader {
@@ -191,4 +204,13 @@ impl Group {
             waiting_for: self.leader().map_or(Vec::new(), |_| consensus.stragglers(cx).collect()),
         }
     }
+}
+
+pub fn read_checkpoint(
+    group: GroupId,
+    checkpoint: &Checkpoint,
+    newest: Format,
+) -> Result<State, Unreadable> {
+    let read = newest.read_tagged(&checkpoint.state).map(|(_, state)| state);
+    read.map_err(|why| why.in_reading(format_args!("the checkpoint of group {group}")))
 }

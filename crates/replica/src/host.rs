@@ -14,6 +14,7 @@ use crate::recovery::Recovery;
 use crate::{Config, Effect, Input, Restored, Stats};
 use api::Allocations;
 use ironfield_protocol::Time;
+use ironfield_protocol::format::{Format, Unreadable};
 use overview::RoomCounts;
 use replicas::{Replica, Replicas};
 use routine::Routine;
@@ -36,8 +37,19 @@ pub struct Host {
 }
 
 impl Host {
+    /// If it cannot read all that was `restored`, it has [`halted`](Host::halted) from the start.
     pub fn new(config: Config, restored: Restored, now: Time) -> Host {
-        let mut cx = Context::new(config, restored.segments, now);
+        let readable = restored.check(config.format_max);
+        let mut host = restored.in_use.scope(|| Host::resume(config, restored, now));
+        if let Err(unreadable) = readable {
+            host.cx.out.halt(unreadable);
+        }
+        host
+    }
+
+    fn resume(config: Config, mut restored: Restored, now: Time) -> Host {
+        let mut cx = Context::new(config, std::mem::take(&mut restored.segments), now);
+        cx.formats.resume(&restored, &mut cx.wal);
         let mut replicas = Replicas::default();
         for (group, log) in restored.logs {
             // Written out again at once, so that the old files, whatever their state, can go.
@@ -59,12 +71,25 @@ impl Host {
 
     pub fn handle(&mut self, now: Time, input: Input) {
         self.cx.now = now;
+        self.in_format(|host| host.route(now, input));
+    }
+
+    /// Runs `work` in the cell's format: all that it proposes, logs and sends to peers is in that.
+    fn in_format(&mut self, work: impl FnOnce(&mut Host)) {
+        if self.halted().is_none() {
+            self.format().scope(|| work(self));
+        }
+    }
+
+    fn route(&mut self, now: Time, input: Input) {
         match input {
             Input::Peer { from, frame } => self.on_peer(from, frame),
             Input::PeerClosed(peer) => {
                 self.replicas.each_active(|group| group.consensus.on_peer_closed(peer, now));
             }
-            Input::EdgeOpened(edge) => self.on_edge_opened(edge),
+            Input::EdgeOpened { edge, format, foreign } => {
+                self.on_edge_opened(edge, format, foreign)
+            }
             Input::Edge { from, frame } => self.on_edge(from, frame),
             Input::EdgeClosed(edge) => self.on_edge_closed(edge),
             Input::Logged(batch) => self.cx.wal.on_logged(batch, &mut self.replicas.woken),
@@ -79,6 +104,12 @@ impl Host {
     /// `now` must be read after the last `handle`: it is taken as the moment when turns close.
     pub fn tick(&mut self, now: Time) {
         self.cx.now = now;
+        let cx = &mut self.cx;
+        cx.formats.in_use.scope(|| cx.formats.review(now, cx.cell.others(), &mut cx.wal));
+        self.in_format(|host| host.do_what_is_due(now));
+    }
+
+    fn do_what_is_due(&mut self, now: Time) {
         if now - std::mem::replace(&mut self.last_tick, now) > STALL {
             self.cx.unsure_until = now + AFTER_STALL;
         }
@@ -92,6 +123,16 @@ impl Host {
 
     pub fn poll(&mut self) -> Option<Effect> {
         self.cx.out.pop()
+    }
+
+    /// What this host met that it cannot read. It does nothing more, and its process must stop.
+    pub fn halted(&self) -> Option<&Unreadable> {
+        self.cx.out.halted()
+    }
+
+    /// The format that the cell uses.
+    pub fn format(&self) -> Format {
+        self.cx.formats.in_use
     }
 
     pub fn next_deadline(&self) -> Time {

@@ -1,11 +1,13 @@
 //! Everything that goes into a [`Host`](crate::Host) and comes out of it.
 //!
 //! A driver's loop is: `handle` every input that is ready, read the clock again, `tick`, then `poll`
-//! until it is empty, and sleep until `next_deadline` or the next input.
+//! until it is empty, and sleep until `next_deadline` or the next input. It ends
+//! when the host has [`halted`](crate::Host::halted).
 
 use crate::call::{Call, CallId, Recording, Refusal, Reply};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::trunk::Urgency;
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, TurnNumber};
 use std::time::Duration;
@@ -36,6 +38,8 @@ pub struct Config {
     pub periodic_uploads: bool,
     /// Lead new matches only if no other host can.
     pub standby: bool,
+    /// The newest format that this host will speak.
+    pub format_max: Format,
 }
 
 impl Config {
@@ -53,6 +57,7 @@ impl Config {
             snapshot_cache_bytes: 128 << 20,
             periodic_uploads: false,
             standby: false,
+            format_max: Format::NEWEST,
         }
     }
 }
@@ -91,7 +96,12 @@ pub enum Input<'a> {
     },
     /// The live connection from that host was closed or reset: it has probably died.
     PeerClosed(NodeId),
-    EdgeOpened(EdgeId),
+    /// The trunk speaks `format`. `foreign`: the edge belongs to another cell.
+    EdgeOpened {
+        edge: EdgeId,
+        format: Format,
+        foreign: bool,
+    },
     /// One frame's body from an edge. Frames are in order and none is lost until `EdgeClosed`.
     Edge {
         from: EdgeId,
@@ -131,6 +141,8 @@ pub enum Effect {
         batch: BatchNumber,
         bytes: Vec<u8>,
     },
+    /// Mark the data directory as needing this format, durably, before any later `Log` is written.
+    Adopt(Format),
     /// Batches below this one, and all from earlier starts, are no longer needed.
     Trim {
         before: BatchNumber,

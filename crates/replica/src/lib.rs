@@ -11,6 +11,7 @@ mod command;
 mod consensus;
 mod context;
 mod election;
+mod formats;
 mod group;
 mod history;
 mod host;

@@ -3,7 +3,7 @@
 use crate::SegmentNumber;
 use crate::members::{Change, Members};
 use bytes::Bytes;
-use ironfield_protocol::frame;
+use ironfield_protocol::format::Format;
 use raft::eraftpb::{self, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
-    /// An encoded `Command`, or nothing for the entry with which a leader opens its term.
+    /// A tagged `Command`, or nothing for the entry with which a leader opens its term.
     Command(Bytes),
     Members(Change),
 }
@@ -64,7 +64,7 @@ pub struct Checkpoint {
     pub directory: bool,
     /// The segments that its rooms have turns in, in order.
     pub segments: Vec<SegmentNumber>,
-    /// An encoded `State`.
+    /// A tagged `State`, in the format of that `Seal`.
     pub state: Bytes,
 }
 
@@ -185,8 +185,11 @@ impl Log {
 impl Entry {
     /// A change of members travels through Raft in the entry's context, in our own encoding.
     pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
-        let body = match frame::decode(&entry.context) {
-            Ok(change) if entry.entry_type == EntryType::EntryConfChange => Body::Members(change),
+        let body = match entry.entry_type {
+            EntryType::EntryConfChange => {
+                let change = Format::REHEARSAL.read_tagged(&entry.context);
+                Body::Members(change.expect("this process encoded it").1)
+            }
             _ => Body::Command(entry.data.clone()),
         };
         Entry { at: Position { term: entry.term, index: entry.index }, body }

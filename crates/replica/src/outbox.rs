@@ -2,6 +2,7 @@
 
 use crate::wire::{GroupMessage, PeerMessage};
 use crate::{CallId, EdgeId, Effect, Job, Lane, Refusal, Reply};
+use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::trunk::ToEdge;
 use ironfield_protocol::{GroupId, NodeId, frame};
 use std::collections::{BTreeMap, VecDeque};
@@ -11,6 +12,9 @@ pub struct Outbox {
     peers: BTreeMap<(Lane, NodeId), Vec<u8>>,
     edges: BTreeMap<EdgeId, Vec<u8>>,
     others: VecDeque<Effect>,
+    /// The format of each open trunk from an edge.
+    pub edge_formats: BTreeMap<EdgeId, Format>,
+    halted: Option<Unreadable>,
 }
 
 impl Outbox {
@@ -21,15 +25,21 @@ impl Outbox {
             }
             _ => Lane::Live,
         };
-        frame::put(self.peers.entry((lane, to)).or_default(), message);
+        let frames = self.peers.entry((lane, to)).or_default();
+        frame::put_with(frames, |out| Format::current().put_tagged(out, message));
     }
 
     pub fn group(&mut self, to: NodeId, group: GroupId, message: GroupMessage) {
         self.peer(to, &PeerMessage::Group(group, message));
     }
 
+    /// What may be said to this edge, and how.
+    pub fn edge_format(&self, edge: EdgeId) -> Format {
+        self.edge_formats.get(&edge).copied().unwrap_or(Format::current())
+    }
+
     pub fn edge(&mut self, to: EdgeId, message: &ToEdge) {
-        frame::put(self.edges.entry(to).or_default(), message);
+        self.edge_format(to).scope(|| frame::put(self.edges.entry(to).or_default(), message));
     }
 
     pub fn job(&mut self, job: Job) {
@@ -44,8 +54,20 @@ impl Outbox {
         self.others.push_back(effect);
     }
 
+    /// Stops the host. Nothing more comes out of it, not even what is already waiting here.
+    pub fn halt(&mut self, unreadable: Unreadable) {
+        self.halted.get_or_insert(unreadable);
+    }
+
+    pub fn halted(&self) -> Option<&Unreadable> {
+        self.halted.as_ref()
+    }
+
     /// Saved turns go first: players are waiting for them.
     pub fn pop(&mut self) -> Option<Effect> {
+        if self.halted.is_some() {
+            return None;
+        }
         if let Some((to, frames)) = self.edges.pop_first() {
             return Some(Effect::ToEdge { to, frames });
         }

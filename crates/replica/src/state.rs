@@ -4,6 +4,8 @@ use crate::command::{self, Command, Slot};
 use crate::history::History;
 use crate::{Block, Refusal, SegmentNumber};
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::{REHEARSAL, Since};
+use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{Digest, MatchId, MatchSpec, frame};
 use ironfield_room::Room;
@@ -67,6 +69,9 @@ pub struct State {
     next_segment: SegmentNumber,
     /// The group's age by its leaders' monotonic clocks, so that no wall clock decides anything.
     age_s: u32,
+    /// How many `Rehearse` commands there have been.
+    #[serde(default, with = "Since::<REHEARSAL>")]
+    rehearsals: u32,
 }
 
 impl State {
@@ -121,13 +126,19 @@ impl State {
         self.rooms.iter_mut().flatten().for_each(|hosted| hosted.history.cool(number));
     }
 
-    pub fn apply(&mut self, command: Command, mut saved: impl FnMut(Slot, SavedTurn)) -> Outcome {
-        match command {
-            Command::Records(records) => {
+    /// After an error the state is half changed, and must not be used.
+    pub fn apply(
+        &mut self,
+        command: Command,
+        mut saved: impl FnMut(Slot, SavedTurn),
+    ) -> Result<Outcome, Malformed> {
+        Ok(match command {
+            Command::Records(mut records) => {
                 let mut rates = 0;
-                for (slot, record) in command::records(records) {
+                while !records.is_empty() {
+                    let (slot, record) = command::take_record(&mut records)?;
                     if let Some(Some(hosted)) = self.rooms.get_mut(slot.0 as usize)
-                        && let Some(turn) = hosted.room.apply(record)
+                        && let Some(turn) = hosted.room.apply(record)?
                     {
                         hosted.history.push(turn);
                         rates |= 1 << hosted.room.spec().turn_hz;
@@ -148,7 +159,11 @@ impl State {
             }
             Command::Seal { elapsed_s } => self.seal(elapsed_s),
             Command::Barrier => Outcome::Nothing,
-        }
+            Command::Rehearse(_) => {
+                self.rehearsals = self.rehearsals.saturating_add(1);
+                Outcome::Nothing
+            }
+        })
     }
 
     fn create(&mut self, id: MatchId, spec: MatchSpec, label: &str, loading: bool) -> Outcome {

@@ -3,9 +3,11 @@
 //! All groups share one log and one fsync. A group's `Base` makes everything before it obsolete, so
 //! the log, and the time to restart, stay bounded.
 
+use crate::group::read_checkpoint;
 use crate::log::{Ballot, Entry, Image, Log, NUMBER_MAX};
 use crate::outbox::Outbox;
 use crate::{BatchNumber, Effect, SegmentId};
+use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::{GroupId, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,6 +21,9 @@ enum Record<'a> {
     Base(GroupId, Box<Image>),
     Append(GroupId, Ballot, std::borrow::Cow<'a, [Entry]>),
     Forget(GroupId),
+    /// Opens every batch: the format that a build must speak to start on this disk. Trimming
+    /// keeps the newest batches, so this is never lost.
+    Adopted(Format),
 }
 
 struct Unlogged {
@@ -40,9 +45,23 @@ pub struct Wal {
     /// Trim before the first batch, once the second is logged.
     trim: Option<(BatchNumber, BatchNumber)>,
     pub failing: bool,
+    adopted: Format,
+    /// What the driver has been told of `adopted`.
+    announced: Format,
 }
 
 impl Wal {
+    /// Notes that no build older than `format` may start on this disk again.
+    pub fn adopt(&mut self, format: Format) -> BatchNumber {
+        self.adopted = format;
+        self.put(&Record::Adopted(format));
+        self.issued + 1
+    }
+
+    fn put(&mut self, record: &Record) {
+        frame::put_with(&mut self.open, |out| Format::current().put_tagged(out, record));
+    }
+
     pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
         let batch = self.write(group, &Record::Base(group, Box::new(log.image())));
         self.bases.insert(group, (batch, now));
@@ -59,12 +78,18 @@ impl Wal {
     }
 
     fn write(&mut self, group: GroupId, record: &Record) -> BatchNumber {
-        frame::put(&mut self.open, record);
+        if self.open.is_empty() {
+            self.put(&Record::Adopted(self.adopted));
+        }
+        self.put(record);
         self.open_groups.push(group);
         self.issued + 1
     }
 
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        if std::mem::replace(&mut self.announced, self.adopted) < self.adopted {
+            out.push(Effect::Adopt(self.adopted));
+        }
         if !self.open.is_empty() {
             self.issued += 1;
             let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
@@ -124,17 +149,41 @@ pub struct Restored {
     /// The groups with nothing missing since their last `Base`.
     unbroken: BTreeSet<GroupId>,
     pub(crate) segments: BTreeSet<SegmentId>,
+    /// The newest format that this host had adopted, and the newest that it had used.
+    pub(crate) adopted: Format,
+    pub(crate) in_use: Format,
+    /// Why the first record that could not be read was not.
+    unreadable: Option<FormatError>,
 }
 
 impl Restored {
     /// The next intact batch, oldest first.
     pub fn batch(&mut self, bytes: &[u8]) {
         for record in frame::each(bytes) {
-            match record.and_then(frame::decode) {
-                Ok(record) => self.record(record),
-                Err(_) => self.gap(),
+            // The batch passed its checksum, so what cannot be read here is not damage.
+            let record = record.map_err(|_| FormatError::Mismatch(self.in_use));
+            match record.and_then(|record| Format::REHEARSAL.read_tagged(record)) {
+                Ok((format, record)) => {
+                    self.in_use = self.in_use.max(format);
+                    self.adopted(format);
+                    self.record(record);
+                }
+                Err(why) => self.unreadable = self.unreadable.or(Some(why)),
             }
         }
+    }
+
+    /// The data directory says that this format had been adopted.
+    pub fn adopted(&mut self, format: Format) {
+        self.adopted = self.adopted.max(format);
+    }
+
+    /// Whether a host that speaks formats up to `newest` can read all of this.
+    pub(crate) fn check(&self, newest: Format) -> Result<(), Unreadable> {
+        let readable = self.unreadable.map_or(newest.can_read(self.adopted), Err);
+        readable.map_err(|why| why.in_reading("the write-ahead log"))?;
+        let mut logs = self.logs.iter();
+        logs.try_for_each(|(&id, log)| read_checkpoint(id, &log.checkpoint, newest).map(drop))
     }
 
     /// Something is missing between the last batch and the next.
@@ -164,6 +213,7 @@ impl Restored {
                     self.unbroken.remove(&group);
                 }
             }
+            Record::Adopted(format) => self.adopted(format),
             Record::Forget(group) => drop(self.logs.remove(&group)),
         }
     }

@@ -2,10 +2,12 @@
 
 use crate::SegmentId;
 use crate::cell::Status;
+use crate::formats::Support;
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
 use crate::segments::Lack;
-use ironfield_protocol::{GroupId, NodeId, frame};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{GroupId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,7 @@ pub enum PeerMessage<'a> {
     WantSegment(SegmentId),
     Segment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
     NoSegment(SegmentId, Lack),
+    Formats(Support),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,8 +150,7 @@ impl GroupMessage {
     }
 }
 
+/// `value` in the current format, after that format's tag.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::put_value(&mut bytes, value);
-    bytes
+    Format::current().tagged(value)
 }

@@ -39,7 +39,7 @@ fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
             referee.close(now, &mut record);
             assert_eq!(referee.poll(now, &replicas[0]), None);
             for room in replicas {
-                assert!(room.apply(&record).is_some());
+                assert!(room.apply(&record).unwrap().is_some());
                 if turn % 300 == 0 {
                     room.take_reports();
                 }

@@ -2,8 +2,9 @@
 
 use crate::ledger::Ledger;
 use crate::life::Life;
-use crate::record::{self, Note};
+use crate::record::Note;
 use ironfield_protocol::api::{Phase, RoomStatus, SeatStatus};
+use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::turn::{Divergence, Event, Item, Turn};
 use ironfield_protocol::{Link, MatchSpec, SeatSet, TurnNumber, frame};
@@ -54,7 +55,7 @@ impl Room {
     /// Adds the next turn of a recorded log. On an error nothing changes.
     pub fn preload(&mut self, bytes: &[u8]) -> Result<(), PreloadError> {
         self.check_recorded(bytes)?;
-        self.add_turn(bytes);
+        self.add_turn(bytes).map_err(|_| PreloadError::Malformed(self.life.turns))?;
         // The log's own starts and pauses are history: they do not start this match.
         self.life.phase = Phase::Loading;
         Ok(())
@@ -103,9 +104,11 @@ impl Room {
     }
 
     /// Applies a saved record of [`Referee::close`](crate::Referee::close), and returns the bytes
-    /// of its turn if it has one.
-    pub fn apply<'a>(&mut self, mut record: &'a [u8]) -> Option<&'a [u8]> {
-        for note in record::values(frame::take(&mut record, usize::MAX).ok()??) {
+    /// of its turn if it has one. After an error the room is half changed, and must not be used.
+    pub fn apply<'a>(&mut self, mut record: &'a [u8]) -> Result<Option<&'a [u8]>, Malformed> {
+        let mut notes = frame::take(&mut record, usize::MAX)?.ok_or(Malformed::BadLength)?;
+        while !notes.is_empty() {
+            let note = frame::take_value(&mut notes)?;
             match note {
                 Note::Filed(filing) => self.ledger.file(filing, self.life.turns, &self.spec),
                 Note::Unjudged(turn) => self.ledger.unjudged = turn,
@@ -113,15 +116,18 @@ impl Room {
             }
             self.life.note(note);
         }
-        self.add_turn(record)
+        if record.is_empty() {
+            return Ok(None);
+        }
+        self.add_turn(record).map(|()| Some(record))
     }
 
     /// Our own referee wrote `turn`, or `check_recorded` passed it, so this is its only reading.
-    fn add_turn<'a>(&mut self, turn: &'a [u8]) -> Option<&'a [u8]> {
-        let (mut items, link) = turn.split_last_chunk()?;
-        frame::take_value::<TurnNumber>(&mut items).ok()?;
+    fn add_turn(&mut self, turn: &[u8]) -> Result<(), Malformed> {
+        let (mut items, link) = turn.split_last_chunk().ok_or(Malformed::BadMessage)?;
+        frame::take_value::<TurnNumber>(&mut items)?;
         while !items.is_empty() {
-            match frame::take_value(&mut items).ok()? {
+            match frame::take_value(&mut items)? {
                 Item::Input(input) => self.life.input(input.seat, input.seq),
                 Item::Event(Event::Diverged(flag)) if self.divergences.len() < DIVERGENCES_KEPT => {
                     self.divergences.push(flag);
@@ -130,7 +136,7 @@ impl Room {
             }
         }
         self.life.advance(Link(*link), &self.spec);
-        Some(turn)
+        Ok(())
     }
 
     /// The hash reports since the last call, to be sealed beside the turns.

@@ -43,7 +43,7 @@ fn a_turn_with_inputs_allocates_nothing() {
         now += room.spec().period();
         referee.act(now, Seat(seq as u8 % 8), Action::Input { seq, payload: &[0; 24] });
         record.clear();
-        assert!(referee.close(now, &mut record) && room.apply(&record).is_some());
+        assert!(referee.close(now, &mut record) && room.apply(&record).unwrap().is_some());
         assert_eq!(referee.poll(now, &room), None);
     }
     assert_eq!(ALLOCATIONS.get(), 0);

@@ -6,8 +6,8 @@ use crate::machine::{Chore, Process, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
 use ironfield_edge::{ConnId, Delivery, Edge, Lane, Settings, TrunkEffect};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::TicketKeys;
-use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{CellId, EdgeAddress};
 use std::time::Duration;
 
@@ -78,7 +78,7 @@ impl EdgeDriver {
     fn on_trunk(&mut self, host: usize, packet: Packet, world: &mut World) {
         let now = self.process.now(world);
         match packet {
-            Packet::Opened => self.core.trunk_opened(now, node(host), CellId(0), Version::NEWEST),
+            Packet::Opened => self.core.trunk_opened(now, node(host), CellId(0), Format::NEWEST),
             Packet::Bytes(bytes) => {
                 if frames(&bytes).any(|body| self.core.trunk_frame(now, node(host), body).is_err())
                 {

@@ -8,6 +8,7 @@ use crate::net::{MACHINES_MAX, Owner, Packet, Socket};
 use crate::oracle::Checked;
 use crate::sim::World;
 use bytes::Bytes;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{Time, frame};
 use ironfield_replica::{
     BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Member,
@@ -137,7 +138,10 @@ impl HostDriver {
                 self.core.handle(now, Input::PeerClosed(node(peer)));
             }
             (Owner::Peer(..), _) => return,
-            (_, Packet::Opened) => self.core.handle(now, Input::EdgeOpened(edge)),
+            (_, Packet::Opened) => {
+                let format = Format::NEWEST;
+                self.core.handle(now, Input::EdgeOpened { edge, format, foreign: false });
+            }
             (_, Packet::Closed) => self.core.handle(now, Input::EdgeClosed(edge)),
             (_, Packet::Bytes(bytes)) => {
                 frames(&bytes)
@@ -200,6 +204,9 @@ impl HostDriver {
         let now = self.process.now(world);
         self.core.tick(now);
         world.oracle.on_pass(self.process.machine, &self.core, &mut self.checked);
+        if let Some(unreadable) = self.core.halted() {
+            return world.oracle.fail("formats", unreadable.to_string());
+        }
         while let Some(effect) = self.core.poll() {
             self.carry_out(effect, disk, world);
         }
@@ -256,6 +263,8 @@ impl HostDriver {
                 world.oracle.disks.written(world.agenda.now, self.process.machine, bytes.clone());
                 disk.append(batch, bytes);
             }
+            // The store's files are not simulated, and the log says the same.
+            Effect::Adopt(_) => {}
             Effect::Trim { before } => disk.trim(before, &mut world.agenda.rng),
             Effect::Job(
                 job @ (Job::WriteSegment { .. }

@@ -1,9 +1,10 @@
 //! The data directory: one process at a time, and always the same host.
 
-use crate::Disk;
 use crate::segment::Segments;
 use crate::wal::Recovery;
+use crate::{Disk, format_file};
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::{Format, Unreadable};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,8 @@ pub enum OpenError {
     InUse(PathBuf),
     #[error("the data directory {dir} belongs to host {owner}, not to host {opener}")]
     OtherHost { dir: PathBuf, owner: NodeId, opener: NodeId },
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
     #[error("cannot use the data directory {0}: {1}")]
     Io(PathBuf, io::Error),
 }
@@ -23,12 +26,24 @@ pub struct DataDir {
     root: PathBuf,
     disk: Disk,
     segments: Segments,
+    format: Option<Format>,
     _lock: File,
 }
 
 impl DataDir {
     /// Creates the directory if it is not there.
     pub fn open(root: &Path, host: NodeId, disk: Disk) -> Result<DataDir, OpenError> {
+        DataDir::open_speaking(root, host, disk, Format::NEWEST)
+    }
+
+    /// The same, for a host that speaks formats up to `newest`.
+    pub fn open_speaking(
+        root: &Path,
+        host: NodeId,
+        disk: Disk,
+        newest: Format,
+    ) -> Result<DataDir, OpenError> {
+        let format = format_file::check_format(root, newest)?;
         let failed = |error| OpenError::Io(root.to_owned(), error);
         fs::create_dir_all(root).map_err(failed)?;
         let lock = File::create(root.join("lock")).map_err(failed)?;
@@ -46,11 +61,24 @@ impl DataDir {
         // The directory's own name must outlive a power cut too.
         File::open(root.join("..")).and_then(|parent| parent.sync_all()).ok();
         let segments = Segments::new(root.join("segments"), disk.clone());
-        let dir = DataDir { root: root.to_owned(), disk, segments, _lock: lock };
+        let dir = DataDir { root: root.to_owned(), disk, segments, format, _lock: lock };
+        if dir.load(format_file::NAME).map_err(failed)?.is_none() {
+            dir.save_format(Format::FIRST).map_err(failed)?;
+        }
         if owner.is_none() {
             dir.save("identity", identity(host).as_bytes()).map_err(failed)?;
         }
         Ok(dir)
+    }
+
+    /// The format that it required when it was opened, unless it was new or that was unknown.
+    pub fn format(&self) -> Option<Format> {
+        self.format
+    }
+
+    /// From now on, only a build that speaks `format` may open this directory.
+    pub fn save_format(&self, format: Format) -> io::Result<()> {
+        self.save(format_file::NAME, format_file::encode(format).as_bytes())
     }
 
     /// Starts to read the log, which must be read to its end before it can be written.

@@ -10,8 +10,10 @@
 
 mod data_dir;
 mod disk;
+mod format_file;
 pub mod segment;
 pub mod wal;
 
 pub use data_dir::{DataDir, OpenError};
 pub use disk::{Disk, Switches};
+pub use format_file::check_format;

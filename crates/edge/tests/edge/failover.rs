@@ -1,4 +1,5 @@
 use crate::rig::*;
+use ironfield_protocol::format::Format;
 
 fn playing() -> (Rig, usize) {
     let mut rig = Rig::new();
@@ -82,7 +83,7 @@ fn a_reopened_trunk_gets_its_feeds_back_in_the_same_term() {
     let (mut rig, player) = playing();
     rig.edge.trunk_closed(rig.now, node(0));
     rig.acts(player, input(1));
-    rig.edge.trunk_opened(rig.now, node(0), CellId(0), Version::NEWEST);
+    rig.edge.trunk_opened(rig.now, node(0), CellId(0), Format::NEWEST);
     rig.host_says(0, &ToEdge::Leads { group: GROUP, term: 1 });
     rig.wait_ms(20);
     assert_eq!(rig.hosts[0].actions(), [input(1)]);

@@ -2,6 +2,7 @@
 
 pub use ironfield_edge::*;
 pub use ironfield_protocol::client::*;
+use ironfield_protocol::format::Format;
 pub use ironfield_protocol::ticket::*;
 pub use ironfield_protocol::trunk::*;
 pub use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
@@ -129,9 +130,8 @@ impl Rig {
             leader: 0,
             term: 0,
         };
-        (0..2).for_each(|host| {
-            rig.edge.trunk_opened(rig.now, node(host), CellId(0), Version::NEWEST)
-        });
+        (0..2)
+            .for_each(|host| rig.edge.trunk_opened(rig.now, node(host), CellId(0), Format::NEWEST));
         rig.elect(0);
         rig
     }

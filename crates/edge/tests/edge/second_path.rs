@@ -1,6 +1,7 @@
 //! Host 0 leads and host 1 follows. What the follower relays is up to each story.
 
 use crate::rig::*;
+use ironfield_protocol::format::Format;
 
 const LEADER: usize = 0;
 const FOLLOWER: usize = 1;
@@ -170,15 +171,13 @@ fn an_edge_that_was_held_up_and_reads_the_follower_first_asks_for_no_more() {
 }
 
 #[test]
-fn an_older_host_or_one_of_another_cell_is_neither_asked_nor_believed() {
-    for (cell, version) in [(CellId(0), Version::OLDEST), (CellId(1), Version::NEWEST)] {
-        let (mut rig, player) = playing();
-        rig.edge.trunk_opened(rig.now, node(FOLLOWER), cell, version);
-        rig.hosts[LEADER].silent = true;
-        rig.wait_ms(200);
-        play_relayed(&mut rig, 2);
-        assert_eq!((asks(&rig, FOLLOWER), rig.clients[player].turns()), (vec![], run(0..3)));
-    }
+fn a_host_of_another_cell_is_neither_asked_nor_believed() {
+    let (mut rig, player) = playing();
+    rig.edge.trunk_opened(rig.now, node(FOLLOWER), CellId(1), Format::NEWEST);
+    rig.hosts[LEADER].silent = true;
+    rig.wait_ms(200);
+    play_relayed(&mut rig, 2);
+    assert_eq!((asks(&rig, FOLLOWER), rig.clients[player].turns()), (vec![], run(0..3)));
 }
 
 #[test]

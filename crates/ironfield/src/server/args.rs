@@ -83,6 +83,11 @@ pub struct NodeArgs {
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub zone: Option<String>,
 
+    /// Speak no newer format than this, so that the cell can still be rolled back once every node
+    /// has been upgraded [default: the newest of this build]
+    #[arg(long, value_name = "FORMAT", help_heading = "Cluster")]
+    pub format_max: Option<u8>,
+
     /// Client connections, in all
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub connections_max: Option<u32>,

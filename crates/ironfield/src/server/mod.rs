@@ -11,6 +11,7 @@ use ironfield_api::telemetry::Metrics;
 use ironfield_api::{Archive, HostConfig};
 use ironfield_gateway::Addresses;
 use ironfield_net::{Faults, Keys, Roster, Seed};
+use ironfield_protocol::format::Unreadable;
 use ironfield_registry::Registry;
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
@@ -28,6 +29,8 @@ const NICENESS_STEP: i32 = 5;
 
 /// Each holds a whole replay. The thread that makes them waits when the queue is full.
 const ARCHIVE_QUEUE: usize = 16;
+
+const HALT_CHECK_EVERY: Duration = Duration::from_millis(100);
 
 const LOG_LINES_QUEUED_MAX: usize = 4096;
 
@@ -77,7 +80,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let metrics = Metrics::install()?;
     let faults = args.fault_socket.as_deref().map_or(Ok(Faults::none()), Faults::listen);
     let faults = faults.context("cannot open the fault socket")?;
-    let roster = Roster::new(me.clone());
+    let roster = Roster::speaking(me.clone(), args.format_max());
     for peer in args.peers() {
         peer.trunk.into_iter().for_each(|trunk| roster.seed(Seed { id: peer.id, trunk }));
     }
@@ -90,6 +93,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let cache = args.data.as_ref().map(|data| data.join("registry"));
     let registry = Registry::open(me, args.peers(), cache);
     etcd.into_iter().for_each(|etcd| registry.follow(etcd));
+    let halt = halted(roster.clone());
     let (tls, edge_too) = (!args.plaintext, edge.clone());
     let config = ironfield_api::Config {
         listener,
@@ -108,7 +112,10 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
 
     let mut stop =
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
-    stop().await;
+    tokio::select! {
+        () = stop() => {}
+        unreadable = halt => return Err(unreadable.into()),
+    }
     tracing::info!("draining; signal again to stop at once");
     tokio::select! {
         drained = node.drain() => if let Err(error) = drained { tracing::warn!(%error, "stopping anyway") },
@@ -124,6 +131,16 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     Ok(())
 }
 
+/// Waits until some thread of this process has met something that it cannot read.
+async fn halted(roster: Roster) -> Unreadable {
+    loop {
+        match roster.versions().halted() {
+            Some(unreadable) => return unreadable.clone(),
+            None => tokio::time::sleep(HALT_CHECK_EVERY).await,
+        }
+    }
+}
+
 fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
     ironfield_net::listen(address, false)
         .with_context(|| format!("cannot listen on --{flag} {address}"))
@@ -137,6 +154,8 @@ fn start_host(
     faults: &Faults,
 ) -> Result<HostConfig> {
     let data = node.data.clone().context("a host needs --data")?;
+    // Before the archive is opened, so that a node that is refused has written nothing.
+    ironfield_store::check_format(&data, node.format_max())?;
     let place = host.archive(&data)?;
     let archive = Archive::open(&place, node.cell, faults.clone());
     let archive = archive.with_context(|| format!("cannot use the archive {place}"))?;

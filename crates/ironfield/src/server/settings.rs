@@ -2,6 +2,7 @@
 
 use super::args::{NodeArgs, Peer, ReplicaArgs};
 use anyhow::{Context, Result, bail, ensure};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{EdgeAddress, NodeInfo};
 use ironfield_registry::Etcd;
 use std::net::SocketAddr;
@@ -51,6 +52,13 @@ impl NodeArgs {
             self.peer.iter().any(|peer| peer.id != self.id) || !self.etcd.is_empty(),
             "a cluster needs three hosts or more: name the others with --peer, or give --etcd"
         );
+        let is_rehearsal = self.format_max() == Format::REHEARSAL && self.fault_socket.is_some();
+        ensure!(
+            is_rehearsal || Format::all().any(|format| format == self.format_max()),
+            "--format-max must be from {} to {}",
+            Format::FIRST,
+            Format::NEWEST
+        );
         for (at, peer) in self.peer.iter().enumerate() {
             let clash = |other: &&Peer| (other.id == peer.id) != (other.api == peer.api);
             if let Some(other) = self.peer[..at].iter().find(clash) {
@@ -58,6 +66,10 @@ impl NodeArgs {
             }
         }
         Ok(())
+    }
+
+    pub fn format_max(&self) -> Format {
+        self.format_max.map_or(Format::NEWEST, Format)
     }
 
     fn url(&self, plain_scheme: &str, address: &str) -> String {
@@ -127,6 +139,7 @@ impl ReplicaArgs {
         set(&mut config.linger, self.linger_s);
         config.periodic_uploads = self.periodic_uploads;
         config.standby = self.standby;
+        config.format_max = node.format_max();
         config
     }
 

@@ -1,14 +1,14 @@
 //! Reads a link: admits the other end by its hello, and hands on its messages once it is in.
 
-use super::link::{Control, Incoming, Link, Remote, VERSIONS};
+use super::link::{Control, Hello, Incoming, Link, Remote};
 use super::{Purpose, TrunkEvent};
 use crate::Roster;
-use ironfield_protocol::trunk::Version;
-use ironfield_protocol::{NodeId, NodeInfo};
+use ironfield_protocol::NodeId;
 use std::io;
 
 pub(super) fn hello(roster: &Roster, purpose: Purpose) -> Control {
-    Control::Hello { versions: VERSIONS, purpose, node: Box::new(roster.me()) }
+    let (in_use, newest) = (roster.versions().in_use(), roster.versions().newest());
+    Control::Hello(Box::new(Hello { in_use, newest, purpose, node: roster.me() }))
 }
 
 /// Deals with every whole frame that `link` has read.
@@ -19,18 +19,22 @@ pub(super) fn deliver(
 ) -> io::Result<()> {
     loop {
         let max = link.frame_max();
-        match (link.inbox.next(max).map_err(io::Error::other)?, link.remote) {
+        let incoming = link.format.scope(|| link.inbox.next(max));
+        match (incoming.map_err(io::Error::other)?, link.remote) {
             (None, _) => return Ok(()),
             (Some(Incoming::Message(body)), Some(Remote { node, purpose })) => {
                 handle(TrunkEvent::Frame { link: link.id, node, purpose, body });
             }
             (Some(Incoming::Control(Control::KeepAlive)), Some(_)) => {}
             (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => roster.hear_of(nodes),
-            (Some(Incoming::Control(Control::Hello { versions, purpose, node })), None) => {
-                admit(link, roster, versions, purpose, &node)?;
-                let (dialed, version) =
-                    (link.dialed.is_some(), Version(versions.1.min(VERSIONS.1)));
-                handle(TrunkEvent::Up { link: link.id, node: &node, purpose, dialed, version });
+            (Some(Incoming::Control(Control::Hello(hello))), None) => {
+                admit(link, roster, &hello)?;
+                let Hello { node, purpose, .. } = &*hello;
+                let (dialed, format) = (link.dialed.is_some(), link.format);
+                handle(TrunkEvent::Up { link: link.id, node, purpose: *purpose, dialed, format });
+            }
+            (Some(Incoming::Control(Control::UnversionedHello)), None) => {
+                return refuse(link, "builds from before format 1 cannot join this cluster".into());
             }
             (Some(Incoming::Control(Control::Refused(why))), _) => {
                 return Err(io::Error::other(format!("refused: {why}")));
@@ -40,17 +44,37 @@ pub(super) fn deliver(
     }
 }
 
-fn admit(
-    link: &mut Link,
-    roster: &Roster,
-    versions: (u8, u8),
-    purpose: Purpose,
-    node: &NodeInfo,
-) -> io::Result<()> {
+fn refuse(link: &mut Link, why: String) -> io::Result<()> {
+    link.say(&Control::Refused(why.clone()));
+    Err(io::Error::other(why))
+}
+
+/// Whether the other node, which is of this cell, and this one both speak the cell's format.
+/// Whichever does not learns so from the other's hello, and stops.
+fn check_formats(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result<()> {
+    let (versions, id) = (roster.versions(), theirs.node.id);
+    if let Err(why) = versions.newest().can_read(theirs.in_use) {
+        let unreadable = why.in_reading(format_args!("the cell's traffic, says node {id}"));
+        versions.halt(unreadable.clone());
+        return Err(io::Error::other(unreadable));
+    }
+    let in_use = versions.in_use();
+    if theirs.newest < in_use {
+        if link.dialed.is_none() {
+            link.say(&hello(roster, theirs.purpose));
+        }
+        return refuse(
+            link,
+            format!("node {id} does not speak format {in_use}, which its cell uses"),
+        );
+    }
+    Ok(())
+}
+
+fn admit(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result<()> {
+    let (node, purpose) = (&theirs.node, theirs.purpose);
     let (me, remote) = (roster.me(), Remote { node: node.id, purpose });
-    let objection = if versions.0 > VERSIONS.1 || versions.1 < VERSIONS.0 {
-        Some(format!("trunk versions {versions:?} and {VERSIONS:?} have none in common"))
-    } else if node.cell != me.cell && purpose != Purpose::Edge {
+    let objection = if node.cell != me.cell && purpose != Purpose::Edge {
         Some(format!("node {} is in cell {}, not {}", node.id, node.cell, me.cell))
     } else if node.id == NodeId(0) || node.id == me.id && (purpose != Purpose::Edge || *node != me)
     {
@@ -60,8 +84,10 @@ fn admit(
         meant.map(|meant| format!("node {} answered in place of node {}", node.id, meant.node))
     };
     if let Some(why) = objection {
-        link.say(&Control::Refused(why.clone()));
-        return Err(io::Error::other(why));
+        return refuse(link, why);
+    }
+    if node.cell == me.cell {
+        check_formats(link, roster, theirs)?;
     }
     if node.id == me.id {
         link.stream.mark_local();
@@ -71,6 +97,7 @@ fn admit(
     if link.dialed.is_none() {
         link.say(&hello(roster, purpose));
     }
+    link.format = theirs.newest.min(roster.versions().newest());
     if !link.is_foreign {
         roster.link_up(node);
         if link.dialed.is_none() {

@@ -4,8 +4,8 @@
 
 use super::{LinkId, Purpose};
 use crate::Stream;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::TRUNK_FRAME_MAX;
-use ironfield_protocol::trunk::Version;
 use ironfield_protocol::{NodeId, NodeInfo, Time, frame};
 use mio::{Registry, Token};
 use serde::{Deserialize, Serialize};
@@ -27,23 +27,27 @@ const READ_BUDGET: usize = 1 << 20;
 /// A buffer that a burst has grown past this is given back once it is empty.
 const BUFFER_KEPT: usize = 1 << 20;
 
-/// The oldest and newest trunk protocols that this build speaks. Two builds work together if their
-/// ranges overlap.
-pub(super) const VERSIONS: (u8, u8) = (Version::OLDEST.0, Version::NEWEST.0);
-
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Control {
-    /// The dialer's first words, answered in kind. `versions` must stay first in every version.
-    Hello {
-        versions: (u8, u8),
-        purpose: Purpose,
-        node: Box<NodeInfo>,
-    },
+    /// How builds from before format 1 said hello. They are refused.
+    UnversionedHello,
     /// Sent instead of the answer.
     Refused(String),
     /// The nodes that a host is in touch with.
     Nodes(Vec<NodeInfo>),
     KeepAlive,
+    Hello(Box<Hello>),
+}
+
+/// The dialer's first words, answered in kind. They are always in the first format.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Hello {
+    /// The format that the sender's cell uses, as far as it knows.
+    pub in_use: Format,
+    /// The newest format that the sender speaks.
+    pub newest: Format,
+    pub purpose: Purpose,
+    pub node: NodeInfo,
 }
 
 pub(super) enum Incoming<'a> {
@@ -65,6 +69,8 @@ pub(super) struct Link {
     pub dialed: Option<Remote>,
     /// Known once the hellos have been exchanged.
     pub remote: Option<Remote>,
+    /// The newest format that both ends speak, or the first until the hellos have been exchanged.
+    pub format: Format,
     /// It joins two cells, which are to learn nothing of each other's nodes from it.
     pub is_foreign: bool,
     /// It has been moved to the poller for links from edges.
@@ -86,6 +92,7 @@ impl Link {
             stream,
             dialed,
             remote: None,
+            format: Format::FIRST,
             is_foreign: false,
             is_aside: false,
             opened: now,
@@ -115,7 +122,7 @@ impl Link {
 
     pub fn say(&mut self, control: &Control) {
         frame::put_bytes(&mut self.outbox, &[]);
-        frame::put(&mut self.outbox, control);
+        self.format.scope(|| frame::put(&mut self.outbox, control));
     }
 
     pub fn backlog(&self) -> usize {

@@ -11,7 +11,7 @@ pub use link::PEER_FRAME_MAX;
 
 use crate::{Faults, Keys, Roster, Stream, Traffic};
 use dialer::Dialer;
-use ironfield_protocol::trunk::Version;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use link::{Control, Link, Remote};
 use mio::net::{TcpListener, TcpStream};
@@ -76,8 +76,8 @@ pub enum TrunkEvent<'a> {
         node: &'a NodeInfo,
         purpose: Purpose,
         dialed: bool,
-        /// No message of a later version may be sent on this link.
-        version: Version,
+        /// The newest format that both ends speak.
+        format: Format,
     },
     Frame {
         link: LinkId,
@@ -386,7 +386,12 @@ impl Trunks {
                     None => (link.opened, GREETING_MAX),
                     Some(_) => (link.heard, SILENCE_MAX),
                 };
-                if now - since > limit {
+                let is_too_old = link.format < self.config.roster.versions().in_use();
+                if is_too_old && link.remote.is_some() && !link.is_foreign {
+                    // It came in just before the cell moved on. Its next hello is refused.
+                    link.failure.get_or_insert_with(|| io::Error::other("its format is too old"));
+                    self.deadline = now;
+                } else if now - since > limit {
                     link.failure.get_or_insert_with(|| io::ErrorKind::TimedOut.into());
                     self.deadline = now;
                 } else if let (Some(gossip), Some(_), None) = (&gossip, link.remote, link.dialed)

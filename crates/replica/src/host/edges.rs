@@ -5,7 +5,7 @@ use super::replicas::Replica;
 use crate::relays::Wish;
 use crate::{EdgeId, Effect};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::frame;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::trunk::{Closure, FeedId, ToEdge, ToHost};
 use std::time::Duration;
 
@@ -24,7 +24,11 @@ fn can_wait(message: &ToHost) -> bool {
 }
 
 impl Host {
-    pub(super) fn on_edge_opened(&mut self, edge: EdgeId) {
+    pub(super) fn on_edge_opened(&mut self, edge: EdgeId, format: Format, foreign: bool) {
+        self.cx.out.edge_formats.insert(edge, format);
+        if !foreign {
+            self.cx.formats.on_edge_opened(edge, format);
+        }
         self.cx.feeds.add_edge(edge);
         for (group, term) in self.replicas.led() {
             self.cx.out.edge(edge, &ToEdge::Leads { group, term });
@@ -35,11 +39,13 @@ impl Host {
         for feed in self.cx.feeds.remove_edge(edge) {
             self.on_feed(edge, feed, ToHost::Close { feed });
         }
+        self.cx.out.edge_formats.remove(&edge);
+        self.cx.formats.on_edge_closed(edge);
     }
 
     pub(super) fn on_edge(&mut self, edge: EdgeId, body: &[u8]) {
         let cx = &mut self.cx;
-        let message = frame::decode(body);
+        let message = cx.out.edge_format(edge).decode(body);
         if !message.as_ref().is_ok_and(can_wait) {
             self.conversing_until = cx.now + CONVERSATION_PAUSE_MAX;
         }

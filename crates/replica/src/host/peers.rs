@@ -7,24 +7,45 @@ use crate::log::Log;
 use crate::recovery::Recovery;
 use crate::segments::Lack;
 use crate::wire::{GroupMessage, Holding, PeerMessage};
-use ironfield_protocol::{GroupId, NodeId, frame};
+use ironfield_protocol::format::FormatError;
+use ironfield_protocol::{GroupId, NodeId};
 
 impl Host {
     pub(super) fn on_peer(&mut self, from: NodeId, body: &[u8]) {
         let cx = &mut self.cx;
-        match frame::decode(body) {
-            Ok(PeerMessage::Group(group, message)) => self.on_group(from, group, message),
-            Ok(PeerMessage::Status(status)) => cx.cell.on_status(cx.now, from, status),
-            Ok(PeerMessage::Leads(groups)) => {
+        match cx.formats.newest.read_tagged(body) {
+            Ok((format, message)) => {
+                cx.formats.advance_to(format, &mut cx.wal);
+                self.in_format(|host| host.on_peer_message(from, message));
+            }
+            Err(why @ FormatError::TooNew { .. }) => {
+                cx.out.halt(why.in_reading(format_args!("what host {from} says")));
+            }
+            // Any message may be lost, so this is safe: what matters is sent again.
+            Err(why) => {
+                cx.stats.frames_malformed += 1;
+                if cx.stats.frames_malformed.is_power_of_two() {
+                    tracing::error!(%from, %why, "cannot read a message from another host");
+                }
+            }
+        }
+    }
+
+    fn on_peer_message(&mut self, from: NodeId, message: PeerMessage) {
+        let cx = &mut self.cx;
+        match message {
+            PeerMessage::Group(group, message) => self.on_group(from, group, message),
+            PeerMessage::Status(status) => cx.cell.on_status(cx.now, from, status),
+            PeerMessage::Leads(groups) => {
                 groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
             }
-            Ok(PeerMessage::WantSegment(id)) => {
+            PeerMessage::WantSegment(id) => {
                 let lack = || lack(self.replicas.get(id.group), id.number);
                 cx.segments.on_wanted(id, from, lack, &mut cx.out);
             }
-            Ok(PeerMessage::NoSegment(id, lack)) => cx.segments.on_lacking(id, from, lack),
-            Ok(PeerMessage::Segment(id, file)) => cx.segments.on_received(id, file, &mut cx.out),
-            Err(_) => cx.stats.frames_malformed += 1,
+            PeerMessage::NoSegment(id, lack) => cx.segments.on_lacking(id, from, lack),
+            PeerMessage::Segment(id, file) => cx.segments.on_received(id, file, &mut cx.out),
+            PeerMessage::Formats(support) => cx.formats.on_support(cx.now, from, support),
         }
     }
 

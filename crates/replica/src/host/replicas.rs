@@ -148,14 +148,10 @@ impl Replicas {
     }
 
     fn activate(&mut self, id: GroupId, log: Log, cx: &mut Context) {
-        let replica = match Group::resume(id, log, cx) {
-            Some(group) => Replica::Active(Box::new(group)),
-            None => {
-                tracing::error!(group = %id, "a checkpoint cannot be read; asking the peers for theirs");
-                Replica::Recovering(Recovery::new(id, None, cx))
-            }
-        };
-        self.insert(id, replica);
+        match Group::resume(id, log, cx) {
+            Ok(group) => self.insert(id, Replica::Active(Box::new(group))),
+            Err(unreadable) => cx.out.halt(unreadable),
+        }
     }
 
     /// A borrow has finished, so the next in line need not wait for its timer.

@@ -112,6 +112,7 @@ impl Host {
         let cx = &mut self.cx;
         cx.cell.on_status(cx.now, cx.config.id, status);
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Status(status));
+        cx.cell.broadcast(&mut cx.out, &PeerMessage::Formats(cx.formats.support()));
     }
 
     fn directories(&self) -> impl Iterator<Item = (GroupId, &Log)> {

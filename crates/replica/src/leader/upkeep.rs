@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::members::{Change, REPLICAS};
 use crate::state::Hosted;
 use crate::{Health, Job, placement};
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use ironfield_room::Referee;
 use std::time::Duration;
@@ -101,6 +102,9 @@ impl Leading<'_> {
         }
         // Time spent idle must not age what has only just arrived.
         let elapsed = (now - upkeep.last_seal).min(2 * self.cx.config.seal_every);
+        if let Some(format) = Needs::met_by(Format::current()) {
+            self.consensus.propose(&Command::Rehearse(format), now);
+        }
         let seal = Command::Seal { elapsed_s: elapsed.as_secs() as u32 };
         if let Some(index) = self.consensus.propose(&seal, now) {
             upkeep.sealing = index;

@@ -1,5 +1,6 @@
 //! A few host cores on a perfect network and perfect disks, with one edge. Each story breaks one thing.
 
+use ironfield_protocol::format::Format;
 use ironfield_protocol::trunk::{FeedId, ToEdge, ToHost};
 use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId, Time, frame};
 use ironfield_replica::*;
@@ -62,7 +63,10 @@ impl Cell {
         let mut host = Host::new(config, restored, self.now);
         let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
-        host.handle(self.now, Input::EdgeOpened(EDGE));
+        host.handle(
+            self.now,
+            Input::EdgeOpened { edge: EDGE, format: Format::NEWEST, foreign: false },
+        );
         self.hosts.insert(id, host);
     }
 
@@ -154,6 +158,7 @@ impl Cell {
             Effect::Trim { before } => disk.batches.retain(|batch| batch.0 >= before),
             Effect::Job(job) => self.work(from, job),
             Effect::Reply(_, reply) => self.replies.push_back(reply),
+            Effect::Adopt(_) => {}
             Effect::CloseEdge(_) => panic!("the edge was closed"),
         }
     }

@@ -104,7 +104,7 @@ impl Table {
             self.now += self.room.spec().period();
             let mut record = Vec::new();
             if self.referee.close(self.now, &mut record)
-                && let Some(turn) = self.room.apply(&record)
+                && let Some(turn) = self.room.apply(&record).unwrap()
             {
                 self.turns.push(turn.to_vec());
                 let turn = self.room.turns() - 1;

@@ -1,0 +1,40 @@
+//! The formats that this process speaks and uses, shared by its threads.
+
+use ironfield_protocol::format::{Format, Unreadable};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+
+pub struct Versions {
+    newest: Format,
+    in_use: AtomicU8,
+    unreadable: OnceLock<Unreadable>,
+}
+
+impl Versions {
+    pub(crate) fn new(newest: Format) -> Versions {
+        Versions { newest, in_use: Format::FIRST.0.into(), unreadable: OnceLock::new() }
+    }
+
+    /// The newest format that this node speaks.
+    pub fn newest(&self) -> Format {
+        self.newest
+    }
+
+    /// The format that the cell is known to use. A node of the cell must speak at least this.
+    pub fn in_use(&self) -> Format {
+        Format(self.in_use.load(Relaxed))
+    }
+
+    pub fn advance_to(&self, format: Format) {
+        self.in_use.fetch_max(format.0, Relaxed);
+    }
+
+    /// Tells the process to stop, because one of its threads has met something that it cannot read.
+    pub fn halt(&self, unreadable: Unreadable) {
+        self.unreadable.get_or_init(|| unreadable);
+    }
+
+    pub fn halted(&self) -> Option<&Unreadable> {
+        self.unreadable.get()
+    }
+}

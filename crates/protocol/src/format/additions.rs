@@ -1,0 +1,148 @@
+//! How a type says that a field or a variant belongs to format `N` and later ones.
+
+use super::Format;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+/// JSON names its fields, so it always carries them all. Postcard has only their order.
+fn is_present(added_in: u8, is_self_describing: bool) -> bool {
+    is_self_describing || Format::current() >= Format(added_in)
+}
+
+/// For a field that must never be lost: `#[serde(default, with = "Since::<2>")]`.
+///
+/// In an earlier format it takes no bytes and reads as its default. Writing any other value in
+/// such a format is an error.
+pub struct Since<const N: u8>;
+
+impl<const N: u8> Since<N> {
+    pub fn serialize<T, S>(value: &T, to: S) -> Result<S::Ok, S::Error>
+    where
+        T: Serialize + Default + PartialEq,
+        S: Serializer,
+    {
+        if !is_present(N, to.is_human_readable()) && *value != T::default() {
+            return Err(ser::Error::custom(format_args!("a field of format {N} is set")));
+        }
+        OptionalSince::<N>::serialize(value, to)
+    }
+
+    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de> + Default,
+        D: Deserializer<'de>,
+    {
+        OptionalSince::<N>::deserialize(from)
+    }
+}
+
+/// For a field that an older reader can do without, such as a figure in a report:
+/// `#[serde(default, with = "OptionalSince::<2>")]`. An earlier format leaves it out, whatever its
+/// value. It has no place in anything that is replicated.
+pub struct OptionalSince<const N: u8>;
+
+impl<const N: u8> OptionalSince<N> {
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        match is_present(N, to.is_human_readable()) {
+            true => value.serialize(to),
+            false => to.serialize_unit(),
+        }
+    }
+
+    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de> + Default,
+        D: Deserializer<'de>,
+    {
+        match is_present(N, from.is_human_readable()) {
+            true => T::deserialize(from),
+            false => Ok(T::default()),
+        }
+    }
+}
+
+/// The first field of a variant that format `N` added. It takes no bytes.
+///
+/// The only way to get one is to show a format that has the variant, so the sender cannot forget
+/// to check. An earlier format neither writes nor reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Needs<const N: u8>(());
+
+impl<const N: u8> Needs<N> {
+    pub fn met_by(format: Format) -> Option<Needs<N>> {
+        (format >= Format(N)).then_some(Needs(()))
+    }
+}
+
+impl<const N: u8> Serialize for Needs<N> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match is_present(N, to.is_human_readable()) {
+            true => to.serialize_unit(),
+            false => Err(ser::Error::custom(format_args!("a variant of format {N} is used"))),
+        }
+    }
+}
+
+impl<'de, const N: u8> Deserialize<'de> for Needs<N> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Needs<N>, D::Error> {
+        match is_present(N, from.is_human_readable()) {
+            true => <()>::deserialize(from).map(Needs),
+            false => Err(de::Error::custom(format_args!("a variant of format {N} is used"))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{FormatError, Inexpressible, REHEARSAL};
+
+    const OLD: Format = Format::NEWEST;
+    const NEW: Format = Format::REHEARSAL;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Before {
+        Move { x: u32, y: u32 },
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum After {
+        Move {
+            x: u32,
+            #[serde(default, with = "Since::<REHEARSAL>")]
+            z: u32,
+            #[serde(default, with = "OptionalSince::<REHEARSAL>")]
+            note: u32,
+            y: u32,
+        },
+        Jump(Needs<REHEARSAL>),
+    }
+
+    #[test]
+    fn an_earlier_format_is_byte_for_byte_what_the_earlier_build_wrote() {
+        let earlier = OLD.tagged(&Before::Move { x: 1, y: 2 });
+        assert_eq!(OLD.tagged(&After::Move { x: 1, z: 0, note: 9, y: 2 }), earlier);
+        let read = After::Move { x: 1, z: 0, note: 0, y: 2 };
+        assert_eq!(NEW.read_tagged(&earlier), Ok((OLD, read)));
+    }
+
+    #[test]
+    fn a_later_format_carries_the_additions_and_an_earlier_node_refuses_it() {
+        let jump = After::Jump(Needs::met_by(NEW).unwrap());
+        for value in [After::Move { x: 1, z: 3, note: 9, y: 2 }, jump] {
+            let bytes = NEW.tagged(&value);
+            assert_eq!(OLD.encode(&value), Err(Inexpressible(OLD)));
+            assert_eq!(NEW.read_tagged(&bytes), Ok((NEW, value)));
+            let too_new = FormatError::TooNew { found: NEW, newest: OLD };
+            assert_eq!(OLD.read_tagged::<Before>(&bytes), Err(too_new));
+        }
+        assert_eq!(Needs::<REHEARSAL>::met_by(OLD), None);
+    }
+
+    #[test]
+    fn json_carries_every_field_and_reads_an_earlier_record() {
+        let value = After::Move { x: 1, z: 3, note: 9, y: 2 };
+        let json = serde_json::to_string(&value).unwrap();
+        assert_eq!(serde_json::from_str::<After>(&json).unwrap(), value);
+        assert!(serde_json::from_str::<After>(r#"{"Move":{"x":1,"y":2}}"#).is_ok());
+    }
+}
