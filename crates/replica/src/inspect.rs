@@ -6,8 +6,8 @@
 pub use crate::log::{Entry, Log, Position, TERMS_PER_ERA};
 pub use crate::wire::{Kind, RaftMessage};
 
-use crate::wire::{GroupMessage, PeerMessage};
-use ironfield_protocol::{GroupId, frame};
+use crate::wire::{self, GroupMessage, PeerMessage};
+use ironfield_protocol::GroupId;
 
 /// A replica that has finished recovery, and so may vote, acknowledge and lead.
 #[derive(Clone, Copy)]
@@ -19,7 +19,7 @@ pub struct ActiveReplica<'a> {
 
 /// The Raft message in one frame between hosts, if that is what it holds.
 pub fn raft_message(frame: &[u8]) -> Option<(GroupId, RaftMessage)> {
-    match frame::decode(frame) {
+    match wire::decode(frame) {
         Ok(PeerMessage::Group(group, GroupMessage::Raft(message))) => Some((group, message)),
         _ => None,
     }

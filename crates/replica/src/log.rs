@@ -3,7 +3,6 @@
 use crate::SegmentNumber;
 use crate::members::{Change, Members};
 use bytes::Bytes;
-use ironfield_protocol::format::Format;
 use raft::eraftpb::{self, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
@@ -187,8 +186,8 @@ impl Entry {
     pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
         let body = match entry.entry_type {
             EntryType::EntryConfChange => {
-                let change = Format::REHEARSAL.read_tagged(&entry.context);
-                Body::Members(change.expect("this process encoded it").1)
+                let change = crate::wire::decode(&entry.context);
+                Body::Members(change.expect("this process encoded it"))
             }
             _ => Body::Command(entry.data.clone()),
         };

@@ -6,7 +6,7 @@ use crate::formats::Support;
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
 use crate::segments::Lack;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, FormatError};
 use ironfield_protocol::{GroupId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -153,4 +153,9 @@ impl GroupMessage {
 /// `value` in the current format, after that format's tag.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     Format::current().tagged(value)
+}
+
+/// Reads what [`encode`] wrote, in whichever format of this build its tag names.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
+    Format::REHEARSAL.read_tagged(bytes).map(|(_, value)| value)
 }

@@ -7,8 +7,8 @@ use crate::context::Context;
 use crate::log::{Body, Log, Position};
 use crate::recovery::Recovery;
 use crate::state::State;
-use crate::{GroupView, Overview, Role};
-use ironfield_protocol::{GroupId, frame};
+use crate::{GroupView, Overview, Role, wire};
+use ironfield_protocol::GroupId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// How many rooms are in the logs of the replicas that are recovering. Such a replica has applied
@@ -29,11 +29,11 @@ fn count_rooms(log: &Log) -> u32 {
     if log.checkpoint.directory {
         return 0;
     }
-    let state: State = frame::decode(&log.checkpoint.state).unwrap_or_default();
+    let state: State = wire::decode(&log.checkpoint.state).unwrap_or_default();
     let mut rooms: BTreeSet<_> = state.rooms().map(|(_, hosted)| hosted.id).collect();
     for entry in log.after(log.checkpoint.at.index) {
         let Body::Command(command) = &entry.body else { continue };
-        match frame::decode(command) {
+        match wire::decode(command) {
             Ok(Command::Create { id, .. }) => rooms.insert(id),
             Ok(Command::Release(id)) => rooms.remove(&id),
             _ => continue,

@@ -164,7 +164,7 @@ impl Cell {
     }
 
     fn at_edge(&mut self, from: NodeId, body: &[u8]) {
-        match frame::decode(body).unwrap() {
+        match Format::NEWEST.decode(body).unwrap() {
             ToEdge::Leads { group, .. } if self.watched.is_some_and(|id| id.group() == group) => {
                 self.open(from)
             }
