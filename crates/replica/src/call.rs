@@ -117,6 +117,8 @@ pub struct Overview {
 pub struct HostView {
     pub id: NodeId,
     pub health: Health,
+    /// Its messages arrive, but it does not get those of the host that reports this.
+    pub deaf: bool,
     /// Whether its status messages are arriving. A host that was given up may still be heard.
     pub heard: bool,
     pub rooms_led: u32,

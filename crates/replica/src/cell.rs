@@ -1,6 +1,8 @@
 //! What this host knows of the others in its cell. All of it is gossip, and none of it decides what
 //! is saved: it only says where to place things and whom to ask.
 
+use crate::contact::{Contact, Probe};
+use crate::members::Members;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
 use crate::{Config, Health, HostView, Member};
@@ -15,11 +17,17 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 /// A host that has only just come back is given no work: it may be about to fail again.
 const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
+/// A longer sync time is cut to this, so that no peer can make a multiple of it overflow.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(3600);
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub draining: bool,
     pub ailing: bool,
     pub full: bool,
+    /// Its log has taken no write for so long that the host should be replaced.
+    pub disk_dead: bool,
+    pub sync_time: Duration,
     pub standby: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
@@ -33,14 +41,24 @@ pub struct Status {
 pub struct Peer {
     pub member: Member,
     pub status: Status,
-    /// When it was last heard, or else when it joined the roster.
+    contact: Contact,
+    /// When it last showed that messages pass both ways, or else when it joined the roster.
     heard: Time,
     ever_heard: bool,
     troubled: Time,
 }
 
+impl Peer {
+    /// A slow link also spaces messages unevenly, so it is given longer.
+    fn silent_after(&self) -> Duration {
+        SILENT_AFTER + self.contact.round_trip()
+    }
+}
+
 pub struct Cell {
     pub me: NodeId,
+    /// Tells this run of the process from all others.
+    run: u64,
     replace_after: Duration,
     /// This host too.
     hosts: BTreeMap<NodeId, Peer>,
@@ -55,6 +73,7 @@ impl Cell {
     pub fn new(config: &Config) -> Cell {
         Cell {
             me: config.id,
+            run: config.seed,
             replace_after: config.replace_after,
             hosts: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -70,8 +89,8 @@ impl Cell {
             let peer = match known.remove(&member.id) {
                 Some(peer) => Peer { member, ..peer },
                 None => {
-                    let status = Status::default();
-                    Peer { member, status, heard: now, ever_heard: false, troubled: now }
+                    let (status, contact) = Default::default();
+                    Peer { member, status, contact, heard: now, ever_heard: false, troubled: now }
                 }
             };
             self.hosts.insert(peer.member.id, peer);
@@ -89,6 +108,63 @@ impl Cell {
             // The operator's word was about a host that would never be heard again.
             self.lost.remove(&from);
         }
+    }
+
+    /// Returns whether the status that came with this probe counts. That of a host that does not
+    /// hear this one does not, so every decision treats a deaf host exactly like a dead one.
+    pub fn on_probe(&mut self, now: Time, from: NodeId, probe: Probe, out: &mut Outbox) -> bool {
+        let Some(peer) = self.hosts.get_mut(&from) else { return false };
+        let evidence = peer.contact.on_probe(self.run, now, probe, peer.silent_after());
+        if evidence.is_new {
+            // It ignores this host until it gets an echo, so it should not wait a period for one.
+            self.send_status(now, from, out);
+        } else if !evidence.hears_us {
+            cov_mark::hit!(status_of_a_deaf_host_ignored);
+        }
+        evidence.hears_us
+    }
+
+    pub fn broadcast_status(&mut self, now: Time, out: &mut Outbox) {
+        self.hosts.values_mut().for_each(|peer| peer.contact.update_round_trip());
+        self.others().for_each(|host| self.send_status(now, host, out));
+    }
+
+    fn send_status(&self, now: Time, to: NodeId, out: &mut Outbox) {
+        let own = self.get(self.me).filter(|own| own.ever_heard);
+        if let (Some(own), Some(peer)) = (own, self.get(to)) {
+            out.peer(to, &PeerMessage::Status(own.status, peer.contact.probe(self.run, now)));
+        }
+    }
+
+    /// Whether that host's messages arrive, though it does not get those of this host.
+    pub fn is_deaf(&self, now: Time, host: NodeId) -> bool {
+        let arrival = self.get(host).and_then(|peer| peer.contact.last_arrival());
+        arrival.is_some_and(|at| now - at <= SILENT_AFTER) && self.is_silent(now, host)
+    }
+
+    pub fn is_standby(&self, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| peer.status.standby)
+    }
+
+    pub fn sync_time(&self, host: NodeId) -> Duration {
+        let reported = self.get(host).map_or(Duration::ZERO, |peer| peer.status.sync_time);
+        reported.min(SYNC_TIME_MAX)
+    }
+
+    /// How long that host takes to save something that this host sends it, and to say so.
+    pub fn response_time(&self, host: NodeId) -> Duration {
+        let round_trip = self.get(host).map_or(Duration::ZERO, |peer| peer.contact.round_trip());
+        round_trip + self.sync_time(host)
+    }
+
+    /// The response time of the quickest majority of these voters, or zero if no majority is heard.
+    pub fn quorum_response_time(&self, now: Time, members: &Members) -> Duration {
+        let heard = members.voters.iter().filter(|&&host| !self.is_silent(now, host));
+        let times = heard.map(|&host| self.response_time(host));
+        let is_met_by_a_majority = |&time: &Duration| {
+            times.clone().filter(|&other| other <= time).count() >= members.majority()
+        };
+        times.clone().filter(is_met_by_a_majority).min().unwrap_or_default()
     }
 
     pub fn note_directory(&mut self, directory: Option<GroupId>) {
@@ -133,12 +209,12 @@ impl Cell {
     }
 
     pub fn is_silent(&self, now: Time, host: NodeId) -> bool {
-        self.get(host).is_none_or(|peer| !peer.ever_heard || now - peer.heard > SILENT_AFTER)
+        self.get(host).is_none_or(|peer| !peer.ever_heard || now - peer.heard > peer.silent_after())
     }
 
     /// Unlike `!is_silent`, true of a host that has not yet had the time to be heard.
     pub fn may_be_alive(&self, now: Time, host: NodeId) -> bool {
-        self.get(host).is_some_and(|peer| now - peer.heard <= SILENT_AFTER)
+        self.get(host).is_some_and(|peer| now - peer.heard <= peer.silent_after())
     }
 
     pub fn is_connected(&self, now: Time) -> bool {
@@ -151,6 +227,9 @@ impl Cell {
             Health::GivenUp
         } else if self.is_silent(now, host) {
             Health::Silent
+        } else if peer.status.disk_dead {
+            cov_mark::hit!(disk_declared_dead);
+            Health::GivenUp
         } else if peer.status.draining {
             Health::Draining
         } else if peer.status.ailing {
@@ -192,7 +271,8 @@ impl Cell {
         let view = |(id, peer): (NodeId, &Peer)| {
             let Status { rooms_led, rooms_held, groups_recovering, .. } = peer.status;
             let (health, heard) = (self.health(now, id), !self.is_silent(now, id));
-            HostView { id, health, heard, rooms_led, rooms_held, groups_recovering }
+            let deaf = self.is_deaf(now, id);
+            HostView { id, deaf, health, heard, rooms_led, rooms_held, groups_recovering }
         };
         self.hosts().map(view).collect()
     }

@@ -3,7 +3,8 @@
 use crate::BatchNumber;
 use crate::command::Command;
 use crate::context::Context;
-use crate::election::{ElectionTimer, HEARTBEAT_EVERY, QUORUM_TIMEOUT};
+use crate::election::{ElectionTimer, HEARTBEAT_EVERY, QUORUM_RESPONSES, QUORUM_TIMEOUT};
+use crate::leader::HandoverBackoff;
 use crate::log::{Ballot, Entry, Log, NUMBER_MAX, Position};
 use crate::members::{Change, Members};
 use crate::pace::Arrivals;
@@ -48,6 +49,7 @@ pub struct Consensus {
     pub arrivals: Arrivals,
     /// Whether the current or last election here was asked for by the old leader.
     pub handed_over: bool,
+    pub handover_backoff: HandoverBackoff,
     /// Only while leading: since when, when it last spoke, and when each follower last answered.
     leading_since: Option<Time>,
     last_sent: Time,
@@ -84,6 +86,7 @@ impl Consensus {
             last_leader: None,
             arrivals: Arrivals::new(cx.now),
             handed_over: false,
+            handover_backoff: HandoverBackoff::default(),
             leading_since: None,
             last_sent: cx.now,
             answered: BTreeMap::new(),
@@ -235,6 +238,13 @@ impl Consensus {
         if self.is_leader() {
             return self.last_sent + HEARTBEAT_EVERY;
         }
+        // The time that an election is given follows measurements, which may fall meanwhile.
+        let look_again =
+            if self.timer.is_voting() { cx.now + HEARTBEAT_EVERY } else { Time::NEVER };
+        self.campaign_due(cx).min(look_again)
+    }
+
+    fn campaign_due(&self, cx: &Context) -> Time {
         if !cx.wal.is_logged(self.newest_batch) && self.node.raft.state == StateRole::Candidate {
             // Its requests for votes have not even left. It is woken when they have.
             return Time::NEVER;
@@ -242,25 +252,23 @@ impl Consensus {
         let ahead = self.members.voters.iter().take_while(|&&voter| voter != cx.me());
         let place = ahead.filter(|&&voter| Some(voter) != self.last_leader).count() as u32;
         let reluctance = if cx.should_not_lead() { RELUCTANCE } else { 0 };
-        self.timer.due(place + reluctance).max(cx.unsure_until)
+        let response_time = || cx.cell.quorum_response_time(cx.now, &self.members);
+        self.timer.due(place + reluctance, response_time).max(cx.unsure_until)
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         if !self.is_leader() {
             self.leading_since = None;
-            if cx.now >= self.deadline(cx) {
+            if cx.now >= self.campaign_due(cx) {
                 self.campaign(cx);
+            } else if self.timer.is_in_overtime(cx.now) {
+                cov_mark::hit!(election_outlasted_its_fixed_time);
             }
             return;
         }
         let since = *self.leading_since.get_or_insert(cx.now);
         self.last_leader = Some(cx.me());
-        let recent = |voter: &&NodeId| {
-            let answered = self.answered.get(voter).map_or(since, |&at| at.max(since));
-            **voter == cx.me() || cx.now - answered < QUORUM_TIMEOUT
-        };
-        let heard = self.members.voters.iter().filter(recent).count();
-        if heard < self.members.majority() && cx.now >= cx.unsure_until {
+        if self.has_lost_its_majority(since, cx) {
             tracing::warn!(group = %self.group, "stepping down: no majority answers");
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
             (self.timer, self.leading_since) = (ElectionTimer::new(cx.now), None);
@@ -268,6 +276,26 @@ impl Consensus {
             self.node.ping();
             self.last_sent = cx.now;
         }
+    }
+
+    /// Whether a leader, elected at `since`, has waited for a majority for too long.
+    fn has_lost_its_majority(&self, since: Time, cx: &Context) -> bool {
+        let is_answered_within = |timeout| {
+            let recent = |voter: &&NodeId| {
+                let answered = self.answered.get(voter).map_or(since, |&at| at.max(since));
+                **voter == cx.me() || cx.now - answered < timeout
+            };
+            self.members.voters.iter().filter(recent).count() >= self.members.majority()
+        };
+        if cx.now < cx.unsure_until || is_answered_within(QUORUM_TIMEOUT) {
+            return false;
+        }
+        let response_time = cx.cell.quorum_response_time(cx.now, &self.members);
+        let are_only_slow = is_answered_within(QUORUM_TIMEOUT + QUORUM_RESPONSES * response_time);
+        if are_only_slow {
+            cov_mark::hit!(leader_waited_for_slow_followers);
+        }
+        !are_only_slow
     }
 
     /// A follower whose probe was lost, or who needs entries that are gone, is sent nothing more

@@ -100,10 +100,13 @@ impl Context {
         self.ailing.is_some()
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.draining || self.cell.health(self.now, self.me()) == Health::GivenUp
+    }
+
     /// Whether another host should lead in this one's place, if any can.
     pub fn should_not_lead(&self) -> bool {
-        self.draining
+        self.is_leaving()
             || self.ailing.is_some_and(|(since, _)| self.now - since >= HAND_OVER_AFTER)
-            || self.cell.health(self.now, self.me()) == Health::GivenUp
     }
 }

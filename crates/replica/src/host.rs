@@ -92,7 +92,7 @@ impl Host {
             }
             Input::Edge { from, frame } => self.on_edge(from, frame),
             Input::EdgeClosed(edge) => self.on_edge_closed(edge),
-            Input::Logged(batch) => self.cx.wal.on_logged(batch, &mut self.replicas.woken),
+            Input::Logged(batch) => self.cx.wal.on_logged(now, batch, &mut self.replicas.woken),
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),

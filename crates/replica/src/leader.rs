@@ -4,10 +4,12 @@
 mod calls;
 mod duties;
 mod feeds;
+mod handover;
 mod pending;
 mod upkeep;
 
 pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
+pub use handover::HandoverBackoff;
 pub use pending::{Pending, Purpose, page_read};
 
 use crate::command::{self, Command, Slot};
@@ -45,6 +47,8 @@ pub struct Leader {
     /// Ids given out for matches not yet created, and until when they hold a place.
     reserved: BTreeMap<MatchId, Time>,
     upkeep: Upkeep,
+    /// When the handover that is under way will be abandoned.
+    handover_until: Option<Time>,
     /// Numbers this term's attachments and feeds.
     serial: u64,
     /// The rooms that have not ended, and their turns a second, as of the last upkeep.
@@ -86,6 +90,7 @@ impl Leader {
             waiters: Waiters::default(),
             reserved: BTreeMap::new(),
             upkeep: Upkeep::new(cx),
+            handover_until: None,
             serial: 0,
             live_rooms: 0,
             turns_per_s: 0,

@@ -9,6 +9,7 @@ mod call;
 mod cell;
 mod command;
 mod consensus;
+mod contact;
 mod context;
 mod election;
 mod formats;

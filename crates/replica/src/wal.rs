@@ -48,6 +48,9 @@ pub struct Wal {
     adopted: Format,
     /// What the driver has been told of `adopted`.
     announced: Format,
+    /// When the last sync ended, and how long it and the one before took.
+    last_synced: Time,
+    last_syncs: [Duration; 2],
 }
 
 impl Wal {
@@ -104,7 +107,9 @@ impl Wal {
     }
 
     /// Adds to `waiting` the groups that had something in those batches.
-    pub fn on_logged(&mut self, batch: BatchNumber, waiting: &mut impl Extend<GroupId>) {
+    pub fn on_logged(&mut self, now: Time, batch: BatchNumber, waiting: &mut impl Extend<GroupId>) {
+        let took = self.stalled_for(now).min(now - self.last_synced);
+        (self.last_synced, self.last_syncs) = (now, [took, self.last_syncs[0]]);
         self.logged = self.logged.max(batch);
         while let Some(done) = self.unlogged.pop_front_if(|unlogged| unlogged.batch <= batch) {
             self.unlogged_bytes -= done.bytes;
@@ -118,6 +123,11 @@ impl Wal {
 
     pub fn stalled_for(&self, now: Time) -> Duration {
         self.unlogged.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
+    }
+
+    /// How long a sync takes at present. One slow sync that is over does not count.
+    pub fn sync_time(&self, now: Time) -> Duration {
+        self.last_syncs[0].min(self.last_syncs[1]).max(self.stalled_for(now))
     }
 
     pub fn is_backed_up(&self) -> bool {

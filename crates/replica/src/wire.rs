@@ -2,6 +2,7 @@
 
 use crate::SegmentId;
 use crate::cell::Status;
+use crate::contact::Probe;
 use crate::formats::Support;
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerMessage<'a> {
     Group(GroupId, GroupMessage),
-    Status(Status),
+    Status(Status, Probe),
     /// The sender leads these groups, in these terms.
     Leads(Vec<(GroupId, u64)>),
     WantSegment(SegmentId),

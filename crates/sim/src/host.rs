@@ -297,6 +297,8 @@ impl HostDriver {
                 world.agenda.after(ms(1), Event::Matchmaker(room, errand));
             }
             (Some(Caller::Operator { asked_at }), Ok(Reply::Overview(overview))) => {
+                let terms = overview.groups.iter().map(|group| group.term);
+                world.oracle.tally.peak("highest term", terms.max().unwrap_or(0));
                 world.operator.on_overview(machine, asked_at, overview);
             }
             (Some(Caller::Operator { .. }), _) => {}

@@ -13,6 +13,7 @@ fn sound_cell() -> Evidence {
         id,
         health: Health::Up,
         heard: true,
+        deaf: false,
         rooms_led: 0,
         rooms_held: 5,
         groups_recovering: 0,
@@ -85,6 +86,19 @@ fn a_missing_segment_is_a_problem() {
 #[test]
 fn a_broken_link_is_a_problem_though_every_host_answers() {
     assert_reported("Host 2 does not hear host(s) 3", |cell| core(cell, 2).hosts[2].heard = false);
+}
+
+#[test]
+fn a_host_that_cannot_be_dialled_is_named_and_its_view_of_the_others_is_not_believed() {
+    let mut cell = sound_cell();
+    for host in [1, 2] {
+        let view = &mut core(&mut cell, host).hosts[2];
+        (view.deaf, view.heard) = (true, false);
+        let view = &mut core(&mut cell, 3).hosts[host - 1];
+        (view.health, view.heard) = (Health::GivenUp, false);
+    }
+    let problems = cell.problems();
+    assert!(problems.len() == 1 && problems[0].starts_with("Host 3 can dial out"), "{problems:?}");
 }
 
 #[test]

@@ -35,7 +35,11 @@ impl Host {
         let cx = &mut self.cx;
         match message {
             PeerMessage::Group(group, message) => self.on_group(from, group, message),
-            PeerMessage::Status(status) => cx.cell.on_status(cx.now, from, status),
+            PeerMessage::Status(status, probe) => {
+                if cx.cell.on_probe(cx.now, from, probe, &mut cx.out) {
+                    cx.cell.on_status(cx.now, from, status);
+                }
+            }
             PeerMessage::Leads(groups) => {
                 groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
             }

@@ -101,6 +101,8 @@ impl Host {
             draining: self.cx.draining,
             ailing: self.cx.is_ailing(),
             full: self.is_full(),
+            disk_dead: self.cx.wal.stalled_for(self.cx.now) > self.cx.config.replace_after,
+            sync_time: self.cx.wal.sync_time(self.cx.now),
             standby: self.cx.config.standby,
             rooms_led: load,
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
@@ -111,7 +113,7 @@ impl Host {
         };
         let cx = &mut self.cx;
         cx.cell.on_status(cx.now, cx.config.id, status);
-        cx.cell.broadcast(&mut cx.out, &PeerMessage::Status(status));
+        cx.cell.broadcast_status(cx.now, &mut cx.out);
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Formats(cx.formats.support()));
     }
 

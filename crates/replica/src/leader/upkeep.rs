@@ -1,4 +1,4 @@
-//! A leader's slow chores: sealing, retiring ended matches, replacing replicas, and stepping aside.
+//! A leader's slow chores: sealing, retiring ended matches and replacing replicas.
 
 use super::Leading;
 use crate::command::{Command, Slot};
@@ -18,16 +18,6 @@ const SEAL_BYTES: usize = 4 << 20;
 
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
-
-/// No turn closes during a handover. One takes three syncs; if it takes this long, it is off.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(150);
-const HANDOVER_RETRY_AFTER: Duration = Duration::from_secs(1);
-
-/// Each handover makes edges reopen every room's feed, so they are spread out, by their rooms.
-const HANDOVER_PER_ROOM: Duration = Duration::from_micros(100);
-
-/// A group that is only going back to its home host is in no hurry.
-const HOMECOMING_SLOWER: u32 = 10;
 
 /// How far a room is from being let go.
 #[derive(Clone, Copy)]
@@ -51,8 +41,6 @@ pub struct Upkeep {
     next_seal: Time,
     /// The index of a `Seal` that is not yet saved.
     sealing: u64,
-    handover_until: Option<Time>,
-    next_handover: Time,
     pub unarchived: usize,
 }
 
@@ -64,8 +52,6 @@ impl Upkeep {
             // At a random phase, or a host's groups would all write their segments at once.
             next_seal: cx.now + cx.config.seal_every * cx.rng.u32(100..1000) / 1000,
             sealing: 0,
-            handover_until: None,
-            next_handover: cx.now,
             unarchived: 0,
         }
     }
@@ -80,7 +66,7 @@ impl super::Leader {
 impl Leading<'_> {
     pub(super) fn tick_upkeep(&mut self, unsealed_bytes: usize) {
         self.seal_if_due(unsealed_bytes);
-        self.step_aside_if_wanted();
+        self.tick_handover();
         if self.cx.now >= self.leader.upkeep.next_review {
             self.leader.upkeep.next_review = self.cx.now + REVIEW_EVERY;
             self.review_rooms();
@@ -216,40 +202,6 @@ impl Leading<'_> {
                 Some(Change::Promote(learner))
             }
         }
-    }
-
-    fn step_aside_if_wanted(&mut self) {
-        let (upkeep, now) = (&mut self.leader.upkeep, self.cx.now);
-        if upkeep.handover_until.take_if(|until| now >= *until).is_some() {
-            self.consensus.abort_handover();
-        }
-        let urgent = self.cx.should_not_lead();
-        // Handing over just after a turn is saved leaves the rest of the period to do it in.
-        // But if saving takes longer than a period, turns overlap and that moment never comes.
-        let is_good_moment = self.leader.unsaved.len() != 1;
-        if now < upkeep.next_handover.max(self.cx.next_handover) || !is_good_moment {
-            return;
-        }
-        let (members, cell) = (&self.consensus.members, &self.cx.cell);
-        let is_fit = |&host: &NodeId| {
-            let well = if urgent {
-                cell.health(now, host) == Health::Up
-            } else {
-                cell.is_settled(now, host)
-            };
-            host != cell.me && well && self.consensus.keeps_up(host, now)
-        };
-        let candidates = members.voters.iter().copied().take(if urgent { usize::MAX } else { 1 });
-        let Some(successor) = { candidates }.find(is_fit) else { return };
-
-        if self.leader.unsaved.len() > 1 {
-            cov_mark::hit!(handover_begun_while_turns_overlap);
-        }
-        self.consensus.hand_over(successor);
-        upkeep.handover_until = Some(now + HANDOVER_TIMEOUT);
-        upkeep.next_handover = now + HANDOVER_RETRY_AFTER;
-        let cost = HANDOVER_PER_ROOM * (self.state.len() as u32 + 1);
-        self.cx.next_handover = now + if urgent { cost } else { cost * HOMECOMING_SLOWER };
     }
 
     /// Whether a host that is no member may drop its copy: only once every member knows that it is

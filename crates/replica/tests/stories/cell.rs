@@ -25,6 +25,8 @@ pub struct Cell {
     pub now: Time,
     pub disks: BTreeMap<NodeId, Disk>,
     pub cut_off: BTreeSet<NodeId>,
+    /// These hosts are standbys from their next start.
+    pub standbys: BTreeSet<NodeId>,
     pub archive_is_down: bool,
     /// Each turn that reached the edge, and when it first did.
     pub turns: Vec<(Time, Vec<u8>)>,
@@ -58,6 +60,7 @@ impl Cell {
             seal_every: Duration::from_secs(2),
             match_bytes_max: MATCH_BYTES_MAX as u64,
             replace_after: Duration::from_secs(30),
+            standby: self.standbys.contains(&id),
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
         let mut host = Host::new(config, restored, self.now);

@@ -21,6 +21,9 @@ const RECOVERY_GRACE: Duration = Duration::from_secs(30);
 /// How long the last turn waits for final hashes.
 const FINAL_HASH_WAIT: Duration = Duration::from_secs(2);
 
+/// Each new leader starts that wait again, but no match goes on ending for more turns than fit in this.
+const ENDING_MAX: Duration = Duration::from_secs(5);
+
 /// While no seat comes, goes or asks for anything, timers are looked at only this often.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
@@ -139,7 +142,7 @@ impl Steward {
         };
         match draft.life.phase {
             Phase::Playing => self.play(now, spec, sending, draft),
-            Phase::Ending => self.conclude(now, draft),
+            Phase::Ending => self.conclude(now, spec, draft),
             _ => {}
         }
         if self.roll != draft.life.roll {
@@ -266,10 +269,12 @@ impl Steward {
         }
     }
 
-    fn conclude(&mut self, now: Time, draft: &mut Draft) {
+    fn conclude(&mut self, now: Time, spec: &MatchSpec, draft: &mut Draft) {
         let hashes = &draft.life.final_hashes;
         let heard: SeatSet = hashes.iter().map(|&(seat, _)| seat).collect();
-        if heard.covers(self.active(&draft.life)) || now - self.since >= FINAL_HASH_WAIT {
+        let turns = draft.life.ending.map_or(0, |(last, _)| draft.life.turns - last);
+        let is_overdue = now - self.since >= FINAL_HASH_WAIT || spec.period() * turns >= ENDING_MAX;
+        if heard.covers(self.active(&draft.life)) || is_overdue {
             draft.event(Event::Ended { hashes: hashes.clone() });
         }
     }

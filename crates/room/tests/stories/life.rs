@@ -182,6 +182,18 @@ fn the_last_turn_has_the_final_hashes_of_those_who_answered() {
 }
 
 #[test]
+fn a_match_ends_though_no_leader_lasts_as_long_as_the_wait_for_final_hashes() {
+    let mut table = prompt(spec(2));
+    table.referee.request_end();
+    for _ in 0..6 {
+        table.run(10);
+        table.fail_over();
+        table.seat_everyone();
+    }
+    assert_eq!(table.room.phase(), Phase::Ended);
+}
+
+#[test]
 fn a_match_can_be_ended_before_it_starts_and_while_paused() {
     let mut paused = prompt(spec(2));
     (0..2).for_each(|seat| paused.act(seat, Action::WantPause(true)));

@@ -44,24 +44,28 @@ pub fn duel(turn_hz: u8) -> MatchPlan {
     }
 }
 
-/// Plays a script `steps` times, on a cell with one duel and a gateway.
-/// Returns what those runs exercised.
+/// A cell with one duel, a gateway and no faults.
+pub fn small_cell(hosts: usize, seed: u64) -> Scenario {
+    Scenario {
+        seed,
+        weather: Weather::Storm,
+        hosts,
+        last_host_at: Duration::ZERO,
+        edges: vec![0, hosts],
+        config: Config::new(NodeId(1), CellId(0), 0),
+        trunk_delay: ms(1),
+        sync_time: ms(2),
+        matches: vec![duel(10)],
+        faults: Vec::new(),
+        heal_at: ms(14_000),
+    }
+}
+
+/// Plays a script `steps` times on a [`small_cell`], and returns what those runs exercised.
 pub fn sweep(hosts: usize, steps: u64, script: impl Fn(&mut Scenario, u64)) -> Tally {
     let mut total = Tally::default();
     for step in 0..steps {
-        let mut scenario = Scenario {
-            seed: step,
-            weather: Weather::Storm,
-            hosts,
-            last_host_at: Duration::ZERO,
-            edges: vec![0, hosts],
-            config: Config::new(NodeId(1), CellId(0), 0),
-            trunk_delay: ms(1),
-            sync_time: ms(2),
-            matches: vec![duel(10)],
-            faults: Vec::new(),
-            heal_at: ms(14_000),
-        };
+        let mut scenario = small_cell(hosts, step);
         script(&mut scenario, step);
         total.merge(&run(&scenario).unwrap_or_else(|violation| panic!("step {step}: {violation}")));
     }

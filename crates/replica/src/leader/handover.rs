@@ -1,0 +1,133 @@
+//! When a leader hands its group to another replica, and to which.
+//!
+//! A handover stops turns for a few syncs. One that is abandoned is worse: the successor's late
+//! request for votes deposes the leader and then loses. Three rules keep slowness from making that
+//! happen again and again. A group goes only to a host that is measured to answer quickly enough.
+//! The leader waits for as long as that host should need. And attempts back off, across terms.
+
+use super::Leading;
+use crate::Health;
+use crate::cell::Cell;
+use ironfield_protocol::{NodeId, Time};
+use std::time::Duration;
+
+/// A handover is abandoned after this many of the successor's response times, or the minimum. The
+/// successor must save the last entry and then its own vote, each perhaps behind another sync.
+const TIMEOUT_RESPONSES: u32 = 5;
+const TIMEOUT_MIN: Duration = Duration::from_millis(150);
+
+/// Two hosts whose response times differ by less than this are equally good leaders.
+const NEGLIGIBLE: Duration = Duration::from_millis(50);
+
+const BACKOFF_MIN: Duration = Duration::from_secs(1);
+const BACKOFF_MAX: Duration = Duration::from_secs(3600);
+
+/// The backoff starts afresh once no attempt has been wanted for this long.
+const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(60);
+
+/// Each handover makes edges reopen every room's feed, so they are spread out, by their rooms.
+const SPACING_PER_ROOM: Duration = Duration::from_micros(100);
+
+/// A group that is only going back to its home host is in no hurry.
+const HOMECOMING_SLOWER: u32 = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    /// This host is draining, or has been given up.
+    Leaving,
+    BadDisk,
+    /// The host that should lead the group is able to again.
+    Homecoming,
+}
+
+/// How soon one replica may next try a handover, for each reason. It outlives the leader's term,
+/// since a handover ends the term whether it works or not.
+#[derive(Default)]
+pub struct HandoverBackoff([Backoff; 3]);
+
+#[derive(Default)]
+struct Backoff {
+    wait: Duration,
+    until: Time,
+}
+
+impl Backoff {
+    fn note_attempt(&mut self, now: Time) {
+        if now - self.until > BACKOFF_RESET_AFTER {
+            self.wait = Duration::ZERO;
+        }
+        self.wait = (2 * self.wait).clamp(BACKOFF_MIN, BACKOFF_MAX);
+        self.until = now + self.wait;
+    }
+}
+
+impl Leading<'_> {
+    pub(super) fn tick_handover(&mut self) {
+        let now = self.cx.now;
+        if self.leader.handover_until.take_if(|until| now >= *until).is_some() {
+            self.consensus.abort_handover();
+        }
+        // Handing over just after a turn is saved leaves the rest of the period to do it in.
+        // But if saving takes longer than a period, turns overlap and that moment never comes.
+        let is_good_moment = self.leader.unsaved.len() != 1;
+        if !is_good_moment || now < self.cx.next_handover || self.leader.handover_until.is_some() {
+            return;
+        }
+        let reason = self.reason_to_hand_over();
+        let Some(successor) = self.successor(reason) else { return };
+        let backoff = &mut self.consensus.handover_backoff.0[reason as usize];
+        if now < backoff.until {
+            cov_mark::hit!(handover_backed_off);
+            return;
+        }
+        backoff.note_attempt(now);
+
+        if self.leader.unsaved.len() > 1 {
+            cov_mark::hit!(handover_begun_while_turns_overlap);
+        }
+        self.consensus.hand_over(successor);
+        let timeout = TIMEOUT_RESPONSES * self.cx.cell.response_time(successor);
+        self.leader.handover_until = Some(now + timeout.max(TIMEOUT_MIN));
+        let slower = if reason == Reason::Homecoming { HOMECOMING_SLOWER } else { 1 };
+        self.cx.next_handover = now + SPACING_PER_ROOM * (self.state.len() as u32 + 1) * slower;
+    }
+
+    fn reason_to_hand_over(&self) -> Reason {
+        if self.cx.is_leaving() {
+            Reason::Leaving
+        } else if self.cx.should_not_lead() {
+            Reason::BadDisk
+        } else {
+            Reason::Homecoming
+        }
+    }
+
+    fn successor(&self, reason: Reason) -> Option<NodeId> {
+        let (cell, now, members) = (&self.cx.cell, self.cx.now, &self.consensus.members);
+        let is_ready = |&host: &NodeId| host != cell.me && self.consensus.keeps_up(host, now);
+        let is_slow =
+            |host| cell.response_time(host) > cell.quorum_response_time(now, members) + NEGLIGIBLE;
+        if reason == Reason::Homecoming {
+            let home = preferred_leader(&members.voters, cell).filter(is_ready)?;
+            if is_slow(home) {
+                cov_mark::hit!(home_is_too_slow_to_lead);
+                return None;
+            }
+            return cell.is_settled(now, home).then_some(home);
+        }
+        // Hosts whose disks are all about as slow would otherwise pass the group round and round.
+        let is_any_help = |&host: &NodeId| {
+            reason == Reason::Leaving
+                || cell.sync_time(host) <= NEGLIGIBLE.max(cell.sync_time(cell.me) / 2)
+        };
+        let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
+        // The first of equals wins, which keeps the order of succession.
+        able.filter(|&host| cell.health(now, host) == Health::Up)
+            .min_by_key(|&host| (is_slow(host), cell.is_standby(host)))
+    }
+}
+
+/// The first voter in the order of succession that is not a standby, or else the first of all.
+fn preferred_leader(voters: &[NodeId], cell: &Cell) -> Option<NodeId> {
+    voters.iter().copied().min_by_key(|&host| cell.is_standby(host))
+}
