@@ -151,7 +151,7 @@ impl Leading<'_> {
 
     /// A deposed leader would tell a restarted player to reuse input numbers that are long taken.
     pub(super) fn tell_once_confirmed(&mut self, feed: Feed, message: ToEdge<'static>) {
-        if self.consensus.surely_leads(self.cx) || self.leader.waiters.len() >= WAITERS_MAX {
+        if self.leader.waiters.len() >= WAITERS_MAX {
             return self.cx.out.edge(feed.edge, &message);
         }
         cov_mark::hit!(welcome_waits_for_confirmed_leadership);
