@@ -33,6 +33,7 @@ use error::Result;
 use ironfield_host::ArchiveJob;
 use ironfield_net::{Faults, Keys, Roster};
 use ironfield_protocol::NodeInfo;
+use ironfield_protocol::api::NodeVersion;
 use ironfield_registry::Registry;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -44,6 +45,8 @@ const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 
 /// The parts of a host or gateway process that the API speaks for.
 pub struct Config {
+    /// The program's version and commit.
+    pub build: &'static str,
     pub listener: std::net::TcpListener,
     pub tls: bool,
     pub keys: Keys,
@@ -67,6 +70,8 @@ pub struct HostConfig {
 /// One host or gateway, as the control plane sees it.
 pub struct Node {
     info: NodeInfo,
+    build: &'static str,
+    roster: Roster,
     started: Instant,
     keys: Keys,
     faults: Faults,
@@ -94,7 +99,8 @@ struct Host {
 
 /// Serves for as long as the Tokio runtime that it is called in.
 pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
-    let Config { listener, tls, keys, faults, registry, roster, metrics, edge, host } = config;
+    let Config { build, listener, tls, keys, faults, registry, roster, metrics, edge, host } =
+        config;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let (host, chores) = host
@@ -107,6 +113,8 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         .unzip();
     let node = Arc::new(Node {
         info: roster.me(),
+        build,
+        roster: roster.clone(),
         started: Instant::now(),
         keys,
         faults,
@@ -124,7 +132,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     });
     node.spawn(|node| http::serve(node, listener, tls));
     node.spawn(async |node| node.keep_greeting().await);
-    node.spawn(async |node| node.keep_roster(roster).await);
+    node.spawn(async |node| node.keep_roster().await);
     node.spawn(async |node| node.keep_looking_up().await);
     node.spawn(async |node| node.metrics.keep_tidy().await);
     if let Some((jobs, retention)) = chores {
@@ -143,6 +151,15 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
 impl Node {
     fn host(&self) -> Result<&Host> {
         self.host.as_ref().ok_or_else(|| Error::bad_request("that node is a gateway, not a host"))
+    }
+
+    fn version(&self) -> NodeVersion {
+        let versions = self.roster.versions();
+        NodeVersion {
+            build: self.build.into(),
+            newest_format: versions.newest(),
+            format_in_use: versions.in_use(),
+        }
     }
 
     fn is_draining(&self) -> bool {

@@ -7,6 +7,7 @@ use crate::question::Question;
 use crate::{Error, Node, Result};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_registry::{Contacts, Entry};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,6 @@ pub struct Member {
     /// It answers, is in touch with its cell, and is not draining.
     pub serving: bool,
     /// Its share of the cell's clients.
-    #[serde(default)]
     pub edge_threads: usize,
 }
 
@@ -170,6 +170,7 @@ impl Node {
             Ok(answer) if answer.id == peer.id => {
                 self.registry.update(|directory| directory.merge_all(answer.entries));
                 self.registry.update(|directory| directory.borrow_contacts(answer.cells));
+                self.roster.versions().advance_to(answer.format_in_use);
                 self.liveness.note_edge_threads(peer.id, answer.edge_threads);
                 answer.serving
             }
@@ -211,7 +212,6 @@ pub struct Greet {
     from: Entry,
     digest: [u8; 32],
     serving: bool,
-    #[serde(default)]
     edge_threads: usize,
     wants_cells: bool,
 }
@@ -219,8 +219,9 @@ pub struct Greet {
 #[derive(Serialize, Deserialize)]
 pub struct Greeted {
     id: NodeId,
+    /// A gateway learns from this that its cell has moved on.
+    format_in_use: Format,
     serving: bool,
-    #[serde(default)]
     edge_threads: usize,
     /// Empty if the two directories agree.
     entries: Vec<Entry>,
@@ -246,7 +247,15 @@ impl Question for Greet {
         });
         let cells = self.wants_cells.then(|| node.registry.read(|all| all.all_contacts()));
         let (serving, edge_threads) = (node.is_serving(), node.edge.threads());
-        Ok(Greeted { id, serving, edge_threads, entries, cells: cells.unwrap_or_default() })
+        let format_in_use = node.roster.versions().in_use();
+        Ok(Greeted {
+            id,
+            format_in_use,
+            serving,
+            edge_threads,
+            entries,
+            cells: cells.unwrap_or_default(),
+        })
     }
 }
 

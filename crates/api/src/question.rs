@@ -3,13 +3,17 @@
 //! A pair of nodes shares one connection. A dead machine is silent, so that connection is pinged
 //! while a question is out; an answer may then take as long as a failover without looking dead.
 //! Every question is safe to repeat.
+//!
+//! A question is tagged with the newest format that the asker speaks, and is answered in that
+//! format. An older node refuses it in its own newest format, and is asked again in that one.
 
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_net::{Keys, Traffic};
 use ironfield_protocol::api::ProblemCode;
-use ironfield_protocol::{CellId, NodeInfo, frame};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{CellId, NodeInfo};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::Mutex;
@@ -28,7 +32,6 @@ const IDLE_MAX: Duration = Duration::from_secs(15);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
 
 pub trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
-    /// Postcard does not describe itself, so a question that changes shape needs a new name.
     const NAME: &str;
     type Answer: Serialize + DeserializeOwned + Send;
 
@@ -36,7 +39,7 @@ pub trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static
 }
 
 pub fn path<Q: Question>() -> String {
-    format!("/internal/{}", Q::NAME)
+    format!("/internal/rpc/{}", Q::NAME)
 }
 
 /// Connections to other nodes. They are made anew when the keys change.
@@ -66,17 +69,16 @@ impl PeerClient {
 
 /// The receiving half of [`Node::ask_at`].
 pub async fn serve<Q: Question>(node: &Node, body: Bytes) -> Vec<u8> {
-    let answer = match frame::decode::<Q>(&body) {
-        Ok(question) => question.answer(node).await,
-        Err(malformed) => Err(Error::bad_request(malformed)),
+    let newest = node.roster.versions().newest();
+    let (format, answer) = match newest.read_tagged::<Q>(&body) {
+        Ok((format, question)) => (format, question.answer(node).await),
+        Err(why) => {
+            let format = body.first().map_or(newest, |&asked_in| newest.min(Format(asked_in)));
+            (format, Err(Error::caused_by("the question", why)))
+        }
     };
-    encode(&answer)
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    frame::put_value(&mut bytes, value);
-    bytes
+    let refusal = |why| format.tagged(&Err::<(), _>(Error::unavailable(why)));
+    format.try_tagged(&answer).unwrap_or_else(refusal)
 }
 
 impl Node {
@@ -90,10 +92,18 @@ impl Node {
     }
 
     pub(crate) async fn ask_at<Q: Question>(&self, url: &str, question: &Q) -> Result<Q::Answer> {
-        let sent = self.post(&format!("{url}{}", path::<Q>()), encode(question)).await;
-        self.liveness.note(url, sent.is_ok());
-        let body = sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
-        frame::decode(&body).map_err(|error| Error::caused_by(url, error))?
+        let mut format = self.roster.versions().newest();
+        loop {
+            let question = format.try_tagged(question).map_err(Error::unavailable)?;
+            let sent = self.post(&format!("{url}{}", path::<Q>()), question).await;
+            self.liveness.note(url, sent.is_ok());
+            let body =
+                sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
+            match format.read_tagged(&body).map_err(|error| Error::caused_by(url, error))? {
+                (theirs, _) if theirs < format => format = theirs,
+                (_, answer) => return answer,
+            }
+        }
     }
 
     async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {

@@ -2,7 +2,6 @@
 
 use crate::Node;
 use futures_util::future::join_all;
-use ironfield_net::Roster;
 use ironfield_protocol::{NodeId, NodeInfo};
 use std::time::Duration;
 
@@ -10,7 +9,8 @@ use std::time::Duration;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Node {
-    pub(crate) async fn keep_roster(&self, roster: Roster) {
+    pub(crate) async fn keep_roster(&self) {
+        let roster = &self.roster;
         let mut changes = self.registry.subscribe();
         let (mut listed, mut roster_version, mut is_news) = (Vec::new(), 0, true);
         loop {

@@ -67,6 +67,10 @@ impl Node {
         let is_ready = report.is_ok_and(|report| report.status.state == NodeState::Ready);
         let usage = Usage::now();
         gauge!("ironfield_ready").set(u8::from(is_ready));
+        let version = self.version();
+        gauge!("ironfield_build_info", "build" => version.build).set(1);
+        gauge!("ironfield_format_newest").set(version.newest_format.0);
+        gauge!("ironfield_format_in_use").set(version.format_in_use.0);
         gauge!("ironfield_clock_skew_seconds").set(ironfield_net::clock::skew_s() as f64);
         gauge!("process_resident_memory_bytes").set(usage.rss_bytes as f64);
         metrics::counter!("process_cpu_us_total").absolute(usage.cpu.as_micros() as u64);

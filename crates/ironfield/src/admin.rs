@@ -80,17 +80,23 @@ fn print(cluster: &Cluster) {
         0 => println!("\n"),
         stalled => println!("; {stalled} matches are stalled\n"),
     }
-    println!(" node  kind     state         leads   holds  clients  machine       zone      api");
+    println!(
+        " node  kind     state         leads   holds  clients  build           format  machine       zone      api"
+    );
     for node in nodes {
-        let info = &node.info;
+        let (info, version) = (&node.info, node.version.as_ref());
         println!(
-            "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<12}  {:<8}  {}",
+            "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<14}  {:<6}  {:<12}  {:<8}  {}",
             info.id,
             if info.trunk.is_some() { "host" } else { "gateway" },
             format!("{:?}", node.state).to_lowercase(),
             node.rooms_led,
             node.rooms_held,
             node.clients,
+            version.map_or("", |it| &it.build),
+            version
+                .map(|it| format!("{} of {}", it.format_in_use, it.newest_format))
+                .unwrap_or_default(),
             info.machine,
             info.zone,
             info.api.as_deref().unwrap_or_default(),

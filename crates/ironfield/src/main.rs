@@ -16,9 +16,12 @@ use std::process::ExitCode;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The package's version and the commit, such as `0.1.0+a3b3c74`.
+const BUILD: &str = env!("IRONFIELD_BUILD");
+
 /// A replicated lockstep turn server. Try `ironfield dev` first.
 #[derive(Parser)]
-#[command(name = "ironfield", version, args_override_self = true)]
+#[command(name = "ironfield", version = BUILD, args_override_self = true)]
 enum Command {
     /// Try it all on this machine: three hosts, some bots and the console
     Dev(dev::Args),

@@ -25,8 +25,12 @@ impl Versions {
         Format(self.in_use.load(Relaxed))
     }
 
+    /// Notes that the cell uses `format`, and halts if this node does not speak it.
     pub fn advance_to(&self, format: Format) {
-        self.in_use.fetch_max(format.0, Relaxed);
+        match self.newest.can_read(format.max(Format::FIRST)) {
+            Ok(()) => drop(self.in_use.fetch_max(format.0, Relaxed)),
+            Err(why) => self.halt(why.in_reading("the traffic of this node's cell")),
+        }
     }
 
     /// Tells the process to stop, because one of its threads has met something that it cannot read.

@@ -1,5 +1,6 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
+use crate::format::Format;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, Seat, StateHash, TurnNumber};
 use crate::{EdgeAddress, MatchSpec, NodeInfo};
@@ -161,6 +162,8 @@ pub struct Cluster {
 pub struct NodeStatus {
     pub info: NodeInfo,
     pub state: NodeState,
+    /// `None` if it does not answer.
+    pub version: Option<NodeVersion>,
     pub uptime_s: u64,
     /// It is making new copies of archived matches, in place of some that were lost.
     pub repairing_archive: bool,
@@ -179,6 +182,16 @@ pub struct NodeStatus {
     /// User and system time since it started.
     pub cpu_ms: u64,
     pub rss_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeVersion {
+    /// The program's version and commit, such as `0.1.0+a3b3c74`.
+    pub build: String,
+    /// The newest format that it speaks. It speaks all earlier ones too.
+    pub newest_format: Format,
+    /// The format that it knows its cell to use.
+    pub format_in_use: Format,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! The directory's copy on disk, which lets a node restart while etcd is down.
 
 use crate::Directory;
+use ironfield_protocol::format::Stamped;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -11,12 +12,13 @@ use tokio::sync::watch;
 const WRITE_GAP: Duration = Duration::from_millis(250);
 const RETRY_GAP: Duration = Duration::from_secs(5);
 
-/// A damaged copy is no copy: everything in it can be learned again.
+/// A copy that is damaged, or of a newer format, is no copy: it is only a cache, and everything
+/// in it can be learned again.
 pub fn load(path: &Path) -> Option<Directory> {
     let file = fs::read(path).ok()?;
     let directory = decode(&file);
     if directory.is_none() {
-        tracing::warn!(path = %path.display(), "ignoring a damaged copy of the registry");
+        tracing::warn!(path = %path.display(), "ignoring an unreadable copy of the registry");
     }
     directory
 }
@@ -35,14 +37,15 @@ pub async fn keep(path: PathBuf, mut changes: watch::Receiver<Directory>) {
 
 /// A line with the checksum, then JSON: a flipped digit in an address would still parse.
 fn encode(directory: &Directory) -> String {
-    let json = serde_json::to_string_pretty(directory).expect("a directory serialises");
+    let json =
+        serde_json::to_string_pretty(&Stamped::new(directory)).expect("a directory serialises");
     format!("{}\n{json}", blake3::hash(json.as_bytes()))
 }
 
 fn decode(file: &[u8]) -> Option<Directory> {
     let (sum, json) = str::from_utf8(file).ok()?.split_once('\n')?;
     (blake3::hash(json.as_bytes()).to_hex().as_str() == sum)
-        .then(|| serde_json::from_str(json).ok())?
+        .then(|| serde_json::from_str::<Stamped<Directory>>(json).ok().map(|it| it.value))?
 }
 
 fn save(path: &Path, contents: &str) -> io::Result<()> {

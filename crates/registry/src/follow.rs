@@ -9,8 +9,10 @@
 
 use crate::etcd::{Change, Etcd};
 use crate::{Contacts, Directory, Entry, Registry};
-use anyhow::Result;
+use anyhow::{Context, Result};
+use ironfield_protocol::format::Stamped;
 use ironfield_protocol::{CellId, NodeId};
+use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -32,12 +34,22 @@ pub async fn run(registry: Registry, etcd: Etcd) {
         metrics::gauge!("ironfield_registry_up").set(0);
         let Err(error) = follow(&registry, &etcd, &mut pause).await;
         if pause == RETRY_MIN {
-            tracing::warn!(error = format!("{error:#}"), "etcd is out of reach; going on without");
+            tracing::warn!(error = format!("{error:#}"), "cannot follow etcd; going on without");
         }
         etcd.try_next_endpoint();
         tokio::time::sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
         pause = RETRY_MAX.min(pause * 2);
     }
+}
+
+fn encode(value: &impl Serialize) -> serde_json::Result<Vec<u8>> {
+    serde_json::to_vec(&Stamped::new(value))
+}
+
+/// A record that cannot be read ends the following, until it can be. To take it for deleted would
+/// move idempotency keys to other cells, and would have this node write over it.
+fn decode<T: DeserializeOwned>(record: Option<Vec<u8>>) -> serde_json::Result<Option<T>> {
+    record.map(|json| serde_json::from_slice(&json).map(|it: Stamped<T>| it.value)).transpose()
 }
 
 /// What etcd holds about this cell.
@@ -53,14 +65,14 @@ async fn follow(registry: &Registry, etcd: &Etcd, pause: &mut Duration) -> Resul
     let (mut published, mut local) = (Published::default(), registry.subscribe());
     let (nodes, mut node_watch) = etcd.watch(&prefix).await?;
     let (cells, mut cell_watch) = etcd.watch(CELLS).await?;
-    published.take_nodes(registry, nodes);
-    published.take_cells(registry, cells);
+    published.take_nodes(registry, nodes)?;
+    published.take_cells(registry, cells)?;
     registry.update(|directory| std::mem::take(&mut directory.awaits_etcd));
     let mut publish_at = None;
     loop {
         let directory = local.borrow_and_update().clone();
         for entry in published.missing(&directory) {
-            etcd.put(&format!("{prefix}{}", entry.info.id), &serde_json::to_vec(&entry)?).await?;
+            etcd.put(&format!("{prefix}{}", entry.info.id), &encode(&entry)?).await?;
             published.entries.insert(entry.info.id, entry);
         }
         metrics::gauge!("ironfield_registry_up").set(1);
@@ -69,12 +81,12 @@ async fn follow(registry: &Registry, etcd: &Etcd, pause: &mut Duration) -> Resul
         let now = tokio::time::Instant::now();
         publish_at = better.as_ref().map(|(_, wait)| publish_at.unwrap_or(now + *wait));
         tokio::select! {
-            changes = node_watch.next() => published.take_nodes(registry, changes?),
-            changes = cell_watch.next() => published.take_cells(registry, changes?),
+            changes = node_watch.next() => published.take_nodes(registry, changes?)?,
+            changes = cell_watch.next() => published.take_cells(registry, changes?)?,
             _ = local.changed() => {}
             () = tokio::time::sleep_until(publish_at.unwrap_or(now)), if better.is_some() => {
                 published.contacts = better.map(|(contacts, _)| contacts).unwrap_or_default();
-                let value = serde_json::to_vec(&published.contacts)?;
+                let value = encode(&published.contacts)?;
                 etcd.put(&format!("{CELLS}{cell}"), &value).await?;
             }
         }
@@ -82,10 +94,12 @@ async fn follow(registry: &Registry, etcd: &Etcd, pause: &mut Duration) -> Resul
 }
 
 impl Published {
-    fn take_nodes(&mut self, registry: &Registry, changes: Vec<Change>) {
+    fn take_nodes(&mut self, registry: &Registry, changes: Vec<Change>) -> Result<()> {
         for (name, value) in changes {
             let Ok(id) = name.parse() else { continue };
-            match value.and_then(|value| serde_json::from_slice::<Entry>(&value).ok()) {
+            match decode::<Entry>(value)
+                .with_context(|| format!("cannot read the record of node {id}"))?
+            {
                 Some(entry) => {
                     registry.update(|directory| directory.merge(entry.clone()));
                     self.entries.insert(id, entry)
@@ -93,12 +107,14 @@ impl Published {
                 None => self.entries.remove(&id),
             };
         }
+        Ok(())
     }
 
-    fn take_cells(&mut self, registry: &Registry, changes: Vec<Change>) {
+    fn take_cells(&mut self, registry: &Registry, changes: Vec<Change>) -> Result<()> {
         for (name, value) in changes {
             let Ok(cell) = name.parse::<CellId>() else { continue };
-            let contacts = value.and_then(|value| serde_json::from_slice::<Contacts>(&value).ok());
+            let contacts = decode::<Contacts>(value)
+                .with_context(|| format!("cannot read the record of cell {cell}"))?;
             registry.update(|directory| {
                 if cell == directory.me().info.cell {
                     self.contacts = contacts.clone().unwrap_or_default();
@@ -106,6 +122,7 @@ impl Published {
                 directory.set_contacts(cell, contacts)
             });
         }
+        Ok(())
     }
 
     /// A node speaks for itself, and for those that were removed and cannot.
@@ -123,5 +140,25 @@ impl Published {
         let standing = self.contacts.iter().filter(|url| contacts.contains(url)).count();
         (contacts.len() >= HOSTS_MIN && standing < HOSTS_MIN)
             .then(|| (contacts, PUBLISH_STAGGER * (rank as u32 + 1)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::NodeInfo;
+
+    #[test]
+    fn a_record_that_cannot_be_read_is_not_taken_for_deleted() {
+        let registry = Registry::open(NodeInfo::default(), Vec::new(), None);
+        let take = |json: &str| {
+            Published::default().take_cells(&registry, vec![("7".into(), Some(json.into()))])
+        };
+        take(r#"{"format": 1, "value": ["https://a"]}"#).unwrap();
+        for unreadable in [r#"{"format": 200, "value": ["https://b"]}"#, r#"["https://b"]"#] {
+            assert!(take(unreadable).is_err());
+            let contacts = registry.read(|directory| directory.contacts(CellId(7)).cloned());
+            assert_eq!(contacts, Some(vec!["https://a".into()]));
+        }
     }
 }

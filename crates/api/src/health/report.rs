@@ -53,6 +53,7 @@ impl Question for Report {
         let status = NodeStatus {
             info: node.info.clone(),
             state,
+            version: Some(node.version()),
             uptime_s: node.started.elapsed().as_secs(),
             repairing_archive: node
                 .host

@@ -73,6 +73,7 @@ fn start_log(format: LogFormat) -> WorkerGuard {
 async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tracing::info!(build = crate::BUILD, newest_format = %args.format_max(), "starting");
     let (me, etcd) = (args.describe(host_args)?, args.etcd()?);
     let keys =
         Keys::open(&args.keys).context("cannot read the keys (`ironfield keys new` makes them)")?;
@@ -94,8 +95,10 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let registry = Registry::open(me, args.peers(), cache);
     etcd.into_iter().for_each(|etcd| registry.follow(etcd));
     let halt = halted(roster.clone());
+    let format_in_use = roster.versions().in_use();
     let (tls, edge_too) = (!args.plaintext, edge.clone());
     let config = ironfield_api::Config {
+        build: crate::BUILD,
         listener,
         tls,
         keys,
@@ -108,7 +111,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     };
     let node = ironfield_api::start(config)?;
     give_way();
-    tracing::info!(id = %args.id, cell = %args.cell, api = %args.api, tls, "started");
+    tracing::info!(id = %args.id, cell = %args.cell, api = %args.api, tls, %format_in_use, "started");
 
     let mut stop =
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };

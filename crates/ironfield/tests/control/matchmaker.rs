@@ -102,7 +102,7 @@ fn bad_requests_are_refused_in_words_and_leave_nothing_behind() {
     assert_eq!(api.call("GET /v1/matches").json::<MatchPage>().matches.len(), 1);
 
     // The matchmaker's key is no server's key, nor the other way round.
-    assert_eq!(api.unchecked("POST /internal/members", None, vec![]).unwrap().status, 401);
+    assert_eq!(api.unchecked("POST /internal/rpc/members", None, vec![]).unwrap().status, 401);
     for key in [lab.keys.peer_key(), "0".repeat(64), "x".into()] {
         api.key = key;
         for line in ["GET /v1/matches", "GET /metrics", "POST /v1/nodes/1/drain"] {

@@ -53,10 +53,9 @@ fn refuse(link: &mut Link, why: String) -> io::Result<()> {
 /// Whichever does not learns so from the other's hello, and stops.
 fn check_formats(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result<()> {
     let (versions, id) = (roster.versions(), theirs.node.id);
-    if let Err(why) = versions.newest().can_read(theirs.in_use) {
-        let unreadable = why.in_reading(format_args!("the cell's traffic, says node {id}"));
-        versions.halt(unreadable.clone());
-        return Err(io::Error::other(unreadable));
+    versions.advance_to(theirs.in_use);
+    if let Some(unreadable) = versions.halted() {
+        return Err(io::Error::other(unreadable.clone()));
     }
     let in_use = versions.in_use();
     if theirs.newest < in_use {

@@ -130,7 +130,7 @@ mod tests {
         let jump = After::Jump(Needs::met_by(NEW).unwrap());
         for value in [After::Move { x: 1, z: 3, note: 9, y: 2 }, jump] {
             let bytes = NEW.tagged(&value);
-            assert_eq!(OLD.encode(&value), Err(Inexpressible(OLD)));
+            assert_eq!(OLD.try_tagged(&value), Err(Inexpressible(OLD)));
             assert_eq!(NEW.read_tagged(&bytes), Ok((NEW, value)));
             let too_new = FormatError::TooNew { found: NEW, newest: OLD };
             assert_eq!(OLD.read_tagged::<Before>(&bytes), Err(too_new));

@@ -101,11 +101,7 @@ impl Format {
         }
     }
 
-    /// `value` in this format, with no tag: the reader must know the format by other means.
-    pub fn encode<T: Serialize + ?Sized>(self, value: &T) -> Result<Vec<u8>, Inexpressible> {
-        self.scope(|| postcard::to_stdvec(value)).map_err(|_| Inexpressible(self))
-    }
-
+    /// Reads a value with no tag, whose format is known by other means.
     pub fn decode<'a, T: Deserialize<'a>>(self, body: &'a [u8]) -> Result<T, FormatError> {
         self.scope(|| frame::decode(body)).map_err(|_| FormatError::Mismatch(self))
     }
@@ -123,6 +119,11 @@ impl Format {
         let mut bytes = Vec::new();
         self.put_tagged(&mut bytes, value);
         bytes
+    }
+
+    /// Like [`tagged`](Format::tagged), for a caller that does not know what `value` holds.
+    pub fn try_tagged<T: Serialize + ?Sized>(self, value: &T) -> Result<Vec<u8>, Inexpressible> {
+        self.scope(|| postcard::to_io(value, vec![self.0])).map_err(|_| Inexpressible(self))
     }
 
     /// Reads a tagged value of this format or an earlier one, and says which it was.

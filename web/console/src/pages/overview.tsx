@@ -71,9 +71,14 @@ const NODE_TONES: Record<NodeStatus["state"], Tone> = {
   unreachable: "bad",
 };
 
+function describeVersion({ version }: NodeStatus): string {
+  if (!version) return "–";
+  return `${version.build}, format ${version.format_in_use} of ${version.newest_format}`;
+}
+
 function Nodes() {
   const { cluster, history } = useCell();
-  const columns = ["#Matches led", "#Held", "#Clients", "#CPU", "#Memory", "#Up for"];
+  const columns = ["#Matches led", "#Held", "#Clients", "#CPU", "#Memory", "#Up for", "#Version"];
   const figures = (node: NodeStatus) => {
     if (node.state === "unreachable") return columns.map(() => "–");
     const cpu = history.at(-1)?.loads.get(node.info.id)?.cpuPercent;
@@ -83,6 +88,7 @@ function Nodes() {
       cpu === undefined ? "–" : `${cpu.toFixed(1)}%`,
       mebibytes(node.rss_bytes),
       age(node.uptime_s),
+      describeVersion(node),
     ];
   };
   return (
