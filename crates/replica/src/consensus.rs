@@ -446,3 +446,8 @@ impl Consensus {
         log.base().index > 1 || log.get(2).is_some_and(|first| first.at.term < self.term())
     }
 }
+
+#[cfg(test)]
+pub(crate) mod rig;
+#[cfg(test)]
+mod tests;

@@ -92,3 +92,102 @@ impl Sealing {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::command::Command;
+    use crate::consensus::rig::{GROUP, Rig, at, message};
+    use crate::wire::Kind;
+    use ironfield_protocol::MatchId;
+
+    /// A leader whose state has no rooms, so that its checkpoints need no segments.
+    struct Sealer {
+        rig: Rig,
+        sealing: Sealing,
+        state: State,
+    }
+
+    impl Sealer {
+        fn new() -> Sealer {
+            Sealer { rig: Rig::leader(), sealing: Sealing::default(), state: State::default() }
+        }
+
+        /// Commits an entry, begins segment `number` there, and returns the entry's index.
+        fn seal(&mut self, number: SegmentNumber) -> u64 {
+            let Sealer { rig, sealing, state } = self;
+            let index = rig.consensus.propose(&Command::Barrier, rig.cx.now).unwrap();
+            rig.settle();
+            rig.hear(2, message(Kind::Appended, 2, at(0, index)));
+            let (turns, reports) = Default::default();
+            let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
+            sealing.begin(at(2, index), (number, blocks), &rig.consensus, state, &mut rig.cx);
+            index
+        }
+
+        fn written(&mut self, number: SegmentNumber) {
+            self.rig.cx.segments.on_stored(SegmentId { group: GROUP, number });
+            self.sealing.on_written(number);
+        }
+
+        /// Returns the indexes of the checkpoint and of the last entry dropped.
+        fn tick_after(&mut self, wait: Duration) -> (u64, u64) {
+            let Sealer { rig, sealing, state } = self;
+            rig.cx.now += wait;
+            sealing.tick(&mut rig.consensus, state, &mut rig.cx);
+            rig.settle();
+            (rig.consensus.log().checkpoint.at.index, rig.consensus.log().base().index)
+        }
+
+        fn deleted(&self) -> Vec<SegmentNumber> {
+            let number = |job: &Job| match job {
+                Job::DeleteSegment(id) => Some(id.number),
+                _ => None,
+            };
+            self.rig.jobs.iter().filter_map(number).collect()
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_waits_for_its_own_segment_and_for_every_earlier_one() {
+        for first_written in [0, 1] {
+            let mut sealer = Sealer::new();
+            let seals = [sealer.seal(0), sealer.seal(1)];
+            assert_eq!(sealer.tick_after(Duration::ZERO).0, 1);
+            sealer.written(first_written);
+            let expected = if first_written == 0 { seals[0] } else { 1 };
+            assert_eq!(sealer.tick_after(Duration::ZERO).0, expected);
+            sealer.written(1 - first_written);
+            assert_eq!(sealer.tick_after(Duration::ZERO).0, seals[1]);
+        }
+    }
+
+    #[test]
+    fn nothing_is_let_go_until_the_checkpoint_is_saved_and_has_cooled() {
+        for disk_is_stalled in [false, true] {
+            let mut sealer = Sealer::new();
+            let (index, _) = (sealer.seal(0), sealer.seal(1));
+            sealer.rig.cx.segments.on_stored(SegmentId { group: GROUP, number: 1 });
+            sealer.written(0);
+            sealer.rig.disk_is_stalled = disk_is_stalled;
+            sealer.tick_after(Duration::ZERO);
+            let wait = if disk_is_stalled { WARM_FOR * 2 } else { WARM_FOR / 2 };
+            assert_eq!((sealer.tick_after(wait), sealer.deleted()), ((index, 1), vec![]));
+
+            sealer.rig.disk_is_stalled = false;
+            sealer.rig.settle();
+            let after = sealer.tick_after(WARM_FOR / 2);
+            assert_eq!((after, sealer.deleted()), ((index, index), vec![0]));
+        }
+    }
+
+    #[test]
+    fn only_a_few_segments_may_wait_for_the_disk() {
+        let mut sealer = Sealer::new();
+        for number in 0..WRITING_MAX {
+            assert!(!sealer.sealing.is_backed_up());
+            sealer.seal(number as SegmentNumber);
+        }
+        assert!(sealer.sealing.is_backed_up());
+    }
+}
