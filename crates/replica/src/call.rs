@@ -71,7 +71,7 @@ pub enum Refusal {
     #[error("this host does not lead that group")]
     NotLeader { hint: Option<NodeId> },
     /// Ask again shortly.
-    #[error("the cell does not have three working hosts yet")]
+    #[error("the cell has too few working hosts")]
     Unavailable,
     #[error("there is no room for another match")]
     Full,

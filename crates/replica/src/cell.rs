@@ -1,7 +1,7 @@
 //! What this host knows of the others in its cell. All of it is gossip, and none of it decides what
 //! is saved: it only says where to place things and whom to ask.
 
-use crate::contact::{Contact, Probe};
+use crate::contact::{Contact, Probe, Stamp};
 use crate::members::Members;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
@@ -33,6 +33,8 @@ pub struct Status {
     pub rooms_held: u32,
     pub groups_recovering: u32,
     pub groups_leaderless: u32,
+    /// A group that is at home on this host is not led from it at present.
+    pub awaits_a_group: bool,
     pub directory: Option<GroupId>,
     /// The lowest directory that it has a replica of, though that may still be being founded.
     pub holds_directory: Option<GroupId>,
@@ -140,6 +142,19 @@ impl Cell {
     pub fn is_deaf(&self, now: Time, host: NodeId) -> bool {
         let arrival = self.get(host).and_then(|peer| peer.contact.last_arrival());
         arrival.is_some_and(|at| now - at <= SILENT_AFTER) && self.is_silent(now, host)
+    }
+
+    pub fn newest_stamp_of(&self, host: NodeId) -> Option<Stamp> {
+        self.get(host)?.contact.newest_stamp()
+    }
+
+    /// When this host made that stamp, if it did so in its present run.
+    pub fn time_of(&self, stamp: Stamp) -> Option<Time> {
+        stamp.time_in(self.run)
+    }
+
+    pub fn is_full(&self, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| peer.status.full)
     }
 
     pub fn is_standby(&self, host: NodeId) -> bool {

@@ -358,6 +358,12 @@ impl Consensus {
         cx.now >= cx.unsure_until && backers >= self.members.majority()
     }
 
+    /// For how long this leader has had no answer from that follower.
+    pub fn unanswered_for(&self, follower: NodeId, now: Time) -> Duration {
+        let answered = self.answered.get(&follower).copied();
+        now - answered.max(self.leading_since).unwrap_or(now)
+    }
+
     /// Whether that follower is in touch and has saved the log up to `index`.
     pub fn has_saved(&self, follower: NodeId, index: u64, now: Time) -> bool {
         let matched = self.node.raft.prs().get(follower.0.into()).map(|progress| progress.matched);

@@ -59,6 +59,10 @@ impl Contact {
         self.round_trip
     }
 
+    pub fn newest_stamp(&self) -> Option<Stamp> {
+        self.newest.map(|(stamp, _)| stamp)
+    }
+
     pub fn last_arrival(&self) -> Option<Time> {
         self.newest.map(|(_, arrived)| arrived)
     }

@@ -36,16 +36,18 @@ pub struct Group {
 }
 
 impl Group {
-    /// A new group. The other members find out when they are asked for their vote, and recover it.
-    pub fn found(id: GroupId, members: Members, directory: bool, cx: &mut Context) -> Group {
+    /// A replica of a new group, or `None` if no group can have these members.
+    pub fn found(
+        id: GroupId,
+        members: Members,
+        directory: bool,
+        cx: &mut Context,
+    ) -> Option<Group> {
         let (at, state) = (Position::FOUNDING, wire::encode(&State::default()).into());
         let checkpoint = Checkpoint { at, members, directory, segments: Vec::new(), state };
         let ballot = Ballot { term: at.term, vote: 0, commit: at.index };
-        let log = Log::from_image(Image { ballot, checkpoint, entries: Vec::new() });
-        let mut group =
-            log.and_then(|log| Group::resume(id, log, cx).ok()).expect("a sound first log");
-        group.consensus.campaign(cx);
-        group
+        let log = Log::from_image(Image { ballot, checkpoint, entries: Vec::new() })?;
+        Group::resume(id, log, cx).ok()
     }
 
     pub fn resume(id: GroupId, log: Log, cx: &mut Context) -> Result<Group, Unreadable> {

@@ -1,18 +1,23 @@
 //! One host: it routes each input to the replica that it is for, and wakes replicas when they are due.
 
+mod allocation;
 mod api;
 mod edges;
+mod founding;
 mod jobs;
 mod overview;
 mod peers;
 mod replicas;
 mod routine;
 
+pub use founding::Invitation;
+
 use crate::context::Context;
 use crate::inspect::ActiveReplica;
 use crate::recovery::Recovery;
 use crate::{Config, Effect, Input, Restored, Stats};
-use api::Allocations;
+use allocation::Allocations;
+use founding::Founding;
 use ironfield_protocol::Time;
 use ironfield_protocol::format::{Format, Unreadable};
 use overview::RoomCounts;
@@ -30,6 +35,7 @@ pub struct Host {
     cx: Context,
     replicas: Replicas,
     allocations: Allocations,
+    founding: Founding,
     routine: Routine,
     room_counts: RoomCounts,
     last_tick: Time,
@@ -62,6 +68,7 @@ impl Host {
             cx,
             replicas,
             allocations,
+            founding: Founding::default(),
             routine,
             room_counts: RoomCounts::default(),
             last_tick: now,

@@ -2,7 +2,7 @@
 
 use crate::cell::{Cell, Peer};
 use crate::members::{Members, REPLICAS};
-use crate::{Health, Refusal};
+use crate::{Health, Member, Refusal};
 use fastrand::Rng;
 use ironfield_protocol::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +14,13 @@ fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
 /// The less loaded of two hosts drawn at random. Always taking the least loaded would send every
 /// match to whichever host has just come back.
 pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refusal> {
-    let rank = |peer: &Peer| (peer.status.groups_recovering > 0, peer.status.rooms_led);
-    let only_standbys = with_room(cell, now).all(|(_, peer)| peer.status.standby);
-    let willing = with_room(cell, now).filter(|(_, peer)| only_standbys || !peer.status.standby);
-    let mut hosts: Vec<_> = willing.map(|(id, peer)| (rank(peer), id)).collect();
+    // A host that is still getting its own groups back would found one more for this match.
+    let reluctance = |Peer { status, .. }: &Peer| {
+        (status.standby, status.awaits_a_group || status.groups_recovering > 0)
+    };
+    let least = with_room(cell, now).map(|(_, peer)| reluctance(peer)).min();
+    let willing = with_room(cell, now).filter(|(_, peer)| Some(reluctance(peer)) == least);
+    let mut hosts: Vec<_> = willing.map(|(id, peer)| (peer.status.rooms_led, id)).collect();
     rng.shuffle(&mut hosts);
     let Some(&(_, chosen)) = hosts.iter().take(2).min_by_key(|host| host.0) else {
         let full = cell.hosts().any(|(_, peer)| peer.status.full);
@@ -32,6 +35,7 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
 
 /// Replicas for a group founded here. `siblings` are the other groups at home here: their
 /// successors are kept even, so that this host's load spreads over the cell when it dies.
+/// A majority of them are working hosts with room. So is the last, if there is any such host left.
 pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
     let mut members = Members { voters: vec![cell.me], learners: Vec::new() };
     for place in 1..REPLICAS {
@@ -39,7 +43,12 @@ pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> 
         for &host in siblings.iter().flat_map(|other| other.voters.iter().skip(1).take(place)) {
             *taken.entry(host).or_insert(0) += 1;
         }
-        let next = spare(cell, now, rng, &members.voters, |host| taken.get(&host).copied())?;
+        let spare = spare(cell, now, rng, &members.voters, |host| taken.get(&host).copied());
+        let has_majority = members.voters.len() > REPLICAS / 2;
+        let next = spare.or_else(|| absent(cell, now, &members.voters).filter(|_| has_majority))?;
+        if spare.is_none() {
+            cov_mark::hit!(founded_with_an_absent_voter);
+        }
         members.voters.push(next);
     }
     Some(members)
@@ -53,29 +62,42 @@ pub fn spare<K: Ord>(
     beside: &[NodeId],
     burden: impl Fn(NodeId) -> K,
 ) -> Option<NodeId> {
-    let held: Vec<_> = beside.iter().filter_map(|&host| Some(&cell.get(host)?.member)).collect();
-    // A cell with fewer machines than replicas is someone's laptop, and has to share them.
-    let machines: BTreeSet<_> = cell.hosts().map(|(_, peer)| &peer.member.machine).collect();
-    let may_share = machines.len() < REPLICAS;
     with_room(cell, now)
-        .filter(|(id, _)| !beside.contains(id))
-        .map(|(id, peer)| {
-            let machine = held.iter().any(|other| other.machine == peer.member.machine);
-            let zone = held.iter().any(|other| other.zone == peer.member.zone);
+        .filter_map(|(id, peer)| {
             // The jitter keeps leaders that choose at the same moment from all choosing alike.
             let load = (u64::from(peer.status.rooms_held) + 100) * rng.u64(100..150);
-            ((machine, zone, burden(id), load), id)
+            Some(((closeness(cell, beside, &peer.member)?, burden(id), load), id))
         })
-        .filter(|((shares_machine, ..), _)| may_share || !shares_machine)
         .min()
         .map(|(_, id)| id)
+}
+
+/// Of the hosts that cannot take a replica now, the one that is likeliest to be able to later.
+fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
+    let ranked = cell.hosts().filter_map(|(id, peer)| {
+        let is_given_up = cell.health(now, id) == Health::GivenUp;
+        Some((is_given_up, closeness(cell, beside, &peer.member)?, peer.status.draining, id))
+    });
+    ranked.min().map(|(.., id)| id)
+}
+
+/// Whether `host` shares a machine, and a zone, with any of `beside`. `None` if it is too close to
+/// them to hold a replica of the same group.
+fn closeness(cell: &Cell, beside: &[NodeId], host: &Member) -> Option<(bool, bool)> {
+    let others = || beside.iter().filter_map(|&other| Some(&cell.get(other)?.member));
+    let shares_machine = others().any(|other| other.machine == host.machine);
+    let shares_zone = others().any(|other| other.zone == host.zone);
+    // A cell with fewer machines than replicas is someone's laptop, and has to share them.
+    let machines = || cell.hosts().map(|(_, peer)| &peer.member.machine).collect::<BTreeSet<_>>();
+    let is_allowed = !beside.contains(&host.id) && (!shares_machine || machines().len() < REPLICAS);
+    is_allowed.then_some((shares_machine, shares_zone))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Config;
     use crate::cell::Status;
-    use crate::{Config, Member};
     use ironfield_protocol::CellId;
 
     fn cell(hosts: &[(&str, &str)]) -> Cell {

@@ -4,6 +4,7 @@ use crate::SegmentId;
 use crate::cell::Status;
 use crate::contact::Probe;
 use crate::formats::Support;
+use crate::host::Invitation;
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
 use crate::segments::Lack;
@@ -55,6 +56,8 @@ pub enum GroupMessage {
     },
     /// This entry is committed, and the sender is waiting for a segment that applying it would cut.
     Committed(Position),
+    /// From the founder of a new group.
+    Invite(Invitation),
 }
 
 /// One host's answer to a survey.

@@ -2,7 +2,7 @@
 
 mod script;
 
-use ironfield_sim::{Fault, MatchPlan, Target};
+use ironfield_sim::{Damage, Fault, MatchPlan, Target};
 use script::*;
 
 fn duel_created_at(at_ms: u64) -> MatchPlan {
@@ -38,6 +38,55 @@ fn a_host_whose_disk_has_died_is_replaced() {
         sweep(4, 3, |cell, _| {
             cell.config.replace_after = ms(3000);
             cell.faults = vec![lasting(5000, Fault::DiskFull, target)];
+        });
+    }
+}
+
+#[test]
+fn matches_are_created_while_one_host_of_three_is_out_for_good() {
+    cov_mark::check!(founded_with_an_absent_voter);
+    for out in [Fault::PowerLoss, Fault::DiskFull, Fault::Undiallable, Fault::IsolateFromServers] {
+        sweep(3, 3, |cell, host| {
+            cell.config.rooms_per_group = 1;
+            cell.matches = (0..4).map(|at| duel_created_at(5000 + 300 * at)).collect();
+            cell.faults = vec![lasting(5000, out, Target::Machine(host as usize))];
+        });
+    }
+}
+
+#[test]
+fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
+    cov_mark::check!(joined_by_invitation);
+    sweep(3, 3, |cell, host| {
+        cell.faults = vec![lasting(0, Fault::PowerLoss, Target::Machine(host as usize))];
+    });
+}
+
+#[test]
+fn a_group_founded_by_two_gets_its_third_copy_and_then_outlives_its_founder() {
+    cov_mark::check!(founded_with_an_absent_voter);
+    for out in [Fault::PowerLoss, Fault::DiskFull, Fault::Undiallable] {
+        sweep(3, 4, |cell, _| {
+            (cell.matches, cell.config.seal_every) = (vec![duel_created_at(3000)], ms(700));
+            let third_is_out = fault(2000, out, Target::Machine(2), 4000);
+            cell.faults = vec![third_is_out, fault(10_000, Fault::Destroy, LEADER, 0)];
+            cell.edges = vec![2, 3];
+        });
+    }
+}
+
+/// The third voter has nothing, so together with a wiped second it must not pass for a majority.
+#[test]
+fn a_group_founded_by_two_waits_for_its_founder_if_the_other_is_wiped() {
+    cov_mark::check!(founded_with_an_absent_voter);
+    for damage in [Damage::Wipe, Damage::Rollback] {
+        sweep(3, 6, |cell, _| {
+            cell.matches = vec![duel_created_at(3000)];
+            cell.faults = vec![
+                fault(2000, Fault::IsolateFromServers, Target::Machine(2), 4100),
+                fault(6000, Fault::PowerLoss, LEADER, 6000),
+                fault(6000, Fault::Damage(damage), FOLLOWER, 50),
+            ];
         });
     }
 }

@@ -19,10 +19,15 @@ fn a_wiped_or_rolled_back_replica_does_not_outvote_the_one_that_is_away() {
 
 #[test]
 fn a_directory_that_vanishes_with_its_founder_is_founded_again() {
-    let tally = sweep(3, 8, |cell, step| {
-        let wipe = fault(600, Fault::Damage(Damage::Wipe), FOUNDER, 100);
-        cell.faults = vec![fault(100 + step, Fault::Deafen, FOUNDER, 550), wipe];
-    });
+    let cut_off = |cut, from| {
+        sweep(3, 8, |cell, step| {
+            let wipe = fault(600, Fault::Damage(Damage::Wipe), FOUNDER, 100);
+            cell.faults = vec![fault(from + step, cut, FOUNDER, 550), wipe];
+        })
+    };
+    // The invitations of a deaf founder still arrive, so only a mute one takes its directory along.
+    cut_off(Fault::Deafen, 100);
+    let tally = cut_off(Fault::Mute, 95);
     assert!(tally.get("directories founded at most") > 1, "the first directory never vanished");
 }
 

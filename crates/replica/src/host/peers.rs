@@ -57,20 +57,23 @@ impl Host {
         if !message.is_answer() {
             self.dismiss_if_stray(from, id);
         }
+        // A full host takes no new replica. It will be asked again, and catch up once it has room.
+        let has_room = !self.is_full();
         let cx = &mut self.cx;
         match (message, self.replicas.wake(id)) {
+            (GroupMessage::Invite(invitation), None) => self.on_invitation(id, invitation),
             (GroupMessage::Raft(message), Some(Replica::Active(group))) => {
                 group.on_raft(from, message, cx)
             }
             // This host is taken for a member, so its disk was wiped or the group is new to it.
-            (GroupMessage::Raft(message), None) if message.expects_a_member() => {
+            (GroupMessage::Raft(message), None) if message.expects_a_member() && has_room => {
                 self.start_recovery(id)
             }
             (GroupMessage::Survey { nonce, member }, replica) => {
                 let is_unknown = replica.is_none();
                 let holding = replica.and_then(|replica| holding(replica, from));
                 cx.out.group(from, id, GroupMessage::Holds { nonce, holding });
-                if member && is_unknown {
+                if member && is_unknown && has_room {
                     self.start_recovery(id);
                 }
             }
@@ -129,6 +132,7 @@ impl Host {
             group.resign(cx);
         }
         cx.borrowing.remove(&id);
+        self.founding.last_dropped = Some(cx.now);
         cx.wal.forget(id);
         cx.segments.delete(id, &mut cx.out, |_| true);
     }

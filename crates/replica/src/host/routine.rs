@@ -53,7 +53,7 @@ impl Host {
             self.routine.next_tidy = now + TIDY_EVERY;
             let leads = PeerMessage::Leads(self.replicas.led().collect());
             self.cx.cell.broadcast(&mut self.cx.out, &leads);
-            self.give_up_unborn_groups();
+            self.abandon_failed_foundings();
             self.tidy_disk();
         }
     }
@@ -108,6 +108,7 @@ impl Host {
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,
             groups_leaderless,
+            awaits_a_group: self.awaits_a_group(),
             directory: self.cx.cell.directory,
             holds_directory: self.directories().map(|(id, _)| id).min(),
         };
@@ -117,7 +118,7 @@ impl Host {
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Formats(cx.formats.support()));
     }
 
-    fn directories(&self) -> impl Iterator<Item = (GroupId, &Log)> {
+    pub(super) fn directories(&self) -> impl Iterator<Item = (GroupId, &Log)> {
         let logs = self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
         logs.filter(|(_, log)| log.checkpoint.directory)
     }

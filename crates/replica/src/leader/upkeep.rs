@@ -171,8 +171,14 @@ impl Leading<'_> {
         if self.consensus.is_changing_members() {
             return None;
         }
-        let given_up =
-            |host: &NodeId| *host != cx.me() && cx.cell.health(cx.now, *host) == Health::GivenUp;
+        let has_no_room = |host| {
+            cx.cell.is_full(host)
+                && self.consensus.unanswered_for(host, cx.now) > cx.config.replace_after
+        };
+        let given_up = |&host: &NodeId| {
+            host != cx.me()
+                && (cx.cell.health(cx.now, host) == Health::GivenUp || has_no_room(host))
+        };
         let lost = members.voters.iter().copied().find(given_up);
         let short = members.voters.len() < REPLICAS;
         match members.learners.first().copied() {

@@ -27,6 +27,9 @@ pub struct Cell {
     pub cut_off: BTreeSet<NodeId>,
     /// These hosts are standbys from their next start.
     pub standbys: BTreeSet<NodeId>,
+    /// What is sent to these hosts waits in `held` until it is released.
+    pub stalled: BTreeSet<NodeId>,
+    held: Vec<(NodeId, Effect)>,
     pub archive_is_down: bool,
     /// Each turn that reached the edge, and when it first did.
     pub turns: Vec<(Time, Vec<u8>)>,
@@ -75,6 +78,19 @@ impl Cell {
 
     pub fn stop(&mut self, id: NodeId) {
         self.hosts.remove(&id);
+    }
+
+    /// Delivers all that was held back for the `stalled` hosts.
+    pub fn release(&mut self) {
+        self.stalled.clear();
+        std::mem::take(&mut self.held)
+            .into_iter()
+            .for_each(|(from, sent)| self.perform(from, sent));
+    }
+
+    pub fn overview(&mut self, host: NodeId) -> Overview {
+        let Ok(Reply::Overview(overview)) = self.call(host, Call::Overview) else { panic!() };
+        overview
     }
 
     pub fn stats(&self, id: NodeId) -> Stats {
@@ -146,6 +162,9 @@ impl Cell {
         match effect {
             Effect::ToPeer { to, .. }
                 if self.cut_off.contains(&from) || self.cut_off.contains(&to) => {}
+            Effect::ToPeer { to, .. } if self.stalled.contains(&to) => {
+                self.held.push((from, effect))
+            }
             Effect::ToPeer { to, frames, .. } => {
                 frame::each(&frames)
                     .flatten()

@@ -165,19 +165,6 @@ fn a_nearly_full_disk_still_has_its_log_trimmed() {
 }
 
 #[test]
-fn a_group_founded_with_a_host_that_had_just_died_is_given_up() {
-    let mut cell = Cell::new(3);
-    cell.run_ms(4000);
-    cell.stop(NodeId(3));
-    assert_eq!(cell.call(NodeId(1), Call::Allocate), Err(Refusal::Unavailable));
-    cell.run_ms(30_000);
-    for host in [NodeId(1), NodeId(2)] {
-        let Ok(Reply::Overview(overview)) = cell.call(host, Call::Overview) else { panic!() };
-        assert!(overview.ready && overview.groups.len() == 1, "{overview:?}");
-    }
-}
-
-#[test]
 fn a_host_that_returns_after_its_loss_was_accepted_keeps_none_of_the_lost_turns() {
     let mut cell = Cell::new(3);
     let (_, [a, b, c]) = cell.play();

@@ -1,0 +1,117 @@
+//! Founding a group, which takes two working hosts.
+//!
+//! A group always has three voters. If only two hosts can take it, the third voter is a host that
+//! cannot, and it is treated like any replica that is away: it catches up when it can, or is replaced.
+//!
+//! A replica normally joins through `recovery`, which needs an answer from both of the others in
+//! case the joiner has forgotten a promise (P19, stale nodes wait). So the founder sends an
+//! [`Invitation`], which proves that there is nothing to forget: the group was founded during the
+//! joiner's present run, and the joiner has dropped no replica since.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::contact::Stamp;
+use crate::group::Group;
+use crate::log::Position;
+use crate::members::Members;
+use crate::placement;
+use crate::wire::GroupMessage;
+use ironfield_protocol::{GroupId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A group that has had no leader for this long after its founding is abandoned.
+const LEADERLESS_FOR_MAX: Duration = Duration::from_secs(10);
+
+/// Founding takes fewer response times than this, which slow hosts get on top of any fixed time.
+const FOUNDING_RESPONSES: u32 = 12;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    members: Members,
+    directory: bool,
+    /// A stamp of the receiver's that the founder had before it drew the group's id.
+    founded_after: Stamp,
+}
+
+#[derive(Default)]
+pub struct Founding {
+    /// The groups that this host has lately founded or joined by invitation, and when.
+    recent: Vec<(GroupId, Time)>,
+    /// When this host last dropped a replica of a group that may still exist.
+    pub last_dropped: Option<Time>,
+}
+
+impl Host {
+    /// Returns `None` unless another host can take a replica, so no host founds anything alone.
+    pub(super) fn found_group(&mut self, directory: bool) -> Option<GroupId> {
+        let mut rng = self.cx.rng.fork();
+        let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
+        let members = placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)?;
+        let id = GroupId(std::array::from_fn(|_| rng.u8(..)));
+        tracing::debug!(group = %id, ?members, directory, "founding");
+        for host in members.all() {
+            if let Some(founded_after) = self.stamp_to_invite(host) {
+                let invitation = Invitation { members: members.clone(), directory, founded_after };
+                self.cx.out.group(host, id, GroupMessage::Invite(invitation));
+            }
+        }
+        let mut group = Group::found(id, members, directory, &mut self.cx)?;
+        group.consensus.campaign(&mut self.cx);
+        self.add_founded(id, group);
+        Some(id)
+    }
+
+    fn stamp_to_invite(&self, host: NodeId) -> Option<Stamp> {
+        let cell = &self.cx.cell;
+        let is_able = !cell.is_silent(self.cx.now, host) && !cell.is_full(host);
+        cell.newest_stamp_of(host).filter(|_| is_able)
+    }
+
+    /// If the invitation proves nothing, this host joins through `recovery` when it is asked to vote.
+    pub(super) fn on_invitation(&mut self, id: GroupId, invitation: Invitation) {
+        let Invitation { members, directory, founded_after } = invitation;
+        let founded_after = self.cx.cell.time_of(founded_after);
+        if founded_after.is_none() || founded_after <= self.founding.last_dropped {
+            cov_mark::hit!(stale_invitation_refused);
+            return;
+        }
+        let knows_a_directory =
+            self.cx.cell.directory.is_some() || self.directories().next().is_some();
+        if directory && knows_a_directory || !members.voters.contains(&self.cx.me()) {
+            return;
+        }
+        if let Some(group) = Group::found(id, members, directory, &mut self.cx) {
+            cov_mark::hit!(joined_by_invitation);
+            self.add_founded(id, group);
+        }
+    }
+
+    fn add_founded(&mut self, id: GroupId, group: Group) {
+        self.replicas.insert(id, Replica::Active(Box::new(group)));
+        self.founding.recent.push((id, self.cx.now));
+    }
+
+    /// Whether a founding that began at `began` has had `fixed` and what slow hosts need besides.
+    pub(super) fn is_founding_overdue(&self, id: GroupId, began: Time, fixed: Duration) -> bool {
+        let Some(group) = self.replicas.get(id).and_then(Replica::active) else { return true };
+        let response_time =
+            self.cx.cell.quorum_response_time(self.cx.now, &group.consensus.members);
+        self.cx.now - began >= fixed + FOUNDING_RESPONSES * response_time
+    }
+
+    /// Drops the replicas of groups that never elected a leader. Their logs hold only the founding.
+    pub(super) fn abandon_failed_foundings(&mut self) {
+        for (id, began) in std::mem::take(&mut self.founding.recent) {
+            let group = self.replicas.get(id).and_then(Replica::active);
+            if group.is_none_or(|group| group.consensus.log().last() != Position::FOUNDING) {
+                continue;
+            }
+            if self.is_founding_overdue(id, began, LEADERLESS_FOR_MAX) {
+                self.forget(id);
+            } else {
+                self.founding.recent.push((id, began));
+            }
+        }
+    }
+}
