@@ -121,6 +121,7 @@ impl Formats {
             Some((format, since)) if format == speaks => {
                 if now - since >= ADOPT_AFTER {
                     tracing::info!(%format, "every node speaks a newer format; adopting it");
+                    cov_mark::hit!(format_adopted);
                     self.adopt(format, wal);
                 }
             }

@@ -160,6 +160,7 @@ impl State {
             Command::Seal { elapsed_s } => self.seal(elapsed_s),
             Command::Barrier => Outcome::Nothing,
             Command::Rehearse(_) => {
+                cov_mark::hit!(rehearsal_applied);
                 self.rehearsals = self.rehearsals.saturating_add(1);
                 Outcome::Nothing
             }

@@ -6,7 +6,6 @@ use crate::machine::{Chore, Process, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
 use ironfield_edge::{ConnId, Delivery, Edge, Lane, Settings, TrunkEffect};
-use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, EdgeAddress};
 use std::time::Duration;
@@ -78,7 +77,10 @@ impl EdgeDriver {
     fn on_trunk(&mut self, host: usize, packet: Packet, world: &mut World) {
         let now = self.process.now(world);
         match packet {
-            Packet::Opened => self.core.trunk_opened(now, node(host), CellId(0), Format::NEWEST),
+            Packet::Opened => {
+                let format = world.builds.between(self.process.machine, host);
+                self.core.trunk_opened(now, node(host), CellId(0), format);
+            }
             Packet::Bytes(bytes) => {
                 if frames(&bytes).any(|body| self.core.trunk_frame(now, node(host), body).is_err())
                 {

@@ -10,6 +10,7 @@ use crate::host::{Caller, HostChore};
 use crate::machine::node;
 use crate::net::{OUTSIDE, Presence};
 use crate::sim::{Sim, World};
+use ironfield_protocol::format::Format;
 use ironfield_replica::Call;
 use std::time::Duration;
 
@@ -55,6 +56,8 @@ pub enum Fault {
     SkipTime(Duration),
     /// It is asked to leave, is stopped, and returns: a step of a rolling upgrade.
     Drain,
+    /// From its next start on, it runs the build that speaks formats up to this one.
+    Install(Format),
     /// It loses power and never returns.
     Destroy,
     PowerCutOfAll,
@@ -134,6 +137,7 @@ impl Fault {
             Fault::SkipTime(_) => "faults: skipped time",
             Fault::ClockJump => "faults: clock jump",
             Fault::Drain => "faults: drain",
+            Fault::Install(_) => "builds installed",
             Fault::Destroy => "faults: machine destroyed",
             Fault::PowerCutOfAll => "faults: power cut of all",
             Fault::ArchiveDown => "faults: archive down",
@@ -164,6 +168,10 @@ impl Sim<'_> {
         }
         let replicas = self.replicas(target);
         let at = replicas[if let Target::Replica { rank, .. } = target { rank } else { 0 }];
+        if let Fault::Install(build) = fault {
+            self.world.oracle.tally.add(fault.name(), 1);
+            return self.world.builds.install(at, build);
+        }
         let spared = fault == Fault::Destroy && self.is_indispensable(at);
         let fault = if spared { Fault::PowerLoss } else { fault };
         let harms_disk = matches!(fault, Fault::Damage(_) | Fault::BitRot | Fault::Destroy);

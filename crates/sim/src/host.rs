@@ -8,7 +8,7 @@ use crate::net::{MACHINES_MAX, Owner, Packet, Socket};
 use crate::oracle::Checked;
 use crate::sim::World;
 use bytes::Bytes;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{Time, frame};
 use ironfield_replica::{
     BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Member,
@@ -55,7 +55,8 @@ pub struct HostDriver {
 impl HostDriver {
     pub fn start(process: Process, disk: &mut Disk, world: &mut World) -> HostDriver {
         let (id, seed) = (node(process.machine), world.agenda.rng.u64(..));
-        let config = Config { id, seed, ..world.scenario.config.clone() };
+        let format_max = world.builds.of(process.machine);
+        let config = Config { id, seed, format_max, ..world.scenario.config.clone() };
         let now = process.now(world);
         let mut host = HostDriver {
             process,
@@ -79,6 +80,10 @@ impl HostDriver {
 
     pub fn later(&self, wait: Duration, chore: HostChore, world: &mut World) {
         self.process.later(wait, Chore::Host(Box::new(chore)), world);
+    }
+
+    pub fn halted(&self) -> Option<&Unreadable> {
+        self.core.halted()
     }
 
     pub fn stats(&self) -> Stats {
@@ -138,8 +143,8 @@ impl HostDriver {
                 self.core.handle(now, Input::PeerClosed(node(peer)));
             }
             (Owner::Peer(..), _) => return,
-            (_, Packet::Opened) => {
-                let format = Format::NEWEST;
+            (edge_owner, Packet::Opened) => {
+                let format = world.builds.between(self.process.machine, edge_owner.place());
                 self.core.handle(now, Input::EdgeOpened { edge, format, foreign: false });
             }
             (_, Packet::Closed) => self.core.handle(now, Input::EdgeClosed(edge)),
@@ -205,11 +210,12 @@ impl HostDriver {
         self.core.tick(now);
         world.oracle.on_pass(self.process.machine, &self.core, &mut self.checked);
         if let Some(unreadable) = self.core.halted() {
-            return world.oracle.fail("formats", unreadable.to_string());
+            return world.builds.on_halted(self.process.machine, unreadable, &mut world.oracle);
         }
         while let Some(effect) = self.core.poll() {
             self.carry_out(effect, disk, world);
         }
+        world.builds.on_used(self.core.format(), self.peers.len(), &mut world.oracle);
         self.check_checkpoints(world);
         if let Some(batch) = disk.newest_unsynced().filter(|_| !self.syncing) {
             self.syncing = true;
@@ -263,8 +269,11 @@ impl HostDriver {
                 world.oracle.disks.written(world.agenda.now, self.process.machine, bytes.clone());
                 disk.append(batch, bytes);
             }
-            // The store's files are not simulated, and the log says the same.
-            Effect::Adopt(_) => {}
+            // The file that the store would write is not simulated: the log says the same.
+            Effect::Adopt(format) => {
+                let (machine, hosts) = (self.process.machine, self.peers.len());
+                world.builds.on_adopted(machine, format, hosts, &mut world.oracle);
+            }
             Effect::Trim { before } => disk.trim(before, &mut world.agenda.rng),
             Effect::Job(
                 job @ (Job::WriteSegment { .. }

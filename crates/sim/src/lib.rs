@@ -22,6 +22,7 @@ mod oracle;
 mod scenario;
 mod sim;
 mod tally;
+mod upgrade;
 
 pub use bot::Conduct;
 pub use disk::Damage;

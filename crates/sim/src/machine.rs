@@ -99,6 +99,7 @@ impl Machine {
         }
         tracing::info!("node {} starts", node(self.index));
         self.starts += 1;
+        world.builds.on_start(self.index);
         let process = Process {
             machine: self.index,
             start: self.starts,

@@ -19,6 +19,9 @@ struct Args {
     /// In place of each seed's faults, stall single paths between servers.
     #[arg(long)]
     stalls: bool,
+    /// Upgrade each seed's cell, with a rollback half-way, while its faults go on.
+    #[arg(long, conflicts_with = "stalls")]
+    upgrade: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -56,14 +59,18 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
         if offset >= args.count || failed.load(Relaxed) >= args.failures_max {
             return;
         }
-        let draw = if args.stalls { Scenario::with_stalls } else { Scenario::from_seed };
+        let (draw, flag): (fn(u64) -> Scenario, _) = match args {
+            Args { stalls: true, .. } => (Scenario::with_stalls, " --stalls"),
+            Args { upgrade: true, .. } => (Scenario::with_upgrade, " --upgrade"),
+            _ => (Scenario::from_seed, ""),
+        };
         let scenario = draw(args.first.wrapping_add(offset));
         tracing::info!("{scenario:?}");
         match run(&scenario) {
             Ok(tally) => total.lock().expect("no worker panics").merge(&tally),
             Err(violation) => {
                 failed.fetch_add(1, Relaxed);
-                let (seed, flag) = (scenario.seed, if args.stalls { " --stalls" } else { "" });
+                let seed = scenario.seed;
                 println!("seed {seed}: {violation}\n    {}{flag}", repeat_command(seed));
             }
         }

@@ -167,7 +167,7 @@ impl Scenario {
         self.edges.iter().map(|edge| edge + 1).fold(self.hosts, usize::max)
     }
 
-    fn draw_faults(&self, rng: &mut Rng) -> Vec<Planned> {
+    pub(crate) fn draw_faults(&self, rng: &mut Rng) -> Vec<Planned> {
         let calm = self.weather == Weather::Calm;
         let mut kinds = [&ONE_MACHINE[..], if calm { &[] } else { &WIDER }].concat();
         rng.shuffle(&mut kinds);

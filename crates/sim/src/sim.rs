@@ -10,6 +10,7 @@ use crate::operator::Operator;
 use crate::oracle::{Oracle, Violation};
 use crate::scenario::{Scenario, Weather};
 use crate::tally::Tally;
+use crate::upgrade::Builds;
 use ironfield_protocol::{Seat, Time};
 use ironfield_replica::Call;
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub struct World<'a> {
     pub net: Net,
     pub oracle: Oracle,
     pub operator: Operator,
+    pub builds: Builds,
     pub archive_down: bool,
     pub a_disk_has_filled: bool,
     /// How far every server's clock has leapt, by [`Fault::SkipTime`](crate::Fault::SkipTime).
@@ -85,6 +87,7 @@ impl<'a> Sim<'a> {
             net: Net::default(),
             oracle: Oracle::new(scenario.weather),
             operator: Operator::default(),
+            builds: Builds::new(scenario.config.format_max),
             archive_down: false,
             a_disk_has_filled: false,
             skipped: Duration::ZERO,
@@ -179,6 +182,7 @@ impl<'a> Sim<'a> {
             self.deliver(socket, Packet::Closed);
         }
         self.machines.iter_mut().for_each(|machine| machine.make_rounds(&mut self.world));
+        self.replace_refused_builds();
         self.admit_bots();
         if self.rounds.is_multiple_of(ROUNDS_PER_BACKUP) {
             self.machines.iter_mut().for_each(|machine| machine.disk.back_up());
@@ -244,7 +248,7 @@ impl<'a> Sim<'a> {
                 undone = Some(format!("{} never got the last turn", bot.witness));
             }
         }
-        match undone {
+        match undone.or_else(|| self.world.builds.overdue(&self.machines)) {
             Some(what) if now > self.heal_at + FINISH_WITHIN => oracle.fail("progress", what),
             undone => self.finished = undone.is_none(),
         }

@@ -1,0 +1,144 @@
+//! Two versions at once: which build each machine runs, the operator's plan for an upgrade, and
+//! the rules that an upgrade must keep.
+//!
+//! A build is known here by the newest format that it speaks. The newest build of all speaks
+//! [`Format::REHEARSAL`], which differs from every real format by a command and a checkpoint field.
+
+use crate::agenda::ms;
+use crate::fault::{Fault, Planned, Target};
+use crate::machine::Machine;
+use crate::net::{MACHINES_MAX, Presence};
+use crate::oracle::Oracle;
+use crate::scenario::{Scenario, Weather};
+use crate::sim::Sim;
+use fastrand::Rng;
+use ironfield_protocol::format::{Format, Unreadable};
+
+/// What has been seen of the machines' builds, from outside their cores.
+pub struct Builds {
+    /// What each machine runs, or last ran.
+    running: [Format; MACHINES_MAX],
+    /// What each will run from its next start on.
+    installed: [Format; MACHINES_MAX],
+    /// The newest that each has ever run.
+    ever_run: [Format; MACHINES_MAX],
+    /// The newest format that each host has adopted, and that any host has used.
+    adopted: [Format; MACHINES_MAX],
+    in_use: Format,
+}
+
+impl Builds {
+    pub fn new(first: Format) -> Builds {
+        let all = [first; MACHINES_MAX];
+        let adopted = [Format::FIRST; MACHINES_MAX];
+        Builds { running: all, installed: all, ever_run: all, adopted, in_use: Format::FIRST }
+    }
+
+    pub fn install(&mut self, machine: usize, build: Format) {
+        self.installed[machine] = build;
+    }
+
+    pub fn on_start(&mut self, machine: usize) {
+        self.running[machine] = self.installed[machine];
+        self.ever_run[machine] = self.ever_run[machine].max(self.running[machine]);
+    }
+
+    pub fn of(&self, machine: usize) -> Format {
+        self.running[machine]
+    }
+
+    /// The format of a trunk between these two.
+    pub fn between(&self, one: usize, other: usize) -> Format {
+        self.of(one).min(self.of(other))
+    }
+
+    /// A host gives up its way back only once the `hosts` that it knows have all been upgraded.
+    pub fn on_adopted(
+        &mut self,
+        machine: usize,
+        format: Format,
+        hosts: usize,
+        oracle: &mut Oracle,
+    ) {
+        let is_due = format <= self.in_use || self.ever_run[..hosts].iter().all(|&it| it >= format);
+        oracle.expect("formats", is_due, || format!("format {format} was adopted too soon"));
+        self.adopted[machine] = self.adopted[machine].max(format);
+    }
+
+    /// A format is first used only once all those hosts have adopted it.
+    pub fn on_used(&mut self, format: Format, hosts: usize, oracle: &mut Oracle) {
+        if format > self.in_use {
+            let is_due = self.adopted[..hosts].iter().all(|&it| it >= format);
+            oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
+            oracle.tally.add("formats activated", 1);
+            self.in_use = format;
+        }
+    }
+
+    /// A host may refuse to run only if it is older than what it, or the cell, has moved on to.
+    pub fn on_halted(&mut self, machine: usize, why: &Unreadable, oracle: &mut Oracle) {
+        let required = self.adopted[machine].max(self.in_use);
+        oracle.expect("formats", self.of(machine) < required, || why.to_string());
+        self.installed[machine] = self.installed[machine].max(required);
+    }
+
+    /// What the cell has yet to do, if all its machines are well and speak a format not yet in use.
+    pub fn overdue(&self, machines: &[Machine]) -> Option<String> {
+        let spoken = self.running[..machines.len()].iter().copied().min()?;
+        (machines.iter().all(Machine::is_healthy) && self.in_use < spoken)
+            .then(|| format!("every node speaks format {spoken}, but it is not used"))
+    }
+}
+
+impl Sim<'_> {
+    /// The process of a host that has halted ends, and the operator starts the build that it needs.
+    pub fn replace_refused_builds(&mut self) {
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let is_running = self.world.net.presence[index] == Presence::Running;
+            if is_running && let Some(why) = machine.host.as_ref().and_then(|host| host.halted()) {
+                self.world.builds.on_halted(index, why, &mut self.world.oracle);
+                self.world.oracle.tally.add("old builds refused", 1);
+                self.world.operator.disturbed_at = self.world.agenda.now;
+                machine.stop(Presence::Empty, &mut self.world);
+                machine.start(&mut self.world);
+            }
+        }
+    }
+}
+
+impl Scenario {
+    /// The seed's cluster, matches and faults, while the operator upgrades some machines, rolls
+    /// them back, and upgrades them all. Last, one is rolled back again, in time or too late.
+    pub fn with_upgrade(seed: u64) -> Scenario {
+        let mut scenario = Scenario { weather: Weather::Storm, ..Scenario::from_seed(seed) };
+        let rng = &mut Rng::with_seed(seed.rotate_left(32)).fork();
+        let builds: Vec<_> = Format::all().chain([Format::REHEARSAL]).collect();
+        let (old, new) = rng.choice(builds.windows(2)).map(|pair| (pair[0], pair[1])).unwrap();
+        let mut machines: Vec<_> = (0..scenario.machines()).collect();
+        rng.shuffle(&mut machines);
+        let (some, last) = (&machines[..rng.usize(1..machines.len())], &machines[..1]);
+
+        let mut at = ms(rng.u64(3000..6000));
+        let mut steps = Vec::new();
+        for (machines, build) in
+            [(some, new), (some, old), (&machines, new), (last, old), (last, new)]
+        {
+            for &machine in machines {
+                let (target, lasts) = (Target::Machine(machine), ms(rng.u64(..300)));
+                let restart = if rng.bool() { Fault::Drain } else { Fault::Kill };
+                steps.extend([Fault::Install(build), restart].map(|fault| Planned {
+                    at,
+                    lasts,
+                    target,
+                    fault,
+                }));
+                at += ms(rng.u64(1900..2500));
+            }
+            // Long enough, as a rule, for a cell that is going to move on to do so.
+            at += ms(rng.u64(..5000));
+        }
+        (scenario.config.format_max, scenario.heal_at) = (old, scenario.heal_at.max(at));
+        scenario.faults = [scenario.draw_faults(rng), steps].concat();
+        scenario
+    }
+}
