@@ -6,13 +6,16 @@ use crate::leader::AtCore;
 use crate::members::{Introduction, ListMembers};
 use crate::question::Question;
 use crate::{Error, Node, Result, passes};
-use ironfield_protocol::api::{Cluster, NodeState};
+use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{EdgeOrder, NodeId};
 use ironfield_replica::{Call, Refusal};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
+
+/// The current replicas that a group needs to save a turn.
+const MAJORITY: usize = 2;
 
 const HANDOVER_TIME_MAX: Duration = Duration::from_secs(15);
 const CLIENTS_GRACE: Duration = Duration::from_secs(10);
@@ -145,6 +148,37 @@ impl Node {
         }
     }
 
+    /// How many groups have a majority now, and would lose it if this node stopped. Hosts that are
+    /// draining are about to stop too, so they are not counted on.
+    async fn groups_that_need_this_node(&self) -> Result<usize> {
+        let (cluster, me) = (Survey.answer(self).await?, self.info.id);
+        let draining = cluster.nodes.iter().filter(|node| node.state == NodeState::Draining);
+        let draining: Vec<_> = draining.map(|node| node.info.id).collect();
+        let needs_it = |group: &&GroupStatus| {
+            let current: Vec<_> =
+                group.replicas.iter().filter(|host| !group.behind.contains(host)).collect();
+            let staying = current.iter().filter(|&&&host| host != me && !draining.contains(&host));
+            current.contains(&&me) && current.len() >= MAJORITY && staying.count() < MAJORITY
+        };
+        Ok(cluster.groups.iter().filter(needs_it).count())
+    }
+
+    /// Drains this node because its process was told to stop, which cannot be refused.
+    pub async fn prepare_to_stop(&self) -> Result<()> {
+        let Some(host) = &self.host else { return self.drain().await };
+        let (groups, drained) = tokio::join!(self.groups_that_need_this_node(), self.drain());
+        if let Ok(groups @ 1..) = groups {
+            tracing::warn!(
+                groups,
+                "stopping costs groups their majority: their matches stand still until this host is back"
+            );
+        }
+        if host.core.call(Call::Goodbye).await.is_err() {
+            tracing::warn!("no peer confirmed the goodbye, so do not reboot this machine now");
+        }
+        drained
+    }
+
     /// Hands over this node's leaderships and then its clients. Only a restart undoes it.
     pub async fn drain(&self) -> Result<()> {
         self.draining.store(true, Ordering::Relaxed);
@@ -176,6 +210,15 @@ impl Question for Drain {
         let edge = node.edge.stats();
         if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {
             return Err(nothing_changed(format_args!("node {} is already drained", node.info.id)));
+        }
+        if node.host.is_some()
+            && let groups @ 1.. = node.groups_that_need_this_node().await?
+        {
+            return Err(nothing_changed(format_args!(
+                "{groups} group(s) would lose their majority without host {}; first bring back \
+                 or replace the host that they lack",
+                node.info.id
+            )));
         }
         node.drain().await
     }

@@ -16,19 +16,22 @@ mod housekeeping;
 mod jobs;
 mod log_thread;
 mod mailbox;
+mod marker;
 mod priority;
 mod stats;
 mod timer;
 
 pub use archive::{ArchiveJob, Receipt};
 pub use handle::Handle;
+pub use marker::path as marker_path;
 
 use ironfield_net::{Faults, Keys, Roster, clock};
-use ironfield_replica::{Host, Restored};
+use ironfield_replica::{Host, Marker, Restored};
 use ironfield_store::wal::{Found, Wal};
 use ironfield_store::{DataDir, Disk, OpenError, Switches};
+use marker::MarkerFile;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,8 +86,10 @@ pub fn start(
     let Config { mut replica, data, listener, roster, keys, faults, tuning } = config;
     let dir =
         Arc::new(DataDir::open_speaking(&data, replica.id, disk(&faults), replica.format_max)?);
-    let (restored, wal) = restore(&dir)?;
+    let (mut restored, wal) = restore(&dir)?;
     replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+    let (marker_file, marker) = open_marker(&data, &replica, &faults).unzip();
+    restored.marker(marker.flatten());
     let core = Host::new(replica, restored, clock::now());
     if let Some(unreadable) = core.halted() {
         return Err(OpenError::from(unreadable.clone()).into());
@@ -96,7 +101,7 @@ pub fn start(
     let (mailbox, inbox) = mailbox::Mailbox::new(waker);
     let housekeeping = housekeeping::spawn(dir.clone(), data, roster.clone(), &tuning, &mailbox)?;
     let (log, log_thread) =
-        log_thread::spawn(wal, dir.clone(), tuning.sync_batch, mailbox.clone())?;
+        log_thread::spawn(wal, marker_file, dir.clone(), tuning.sync_batch, mailbox.clone())?;
     let (jobs, writer_thread) =
         jobs::Jobs::start(dir.segments(), &tuning, &mailbox, Arc::new(archiver))?;
     let board = stats::Board::new();
@@ -115,6 +120,26 @@ pub fn start(
         drop(dir);
     })?;
     Ok(Handle::new(mailbox, board, scrubbed, thread))
+}
+
+fn open_marker(
+    data: &Path,
+    replica: &ironfield_replica::Config,
+    faults: &Faults,
+) -> Option<(MarkerFile, Option<Marker>)> {
+    let opened = marker::path(data, replica.id).and_then(|it| MarkerFile::open(it, replica.seed));
+    match &opened {
+        Ok((file, _)) => {
+            let path = file.path().to_owned();
+            // A real loss of power takes the marker with it.
+            faults.on_power_loss(move || drop(std::fs::remove_file(&path)));
+        }
+        Err(error) => tracing::warn!(
+            %error,
+            "cannot keep a restart marker, so after a crash this host needs both other replicas"
+        ),
+    }
+    opened.ok()
 }
 
 fn disk(faults: &Faults) -> Disk {

@@ -4,6 +4,7 @@
 //! longer queue of them.
 
 use crate::mailbox::{Alarm, Letter, Mailbox, Trouble};
+use crate::marker::MarkerFile;
 use ironfield_protocol::format::Format;
 use ironfield_replica::BatchNumber;
 use ironfield_store::DataDir;
@@ -28,6 +29,7 @@ pub enum Order {
 
 struct LogThread {
     wal: Wal,
+    marker: Option<MarkerFile>,
     dir: Arc<DataDir>,
     unsaved_format: Option<Format>,
     /// The core counts from 1 at every start, and the log counts on: this is the difference.
@@ -45,6 +47,7 @@ struct LogThread {
 /// Syncs begin at least `sync_batch` apart. The thread ends once the sender is dropped.
 pub fn spawn(
     wal: Wal,
+    marker: Option<MarkerFile>,
     dir: Arc<DataDir>,
     sync_batch: Duration,
     mailbox: Mailbox,
@@ -54,6 +57,7 @@ pub fn spawn(
     let log = LogThread {
         offset: wal.next_batch() - 1,
         wal,
+        marker,
         dir,
         unsaved_format: None,
         orders,
@@ -114,7 +118,10 @@ impl LogThread {
         let began = Instant::now();
         self.wal.append(&self.unsaved)?;
         let took = began.elapsed();
-        self.mailbox.post(Letter::Logged(self.wal.next_batch() - 1 - self.offset));
+        let batch = self.wal.next_batch() - 1 - self.offset;
+        // The marker comes first: the core may promise whatever is in a batch that it hears of.
+        self.marker = self.marker.take().and_then(|marker| marker.store(batch));
+        self.mailbox.post(Letter::Logged(batch));
         self.fsync_seconds.record(took);
         self.bytes_saved.increment(self.unsaved.drain(..).map(|batch| batch.len() as u64).sum());
         Ok(())
@@ -153,7 +160,7 @@ mod tests {
         let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
         wal.append(&[[0]]).unwrap();
         let (mailbox, inbox) = crate::mailbox::for_test();
-        let (orders, thread) = spawn(wal, dir.clone(), Duration::ZERO, mailbox).unwrap();
+        let (orders, thread) = spawn(wal, None, dir.clone(), Duration::ZERO, mailbox).unwrap();
 
         full.store(true, Relaxed);
         orders.send(Order::Append(vec![1])).unwrap();

@@ -52,6 +52,9 @@ pub enum Call {
     /// Recover without hearing from that host, whose disk is gone for good. Turns that only it and
     /// a damaged disk held are lost. Tell every host. `Reply::Done`.
     AcceptLoss(NodeId),
+    /// The host is about to stop. If some group cannot do without it, it leaves a peer the proof
+    /// that its disk is current, and then takes part in nothing more. `Reply::Done`.
+    Goodbye,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

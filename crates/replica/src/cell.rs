@@ -2,13 +2,14 @@
 //! is saved: it only says where to place things and whom to ask.
 
 use crate::contact::{Contact, Probe, Stamp};
+use crate::decisions::{Decisions, Verdict};
 use crate::members::Members;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
 use crate::{Config, Health, HostView, Member};
 use ironfield_protocol::{GroupId, NodeId, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub const STATUS_EVERY: Duration = Duration::from_millis(100);
@@ -65,8 +66,7 @@ pub struct Cell {
     /// This host too.
     hosts: BTreeMap<NodeId, Peer>,
     leaders: BTreeMap<GroupId, (u64, NodeId)>,
-    given_up: BTreeSet<NodeId>,
-    lost: BTreeSet<NodeId>,
+    pub decisions: Decisions,
     /// If two were ever founded, everyone settles on the lower.
     pub directory: Option<GroupId>,
 }
@@ -79,8 +79,7 @@ impl Cell {
             replace_after: config.replace_after,
             hosts: BTreeMap::new(),
             leaders: BTreeMap::new(),
-            given_up: BTreeSet::new(),
-            lost: BTreeSet::new(),
+            decisions: Decisions::default(),
             directory: None,
         }
     }
@@ -107,8 +106,7 @@ impl Cell {
                 peer.troubled = now;
             }
             (peer.status, peer.heard, peer.ever_heard) = (status, now, true);
-            // The operator's word was about a host that would never be heard again.
-            self.lost.remove(&from);
+            self.decisions.on_heard(from);
         }
     }
 
@@ -183,7 +181,8 @@ impl Cell {
     }
 
     pub fn note_directory(&mut self, directory: Option<GroupId>) {
-        self.directory = self.directory.into_iter().chain(directory).min();
+        let known = self.directory.into_iter().chain(directory);
+        self.directory = known.filter(|&known| !self.decisions.is_directory_lost(known)).min();
     }
 
     /// The directory, unless a lower one is being founded and may yet take its place.
@@ -201,6 +200,11 @@ impl Cell {
     /// The last host known to lead this group, whatever has become of it.
     pub fn last_leader(&self, group: GroupId) -> Option<NodeId> {
         self.leaders.get(&group).map(|known| known.1)
+    }
+
+    /// The highest term in which a host is known to have led this group, or 0.
+    pub fn last_term(&self, group: GroupId) -> u64 {
+        self.leaders.get(&group).map_or(0, |known| known.0)
     }
 
     pub fn broadcast(&self, out: &mut Outbox, message: &PeerMessage) {
@@ -238,7 +242,7 @@ impl Cell {
 
     pub fn health(&self, now: Time, host: NodeId) -> Health {
         let Some(peer) = self.get(host) else { return Health::GivenUp };
-        if self.given_up.contains(&host) || now - peer.heard > self.replace_after {
+        if self.is_given_up(host) || now - peer.heard > self.replace_after {
             Health::GivenUp
         } else if self.is_silent(now, host) {
             Health::Silent
@@ -271,15 +275,24 @@ impl Cell {
 
     /// Returns false if that changes nothing.
     pub fn give_up(&mut self, host: NodeId, given_up: bool) -> bool {
-        if given_up { self.given_up.insert(host) } else { self.given_up.remove(&host) }
+        let is_change = given_up != self.is_given_up(host);
+        if is_change {
+            let verdict = if given_up { Verdict::GivenUp } else { Verdict::InService };
+            self.decisions.decide(host, verdict);
+        }
+        is_change
+    }
+
+    fn is_given_up(&self, host: NodeId) -> bool {
+        self.decisions.verdict(host) != Verdict::InService
     }
 
     pub fn accept_loss(&mut self, host: NodeId) {
-        self.lost.insert(host);
+        self.decisions.decide(host, Verdict::Lost);
     }
 
     pub fn is_lost(&self, host: NodeId) -> bool {
-        self.lost.contains(&host)
+        self.decisions.verdict(host) == Verdict::Lost
     }
 
     pub fn views(&self, now: Time) -> Vec<HostView> {

@@ -8,6 +8,7 @@ use crate::leader::HandoverBackoff;
 use crate::log::{Ballot, Entry, Log, NUMBER_MAX, Position};
 use crate::members::{Change, Members};
 use crate::pace::Arrivals;
+use crate::restart::Standing;
 use crate::wire::{self, GroupMessage, Kind, RaftMessage};
 use ironfield_protocol::{GroupId, NodeId, Time};
 use raft::eraftpb::{Message, MessageType};
@@ -72,6 +73,7 @@ impl Consensus {
             max_size_per_msg: 64 << 10,
             ..Default::default()
         };
+        cx.wal.notes.standings.insert(group, Standing::CURRENT);
         let newest_batch = cx.wal.base(cx.now, group, &log);
         let members = log.checkpoint.members.clone();
         let silent = slog::Logger::root(slog::Discard, slog::o!());

@@ -5,6 +5,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::leader::{Leader, Leading};
 use crate::log::{Ballot, Body, Checkpoint, Entry, Image, Log, Position};
+use crate::lost_majority;
 use crate::members::Members;
 use crate::pace::Closings;
 use crate::relays::{Relays, Wish};
@@ -80,7 +81,9 @@ impl Group {
     }
 
     pub fn relay(&mut self, wish: Wish, room: MatchId, cx: &mut Context) {
-        self.relays.grant(wish, room, &self.state, cx);
+        if !lost_majority::is_unconfirmed(self.consensus.log()) {
+            self.relays.grant(wish, room, &self.state, cx);
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -90,7 +93,9 @@ impl Group {
             let (group, index) = (self.consensus.group, self.applied.index);
             return cx.out.halt(why.in_reading(format_args!("entry {index} of group {group}")));
         }
-        self.sealing.tick(&mut self.consensus, &mut self.state, cx);
+        if !lost_majority::is_unconfirmed(self.consensus.log()) || self.sealing.is_backed_up() {
+            self.sealing.tick(&mut self.consensus, &mut self.state, cx);
+        }
         self.consensus.tick(cx);
         self.check_role(cx);
         let unsealed_bytes = self.unsealed_bytes;

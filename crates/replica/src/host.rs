@@ -2,9 +2,12 @@
 
 mod allocation;
 mod api;
+mod bulletin;
 mod edges;
 mod founding;
+mod goodbye;
 mod jobs;
+mod losses;
 mod overview;
 mod peers;
 mod replicas;
@@ -15,11 +18,15 @@ pub use founding::Invitation;
 use crate::context::Context;
 use crate::inspect::ActiveReplica;
 use crate::recovery::Recovery;
+use crate::restart::Receipts;
 use crate::{Config, Effect, Input, Restored, Stats};
 use allocation::Allocations;
+use bulletin::UnsavedOrder;
 use founding::Founding;
+use goodbye::Departure;
 use ironfield_protocol::Time;
 use ironfield_protocol::format::{Format, Unreadable};
+use losses::MissingDirectory;
 use overview::RoomCounts;
 use replicas::{Replica, Replicas};
 use routine::Routine;
@@ -38,6 +45,10 @@ pub struct Host {
     founding: Founding,
     routine: Routine,
     room_counts: RoomCounts,
+    receipts: Receipts,
+    departure: Option<Departure>,
+    unsaved_orders: Vec<UnsavedOrder>,
+    missing_directory: MissingDirectory,
     last_tick: Time,
     conversing_until: Time,
 }
@@ -54,7 +65,10 @@ impl Host {
     }
 
     fn resume(config: Config, mut restored: Restored, now: Time) -> Host {
+        let notes = restored.take_notes(config.seed);
         let mut cx = Context::new(config, std::mem::take(&mut restored.segments), now);
+        cx.cell.decisions.clone_from(&notes.host.decisions);
+        cx.wal.notes = notes;
         cx.formats.resume(&restored, &mut cx.wal);
         let mut replicas = Replicas::default();
         for (group, log) in restored.logs {
@@ -71,6 +85,10 @@ impl Host {
             founding: Founding::default(),
             routine,
             room_counts: RoomCounts::default(),
+            receipts: Receipts::default(),
+            departure: None,
+            unsaved_orders: Vec::new(),
+            missing_directory: None,
             last_tick: now,
             conversing_until: now,
         }
@@ -89,6 +107,9 @@ impl Host {
     }
 
     fn route(&mut self, now: Time, input: Input) {
+        if self.departure.is_some() {
+            return self.handle_while_departing(input);
+        }
         match input {
             Input::Peer { from, frame } => self.on_peer(from, frame),
             Input::PeerClosed(peer) => {
@@ -117,6 +138,9 @@ impl Host {
     }
 
     fn do_what_is_due(&mut self, now: Time) {
+        if self.departure.is_some() {
+            return self.tick_departure();
+        }
         if now - std::mem::replace(&mut self.last_tick, now) > STALL {
             self.cx.unsure_until = now + AFTER_STALL;
         }
@@ -124,6 +148,7 @@ impl Host {
         self.tick_routine();
         self.replicas.tick(&mut self.cx);
         self.allocate();
+        self.tick_decisions();
         self.cx.segments.tick(now, &self.cx.cell, &mut self.cx.out);
         self.cx.wal.flush(now, &mut self.cx.out);
     }
@@ -143,6 +168,9 @@ impl Host {
     }
 
     pub fn next_deadline(&self) -> Time {
+        if let Some(departure) = &self.departure {
+            return departure.next_deadline();
+        }
         self.replicas.next_deadline(self.cx.now).min(self.routine.next_deadline())
     }
 

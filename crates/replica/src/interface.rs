@@ -19,7 +19,8 @@ pub const PEER_FRAME_MAX: usize = 256 << 20;
 pub struct Config {
     pub id: NodeId,
     pub cell: CellId,
-    /// Must differ from one start to the next: group ids and recovery's questions are drawn from it.
+    /// Must differ from one start to the next. It names this run in a [`Marker`](crate::Marker), and
+    /// group ids and recovery's questions are drawn from it.
     pub seed: u64,
     pub rooms_per_group: usize,
     /// No new match is placed on a host that holds this many replicas of rooms.
@@ -108,7 +109,8 @@ pub enum Input<'a> {
         frame: &'a [u8],
     },
     EdgeClosed(EdgeId),
-    /// This batch and all before it are on stable storage.
+    /// This batch and all before it are on stable storage, and its [`Marker`](crate::Marker) is
+    /// stored if the driver keeps one.
     Logged(BatchNumber),
     /// The disk has begun (`true`) or stopped refusing writes, or is nearly full.
     DiskFailing(bool),

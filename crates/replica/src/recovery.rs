@@ -5,11 +5,13 @@
 //! replicas is both. Anything that it ever acknowledged or voted for is then known to one of them.
 //! It copies the best log if that is not its own, fetches that log's segments, takes the highest
 //! term and gives up its vote in it. Until then it has no Raft node at all, so it cannot vote.
+//! If its disk is proven current (see `restart`), it counts itself towards that majority.
 //!
 //! The same steps serve a restart, a wiped disk, a power cut of all, a new group and a replacement.
 
 use crate::context::Context;
 use crate::log::{Image, Log, NUMBER_MAX, Position, TERMS_PER_ERA};
+use crate::lost_majority;
 use crate::members::Members;
 use crate::wire::{GroupMessage, Holding};
 use ironfield_protocol::{GroupId, NodeId, Time};
@@ -94,10 +96,6 @@ impl Recovery {
         self.log.as_ref()
     }
 
-    pub fn is_trusted(&self) -> bool {
-        self.trusted
-    }
-
     pub fn waits_to_borrow(&self) -> bool {
         matches!(self.step, Step::Borrowing { until: None, .. })
     }
@@ -177,6 +175,9 @@ impl Recovery {
         let members = self.best().map(|(.., members)| members).unwrap_or_default();
         let held = |voter: &NodeId| answers.get(voter).and_then(Option::as_ref);
         let trusted = members.voters.iter().filter_map(held).filter(|held| held.trusted).count();
+        let standing = cx.wal.notes.standing(self.group);
+        let is_current = self.log.as_ref().is_some_and(|log| standing.proves(log, answers));
+        let trusted = trusted + usize::from(is_current && members.voters.contains(&cx.me()));
 
         // Any live host may know of a change of members that the others have missed.
         let alive = |host: &NodeId| cx.cell.may_be_alive(cx.now, *host);
@@ -201,6 +202,7 @@ impl Recovery {
         if !waiting_for.is_empty() || cx.cell.get(cx.me()).is_none() {
             if cx.now >= *next_ask {
                 *next_ask = cx.now + ASK_EVERY;
+                let incarnation = cx.wal.notes.host.incarnation;
                 let is_outdone = best.as_ref().is_some_and(|(holder, ..)| holder.is_some());
                 if is_outdone && waiting_for.iter().all(|&host| !cx.cell.may_be_alive(cx.now, host))
                 {
@@ -211,7 +213,7 @@ impl Recovery {
                     cx.out.group(
                         host,
                         self.group,
-                        GroupMessage::Survey { nonce: self.nonce, member },
+                        GroupMessage::Survey { nonce: self.nonce, member, incarnation },
                     );
                 }
             }
@@ -226,10 +228,20 @@ impl Recovery {
             return true;
         }
 
+        let is_proven = |log| cx.wal.notes.standing(self.group).proves(log, answers);
+        if self.log.as_ref().is_some_and(is_proven) {
+            cov_mark::hit!(disk_was_proven_current);
+        }
         let terms =
             answers.values().flatten().map(|held| held.term).filter(|&term| term <= NUMBER_MAX);
         self.term = terms.fold(self.term, u64::max);
         match best {
+            Some((_, last, members))
+                if lost_majority::is_lost(&members, &cx.cell)
+                    && (self.log.is_some() || members.contains(cx.me())) =>
+            {
+                self.go_on_without_majority(last, cx);
+            }
             Some((Some(lender), at_least, members)) if members.contains(cx.me()) => {
                 self.step = Step::Borrowing { lender, at_least, until: None };
             }
@@ -239,6 +251,25 @@ impl Recovery {
             _ => return false,
         }
         true
+    }
+
+    /// Of the hosts whose logs end at `best`, the lowest changes the members. The rest copy nothing
+    /// until it has, so that no second host can come to think that the task is its own.
+    fn go_on_without_majority(&mut self, best: Position, cx: &mut Context) {
+        let Step::Asking { answers, .. } = &self.step else { return };
+        let mut lower = answers.range(..cx.me()).flat_map(|(_, holding)| holding);
+        let is_first = !lower.any(|holding| holding.last == best);
+        let own = self.log.as_ref().filter(|log| is_first && log.last() == best);
+        let Some(changes) = own.and_then(|log| lost_majority::changes(log, cx)) else {
+            return self.ask_again(cx.now + ASK_EVERY * 2, cx);
+        };
+        cov_mark::hit!(members_were_forced);
+        tracing::warn!(group = %self.group, ?changes, "going on without a lost majority");
+        self.after_loss = true;
+        self.log.take().into_iter().for_each(|log| self.adopt(log, cx));
+        if let Some(log) = &mut self.log {
+            lost_majority::force(log, changes);
+        }
     }
 
     fn borrow(&mut self, cx: &mut Context) {

@@ -6,6 +6,7 @@
 use crate::group::read_checkpoint;
 use crate::log::{Ballot, Entry, Image, Log, NUMBER_MAX};
 use crate::outbox::Outbox;
+use crate::restart::{FoundNotes, HostNote, Marker, Note, Notes, Standing};
 use crate::{BatchNumber, Effect, SegmentId};
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::{GroupId, Time, frame};
@@ -21,6 +22,7 @@ enum Record<'a> {
     Base(GroupId, Box<Image>),
     Append(GroupId, Ballot, std::borrow::Cow<'a, [Entry]>),
     Forget(GroupId),
+    Note(Note),
     /// Opens every batch: the format that a build must speak to start on this disk. Trimming
     /// keeps the newest batches, so this is never lost.
     Adopted(Format),
@@ -45,6 +47,7 @@ pub struct Wal {
     /// Trim before the first batch, once the second is logged.
     trim: Option<(BatchNumber, BatchNumber)>,
     pub failing: bool,
+    pub notes: Notes,
     adopted: Format,
     /// What the driver has been told of `adopted`.
     announced: Format,
@@ -68,6 +71,8 @@ impl Wal {
     pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
         let batch = self.write(group, &Record::Base(group, Box::new(log.image())));
         self.bases.insert(group, (batch, now));
+        self.note(Note::Standing(group, self.notes.standing(group)));
+        self.note(Note::Host(self.notes.host.clone()));
         batch
     }
 
@@ -78,14 +83,36 @@ impl Wal {
     pub fn forget(&mut self, group: GroupId) {
         self.write(group, &Record::Forget(group));
         self.bases.remove(&group);
+        self.notes.standings.remove(&group);
+    }
+
+    pub fn set_standing(&mut self, group: GroupId, standing: Standing) -> BatchNumber {
+        self.notes.standings.insert(group, standing);
+        self.note(Note::Standing(group, standing))
+    }
+
+    /// Returns the batch that the note is in, unless it is the same as the last one.
+    pub fn set_host_note(&mut self, note: HostNote) -> Option<BatchNumber> {
+        (note != self.notes.host).then(|| {
+            self.notes.host = note.clone();
+            self.note(Note::Host(note))
+        })
+    }
+
+    fn note(&mut self, note: Note) -> BatchNumber {
+        self.write_record(&Record::Note(note))
     }
 
     fn write(&mut self, group: GroupId, record: &Record) -> BatchNumber {
+        self.open_groups.push(group);
+        self.write_record(record)
+    }
+
+    fn write_record(&mut self, record: &Record) -> BatchNumber {
         if self.open.is_empty() {
             self.put(&Record::Adopted(self.adopted));
         }
         self.put(record);
-        self.open_groups.push(group);
         self.issued + 1
     }
 
@@ -94,6 +121,7 @@ impl Wal {
             out.push(Effect::Adopt(self.adopted));
         }
         if !self.open.is_empty() {
+            self.note(Note::Stamp(Marker { run: self.notes.run, batch: self.issued + 1 }));
             self.issued += 1;
             let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
             let groups = std::mem::take(&mut self.open_groups);
@@ -159,6 +187,7 @@ pub struct Restored {
     /// The groups with nothing missing since their last `Base`.
     unbroken: BTreeSet<GroupId>,
     pub(crate) segments: BTreeSet<SegmentId>,
+    notes: FoundNotes,
     /// The newest format that this host had adopted, and the newest that it had used.
     pub(crate) adopted: Format,
     pub(crate) in_use: Format,
@@ -199,6 +228,18 @@ impl Restored {
     /// Something is missing between the last batch and the next.
     pub fn gap(&mut self) {
         self.unbroken.clear();
+        self.notes.gap();
+    }
+
+    /// The marker that an earlier run on this machine left, if the driver has found one.
+    pub fn marker(&mut self, marker: Option<Marker>) {
+        self.notes.marker = marker;
+    }
+
+    /// The notes that the new run begins with, among them which logs are proven current.
+    pub(crate) fn take_notes(&mut self, run: u64) -> Notes {
+        let is_whole = |group| self.unbroken.contains(&group) && self.logs.contains_key(&group);
+        std::mem::take(&mut self.notes).conclude(run, is_whole)
     }
 
     pub fn segment(&mut self, id: SegmentId) {
@@ -224,6 +265,7 @@ impl Restored {
                 }
             }
             Record::Adopted(format) => self.adopted(format),
+            Record::Note(note) => self.notes.note(note),
             Record::Forget(group) => drop(self.logs.remove(&group)),
         }
     }

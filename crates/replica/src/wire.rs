@@ -3,10 +3,12 @@
 use crate::SegmentId;
 use crate::cell::Status;
 use crate::contact::Probe;
+use crate::decisions::Decisions;
 use crate::formats::Support;
 use crate::host::Invitation;
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
+use crate::restart::{Incarnation, Receipt};
 use crate::segments::Lack;
 use ironfield_protocol::format::{Format, FormatError};
 use ironfield_protocol::{GroupId, NodeId};
@@ -23,6 +25,24 @@ pub enum PeerMessage<'a> {
     Segment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
     NoSegment(SegmentId, Lack),
     Formats(Support),
+    Bulletin(Bulletin),
+    /// You have taken up this incarnation from your disk, but I have heard of another since.
+    Superseded(Incarnation),
+    /// This run of the sender has stopped taking part, and asks for a receipt.
+    Goodbye {
+        run: u64,
+    },
+    Receipt {
+        run: u64,
+        receipt: Receipt,
+    },
+}
+
+/// What each host tells the others every second, and whenever it changes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Bulletin {
+    pub incarnation: Incarnation,
+    pub decisions: Decisions,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +52,7 @@ pub enum GroupMessage {
     Survey {
         nonce: u64,
         member: bool,
+        incarnation: Incarnation,
     },
     Holds {
         nonce: u64,
@@ -66,8 +87,11 @@ pub struct Holding {
     pub term: u64,
     pub last: Position,
     pub members: Members,
-    /// Whether it has been through recovery since its own start.
+    /// Whether the answer counts towards a majority: its replica has forgotten nothing, and knows
+    /// of no other incarnation of the asker.
     pub trusted: bool,
+    /// What it gave for the asker's goodbye, unless another incarnation has asked since.
+    pub receipt: Option<Receipt>,
 }
 
 /// The Raft messages that we use. The rest, such as forwarded proposals, cannot even be sent.

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_protocol::{GroupId, MatchId, frame};
-use ironfield_replica::{BatchNumber, Block, Restored, SegmentId, SegmentNumber};
+use ironfield_replica::{BatchNumber, Block, Marker, Restored, SegmentId, SegmentNumber};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -38,6 +38,10 @@ pub struct Disk {
     /// Written, and waiting for a sync.
     unsynced: VecDeque<(BatchNumber, Bytes)>,
     backups: Vec<Files>,
+    /// The restart marker. It is in the machine's memory, so no backup has it.
+    pub marker: Option<Marker>,
+    /// The files and the marker that the host left behind when it moved to another machine.
+    left_behind: Option<(Files, Option<Marker>)>,
     /// How long a sync takes while the disk is slow.
     pub slow: Option<Duration>,
     pub full: bool,
@@ -83,6 +87,7 @@ impl Disk {
 
     pub fn restore(&mut self) -> Restored {
         let mut restored = Restored::default();
+        restored.marker(self.marker);
         for batch in &mut self.files.log {
             batch.number = 0;
             match &batch.bytes {
@@ -96,6 +101,16 @@ impl Disk {
 
     pub fn back_up(&mut self) {
         self.backups.push(self.files.clone());
+    }
+
+    /// The host goes on from a copy of its files, on a machine that has no marker for them.
+    pub fn move_away(&mut self) {
+        self.left_behind = Some((self.files.clone(), self.marker.take()));
+    }
+
+    /// It returns to the files that it left, which still match the marker beside them.
+    pub fn move_back(&mut self) {
+        (self.files, self.marker) = self.left_behind.take().expect("it has moved away");
     }
 
     pub fn suffer(&mut self, damage: Damage, rng: &mut Rng) {

@@ -18,7 +18,10 @@ use std::time::Duration;
 const VERY_SLOW_SYNC: Duration = ms(500);
 
 /// How long a host that is asked to leave has before it is stopped.
-const DRAIN_TIME: Duration = ms(1500);
+pub const DRAIN_TIME: Duration = ms(1500);
+
+/// The last part of that time, in which it says goodbye.
+const GOODBYE_TIME: Duration = ms(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -44,6 +47,12 @@ pub enum Fault {
     Split,
     /// It loses power, and returns with this damage.
     Damage(Damage),
+    /// It is killed, and its disk suffers this damage while the machine stays up.
+    Swap(Damage),
+    /// It is killed, and started on another machine from a copy of its disk.
+    MoveAway,
+    /// It is killed, and started again on the machine and the disk that it moved away from.
+    MoveBack,
     /// Segments go bad under a running host.
     BitRot,
     SlowDisk,
@@ -58,6 +67,10 @@ pub enum Fault {
     Drain,
     /// From its next start on, it runs the build that speaks formats up to this one.
     Install(Format),
+    /// The same, but its machine is rebooted, so that only its disk is left.
+    Reboot,
+    /// Not a fault: an operator tells the running hosts, once, that this one is lost.
+    AcceptLoss,
     /// It loses power and never returns.
     Destroy,
     PowerCutOfAll,
@@ -67,6 +80,8 @@ pub enum Fault {
     /// P19's experiment. Of the target's group, C is cut off while A and B save turns. Then A
     /// stops, B returns with this damage, and C is let back in.
     Ambush(Damage),
+    /// The same, but B's machine stays up, as in [`Fault::Swap`].
+    SwapAmbush(Damage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,8 +121,12 @@ pub enum Undo {
     Lag(usize, Duration),
     Firewall(usize),
     Archive,
-    /// The second half of a drain.
-    Stop(usize),
+    /// The end of a drain: the host says goodbye, and then it is stopped.
+    Goodbye(usize),
+    Stop {
+        at: usize,
+        reboot: bool,
+    },
     Disturb {
         left: u32,
     },
@@ -138,11 +157,14 @@ impl Fault {
             Fault::ClockJump => "faults: clock jump",
             Fault::Drain => "faults: drain",
             Fault::Install(_) => "builds installed",
+            Fault::Reboot => "faults: reboot",
+            Fault::Swap(_) | Fault::MoveAway | Fault::MoveBack => "faults: disk swapped",
+            Fault::AcceptLoss => "orders in a script",
             Fault::Destroy => "faults: machine destroyed",
             Fault::PowerCutOfAll => "faults: power cut of all",
             Fault::ArchiveDown => "faults: archive down",
             Fault::PacketLoss => "faults: packet loss",
-            Fault::Ambush(_) => "faults: P19's experiment",
+            Fault::Ambush(_) | Fault::SwapAmbush(_) => "faults: P19's experiment",
         }
     }
 }
@@ -174,18 +196,25 @@ impl Sim<'_> {
         }
         let spared = fault == Fault::Destroy && self.is_indispensable(at);
         let fault = if spared { Fault::PowerLoss } else { fault };
-        let harms_disk = matches!(fault, Fault::Damage(_) | Fault::BitRot | Fault::Destroy);
+        let harms_disk =
+            matches!(fault, Fault::Damage(_) | Fault::Swap(_) | Fault::BitRot | Fault::Destroy);
         if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
             return;
         }
         tracing::warn!("{fault:?} on node {} for {lasts:?}", node(at));
         self.world.oracle.tally.add(fault.name(), 1);
         if !matches!(fault, Fault::StallPathTo(_)) {
-            self.world.oracle.pace.disturbed(self.world.agenda.now, fault == Fault::Drain);
+            self.world
+                .oracle
+                .pace
+                .disturbed(self.world.agenda.now, matches!(fault, Fault::Drain | Fault::Reboot));
         }
         self.world.operator.disturbed_at = self.world.agenda.now;
-        if let Fault::Ambush(damage) = fault {
-            return self.ambush(damage, &replicas, lasts);
+        self.weigh_need_for_operator(fault, at, lasts);
+        match fault {
+            Fault::Ambush(damage) => return self.ambush(Fault::Damage(damage), &replicas, lasts),
+            Fault::SwapAmbush(damage) => return self.ambush(Fault::Swap(damage), &replicas, lasts),
+            _ => {}
         }
         let undo = self.strike(fault, at, lasts);
         if lasts == Planned::FOR_EVER {
@@ -223,6 +252,19 @@ impl Sim<'_> {
                 machine.gone |= fault == Fault::Destroy;
                 vec![Undo::Start(at)]
             }
+            Fault::Swap(_) | Fault::MoveAway | Fault::MoveBack => {
+                machine.stop(if machine.gone { Presence::Off } else { Presence::Empty }, world);
+                match fault {
+                    Fault::Swap(damage) => machine.disk.suffer(damage, &mut world.agenda.rng),
+                    Fault::MoveAway => machine.disk.move_away(),
+                    _ => machine.disk.move_back(),
+                }
+                vec![Undo::Start(at)]
+            }
+            Fault::AcceptLoss => {
+                self.accept_loss(at);
+                Vec::new()
+            }
             Fault::PowerCutOfAll => {
                 self.machines.iter_mut().for_each(|machine| machine.stop(Presence::Off, world));
                 for machine in 0..self.machines.len() {
@@ -256,12 +298,13 @@ impl Sim<'_> {
                 machine.edge.iter_mut().for_each(|edge| edge.core.set_unix_s(unix_s));
                 Vec::new()
             }
-            Fault::Drain => {
+            Fault::Drain | Fault::Reboot => {
                 let others = world.scenario.edges.iter().filter(|&&other| other != at);
                 let others: Vec<_> = others.copied().map(edge::address).collect();
                 machine.edge.iter_mut().for_each(|edge| edge.core.drain(others.clone()));
                 self.tell(at, Call::Drain(true));
-                self.undo_after(DRAIN_TIME, Undo::Stop(at));
+                self.undo_after(DRAIN_TIME - GOODBYE_TIME, Undo::Goodbye(at));
+                self.undo_after(DRAIN_TIME, Undo::Stop { at, reboot: fault == Fault::Reboot });
                 self.undo_after(DRAIN_TIME + lasts, Undo::Start(at));
                 Vec::new()
             }
@@ -312,13 +355,13 @@ impl Sim<'_> {
         }
     }
 
-    fn ambush(&mut self, damage: Damage, replicas: &[usize], lasts: Duration) {
+    fn ambush(&mut self, damage: Fault, replicas: &[usize], lasts: Duration) {
         let (a, b, c) = (replicas[0], replicas[1], replicas[2]);
         let (head_start, at) = (self.world.agenda.some_ms(500..3000), Duration::ZERO);
         for (wait, lasts, machine, fault) in [
             (Duration::ZERO, head_start + ms(100), c, Fault::IsolateFromServers),
             (head_start, lasts + ms(2000), a, Fault::PowerLoss),
-            (head_start, ms(50), b, Fault::Damage(damage)),
+            (head_start, ms(50), b, damage),
         ] {
             let planned = Planned { at, lasts, target: Target::Machine(machine), fault };
             if self.world.agenda.now + wait < self.heal_at {
@@ -362,8 +405,10 @@ impl Sim<'_> {
         }
         match undo {
             Undo::Start(at) => self.machines[at].start(world),
-            Undo::Stop(at) if self.machines[at].is_up() => {
-                self.machines[at].stop(Presence::Empty, world)
+            Undo::Goodbye(at) => self.tell(at, Call::Goodbye),
+            Undo::Stop { at, reboot } if self.machines[at].is_up() => {
+                self.machines[at].stop(Presence::Empty, world);
+                self.machines[at].disk.marker.take_if(|_| reboot);
             }
             Undo::Thaw(at) => self.machines[at].thaw(world),
             Undo::Mend(links) => world.net.mend(&links, &mut world.agenda),
@@ -376,7 +421,7 @@ impl Sim<'_> {
                 world.net.disturb(&mut world.agenda);
                 self.undo_after(ms(50), Undo::Disturb { left: left - 1 });
             }
-            Undo::Disturb { .. } | Undo::Stop(_) => {}
+            Undo::Disturb { .. } | Undo::Stop { .. } => {}
         }
     }
 }

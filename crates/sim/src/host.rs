@@ -11,8 +11,8 @@ use bytes::Bytes;
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{Time, frame};
 use ironfield_replica::{
-    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Member,
-    Recording, Refusal, Reply, SegmentId, Stats,
+    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Marker,
+    Member, Recording, Refusal, Reply, SegmentId, Stats,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -37,6 +37,8 @@ pub enum HostChore {
 pub struct HostDriver {
     process: Process,
     core: Host,
+    /// Names this run in its markers.
+    run: u64,
     /// The connections that this host dialled, to each machine on each lane.
     peers: Vec<[Option<Socket>; 2]>,
     /// The newest live connection from each machine. Only its closing says anything of that host.
@@ -61,6 +63,7 @@ impl HostDriver {
         let mut host = HostDriver {
             process,
             core: Host::new(config, disk.restore(), now),
+            run: seed,
             peers: Vec::new(),
             heard_on: [None; MACHINES_MAX],
             milestones: 0,
@@ -165,6 +168,7 @@ impl HostDriver {
             HostChore::Synced(batch) => {
                 self.syncing = false;
                 disk.sync(batch, |batch| world.oracle.disks.synced(batch));
+                disk.marker = Some(Marker { run: self.run, batch });
                 self.core.handle(now, Input::Logged(batch));
             }
             HostChore::Wrote => {

@@ -19,6 +19,7 @@ mod matchmaker;
 mod net;
 mod operator;
 mod oracle;
+mod restart;
 mod scenario;
 mod sim;
 mod tally;

@@ -121,7 +121,10 @@ impl Machine {
     pub fn stop(&mut self, presence: Presence, world: &mut World) {
         if let Some(host) = self.host.take() {
             host.crash(presence == Presence::Off, &mut self.disk, world);
+            // Of all old copies, one from the very end of a run is the hardest to tell from new.
+            self.disk.back_up();
         }
+        self.disk.marker.take_if(|_| presence == Presence::Off);
         self.edge = None;
         self.put_off.clear();
         world.net.vacate(self.index, presence, &mut world.agenda);

@@ -3,6 +3,7 @@
 
 use crate::machine::{Machine, machine_of, node};
 use crate::net::MACHINES_MAX;
+use crate::restart::Need;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use ironfield_replica::{GroupView, Overview, Role, SegmentId};
 
@@ -14,6 +15,7 @@ pub struct Operator {
     pub disturbed_at: Time,
     /// The one machine that may lack something that it once had on disk.
     pub damaged: Option<usize>,
+    pub need: Need,
 }
 
 impl Operator {

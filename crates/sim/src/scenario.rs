@@ -24,7 +24,7 @@ const CALM_BETWEEN: Duration = ms(5000);
 const STALL_MS: Range<u64> = 240..1300;
 const BETWEEN_STALLS_MS: Range<u64> = 300..3000;
 
-const ONE_MACHINE: [Fault; 13] = [
+const ONE_MACHINE: [Fault; 16] = [
     Fault::Kill,
     Fault::PowerLoss,
     Fault::Freeze,
@@ -38,9 +38,12 @@ const ONE_MACHINE: [Fault; 13] = [
     Fault::DiskFull,
     Fault::ClockJump,
     Fault::Drain,
+    Fault::Reboot,
+    Fault::Swap(Damage::Rollback),
+    Fault::Swap(Damage::Corruption),
 ];
 
-const WIDER: [Fault; 11] = [
+const WIDER: [Fault; 12] = [
     Fault::BitRot,
     Fault::Deafen,
     Fault::CutOneLink,
@@ -52,6 +55,7 @@ const WIDER: [Fault; 11] = [
     Fault::Ambush(Damage::Wipe),
     Fault::Ambush(Damage::Rollback),
     Fault::Ambush(Damage::Corruption),
+    Fault::SwapAmbush(Damage::Rollback),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -215,9 +215,9 @@ impl<'a> Sim<'a> {
             self.tell(at, Call::Overview);
             if let Some(host) = gone.filter(|_| healed).map(node) {
                 self.tell(at, Call::GiveUp { host, given_up: true });
-                self.tell(at, Call::AcceptLoss(host));
             }
         }
+        self.accept_losses_if_needed(ailment.is_none(), healed);
         if healed {
             self.demand_progress(ailment);
         }

@@ -6,7 +6,7 @@
 
 mod script;
 
-use ironfield_sim::{Conduct, Damage, Fault, MatchPlan, Target, Weather};
+use ironfield_sim::{Conduct, Damage, Fault, MatchPlan, Scenario, Target, Weather};
 use script::*;
 
 #[test]
@@ -237,10 +237,16 @@ fn old_lies_are_flagged_in_time_at_a_high_rate() {
 #[test]
 fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group() {
     cov_mark::check!(second_voter_lost_during_a_replacement);
-    sweep(4, 12, |cell, step| {
+    let destroy_at = |cell: &mut Scenario, at| {
         cell.config.replace_after = ms(2000);
         let away = fault(3000, Fault::IsolateFromServers, OTHER_FOLLOWER, 8000);
-        cell.faults = vec![away, fault(5000 + 150 * step, Fault::Destroy, FOLLOWER, 0)];
+        cell.faults = vec![away, fault(at, Fault::Destroy, FOLLOWER, 0)];
+    };
+    sweep(4, 12, |cell, step| destroy_at(cell, 5000 + 150 * step));
+    // Four voters last for one commit. Slow syncs and finer steps make sure that some step hits it.
+    sweep(4, 30, |cell, step| {
+        cell.sync_time = ms(60);
+        destroy_at(cell, 5400 + 25 * step);
     });
 }
 

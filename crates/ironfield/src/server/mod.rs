@@ -121,7 +121,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     }
     tracing::info!("draining; signal again to stop at once");
     tokio::select! {
-        drained = node.drain() => if let Err(error) = drained { tracing::warn!(%error, "stopping anyway") },
+        drained = node.prepare_to_stop() => if let Err(error) = drained { tracing::warn!(%error, "stopping anyway") },
         () = stop() => {}
     }
     // Off this thread, which must go on taking archive jobs until the host has stopped.

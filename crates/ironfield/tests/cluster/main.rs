@@ -10,4 +10,5 @@ mod harness;
 mod limits;
 mod long_match;
 mod membership;
+mod restarts;
 mod stale;

@@ -50,15 +50,28 @@ fn a_group_that_waits_for_a_lost_disk_says_so_and_goes_on_when_told() {
     let mut lab = Lab::new(false).with_cell("");
     let id = lab.api(1).create_running("k");
     let turns = lab.api(1).status_once(id, |status| status.room.turns > 20).room.turns;
-    (1..=3).for_each(|host| lab.kill(host));
-    (1..=2).for_each(|host| lab.start(host));
+    cut_power(&mut lab);
     until("health names the host", || {
         let health = text(&lab.run(1, "admin health"));
         (health.contains("admin accept-loss 3") && health.matches("accept-loss").count() == 1)
             .then_some(())
     });
     lab.run_ok(1, "admin accept-loss 3");
+    let turns = lab.api(2).status_once(id, |status| status.room.turns > turns + 20).room.turns;
+
+    assert!(text(&lab.run(1, "admin drain 2")).contains("would lose their majority"));
+    cut_power(&mut lab);
     lab.api(2).status_once(id, |status| status.room.turns > turns + 20);
+}
+
+/// Hosts 1 and 2 come back from a power cut, which leaves them no proof that their disks are current.
+fn cut_power(lab: &mut Lab) {
+    (1..=3).for_each(|host| lab.kill(host));
+    for host in 1..=2 {
+        let marker = ironfield_host::marker_path(&lab.path(&format!("data-{host}")), NodeId(host));
+        fs::remove_file(marker.unwrap()).unwrap();
+        lab.start(host);
+    }
 }
 
 #[test]

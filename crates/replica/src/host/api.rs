@@ -31,7 +31,7 @@ impl Host {
                 Ok(Reply::Done)
             }
             Call::GiveUp { host, given_up } => match (cx.cell.give_up(host, given_up), given_up) {
-                (true, _) => Ok(Reply::Done),
+                (true, _) => return self.answer_when_saved(id),
                 (false, true) => Err(Refusal::NoEffect(format!("host {host} is already given up"))),
                 (false, false) => {
                     Err(Refusal::NoEffect(format!("no operator has given host {host} up")))
@@ -45,9 +45,9 @@ impl Host {
             }
             Call::AcceptLoss(host) => {
                 cx.cell.accept_loss(host);
-                cx.cell.give_up(host, true);
-                Ok(Reply::Done)
+                return self.answer_when_saved(id);
             }
+            Call::Goodbye => return self.say_goodbye(id),
         };
         self.cx.out.reply(id, reply);
     }

@@ -5,6 +5,7 @@ use super::replicas::Replica;
 use crate::SegmentNumber;
 use crate::log::Log;
 use crate::recovery::Recovery;
+use crate::restart::Incarnation;
 use crate::segments::Lack;
 use crate::wire::{GroupMessage, Holding, PeerMessage};
 use ironfield_protocol::format::FormatError;
@@ -40,6 +41,11 @@ impl Host {
                     cx.cell.on_status(cx.now, from, status);
                 }
             }
+            PeerMessage::Bulletin(bulletin) => self.on_bulletin(from, bulletin),
+            PeerMessage::Superseded(incarnation) => self.on_superseded(from, incarnation),
+            PeerMessage::Goodbye { run } => self.on_goodbye(from, run),
+            // It answers the goodbye of an earlier run.
+            PeerMessage::Receipt { .. } => {}
             PeerMessage::Leads(groups) => {
                 groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
             }
@@ -69,11 +75,13 @@ impl Host {
             (GroupMessage::Raft(message), None) if message.expects_a_member() && has_room => {
                 self.start_recovery(id)
             }
-            (GroupMessage::Survey { nonce, member }, replica) => {
-                let is_unknown = replica.is_none();
-                let holding = replica.and_then(|replica| holding(replica, from));
-                cx.out.group(from, id, GroupMessage::Holds { nonce, holding });
-                if member && is_unknown && has_room {
+            (GroupMessage::Survey { nonce, member, incarnation }, _) => {
+                let holding = self.holding(id, from, incarnation);
+                // The asker must not act on an accepted loss that this host knows to be withdrawn.
+                let bulletin = self.bulletin();
+                self.cx.out.peer(from, &bulletin);
+                self.cx.out.group(from, id, GroupMessage::Holds { nonce, holding });
+                if member && self.replicas.get(id).is_none() && has_room {
                     self.start_recovery(id);
                 }
             }
@@ -111,6 +119,20 @@ impl Host {
             }
             _ => {}
         }
+    }
+
+    /// The answer to a survey by that incarnation of `peer`.
+    fn holding(&mut self, id: GroupId, peer: NodeId, incarnation: Incarnation) -> Option<Holding> {
+        let is_latest = self.hear_incarnation(peer, incarnation);
+        let receipt = self.receipts.claim(peer, incarnation);
+        let log = log_for(self.replicas.wake(id)?, peer)?;
+        Some(Holding {
+            term: log.ballot.term,
+            last: log.last(),
+            members: log.possible_members(),
+            trusted: is_latest && self.cx.wal.notes.standing(id).current,
+            receipt,
+        })
     }
 
     fn start_recovery(&mut self, id: GroupId) {
@@ -152,18 +174,4 @@ fn log_for(replica: &mut Replica, peer: NodeId) -> Option<&Log> {
         group.consensus.forget_progress(peer);
     }
     replica.log()
-}
-
-fn holding(replica: &mut Replica, peer: NodeId) -> Option<Holding> {
-    let trusted = match replica {
-        Replica::Recovering(recovery) => recovery.is_trusted(),
-        Replica::Active(_) => true,
-    };
-    let log = log_for(replica, peer)?;
-    Some(Holding {
-        term: log.ballot.term,
-        last: log.last(),
-        members: log.possible_members(),
-        trusted,
-    })
 }

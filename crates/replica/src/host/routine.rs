@@ -48,12 +48,15 @@ impl Host {
         }
         self.routine.next_status = now + STATUS_EVERY;
         self.report_status();
+        self.replace_lost_directory();
         self.found_directory_if_first();
         if now >= self.routine.next_tidy {
             self.routine.next_tidy = now + TIDY_EVERY;
             let leads = PeerMessage::Leads(self.replicas.led().collect());
             self.cx.cell.broadcast(&mut self.cx.out, &leads);
             self.abandon_failed_foundings();
+            self.broadcast_bulletin();
+            self.recover_stranded_replicas();
             self.tidy_disk();
         }
     }
@@ -154,8 +157,8 @@ impl Host {
             .map(|(id, _)| id)
             .filter(|&id| cell.health(now, id) == Health::Up)
             .collect();
-        let (known, waited) =
-            (cell.hosts().count(), now - self.routine.started >= FOUND_WITHOUT_ALL_AFTER);
+        let known = cell.hosts().filter(|&(id, _)| !cell.is_lost(id)).count();
+        let waited = now - self.routine.started >= FOUND_WITHOUT_ALL_AFTER;
         if up.first() == Some(&cell.me) && (up.len() == known || waited && up.len() > known / 2) {
             self.found_group(true);
         }

@@ -1,0 +1,75 @@
+//! When the guarantees allow a cell to wait for `accept-loss`. In every other run it must mend itself.
+//!
+//! This is judged from the faults alone, and never from what the hosts say that they wait for.
+//! Beside a host that is gone for good, an operator is needed only if another host cannot prove its
+//! disk current. Killing, draining, freezing or cutting off a host never brings that about.
+
+use crate::fault::{DRAIN_TIME, Fault, Planned};
+use crate::machine::node;
+use crate::sim::Sim;
+use ironfield_protocol::Time;
+use ironfield_replica::Call;
+use std::time::Duration;
+
+#[derive(Default)]
+pub struct Need {
+    /// The cell has been seen whole since the last fault, so no host is still catching up.
+    is_whole: bool,
+    /// A reboot is under way. Its goodbye needs the other survivor to stay up and in touch.
+    is_rebooting: bool,
+    /// A cell looks whole while a host drains, though that host is about to stop.
+    last_drain_ends: Time,
+    for_accept_loss: bool,
+}
+
+impl Sim<'_> {
+    /// Takes account of a fault that is about to strike the machine `at`.
+    pub fn weigh_need_for_operator(&mut self, fault: Fault, at: usize, lasts: Duration) {
+        use Fault::*;
+        let hosts = &self.machines[..self.world.scenario.hosts];
+        let is_one_gone = hosts.iter().any(|machine| machine.gone);
+        let strikes_a_host = hosts.get(at).is_some_and(|machine| !machine.gone);
+        let need = &mut self.world.operator.need;
+        let was_whole = std::mem::take(&mut need.is_whole);
+        let is_final = fault == Destroy || lasts == Planned::FOR_EVER;
+        need.for_accept_loss |= match fault {
+            PowerCutOfAll => is_one_gone,
+            _ if need.is_rebooting && is_one_gone => true,
+            _ if !strikes_a_host => false,
+            _ if is_final => is_one_gone || !was_whole,
+            PowerLoss | Damage(_) | Swap(_) | MoveAway | MoveBack | BitRot => is_one_gone,
+            Reboot => is_one_gone && !was_whole,
+            _ => false,
+        };
+        need.is_rebooting |= fault == Reboot;
+        if matches!(fault, Drain | Reboot) {
+            need.last_drain_ends = self.world.agenda.now + DRAIN_TIME;
+        }
+        if is_one_gone && strikes_a_host && matches!(fault, Kill | Drain | Reboot) {
+            let unaided = u64::from(!need.for_accept_loss);
+            self.world
+                .oracle
+                .tally
+                .add("restarts beside a dead host that need no operator", unaided);
+        }
+    }
+
+    /// The operator's look at the cell. Once the faults are over, it accepts the losses that it must.
+    pub fn accept_losses_if_needed(&mut self, is_whole: bool, healed: bool) {
+        let need = &mut self.world.operator.need;
+        need.is_whole = is_whole && self.world.agenda.now > need.last_drain_ends;
+        need.is_rebooting &= !need.is_whole;
+        if healed && need.for_accept_loss {
+            for at in 0..self.world.scenario.hosts {
+                if self.machines[at].gone {
+                    self.world.oracle.tally.add("calls for an operator", 1);
+                    self.accept_loss(at);
+                }
+            }
+        }
+    }
+
+    pub fn accept_loss(&mut self, lost: usize) {
+        (0..self.world.scenario.hosts).for_each(|at| self.tell(at, Call::AcceptLoss(node(lost))));
+    }
+}

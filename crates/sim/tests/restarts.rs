@@ -1,0 +1,143 @@
+//! Restarts beside a dead host. A disk that is provably current resumes with no operator, and no
+//! other disk does: P19 (stale nodes wait).
+
+mod script;
+
+use ironfield_sim::{Damage, Fault, Planned, Scenario, Tally, Target};
+use script::*;
+
+const A: Target = Target::Machine(0);
+const B: Target = Target::Machine(1);
+const C: Target = Target::Machine(2);
+
+fn assert_unaided(tally: Tally) {
+    assert_eq!(tally.get("calls for an operator"), 0);
+}
+
+/// A cell of three loses A for good, and then B restarts twice in this way.
+fn restart_twice(restart: Fault) -> Tally {
+    sweep(3, 6, |cell, step| {
+        cell.config.seal_every = ms(700);
+        cell.faults = vec![
+            fault(3000, Fault::Destroy, A, 0),
+            fault(6000 + 17 * step, restart, B, 300 * step),
+            fault(13_000 + 31 * step, restart, B, 100),
+        ];
+        cell.heal_at = ms(17_000);
+    })
+}
+
+#[test]
+fn a_killed_host_resumes_beside_a_dead_one() {
+    cov_mark::check!(disk_was_proven_current);
+    assert_unaided(restart_twice(Fault::Kill));
+}
+
+#[test]
+fn a_cleanly_restarted_host_resumes_beside_a_dead_one() {
+    cov_mark::check!(goodbye_was_confirmed);
+    assert_unaided(restart_twice(Fault::Drain));
+}
+
+#[test]
+fn a_rebooted_host_resumes_beside_a_dead_one() {
+    cov_mark::check!(goodbye_was_confirmed);
+    assert_unaided(restart_twice(Fault::Reboot));
+}
+
+#[test]
+fn both_survivors_restart_at_once_and_again_within_their_first_syncs() {
+    cov_mark::check!(disk_was_proven_current);
+    assert_unaided(sweep(3, 12, |cell, step| {
+        cell.sync_time = ms(15);
+        cell.faults = vec![
+            fault(3000, Fault::Destroy, A, 0),
+            fault(5000, Fault::Drain, B, 500),
+            fault(6900, Fault::Kill, C, 100),
+            fault(7001 + 4 * step, Fault::Kill, B, 10),
+            fault(7001 + 9 * step, Fault::Kill, C, 10),
+        ];
+    }));
+}
+
+/// The end of P19's experiment. C has been cut off while A and B saved turns. At `at`, A stops, B
+/// suffers `harm`, and C is let back in. If B passes as current, the match forks.
+fn spring(cell: &mut Scenario, at: u64, harm: Fault) {
+    cell.edges = vec![3];
+    cell.faults.push(fault(at, Fault::PowerLoss, A, 6000));
+    cell.faults.push(fault(at, harm, B, 50));
+    cell.heal_at = ms(at + 6000);
+}
+
+fn cut_off(target: Target, from: u64, to: u64) -> Planned {
+    fault(from, Fault::IsolateFromServers, target, to - from)
+}
+
+#[test]
+fn a_disk_that_is_swapped_while_its_machine_stays_up_waits_at_its_second_start_too() {
+    cov_mark::check!(marker_is_ahead_of_the_disk);
+    for damage in [Damage::Rollback, Damage::Wipe, Damage::Corruption] {
+        sweep(3, 6, |cell, _| {
+            // By its second start, the marker matches the old disk again.
+            cell.faults = vec![cut_off(C, 3000, 9100), fault(11_000, Fault::Kill, B, 50)];
+            spring(cell, 9000, Fault::Swap(damage));
+        });
+    }
+}
+
+#[test]
+fn a_copy_from_the_end_of_a_run_does_not_pass_on_a_goodbye_that_was_used() {
+    cov_mark::check!(receipt_was_used_up);
+    for restart in [Fault::Drain, Fault::Reboot] {
+        sweep(3, 12, |cell, _| {
+            // B says goodbye to C while A is away, returns, and goes on with A alone.
+            cell.faults = vec![
+                cut_off(A, 2000, 6500),
+                fault(4000, restart, B, 100),
+                cut_off(C, 8000, 11_100),
+            ];
+            spring(cell, 11_000, Fault::Damage(Damage::Rollback));
+        });
+    }
+}
+
+#[test]
+fn a_host_that_said_goodbye_does_not_go_on_behind_its_witnesses_back() {
+    cov_mark::check!(goodbye_was_confirmed);
+    sweep(3, 12, |cell, _| {
+        // B's marker matches and A is there, but C would still vouch for the disk as B left it.
+        cell.faults = vec![
+            cut_off(A, 2000, 5600),
+            fault(4000, Fault::Drain, B, 500),
+            cut_off(C, 5600, 11_100),
+        ];
+        spring(cell, 11_000, Fault::Damage(Damage::Rollback));
+    });
+}
+
+#[test]
+fn a_marker_does_not_pass_once_its_host_has_run_elsewhere() {
+    cov_mark::check!(marker_was_superseded);
+    sweep(3, 6, |cell, step| {
+        cell.faults = vec![fault(3000, Fault::MoveAway, B, 100), cut_off(C, 6000, 9100)];
+        // C remembers the move through a restart of its own, and B learns nothing by trying again.
+        cell.faults.extend((step % 2 == 0).then(|| fault(7000, Fault::Kill, C, 100)));
+        cell.faults.push(fault(11_000, Fault::Kill, B, 50));
+        spring(cell, 9000, Fault::MoveBack);
+    });
+}
+
+#[test]
+fn groups_go_on_when_two_of_five_hosts_are_accepted_as_lost() {
+    cov_mark::check!(members_were_forced);
+    cov_mark::check!(replica_was_stranded);
+    sweep(5, 12, |cell, step| {
+        cell.config.seal_every = ms(700);
+        cell.edges = vec![5];
+        let (first, second) = (replica(step as usize % 3), replica((step as usize + 1) % 3));
+        cell.faults =
+            vec![lasting(5000, Fault::PowerLoss, first), lasting(5000, Fault::PowerLoss, second)];
+        cell.faults.extend((step % 2 == 0).then(|| fault(6000, Fault::PowerCutOfAll, A, 100)));
+        cell.heal_at = ms(9000);
+    });
+}
