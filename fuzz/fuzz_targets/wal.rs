@@ -55,7 +55,7 @@ libfuzzer_sys::fuzz_target!(|damages: Vec<(u8, Damage)>| {
     let mut next = None;
     let mut check = |found: Found| {
         let numbers = match found {
-            Found::Gap(numbers) => numbers,
+            Found::Gap(numbers) | Found::Summary { numbers, .. } => numbers,
             Found::Batch { number, bytes } => {
                 assert_eq!(bytes, batch(number));
                 number..number + 1

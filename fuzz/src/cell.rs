@@ -253,7 +253,7 @@ impl Cell {
                 }
             }
             Effect::CloseEdge(_) => self.cut_trunk(from),
-            Effect::Log { batch, bytes } => {
+            Effect::Log { batch, bytes, .. } => {
                 self.machine(from).log.push(bytes);
                 self.give(from, Input::Logged(batch));
             }
@@ -298,7 +298,7 @@ impl Cell {
                 Done::Read { token, blocks: read.map(|()| blocks) }
             }
             Job::ExportSegment { id, to } => {
-                let file = segments.contains_key(&id).then(|| vec![host.0 as u8]);
+                let file = segments.contains_key(&id).then(|| ironfield_replica::SegmentFile { bytes: vec![host.0 as u8], is_damaged: false });
                 Done::SegmentExported { id, to, file }
             }
             Job::InstallSegment { id, file } => {

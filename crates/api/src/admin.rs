@@ -7,7 +7,7 @@ use crate::members::{Introduction, ListMembers};
 use crate::question::Question;
 use crate::{Error, Node, Result, passes};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
-use ironfield_protocol::{EdgeOrder, NodeId};
+use ironfield_protocol::{EdgeOrder, GroupId, NodeId};
 use ironfield_replica::{Call, Refusal};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
@@ -30,6 +30,7 @@ pub enum Order {
     Drain(NodeId),
     GiveUp { host: NodeId, given_up: bool },
     AcceptLoss(NodeId),
+    AcceptDamage(GroupId),
     Remove(NodeId),
 }
 
@@ -43,13 +44,17 @@ impl Question for Order {
             Order::Drain(id) => node.ask_at(&node.api_of(id)?, &Drain).await?,
             Order::GiveUp { host, given_up } => {
                 ensure_host(node, host)?;
-                node.tell_hosts(Call::GiveUp { host, given_up }, host).await?;
+                node.tell_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
             }
             Order::AcceptLoss(id) => {
                 ensure_host(node, id)?;
                 ensure_stopped(node, id).await?;
-                node.tell_hosts(Call::AcceptLoss(id), id).await?;
+                node.tell_hosts(Call::AcceptLoss(id), Some(id)).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
+            }
+            Order::AcceptDamage(group) => {
+                node.tell_hosts(Call::AcceptDamage(group), None).await?;
+                tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
             Order::Remove(id) => remove(node, id).await?,
         }
@@ -116,9 +121,10 @@ async fn remove(node: &Node, id: NodeId) -> Result<()> {
 }
 
 impl Node {
-    /// Gives every host's core an order about the host `subject`. It succeeds if some core acted on
+    /// Gives every host's core an order, which may be about a host, its `subject`.
+    /// It succeeds if some core acted on
     /// it, none refused it, and no running host other than the subject missed it.
-    async fn tell_hosts(&self, call: Call, subject: NodeId) -> Result<()> {
+    async fn tell_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
         let hosts = self.own_hosts();
         let answers = self.ask_each(&hosts, &AtCore(call)).await;
         let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
@@ -132,7 +138,7 @@ impl Node {
                 }
             }
         }
-        missed.retain(|&host| host != subject);
+        missed.retain(|&host| Some(host) != subject);
         if !missed.is_empty() {
             let evidence = Evidence::gather(self).await;
             missed.retain(|&host| !evidence.hosts_that_hear(host).is_empty());

@@ -53,6 +53,8 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         let code = match refusal {
             Refusal::NotLeader { .. } | Refusal::Unavailable => ProblemCode::Unavailable,
+            Refusal::LogLost(_) => ProblemCode::Unavailable,
+            Refusal::TurnsLost => ProblemCode::Conflict,
             Refusal::Full => ProblemCode::Overloaded,
             Refusal::NoSuchMatch => ProblemCode::NotFound,
             Refusal::Archived | Refusal::NotEnded | Refusal::KeyReused => ProblemCode::Conflict,

@@ -2,7 +2,7 @@
 
 use crate::archive::Name;
 use crate::leader::{AtLeader, status_in, unexpected};
-use crate::matches::gone;
+use crate::matches::{Inspect, gone};
 use crate::question::{PATIENCE, Question};
 use crate::{Error, Node, Result};
 use bytes::Bytes;
@@ -33,7 +33,7 @@ impl Node {
     async fn archive(&self, job: ArchiveJob) {
         let ArchiveJob { status, replay, receipt } = job;
         let id = status.id;
-        match self.store_result(status, replay.into()).await {
+        match self.store_result(status, replay.map(Bytes::from)).await {
             Ok(()) => receipt.stored(),
             Err(error) => {
                 metrics::counter!("ironfield_archive_failures_total").increment(1);
@@ -42,11 +42,13 @@ impl Node {
         }
     }
 
-    async fn store_result(&self, mut status: MatchStatus, replay: Bytes) -> Result<()> {
+    async fn store_result(&self, mut status: MatchStatus, replay: Option<Bytes>) -> Result<()> {
         let replicas = std::mem::take(&mut status.replicas);
         status.leader = None;
         let json = serde_json::to_vec(&status).expect("a status serialises");
-        self.store(&Name::Replay(status.id), replay, &replicas).await?;
+        if let Some(replay) = replay {
+            self.store(&Name::Replay(status.id), replay, &replicas).await?;
+        }
         self.store(&Name::Status(status.id), json.into(), &replicas).await?;
         let mut events = self.host()?.feed.unannounced(&status);
         events.push(FeedEvent::Result { status });
@@ -88,6 +90,10 @@ impl Question for Download {
                     if error.code() == ProblemCode::Unavailable && Instant::now() < deadline =>
                 {
                     tokio::time::sleep(Duration::from_millis(250)).await;
+                }
+                Err(error) if error.code() == ProblemCode::NotFound => {
+                    let is_lost = Inspect(self.0).answer(node).await.is_ok_and(|it| it.turns_lost);
+                    return Err(if is_lost { Refusal::TurnsLost.into() } else { error });
                 }
                 result => return result,
             }

@@ -11,8 +11,9 @@ pub(crate) type Archiver = Arc<dyn Fn(ArchiveJob) + Send + Sync>;
 /// An ended match to be stored. The same match may come more than once.
 pub struct ArchiveJob {
     pub status: MatchStatus,
-    /// The finished replay file, checked to be whole.
-    pub replay: Vec<u8>,
+    /// The finished replay file, checked to be whole. There is none if some of the match's turns
+    /// are lost and an operator has accepted that.
+    pub replay: Option<Vec<u8>>,
     pub receipt: Receipt,
 }
 

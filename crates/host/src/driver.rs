@@ -235,10 +235,10 @@ impl Driver {
             }
             Effect::ToEdge { to, frames } => self.trunks.send(LinkId(to.0), &frames),
             Effect::CloseEdge(edge) => self.trunks.close(LinkId(edge.0)),
-            Effect::Log { batch, bytes } => {
+            Effect::Log { batch, bytes, summary } => {
                 self.last_batch += 1;
                 assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");
-                self.order(Order::Append(bytes));
+                self.order(Order::Append { bytes, summary });
             }
             Effect::Adopt(format) => self.order(Order::Adopt(format)),
             Effect::Trim { before } => self.order(Order::Trim { before }),

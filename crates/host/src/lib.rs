@@ -165,6 +165,7 @@ fn restore(dir: &DataDir) -> io::Result<(Restored, Wal)> {
     restored.adopted(dir.format().unwrap_or_default());
     let wal = dir.recover()?.replay(|found| match found {
         Found::Batch { bytes, .. } => restored.batch(bytes),
+        Found::Summary { bytes, .. } => restored.summary(bytes),
         Found::Gap(_) => restored.gap(),
     })?;
     for id in dir.segments().list()? {

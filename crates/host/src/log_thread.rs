@@ -19,7 +19,10 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 pub enum Order {
     /// Batches come in the order of their numbers, from 1.
-    Append(Vec<u8>),
+    Append {
+        bytes: Vec<u8>,
+        summary: Vec<u8>,
+    },
     /// Marks the data directory before any later batch is written.
     Adopt(Format),
     Trim {
@@ -37,6 +40,8 @@ struct LogThread {
     /// The core bounds how much it has unsaved.
     orders: Receiver<Order>,
     unsaved: Vec<Vec<u8>>,
+    /// The summaries of `unsaved`, end to end.
+    summary: Vec<u8>,
     trim: Option<BatchNumber>,
     mailbox: Mailbox,
     alarm: Alarm,
@@ -62,6 +67,7 @@ pub fn spawn(
         unsaved_format: None,
         orders,
         unsaved: Vec::new(),
+        summary: Vec::new(),
         trim: None,
         alarm: Alarm::new(Trouble::Log, mailbox.clone()),
         mailbox,
@@ -101,8 +107,11 @@ impl LogThread {
 
     fn take(&mut self, order: Order) {
         match order {
-            Order::Append(bytes) => self.unsaved.push(bytes),
             Order::Adopt(format) => self.unsaved_format = Some(format),
+            Order::Append { bytes, summary } => {
+                self.unsaved.push(bytes);
+                self.summary.extend(summary);
+            }
             Order::Trim { before } => self.trim = Some(before),
         }
     }
@@ -116,7 +125,8 @@ impl LogThread {
             return Ok(());
         }
         let began = Instant::now();
-        self.wal.append(&self.unsaved)?;
+        self.wal.append_with_summary(&self.unsaved, Some(&self.summary))?;
+        self.summary.clear();
         let took = began.elapsed();
         let batch = self.wal.next_batch() - 1 - self.offset;
         // The marker comes first: the core may promise whatever is in a batch that it hears of.
@@ -163,7 +173,7 @@ mod tests {
         let (orders, thread) = spawn(wal, None, dir.clone(), Duration::ZERO, mailbox).unwrap();
 
         full.store(true, Relaxed);
-        orders.send(Order::Append(vec![1])).unwrap();
+        orders.send(Order::Append { bytes: vec![1], summary: Vec::new() }).unwrap();
         assert!(matches!(inbox.recv(), Ok(Letter::Disk(Trouble::Log, true))));
         assert!(inbox.recv_timeout(3 * RETRY_AFTER).is_err());
         full.store(false, Relaxed);
@@ -175,7 +185,7 @@ mod tests {
         let mut saved = Vec::new();
         let read = dir.recover().unwrap().replay(|found| match found {
             Found::Batch { bytes, .. } => saved.extend_from_slice(bytes),
-            Found::Gap(gap) => panic!("lost {gap:?}"),
+            lost => panic!("{lost:?}"),
         });
         assert!(read.is_ok());
         assert_eq!(saved, [0, 1]);

@@ -98,6 +98,7 @@ fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
     receipt.stored();
     until(|| (one.handle.stats().matches_archived == 1).then_some(()));
 
+    let replay = replay.expect("no turn is lost");
     let archived = Replay::read(&replay, BODY_BYTES_MAX).unwrap();
     assert!(archived.is_complete() && archived.turn_count() == ended.room.turns);
     let recording = until(|| match one.call(Call::Recording(id)) {

@@ -4,7 +4,7 @@ use crate::remote::Remote;
 use anyhow::Result;
 use ironfield_api::Client;
 use ironfield_protocol::api::{AddNode, Cluster};
-use ironfield_protocol::{CellId, NodeId};
+use ironfield_protocol::{CellId, GroupId, NodeId};
 use reqwest::Method;
 use std::process::ExitCode;
 
@@ -45,6 +45,9 @@ enum Command {
     /// Let groups that wait for a host go on without it. Only if its disk is gone for good: turns
     /// that no surviving disk holds are lost
     AcceptLoss { host: NodeId },
+    /// Let a group go on without the data that `health` reports as damaged on every disk. Its
+    /// matches lose those turns for good
+    AcceptDamage { group: GroupId },
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
@@ -61,6 +64,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::GiveUp { host, undo: true } => on(Method::DELETE, host, "/give-up"),
         Command::Remove { node } => on(Method::DELETE, node, ""),
         Command::AcceptLoss { host } => on(Method::POST, host, "/accept-loss"),
+        Command::AcceptDamage { group } => {
+            client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
+        }
     };
     let cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
     if args.json {

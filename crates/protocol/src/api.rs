@@ -26,6 +26,9 @@ pub struct MatchStatus {
     /// `None` once the match is only in the archive.
     pub leader: Option<NodeId>,
     pub replicas: Vec<NodeId>,
+    /// Some of its earlier turns are damaged or missing on every running host, so it has no replay.
+    #[serde(default)]
+    pub turns_lost: bool,
     pub room: RoomStatus,
 }
 

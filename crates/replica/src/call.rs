@@ -55,6 +55,9 @@ pub enum Call {
     /// The host is about to stop. If some group cannot do without it, it leaves a peer the proof
     /// that its disk is current, and then takes part in nothing more. `Reply::Done`.
     Goodbye,
+    /// Go on without the part of this group's data that is damaged on every disk. Tell every host.
+    /// `Reply::Done`.
+    AcceptDamage(GroupId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +87,15 @@ pub enum Refusal {
     /// Said for two hours after the replicas let go of a match, and `NoSuchMatch` from then on.
     #[error("the match has gone to the archive")]
     Archived,
+    /// It lasts until a host returns with the missing piece, or until `AcceptDamage`.
+    #[error(
+        "group {0} and its matches have stopped: the latest part of its log is damaged on every disk that saved it; see `ironfield admin health`"
+    )]
+    LogLost(GroupId),
+    #[error(
+        "the match has no replay: some of its turns are damaged or missing on every disk that could be read"
+    )]
+    TurnsLost,
     #[error("the match has not ended")]
     NotEnded,
     #[error("that idempotency key was used for a different request")]
@@ -154,6 +166,10 @@ pub struct GroupView {
     pub commits: bool,
     /// Elections that this replica won within [`RECENT_ELECTIONS`]. Handovers are not counted.
     pub recent_elections: u32,
+    /// Whether it waits for a part of its log that is damaged on every disk.
+    pub log_lost: bool,
+    /// Leading: the matches with turns in a lost segment, unless an operator has accepted that.
+    pub turns_lost: Vec<MatchId>,
     /// Recovering: the hosts that it must still hear from. Leading: replicas that are not keeping up.
     pub waiting_for: Vec<NodeId>,
 }

@@ -416,7 +416,7 @@ impl Consensus {
             self.arrivals.note(first.at.index, cx.now);
         }
         if ready.must_sync() {
-            self.newest_batch = cx.wal.append(self.group, ballot, &entries);
+            self.newest_batch = cx.wal.append(self.group, self.log(), ballot, &entries);
         }
         assert!(self.log_mut().append(ballot, entries), "Raft's entries follow its own log");
 

@@ -28,6 +28,9 @@ const AILING_FOR: Duration = Duration::from_secs(1);
 /// Hosts that share a disk all stall together. This is time to hear of it before handing over.
 const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
 
+/// Logs borrowed at once. Each is a megabyte or two, and a lender has turns to close.
+const BORROWS_MAX: usize = 3;
+
 pub struct Context {
     pub now: Time,
     pub config: Config,
@@ -86,6 +89,10 @@ impl Context {
 
     pub fn me(&self) -> NodeId {
         self.config.id
+    }
+
+    pub fn may_borrow(&self) -> bool {
+        self.borrowing.len() < BORROWS_MAX && !self.wal.is_backed_up()
     }
 
     pub fn check_disk(&mut self) {

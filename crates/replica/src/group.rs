@@ -10,6 +10,7 @@ use crate::members::Members;
 use crate::pace::Closings;
 use crate::relays::{Relays, Wish};
 use crate::sealing::Sealing;
+use crate::segments::Loss;
 use crate::state::{Outcome, SavedTurn, State};
 use crate::wire::{self, RaftMessage};
 use crate::{GroupView, RECENT_ELECTIONS, Role};
@@ -196,6 +197,8 @@ impl Group {
     pub fn view(&self, cx: &Context) -> GroupView {
         let consensus = &self.consensus;
         let is_recent = |&&at: &&Time| cx.now - at < RECENT_ELECTIONS;
+        let rooms =
+            self.state.rooms().map(|(_, hosted)| hosted.id).filter(|_| self.leader.is_some());
         GroupView {
             id: consensus.group,
             role: if self.leader.is_some() { Role::Leader } else { Role::Follower },
@@ -208,6 +211,10 @@ impl Group {
                 .leader()
                 .is_some_and(|leader| !leader.is_stuck(cx.now) && consensus.surely_leads(cx)),
             recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
+            log_lost: false,
+            turns_lost: rooms
+                .filter(|&id| cx.segments.loss(id) == Some(Loss::Unresolved))
+                .collect(),
             waiting_for: self.leader().map_or(Vec::new(), |_| consensus.stragglers(cx).collect()),
         }
     }

@@ -3,6 +3,7 @@
 mod allocation;
 mod api;
 mod bulletin;
+mod damage;
 mod edges;
 mod founding;
 mod goodbye;
@@ -17,6 +18,7 @@ pub use founding::Invitation;
 
 use crate::context::Context;
 use crate::inspect::ActiveReplica;
+use crate::log::Log;
 use crate::recovery::Recovery;
 use crate::restart::Receipts;
 use crate::{Config, Effect, Input, Restored, Stats};
@@ -71,11 +73,17 @@ impl Host {
         cx.wal.notes = notes;
         cx.formats.resume(&restored, &mut cx.wal);
         let mut replicas = Replicas::default();
-        for (group, log) in restored.logs {
+        for (group, found) in restored.groups {
+            let (log, damage) = found.into_parts();
+            if let Some(damage) = &damage {
+                let (intact, reached) = (log.as_ref().map(Log::last), damage.extent);
+                tracing::warn!(%group, ?intact, ?reached, "this host's copy of a log is damaged");
+            }
             // Written out again at once, so that the old files, whatever their state, can go.
-            cx.wal.base(now, group, &log);
-            cx.cell.note_directory(log.is_directory().then_some(group));
-            replicas.insert(group, Replica::Recovering(Recovery::new(group, Some(log), &mut cx)));
+            cx.wal.remains(now, group, log.as_ref(), damage.as_ref());
+            cx.cell.note_directory(log.as_ref().is_some_and(Log::is_directory).then_some(group));
+            let recovery = Recovery::new(group, log, &mut cx).with_damage(damage);
+            replicas.insert(group, Replica::Recovering(recovery));
         }
         let (allocations, routine) = (Allocations::default(), Routine::new(now));
         Host {

@@ -142,6 +142,9 @@ pub enum Effect {
     Log {
         batch: BatchNumber,
         bytes: Vec<u8>,
+        /// Says which groups the batch took how far. It is to be stored apart from `bytes`, and
+        /// given to `Restored::summary` in their place if they are lost.
+        summary: Vec<u8>,
     },
     /// Mark the data directory as needing this format, durably, before any later `Log` is written.
     Adopt(Format),
@@ -172,6 +175,13 @@ pub struct Block {
     pub reports: Bytes,
 }
 
+/// A segment's file as it is on one disk.
+#[derive(Debug)]
+pub struct SegmentFile {
+    pub bytes: Vec<u8>,
+    pub is_damaged: bool,
+}
+
 /// Slow work, for other threads. The core bounds how many of each kind are out at once. Jobs that
 /// write, install or delete one segment must be done in the order given.
 #[derive(Debug)]
@@ -180,9 +190,10 @@ pub enum Job {
     WriteSegment { id: SegmentId, blocks: Vec<Block> },
     /// This room's block from each of these segments of its group.
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
-    /// The whole file, verified, for a peer that lacks it.
+    /// The whole file, even if it is damaged, for a peer that lacks some or all of it.
     ExportSegment { id: SegmentId, to: NodeId },
-    /// Verify what a peer exported and store it durably, replacing any such file.
+    /// Verify what a peer exported and store it durably, replacing any such file. If it is damaged,
+    /// only mend the file that is here with its sound pieces.
     InstallSegment { id: SegmentId, file: Vec<u8> },
     /// Has no answer.
     DeleteSegment(SegmentId),
@@ -200,12 +211,13 @@ pub enum Done {
         token: u64,
         blocks: Result<Vec<Block>, SegmentNumber>,
     },
-    /// `None` if it is damaged or missing.
+    /// `None` if it is missing.
     SegmentExported {
         id: SegmentId,
         to: NodeId,
-        file: Option<Vec<u8>>,
+        file: Option<SegmentFile>,
     },
+    /// `ok` if the file here is now whole.
     SegmentInstalled {
         id: SegmentId,
         ok: bool,

@@ -135,6 +135,16 @@ impl Log {
         self.entries.back().map_or(self.base, |entry| entry.at)
     }
 
+    /// Whether this log has that very entry, or begins just after it.
+    pub fn contains(&self, at: Position) -> bool {
+        at == self.base || self.get(at.index).is_some_and(|entry| entry.at == at)
+    }
+
+    /// The position that an entry with this index follows, if it is appended to this log.
+    pub fn before(&self, index: u64) -> Position {
+        self.get(index - 1).map_or(self.base, |entry| entry.at)
+    }
+
     pub fn get(&self, index: u64) -> Option<&Entry> {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
     }

@@ -20,7 +20,9 @@ pub struct Outbox {
 impl Outbox {
     pub fn peer(&mut self, to: NodeId, message: &PeerMessage) {
         let lane = match message {
-            PeerMessage::Segment(..) | PeerMessage::Group(_, GroupMessage::Lend { .. }) => {
+            PeerMessage::Segment(..)
+            | PeerMessage::DamagedSegment(..)
+            | PeerMessage::Group(_, GroupMessage::Lend { .. } | GroupMessage::Remains { .. }) => {
                 Lane::Bulk
             }
             _ => Lane::Live,

@@ -7,12 +7,16 @@
 //! term and gives up its vote in it. Until then it has no Raft node at all, so it cannot vote.
 //! If its disk is proven current (see `restart`), it counts itself towards that majority.
 //!
+//! If some of those logs are damaged, `repair` decides whether the best one is good enough.
+//!
 //! The same steps serve a restart, a wiped disk, a power cut of all, a new group and a replacement.
 
 use crate::context::Context;
+use crate::damage::{Damage, Extent};
 use crate::log::{Image, Log, NUMBER_MAX, Position, TERMS_PER_ERA};
 use crate::lost_majority;
 use crate::members::Members;
+use crate::repair::{Findings, Remains, Repair, Verdict};
 use crate::wire::{GroupMessage, Holding};
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,9 +31,6 @@ const BORROW_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
 const NUDGE_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
-
-/// Logs borrowed at once. Each is a megabyte or two, and a lender has turns to close.
-const BORROWS_MAX: usize = 3;
 
 enum Step {
     Asking {
@@ -57,6 +58,7 @@ pub struct Recovery {
     /// Tells answers to this survey from those to any earlier one.
     nonce: u64,
     log: Option<Log>,
+    repair: Repair,
     /// The highest term heard of.
     term: u64,
     /// Set if this replica has been running all along, and only fell behind.
@@ -76,6 +78,7 @@ impl Recovery {
             nonce: cx.rng.u64(..),
             term: log.as_ref().map_or(0, |log| log.ballot.term),
             log,
+            repair: Repair::default(),
             trusted: false,
             after_loss: false,
             step: Step::Asking { answers: BTreeMap::new(), next_ask: cx.now },
@@ -83,6 +86,22 @@ impl Recovery {
             next_nudge: cx.now,
             next_warning: cx.now + WARN_EVERY / 2,
         })
+    }
+
+    /// For a replica whose disk has lost some or all of its log.
+    pub fn with_damage(mut self: Box<Self>, damage: Option<Damage>) -> Box<Recovery> {
+        self.repair = Repair::new(damage);
+        self
+    }
+
+    pub fn repair(&self) -> &Repair {
+        &self.repair
+    }
+
+    /// Goes on from the longest log that can be assembled, on an operator's word.
+    pub fn accept_damage(&mut self, cx: &mut Context) {
+        self.repair.accept_loss();
+        self.ask_again(cx.now, cx);
     }
 
     /// For a running replica whose leader no longer has the entries that it lacks.
@@ -100,9 +119,22 @@ impl Recovery {
         matches!(self.step, Step::Borrowing { until: None, .. })
     }
 
-    pub fn on_holds(&mut self, from: NodeId, nonce: u64, holding: Option<Holding>) {
+    pub fn on_holds(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        holding: Option<Holding>,
+        damaged: Option<Extent>,
+    ) {
         if let (Step::Asking { answers, .. }, true) = (&mut self.step, nonce == self.nonce) {
             answers.insert(from, holding);
+            self.repair.on_answer(from, damaged);
+        }
+    }
+
+    pub fn on_remains(&mut self, from: NodeId, nonce: u64, remains: Remains) {
+        if nonce == self.nonce {
+            self.repair.on_remains(from, remains);
         }
     }
 
@@ -187,7 +219,9 @@ impl Recovery {
         }
         // If no other replica holds anything, the group may have moved on to hosts that are down.
         // With nothing here either there is nothing to wait with, and those hosts will call.
-        if !members.voters.is_empty() && members.voters.iter().all(|voter| held(voter).is_none()) {
+        // Damage can take the list of members too, and then any host may be one.
+        let is_known = !members.voters.is_empty() || self.repair.knows_of_damage();
+        if is_known && members.voters.iter().all(|voter| held(voter).is_none()) {
             needed.extend(cx.cell.others());
         }
         needed.retain(|host| *host != cx.me() && !answers.contains_key(host));
@@ -234,7 +268,28 @@ impl Recovery {
         }
         let terms =
             answers.values().flatten().map(|held| held.term).filter(|&term| term <= NUMBER_MAX);
-        self.term = terms.fold(self.term, u64::max);
+        self.term = terms.fold(self.term.max(self.repair.term().min(NUMBER_MAX)), u64::max);
+        let findings = Findings {
+            group: self.group,
+            nonce: self.nonce,
+            answers,
+            own: self.log.as_ref(),
+            best: best.as_ref().map(|(_, last, members)| (*last, members)),
+        };
+        match self.repair.judge(&findings, cx) {
+            Verdict::Proceed => {}
+            Verdict::ProceedAfterLoss => self.after_loss = true,
+            Verdict::Wait => return true,
+            Verdict::Assembled(log) => {
+                self.log = Some(*log);
+                self.ask_again(cx.now, cx);
+                return true;
+            }
+            Verdict::SurveyAgain { at } => {
+                self.ask_again(at, cx);
+                return true;
+            }
+        }
         match best {
             Some((_, last, members))
                 if lost_majority::is_lost(&members, &cx.cell)
@@ -285,7 +340,7 @@ impl Recovery {
             *until = None;
         } else if is_late || !is_alive {
             self.give_up_borrowing(cx);
-        } else if until.is_none() && cx.borrowing.len() < BORROWS_MAX && !cx.wal.is_backed_up() {
+        } else if until.is_none() && cx.may_borrow() {
             cx.borrowing.insert(self.group);
             *until = Some(cx.now + self.patience);
             self.patience = BORROW_TIMEOUT_MAX.min(2 * self.patience);
@@ -304,12 +359,15 @@ impl Recovery {
     }
 
     fn ask_again(&mut self, next_ask: Time, cx: &mut Context) {
+        cx.borrowing.remove(&self.group);
+        self.repair.forget_answers();
         self.nonce = cx.rng.u64(..);
         self.step = Step::Asking { answers: BTreeMap::new(), next_ask };
     }
 
     fn adopt(&mut self, mut log: Log, cx: &mut Context) {
         cx.borrowing.remove(&self.group);
+        self.repair = Repair::default();
         // It may have voted in this term and forgotten. A vote for itself is one that nobody counts.
         log.ballot.term = log.ballot.term.max(self.term);
         if self.after_loss {

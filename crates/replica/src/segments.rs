@@ -1,10 +1,14 @@
 //! Which segment files this host has, and getting the ones that it lacks from its peers.
+//!
+//! Damaged copies are exchanged too, since each may have the pieces that another lacks. A segment
+//! that stays damaged after that counts as *lost*, for those rooms whose blocks cannot be read.
 
 use crate::cell::Cell;
+use crate::history::History;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
-use crate::{Job, SegmentId, SegmentNumber};
-use ironfield_protocol::{GroupId, NodeId, Time};
+use crate::{Job, SegmentFile, SegmentId, SegmentNumber};
+use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -19,6 +23,11 @@ const FETCH_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// Two rounds let the pieces of any copy reach any other. A lost segment is looked for less often.
+const ROUNDS_UNTIL_LOST: u32 = 3;
+const RETRY_LOST_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
 struct Missing {
     holders: Vec<NodeId>,
     /// Those of `holders` that have not yet been asked in this round.
@@ -28,6 +37,35 @@ struct Missing {
     may_have: Vec<NodeId>,
     retry_at: Option<Time>,
     patience: Duration,
+    /// The rounds in a row after which no running host had a whole copy, or could cut one.
+    rounds_in_vain: u32,
+    /// The rooms whose blocks have been tried since the last round, and those that were unreadable.
+    probed: BTreeSet<MatchId>,
+    unreadable: BTreeSet<MatchId>,
+    loss_accepted: bool,
+}
+
+impl Missing {
+    fn is_lost(&self) -> bool {
+        self.rounds_in_vain >= ROUNDS_UNTIL_LOST
+    }
+
+    fn begin_next_round(&mut self, now: Time, cell: &Cell) {
+        let has_hope = self.may_have.iter().any(|&it| it != cell.me && cell.may_be_alive(now, it));
+        self.rounds_in_vain = if has_hope { 0 } else { self.rounds_in_vain.saturating_add(1) };
+        self.untried.clone_from(&self.holders);
+        self.retry_at = Some(now + if self.is_lost() { RETRY_LOST_AFTER } else { RETRY_AFTER });
+        self.patience = FETCH_TIMEOUT_MAX.min(2 * self.patience);
+        self.probed.clear();
+    }
+}
+
+/// Set for a room that has turns in a segment which no running host can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    /// An operator has said to go on without those turns.
+    Accepted,
+    Unresolved,
 }
 
 /// Why a host cannot send a segment.
@@ -91,11 +129,10 @@ impl Segments {
             if !self.present.contains(&id) {
                 let (untried, may_have) = (holders.to_vec(), holders.to_vec());
                 let new = Missing {
-                    holders: vec![],
                     untried,
                     may_have,
-                    retry_at: None,
                     patience: FETCH_TIMEOUT_MIN,
+                    ..Missing::default()
                 };
                 self.missing.entry(id).or_insert(new).holders = holders.to_vec();
             }
@@ -107,6 +144,43 @@ impl Segments {
         let mut hosts =
             self.missing.range(all_of(group)).flat_map(|(_, missing)| &missing.may_have);
         hosts.any(|&host| host != cell.me && !cell.is_lost(host))
+    }
+
+    /// Notes whether a room's block could be read from a segment that is not whole.
+    pub fn on_read(&mut self, room: MatchId, number: SegmentNumber, is_readable: bool) {
+        let Some(missing) = self.missing.get_mut(&SegmentId { group: room.group(), number }) else {
+            return;
+        };
+        if is_readable {
+            missing.unreadable.remove(&room);
+        } else {
+            missing.unreadable.insert(room);
+        }
+    }
+
+    /// Those of a room's segments that are lost, and that it has not tried to read since they were
+    /// last looked for. The caller is to try them.
+    pub fn take_unprobed(&mut self, room: MatchId, history: &History) -> Vec<SegmentNumber> {
+        let missing = self.missing.range_mut(all_of(room.group()));
+        let lost = missing.filter(|(id, it)| {
+            it.is_lost() && history.segments().any(|number| number == id.number)
+        });
+        lost.filter_map(|(id, missing)| missing.probed.insert(room).then_some(id.number)).collect()
+    }
+
+    pub fn loss(&self, room: MatchId) -> Option<Loss> {
+        let missing = self.missing.range(all_of(room.group())).map(|(_, missing)| missing);
+        let lost = missing.filter(|it| it.is_lost() && it.unreadable.contains(&room));
+        lost.map(|it| if it.loss_accepted { Loss::Accepted } else { Loss::Unresolved }).max()
+    }
+
+    /// False if the group has no lost segment whose loss was not accepted already.
+    pub fn accept_loss(&mut self, group: GroupId) -> bool {
+        let mut changed = false;
+        for (_, missing) in self.missing.range_mut(all_of(group)).filter(|(_, it)| it.is_lost()) {
+            changed |= !std::mem::replace(&mut missing.loss_accepted, true);
+        }
+        changed
     }
 
     /// Deletes those segments of a group that `unneeded` picks.
@@ -152,9 +226,7 @@ impl Segments {
                 if missing.may_have.iter().any(|&host| !cell.may_be_alive(now, host)) {
                     cov_mark::hit!(segment_awaited_from_an_absent_host);
                 }
-                missing.untried.clone_from(&missing.holders);
-                missing.retry_at = Some(now + RETRY_AFTER);
-                missing.patience = FETCH_TIMEOUT_MAX.min(2 * missing.patience);
+                missing.begin_next_round(now, cell);
             }
         }
     }
@@ -167,8 +239,10 @@ impl Segments {
         lack: impl FnOnce() -> Lack,
         out: &mut Outbox,
     ) {
-        if !self.present.contains(&id) {
-            let lack = if self.missing.contains_key(&id) { Lack::Missing } else { lack() };
+        let is_sought = self.missing.contains_key(&id);
+        let has_pieces = self.present.contains(&id) || is_sought && self.damaged.contains(&id);
+        if !has_pieces {
+            let lack = if is_sought { Lack::Missing } else { lack() };
             out.peer(to, &PeerMessage::NoSegment(id, lack));
         } else if self.exports < EXPORTS_MAX {
             self.exports += 1;
@@ -180,16 +254,16 @@ impl Segments {
         &mut self,
         id: SegmentId,
         to: NodeId,
-        file: Option<&[u8]>,
+        file: Option<&SegmentFile>,
         out: &mut Outbox,
     ) {
         self.exports = self.exports.saturating_sub(1);
-        out.peer(
-            to,
-            &file.map_or(PeerMessage::NoSegment(id, Lack::Missing), |file| {
-                PeerMessage::Segment(id, file)
-            }),
-        );
+        let answer = match file {
+            Some(file) if file.is_damaged => PeerMessage::DamagedSegment(id, &file.bytes),
+            Some(file) => PeerMessage::Segment(id, &file.bytes),
+            None => PeerMessage::NoSegment(id, Lack::Missing),
+        };
+        out.peer(to, &answer);
     }
 
     pub fn on_lacking(&mut self, id: SegmentId, from: NodeId, lack: Lack) {

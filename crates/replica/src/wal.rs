@@ -1,31 +1,47 @@
-//! What goes into the host's write-ahead log, and what is made of it at the next start.
+//! What goes into the host's write-ahead log. `restored` reads it back at the next start.
 //!
 //! All groups share one log and one fsync. A group's `Base` makes everything before it obsolete, so
 //! the log, and the time to restart, stay bounded.
+//!
+//! A host must know what it has lost if part of the log is damaged, so each group's [`Extent`] is
+//! also stored apart from its entries, in two ways. Each batch has a summary, which the store keeps
+//! in another place. Against damage that takes both, an `Inventory` follows within a second.
 
-use crate::group::read_checkpoint;
-use crate::log::{Ballot, Entry, Image, Log, NUMBER_MAX};
+use crate::damage::{Damage, Extent};
+use crate::log::{Ballot, Entry, Image, Log, Position};
 use crate::outbox::Outbox;
-use crate::restart::{FoundNotes, HostNote, Marker, Note, Notes, Standing};
-use crate::{BatchNumber, Effect, SegmentId};
-use ironfield_protocol::format::{Format, FormatError, Unreadable};
+use crate::restart::{HostNote, Marker, Note, Notes, Standing};
+use crate::{BatchNumber, Effect};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, Time, frame};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// With this much waiting for the disk, a follower ignores new entries: a second at 64 MB/s.
 const UNLOGGED_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
-enum Record<'a> {
+pub enum Record<'a> {
     Base(GroupId, Box<Image>),
-    Append(GroupId, Ballot, std::borrow::Cow<'a, [Entry]>),
+    /// These entries follow the one at that position.
+    Append(GroupId, Ballot, Position, Cow<'a, [Entry]>),
     Forget(GroupId),
     Note(Note),
     /// Opens every batch: the format that a build must speak to start on this disk. Trimming
     /// keeps the newest batches, so this is never lost.
     Adopted(Format),
+    /// Follows the `Base` of a log that is not yet repaired, or stands alone if there is none.
+    Damaged(GroupId, Cow<'a, Damage>),
+    /// In a summary, this stands for a record that took the group this far.
+    Reached(GroupId, Extent),
+    /// Every group of this host.
+    Inventory(BTreeMap<GroupId, Extent>),
+}
+
+fn put_record(out: &mut Vec<u8>, record: &Record) {
+    frame::put_with(out, |out| Format::current().put_tagged(out, record));
 }
 
 struct Unlogged {
@@ -38,7 +54,10 @@ struct Unlogged {
 #[derive(Default)]
 pub struct Wal {
     open: Vec<u8>,
+    open_summary: Vec<u8>,
     open_groups: Vec<GroupId>,
+    extents: BTreeMap<GroupId, Extent>,
+    changed_since_inventory: bool,
     issued: BatchNumber,
     logged: BatchNumber,
     unlogged: VecDeque<Unlogged>,
@@ -65,23 +84,66 @@ impl Wal {
     }
 
     fn put(&mut self, record: &Record) {
-        frame::put_with(&mut self.open, |out| Format::current().put_tagged(out, record));
+        if self.open.is_empty() {
+            put_record(&mut self.open, &Record::Adopted(self.adopted));
+        }
+        put_record(&mut self.open, record);
     }
 
     pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
-        let batch = self.write(group, &Record::Base(group, Box::new(log.image())));
+        let record = Record::Base(group, Box::new(log.image()));
+        let batch = self.write(group, &record, Some(Extent::of(log)));
         self.bases.insert(group, (batch, now));
         self.note(Note::Standing(group, self.notes.standing(group)));
         self.note(Note::Host(self.notes.host.clone()));
         batch
     }
 
-    pub fn append(&mut self, group: GroupId, ballot: Ballot, entries: &[Entry]) -> BatchNumber {
-        self.write(group, &Record::Append(group, ballot, entries.into()))
+    /// Writes all that is left of a log, in one batch, so that trimming destroys no piece of it.
+    pub fn remains(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        log: Option<&Log>,
+        damage: Option<&Damage>,
+    ) {
+        if let Some(log) = log {
+            self.base(now, group, log);
+        }
+        if let Some(damage) = damage {
+            let record = Record::Damaged(group, Cow::Borrowed(damage));
+            let batch = self.write(group, &record, Some(damage.extent));
+            self.bases.insert(group, (batch, now));
+        }
+    }
+
+    /// Writes `ballot`, and the `entries` that are about to be appended to `log`.
+    pub fn append(
+        &mut self,
+        group: GroupId,
+        log: &Log,
+        ballot: Ballot,
+        entries: &[Entry],
+    ) -> BatchNumber {
+        let previous = entries.first().map_or(log.last(), |first| log.before(first.at.index));
+        let last = entries.last().map_or(previous, |entry| entry.at);
+        let extent = Extent { term: ballot.term, last, commit: ballot.commit, open_ended: false };
+        self.write(group, &Record::Append(group, ballot, previous, entries.into()), Some(extent))
+    }
+
+    pub fn holds(&self, group: GroupId) -> bool {
+        self.extents.contains_key(&group)
+    }
+
+    /// Lists every group's extent, unless none has changed since the last list.
+    pub fn take_inventory(&mut self) {
+        if std::mem::take(&mut self.changed_since_inventory) {
+            self.put(&Record::Inventory(self.extents.clone()));
+        }
     }
 
     pub fn forget(&mut self, group: GroupId) {
-        self.write(group, &Record::Forget(group));
+        self.write(group, &Record::Forget(group), None);
         self.bases.remove(&group);
         self.notes.standings.remove(&group);
     }
@@ -100,19 +162,25 @@ impl Wal {
     }
 
     fn note(&mut self, note: Note) -> BatchNumber {
-        self.write_record(&Record::Note(note))
+        self.put(&Record::Note(note));
+        self.issued + 1
     }
 
-    fn write(&mut self, group: GroupId, record: &Record) -> BatchNumber {
-        self.open_groups.push(group);
-        self.write_record(record)
-    }
-
-    fn write_record(&mut self, record: &Record) -> BatchNumber {
-        if self.open.is_empty() {
-            self.put(&Record::Adopted(self.adopted));
-        }
+    /// `extent` is the group's once this record is saved, or `None` if the group is then gone.
+    fn write(&mut self, group: GroupId, record: &Record, extent: Option<Extent>) -> BatchNumber {
         self.put(record);
+        match extent {
+            Some(extent) => {
+                self.extents.insert(group, extent);
+                put_record(&mut self.open_summary, &Record::Reached(group, extent));
+            }
+            None => {
+                self.extents.remove(&group);
+                put_record(&mut self.open_summary, record);
+            }
+        }
+        self.changed_since_inventory = true;
+        self.open_groups.push(group);
         self.issued + 1
     }
 
@@ -127,7 +195,8 @@ impl Wal {
             let groups = std::mem::take(&mut self.open_groups);
             self.unlogged_bytes += bytes.len();
             self.unlogged.push_back(Unlogged { batch, since: now, bytes: bytes.len(), groups });
-            out.push(Effect::Log { batch, bytes });
+            let summary = std::mem::take(&mut self.open_summary);
+            out.push(Effect::Log { batch, bytes, summary });
         }
         if let Some((before, _)) = self.trim.take_if(|(_, after)| *after <= self.logged) {
             out.push(Effect::Trim { before });
@@ -179,94 +248,33 @@ impl Wal {
     }
 }
 
-/// What a host finds on its disk. None of it is trusted until `recovery` has asked the peers, so
-/// damage needs no cleverness here: a group simply ends where its records stop fitting together.
-#[derive(Default)]
-pub struct Restored {
-    pub(crate) logs: BTreeMap<GroupId, Log>,
-    /// The groups with nothing missing since their last `Base`.
-    unbroken: BTreeSet<GroupId>,
-    pub(crate) segments: BTreeSet<SegmentId>,
-    notes: FoundNotes,
-    /// The newest format that this host had adopted, and the newest that it had used.
-    pub(crate) adopted: Format,
-    pub(crate) in_use: Format,
-    /// Why the first record that could not be read was not.
-    unreadable: Option<FormatError>,
+/// An entry or a checkpoint that a batch holds. Every replica of the group gives it the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stored {
+    pub group: GroupId,
+    pub is_checkpoint: bool,
+    pub index: u64,
+    pub term: u64,
 }
 
-impl Restored {
-    /// The next intact batch, oldest first.
-    pub fn batch(&mut self, bytes: &[u8]) {
-        for record in frame::each(bytes) {
-            // The batch passed its checksum, so what cannot be read here is not damage.
-            let record = record.map_err(|_| FormatError::Mismatch(self.in_use));
-            match record.and_then(|record| Format::REHEARSAL.read_tagged(record)) {
-                Ok((format, record)) => {
-                    self.in_use = self.in_use.max(format);
-                    self.adopted(format);
-                    self.record(record);
-                }
-                Err(why) => self.unreadable = self.unreadable.or(Some(why)),
-            }
-        }
+/// What is in a batch, for a test that means to damage several disks and leave one copy of each thing.
+pub fn contents(batch: &[u8]) -> Vec<Stored> {
+    let mut all = Vec::new();
+    for (_, record) in frame::each(batch).flatten().flat_map(|it| Format::REHEARSAL.read_tagged(it))
+    {
+        let at = |entries: &[Entry]| entries.iter().map(|entry| entry.at).collect::<Vec<_>>();
+        let (group, checkpoint, entries) = match record {
+            Record::Base(group, image) => (group, Some(image.checkpoint.at), at(&image.entries)),
+            Record::Append(group, _, _, entries) => (group, None, at(&entries)),
+            Record::Damaged(group, damage) => (group, None, damage.pieces.positions().collect()),
+            _ => continue,
+        };
+        let stored = |is_checkpoint| {
+            move |Position { term, index }| Stored { group, is_checkpoint, index, term }
+        };
+        all.extend(
+            checkpoint.map(stored(true)).into_iter().chain(entries.into_iter().map(stored(false))),
+        );
     }
-
-    /// The data directory says that this format had been adopted.
-    pub fn adopted(&mut self, format: Format) {
-        self.adopted = self.adopted.max(format);
-    }
-
-    /// Whether a host that speaks formats up to `newest` can read all of this.
-    pub(crate) fn check(&self, newest: Format) -> Result<(), Unreadable> {
-        let readable = self.unreadable.map_or(newest.can_read(self.adopted), Err);
-        readable.map_err(|why| why.in_reading("the write-ahead log"))?;
-        let mut logs = self.logs.iter();
-        logs.try_for_each(|(&id, log)| read_checkpoint(id, &log.checkpoint, newest).map(drop))
-    }
-
-    /// Something is missing between the last batch and the next.
-    pub fn gap(&mut self) {
-        self.unbroken.clear();
-        self.notes.gap();
-    }
-
-    /// The marker that an earlier run on this machine left, if the driver has found one.
-    pub fn marker(&mut self, marker: Option<Marker>) {
-        self.notes.marker = marker;
-    }
-
-    /// The notes that the new run begins with, among them which logs are proven current.
-    pub(crate) fn take_notes(&mut self, run: u64) -> Notes {
-        let is_whole = |group| self.unbroken.contains(&group) && self.logs.contains_key(&group);
-        std::mem::take(&mut self.notes).conclude(run, is_whole)
-    }
-
-    pub fn segment(&mut self, id: SegmentId) {
-        self.segments.insert(id);
-    }
-
-    fn record(&mut self, record: Record) {
-        match record {
-            Record::Base(group, image) => {
-                self.unbroken.remove(&group);
-                if let Some(log) = Log::from_image(*image) {
-                    self.logs.insert(group, log);
-                    self.unbroken.insert(group);
-                }
-            }
-            Record::Append(group, ballot, entries) => {
-                let log = self
-                    .logs
-                    .get_mut(&group)
-                    .filter(|_| self.unbroken.contains(&group) && ballot.term <= NUMBER_MAX);
-                if !log.is_some_and(|log| log.append(ballot, entries.into_owned())) {
-                    self.unbroken.remove(&group);
-                }
-            }
-            Record::Adopted(format) => self.adopted(format),
-            Record::Note(note) => self.notes.note(note),
-            Record::Forget(group) => drop(self.logs.remove(&group)),
-        }
-    }
+    all
 }

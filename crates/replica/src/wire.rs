@@ -3,11 +3,13 @@
 use crate::SegmentId;
 use crate::cell::Status;
 use crate::contact::Probe;
+use crate::damage::Extent;
 use crate::decisions::Decisions;
 use crate::formats::Support;
 use crate::host::Invitation;
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
+use crate::repair::Remains;
 use crate::restart::{Incarnation, Receipt};
 use crate::segments::Lack;
 use ironfield_protocol::format::{Format, FormatError};
@@ -23,6 +25,8 @@ pub enum PeerMessage<'a> {
     Leads(Vec<(GroupId, u64)>),
     WantSegment(SegmentId),
     Segment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// The sender's copy, which is damaged too, though perhaps not in the same place.
+    DamagedSegment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
     NoSegment(SegmentId, Lack),
     Formats(Support),
     Bulletin(Bulletin),
@@ -56,7 +60,18 @@ pub enum GroupMessage {
     },
     Holds {
         nonce: u64,
+        /// Of the intact part of the sender's log.
         holding: Option<Holding>,
+        /// How far that log had come, if the sender's disk has lost some of it.
+        damaged: Option<Extent>,
+    },
+    /// No intact log is long enough, so send every piece that you have.
+    Gather {
+        nonce: u64,
+    },
+    Remains {
+        nonce: u64,
+        remains: Box<Remains>,
     },
     Borrow {
         nonce: u64,
@@ -174,7 +189,10 @@ impl RaftMessage {
 impl GroupMessage {
     /// Any host may send an answer. Only one that holds the group, or means to, sends the rest.
     pub fn is_answer(&self) -> bool {
-        matches!(self, GroupMessage::Holds { .. } | GroupMessage::Lend { .. })
+        matches!(
+            self,
+            GroupMessage::Holds { .. } | GroupMessage::Lend { .. } | GroupMessage::Remains { .. }
+        )
     }
 }
 

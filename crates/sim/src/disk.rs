@@ -1,10 +1,13 @@
-//! A host's disk, as the store shows it to the core: log batches that are intact or missing, and
-//! segment files that are intact, damaged or missing. The store's checksums allow nothing else.
+//! A host's disk, as the store shows it to the core: log batches that are intact, or lost with or
+//! without their summaries, and segment files that are missing, or damaged in some of their blocks.
+//! The store's checksums allow nothing else.
 
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_protocol::{GroupId, MatchId, frame};
-use ironfield_replica::{BatchNumber, Block, Marker, Restored, SegmentId, SegmentNumber};
+use ironfield_replica::{
+    BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -19,24 +22,35 @@ pub enum Damage {
 }
 
 #[derive(Clone)]
-struct Batch {
+pub struct Batch {
     /// 0 for one from an earlier start.
     number: BatchNumber,
     /// `None` if it fails its checksum.
-    bytes: Option<Bytes>,
+    pub bytes: Option<Bytes>,
+    /// It is stored with the next batch, or in a receipt if there is none.
+    summary: Bytes,
+}
+
+/// One bit for each place in a block at which it is damaged.
+pub type Flaws = u8;
+
+pub type Segment = Vec<(Block, Flaws)>;
+
+fn is_damaged(segment: &Segment) -> bool {
+    segment.iter().any(|(_, flaws)| *flaws != 0)
 }
 
 #[derive(Clone, Default)]
-struct Files {
-    log: VecDeque<Batch>,
-    segments: BTreeMap<SegmentId, Option<Vec<Block>>>,
+pub struct Files {
+    pub log: VecDeque<Batch>,
+    pub segments: BTreeMap<SegmentId, Segment>,
 }
 
 #[derive(Default)]
 pub struct Disk {
-    files: Files,
+    pub files: Files,
     /// Written, and waiting for a sync.
-    unsynced: VecDeque<(BatchNumber, Bytes)>,
+    unsynced: VecDeque<(BatchNumber, Bytes, Bytes)>,
     backups: Vec<Files>,
     /// The restart marker. It is in the machine's memory, so no backup has it.
     pub marker: Option<Marker>,
@@ -48,23 +62,24 @@ pub struct Disk {
 }
 
 /// A segment on its way to a peer.
-type Exported = (SegmentId, Vec<(MatchId, u32, u32, Bytes, Bytes)>);
+type Exported = (SegmentId, Vec<(MatchId, u32, u32, Bytes, Bytes, Flaws)>);
 
 impl Disk {
-    pub fn append(&mut self, number: BatchNumber, bytes: Bytes) {
-        self.unsynced.push_back((number, bytes));
+    pub fn append(&mut self, number: BatchNumber, bytes: Bytes, summary: Bytes) {
+        self.unsynced.push_back((number, bytes, summary));
     }
 
     pub fn newest_unsynced(&self) -> Option<BatchNumber> {
-        self.unsynced.back().map(|(number, _)| *number)
+        self.unsynced.back().map(|(number, ..)| *number)
     }
 
     /// Makes the batches up to `last` durable, and shows each to `durable`.
     pub fn sync(&mut self, last: BatchNumber, mut durable: impl FnMut(&Bytes)) {
-        while let Some((number, bytes)) = self.unsynced.pop_front_if(|(number, _)| *number <= last)
+        while let Some((number, bytes, summary)) =
+            self.unsynced.pop_front_if(|(number, ..)| *number <= last)
         {
             durable(&bytes);
-            self.files.log.push_back(Batch { number, bytes: Some(bytes) });
+            self.files.log.push_back(Batch { number, bytes: Some(bytes), summary });
         }
     }
 
@@ -74,24 +89,27 @@ impl Disk {
         self.files.log.drain(..if rng.bool() { obsolete } else { rng.usize(..=obsolete) });
     }
 
-    /// The process dies. Of its unsynced writes some may have reached the disk and, if the power
-    /// went, not only the first few, and not whole.
+    /// The process dies. Of its unsynced writes the first few may have reached the disk. If the
+    /// power went one of those may be torn, and the store then reads the log as ending before it.
     pub fn crash(&mut self, power_lost: bool, rng: &mut Rng, mut durable: impl FnMut(&Bytes)) {
         let reached = if self.full { 0 } else { rng.usize(..=self.unsynced.len()) };
-        for (number, bytes) in self.unsynced.drain(..).take(reached) {
-            let bytes = Some(bytes).filter(|_| !power_lost || rng.bool());
-            bytes.iter().for_each(&mut durable);
-            self.files.log.push_back(Batch { number, bytes });
+        let whole = self.unsynced.drain(..).take(reached).take_while(|_| !power_lost || rng.bool());
+        for (number, bytes, summary) in whole {
+            durable(&bytes);
+            self.files.log.push_back(Batch { number, bytes: Some(bytes), summary });
         }
     }
 
     pub fn restore(&mut self) -> Restored {
         let mut restored = Restored::default();
         restored.marker(self.marker);
-        for batch in &mut self.files.log {
+        let mut batches = self.files.log.iter_mut().peekable();
+        while let Some(batch) = batches.next() {
             batch.number = 0;
+            let has_summary = batches.peek().is_none_or(|next| next.bytes.is_some());
             match &batch.bytes {
                 Some(bytes) => restored.batch(bytes),
+                None if has_summary => restored.summary(&batch.summary),
                 None => restored.gap(),
             }
         }
@@ -132,25 +150,25 @@ impl Disk {
     }
 
     pub fn rot(&mut self, rng: &mut Rng) {
-        for blocks in self.files.segments.values_mut() {
-            blocks.take_if(|_| rng.u32(..3) == 0);
+        for segment in self.files.segments.values_mut().filter(|_| rng.u32(..3) == 0) {
+            segment.iter_mut().for_each(|(_, flaws)| *flaws = Flaws::MAX);
         }
     }
 
     pub fn damaged_segments(&self) -> impl Iterator<Item = SegmentId> {
-        self.files.segments.iter().filter(|(_, blocks)| blocks.is_none()).map(|(&id, _)| id)
+        self.files.segments.iter().filter(|(_, segment)| is_damaged(segment)).map(|(&id, _)| id)
     }
 
     pub fn write_segment(&mut self, id: SegmentId, blocks: Vec<Block>) {
-        self.files.segments.insert(id, Some(blocks));
+        self.files.segments.insert(id, blocks.into_iter().map(|block| (block, 0)).collect());
     }
 
     pub fn delete_segment(&mut self, id: SegmentId) {
         self.files.segments.remove(&id);
     }
 
-    fn segment(&self, group: GroupId, number: SegmentNumber) -> Option<&[Block]> {
-        self.files.segments.get(&SegmentId { group, number })?.as_deref()
+    fn segment(&self, group: GroupId, number: SegmentNumber) -> Option<&Segment> {
+        self.files.segments.get(&SegmentId { group, number })
     }
 
     pub fn read(
@@ -159,26 +177,40 @@ impl Disk {
         segments: &[SegmentNumber],
     ) -> Result<Vec<Block>, SegmentNumber> {
         let block = |&number: &SegmentNumber| {
-            let blocks = self.segment(room.group(), number).unwrap_or_default();
-            blocks.iter().find(|block| block.room == room).cloned().ok_or(number)
+            let mut blocks = self.segment(room.group(), number).into_iter().flatten();
+            let sound = blocks.find(|(block, flaws)| block.room == room && *flaws == 0);
+            sound.map(|(block, _)| block.clone()).ok_or(number)
         };
         segments.iter().map(block).collect()
     }
 
-    pub fn export(&self, id: SegmentId) -> Option<Vec<u8>> {
-        let blocks = self.segment(id.group, id.number)?.iter().cloned();
-        let blocks = blocks.map(|b| (b.room, b.first, b.count, b.turns, b.reports));
-        let mut file = Vec::new();
-        frame::put_value::<Exported>(&mut file, &(id, blocks.collect()));
-        Some(file)
+    pub fn export(&self, id: SegmentId) -> Option<SegmentFile> {
+        let segment = self.segment(id.group, id.number)?;
+        let blocks = segment.iter().cloned();
+        let blocks = blocks.map(|(b, flaws)| (b.room, b.first, b.count, b.turns, b.reports, flaws));
+        let mut bytes = Vec::new();
+        frame::put_value::<Exported>(&mut bytes, &(id, blocks.collect()));
+        Some(SegmentFile { bytes, is_damaged: is_damaged(segment) })
     }
 
     pub fn install(&mut self, id: SegmentId, file: &[u8]) -> bool {
         let exported = frame::decode::<Exported>(file).ok().filter(|(named, _)| *named == id);
         let Some((_, blocks)) = exported else { return false };
-        let block =
-            |(room, first, count, turns, reports)| Block { room, first, count, turns, reports };
-        self.write_segment(id, blocks.into_iter().map(block).collect());
-        true
+        let block = |(room, first, count, turns, reports, flaws)| {
+            (Block { room, first, count, turns, reports }, flaws)
+        };
+        let theirs: Segment = blocks.into_iter().map(block).collect();
+        if !is_damaged(&theirs) {
+            self.files.segments.insert(id, theirs);
+            return true;
+        }
+        let Some(own) = self.files.segments.get_mut(&id) else { return false };
+        // As in the store, a block is mended only if the two copies make the whole of it.
+        for ((_, own), (_, theirs)) in own.iter_mut().zip(theirs) {
+            if *own & theirs == 0 {
+                *own = 0;
+            }
+        }
+        !is_damaged(own)
     }
 }

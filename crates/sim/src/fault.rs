@@ -1,7 +1,7 @@
 //! The faults, and how each is undone.
 //!
 //! One rule limits them, because no system of three replicas could survive breaking it: a disk is
-//! damaged only while no other is still being made good.
+//! damaged only while no other is still being made good. `scatter` has the exceptions.
 
 use crate::agenda::{Event, ms};
 use crate::disk::Damage;
@@ -74,6 +74,10 @@ pub enum Fault {
     /// It loses power and never returns.
     Destroy,
     PowerCutOfAll,
+    /// Every host loses power, and returns with a damaged disk. One copy of each piece is spared.
+    Scatter,
+    /// The same, but nothing is spared.
+    Ruin,
     ArchiveDown,
     /// Connections all over the cell stall or break.
     PacketLoss,
@@ -162,6 +166,7 @@ impl Fault {
             Fault::AcceptLoss => "orders in a script",
             Fault::Destroy => "faults: machine destroyed",
             Fault::PowerCutOfAll => "faults: power cut of all",
+            Fault::Scatter | Fault::Ruin => "faults: several disks damaged",
             Fault::ArchiveDown => "faults: archive down",
             Fault::PacketLoss => "faults: packet loss",
             Fault::Ambush(_) | Fault::SwapAmbush(_) => "faults: P19's experiment",
@@ -272,6 +277,12 @@ impl Sim<'_> {
                     self.undo_after(wait, Undo::Start(machine));
                 }
                 Vec::new()
+            }
+            Fault::Scatter | Fault::Ruin => {
+                let hosts = &mut self.machines[..self.world.scenario.hosts];
+                hosts.iter_mut().for_each(|host| host.stop(Presence::Off, &mut self.world));
+                crate::scatter::damage(hosts, fault, &mut self.world.agenda.rng);
+                (0..hosts.len()).map(Undo::Start).collect()
             }
             Fault::Freeze => {
                 machine.freeze(world);

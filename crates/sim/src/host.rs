@@ -268,10 +268,10 @@ impl HostDriver {
                 world.net.send(Socket(to.0 as usize), frames, &mut world.agenda);
             }
             Effect::CloseEdge(_) => world.oracle.fail("protocol", "a host refused an edge's frame"),
-            Effect::Log { batch, bytes } => {
+            Effect::Log { batch, bytes, summary } => {
                 let bytes = Bytes::from(bytes);
                 world.oracle.disks.written(world.agenda.now, self.process.machine, bytes.clone());
-                disk.append(batch, bytes);
+                disk.append(batch, bytes, summary.into());
             }
             // The file that the store would write is not simulated: the log says the same.
             Effect::Adopt(format) => {
@@ -344,6 +344,9 @@ impl HostDriver {
             },
             Job::Archive(recording) => {
                 let room = recording.status.id;
+                if recording.status.turns_lost {
+                    world.oracle.fail("P18", "a match was given up though nobody accepted a loss");
+                }
                 let replay = read_replay(&recording, disk).filter(|_| !world.archive_down);
                 let ok = replay.is_some();
                 world.oracle.tally.add("archive jobs failed", u64::from(!ok));

@@ -20,6 +20,7 @@ mod net;
 mod operator;
 mod oracle;
 mod restart;
+mod scatter;
 mod scenario;
 mod sim;
 mod tally;

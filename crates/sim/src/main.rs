@@ -22,6 +22,9 @@ struct Args {
     /// Upgrade each seed's cell, with a rollback half-way, while its faults go on.
     #[arg(long, conflicts_with = "stalls")]
     upgrade: bool,
+    /// In place of each seed's faults, damage all disks at once, again and again.
+    #[arg(long, conflicts_with_all = ["stalls", "upgrade"])]
+    damage: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -62,6 +65,7 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
         let (draw, flag): (fn(u64) -> Scenario, _) = match args {
             Args { stalls: true, .. } => (Scenario::with_stalls, " --stalls"),
             Args { upgrade: true, .. } => (Scenario::with_upgrade, " --upgrade"),
+            Args { damage: true, .. } => (Scenario::with_damage, " --damage"),
             _ => (Scenario::from_seed, ""),
         };
         let scenario = draw(args.first.wrapping_add(offset));

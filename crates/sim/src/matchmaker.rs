@@ -193,6 +193,7 @@ impl Matchmaker {
                     self.stage = Stage::Place;
                 }
             }
+            Refusal::LogLost(_) | Refusal::TurnsLost if world.scenario.may_lose_data() => {}
             Refusal::Archived if world.oracle.books[self.room].archived => self.stage = Stage::Done,
             refusal => {
                 let what = format!("node {refuser} refused {:?}: {refusal}", self.stage);

@@ -41,6 +41,13 @@ impl Operator {
         self.views.iter().flatten().flat_map(|(_, overview)| &overview.groups)
     }
 
+    /// Whether, since the last fault, some host has said that a group has lost data on every disk.
+    pub fn sees_a_loss(&self) -> bool {
+        let fresh = self.views.iter().flatten().filter(|(at, _)| *at > self.disturbed_at);
+        let mut groups = fresh.flat_map(|(_, overview)| &overview.groups);
+        groups.any(|view| view.log_lost || !view.turns_lost.is_empty())
+    }
+
     /// The machines that hold a group, its leader's first.
     pub fn replicas(&self, group: GroupId) -> Option<Vec<usize>> {
         let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);

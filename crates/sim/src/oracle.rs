@@ -39,6 +39,9 @@ impl fmt::Display for Violation {
     }
 }
 
+/// Counts the runs in which every copy of something was destroyed, and the cell said so.
+pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
+
 type Verdict = Result<(), Violation>;
 
 fn require<T: Into<String>>(promise: &'static str, holds: bool, or: impl FnOnce() -> T) -> Verdict {
@@ -161,7 +164,10 @@ impl Oracle {
             self.tally.add("turns", book.turns().into());
             book.check_losses()?;
             book.check_delay()?;
-            flags::check(book, &mut self.tally)?;
+            // Reports that are lost with their segment can no longer be compared.
+            if self.tally.get(LOSS_REPORTED) == 0 {
+                flags::check(book, &mut self.tally)?;
+            }
             snapshots::check(book, &mut self.tally)?;
         }
         Ok(self.tally)

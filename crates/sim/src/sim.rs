@@ -7,7 +7,7 @@ use crate::machine::{Machine, node};
 use crate::matchmaker::{Matchmaker, Stage};
 use crate::net::{Net, Owner, Packet, Socket};
 use crate::operator::Operator;
-use crate::oracle::{Oracle, Violation};
+use crate::oracle::{LOSS_REPORTED, Oracle, Violation};
 use crate::scenario::{Scenario, Weather};
 use crate::tally::Tally;
 use crate::upgrade::Builds;
@@ -24,6 +24,9 @@ const RESUME_WITHIN: Duration = Duration::from_secs(30);
 
 /// And within this, every match has ended and is in the archive, and the cell is whole.
 const FINISH_WITHIN: Duration = Duration::from_secs(90);
+
+/// How long a run goes on after the faults, if they have destroyed every copy of something.
+const AFTER_A_LOSS: Duration = Duration::from_secs(10);
 
 /// A hundred times what a run needs: something is spinning.
 const EVENTS_MAX: u32 = 10_000_000;
@@ -218,7 +221,11 @@ impl<'a> Sim<'a> {
             }
         }
         self.accept_losses_if_needed(ailment.is_none(), healed);
-        if healed {
+        if healed && self.world.scenario.may_lose_data() && self.world.operator.sees_a_loss() {
+            // The other groups play on for a while, in case one of them forks.
+            self.finished = self.world.agenda.now > self.heal_at + AFTER_A_LOSS;
+            self.world.oracle.tally.add(LOSS_REPORTED, self.finished.into());
+        } else if healed {
             self.demand_progress(ailment);
         }
     }

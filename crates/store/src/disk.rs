@@ -12,6 +12,20 @@ use std::time::Duration;
 
 const SLOW_SYNC: Duration = Duration::from_millis(500);
 
+/// Reads a whole file. A page that the disk cannot read is left as zeros: it is damage like any other.
+pub(crate) fn read_around_damage(file: &File) -> io::Result<Vec<u8>> {
+    const PAGE: usize = 4096;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    if file.read_exact_at(&mut bytes, 0).is_err() {
+        for (page, offset) in bytes.chunks_mut(PAGE).zip((0..).step_by(PAGE)) {
+            if file.read_exact_at(page, offset).is_err() {
+                page.fill(0);
+            }
+        }
+    }
+    Ok(bytes)
+}
+
 /// The faults that a disk is to act out just now.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Switches {

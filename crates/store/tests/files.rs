@@ -52,6 +52,8 @@ fn a_file_grows_by_a_quarter_at_a_time_so_that_most_syncs_change_no_size() {
         append(&mut wal, b"one page");
         let [file] = &files(root.path())[..] else { panic!("400 KiB fit in one file") };
         let size = file.metadata().unwrap().len();
+        // The receipt for the newest frame takes one page more.
+        let size = size - PAGE;
         assert!((pages * PAGE..=pages * PAGE * 5 / 4).contains(&size) && size.is_multiple_of(PAGE));
         sizes.insert(size);
     }

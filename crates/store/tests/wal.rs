@@ -15,10 +15,15 @@ const PAGE: usize = 4096;
 struct Read {
     batches: Vec<u64>,
     gaps: Vec<Range<u64>>,
+    summaries: Vec<(Range<u64>, Vec<u8>)>,
 }
 
 fn read(batches: impl IntoIterator<Item = u64>, gap: Option<Range<u64>>) -> Read {
-    Read { batches: batches.into_iter().collect(), gaps: gap.into_iter().collect() }
+    Read {
+        batches: batches.into_iter().collect(),
+        gaps: gap.into_iter().collect(),
+        summaries: Vec::new(),
+    }
 }
 
 fn batch(number: u64) -> Vec<u8> {
@@ -35,6 +40,7 @@ fn open_on(root: &Path, disk: Disk) -> (Wal, Read) {
             read.batches.push(number);
         }
         Found::Gap(gap) => read.gaps.push(gap),
+        Found::Summary { numbers, bytes } => read.summaries.push((numbers, bytes.to_vec())),
     });
     (wal.unwrap().with_file_bytes(4 * PAGE as u64), read)
 }
@@ -73,6 +79,8 @@ fn flip(path: &Path, offset: usize) {
 fn a_torn_tail_is_no_gap_even_after_more_is_written() {
     let root = log_of(7);
     flip(&files(root.path())[1], 2 * PAGE + 50);
+    // A frame whose sync never returned has no receipt behind it.
+    flip(&files(root.path())[1], 3 * PAGE);
     let (mut wal, found) = open(root.path());
     assert_eq!(found, read(1..7, None));
     append(&mut wal, 2);
@@ -88,6 +96,58 @@ fn any_flipped_byte_of_a_saved_frame_is_a_gap_of_just_that_frame() {
         assert_eq!(open(root.path()).1, read([1, 3, 4, 5, 6, 7], Some(2..3)));
         flip(file, offset);
     }
+}
+
+#[test]
+fn damage_to_the_newest_frame_is_not_taken_for_a_tear() {
+    let root = log_of(7);
+    flip(&files(root.path())[1], 2 * PAGE + 50);
+    assert_eq!(open(root.path()).1, read(1..7, Some(7..8)));
+}
+
+#[test]
+fn a_damaged_frame_is_replaced_by_its_summary_wherever_it_is() {
+    let root = log_of(0);
+    let mut wal = open(root.path()).0;
+    for number in 1..8 {
+        wal.append_with_summary(&[batch(number)], Some(&[number as u8])).unwrap();
+    }
+    let flip_frame = |number: u64| {
+        let at = number as usize - 1;
+        flip(&files(root.path())[at / 4], at % 4 * PAGE + 50);
+    };
+    for lost in 1..8 {
+        flip_frame(lost);
+        let summaries = vec![(lost..lost + 1, vec![lost as u8])];
+        let rest = read((1..8).filter(|&number| number != lost), None);
+        assert_eq!(open(root.path()).1, Read { summaries, ..rest });
+        flip_frame(lost);
+    }
+    // The second of two neighbours had the summary of the first.
+    [2, 3].into_iter().for_each(flip_frame);
+    let (summaries, rest) = (vec![(3..4, vec![3])], read([1, 4, 5, 6, 7], Some(2..3)));
+    assert_eq!(open(root.path()).1, Read { summaries, ..rest });
+}
+
+#[test]
+fn the_newest_file_is_missed_if_it_is_gone_or_its_name_is_damaged() {
+    let root = log_of(7);
+    let newest = &files(root.path())[1];
+    let misnamed = newest.with_file_name("0000000001-5-00000000.wal");
+    fs::rename(newest, &misnamed).unwrap();
+    assert_eq!(open(root.path()).1, read(1..5, Some(5..6)));
+    fs::remove_file(misnamed).unwrap();
+    assert_eq!(open(root.path()).1, read(1..5, Some(5..6)));
+}
+
+#[test]
+fn a_damaged_floor_or_ceiling_loses_no_batch() {
+    let root = log_of(14);
+    open(root.path()).0.trim(6).unwrap();
+    flip(&root.path().join("wal/ceiling"), 3);
+    assert_eq!(open(root.path()).1, read(6..15, None));
+    flip(&root.path().join("wal/floor"), 3);
+    assert_eq!(open(root.path()).1, read(1..15, None));
 }
 
 #[test]

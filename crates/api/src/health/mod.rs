@@ -5,6 +5,7 @@
 //! like any other, so a host that is silent, or has not yet looked at its own disk, is never taken
 //! to be well. `journal/health.md` has the reasoning.
 
+mod damage;
 mod groups;
 mod nodes;
 mod report;
@@ -30,6 +31,7 @@ const REPORT_TIME: Duration = Duration::from_millis(900);
 const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     nodes::all_are_ready,
     nodes::hosts_hear_each_other,
+    damage::nothing_is_lost,
     groups::none_waits_for_a_host,
     groups::all_make_progress,
     groups::all_have_three_current_replicas,

@@ -30,6 +30,8 @@ fn sound_cell() -> Evidence {
             rooms: 5,
             commits: leads,
             recent_elections: 0,
+            log_lost: false,
+            turns_lost: Vec::new(),
             waiting_for: vec![],
         };
         let info = NodeInfo { id, trunk: Some("host:7001".into()), ..NodeInfo::default() };

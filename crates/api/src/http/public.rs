@@ -19,7 +19,7 @@ use axum::routing::{delete, get, post};
 use axum::{Json as Reply, Router};
 use ironfield_protocol::api::*;
 use ironfield_protocol::replay::{self, Codec, Replay, ReplayError};
-use ironfield_protocol::{CellId, MatchId, NodeId};
+use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +46,7 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/feed", get(feed))
         .route("/v1/cluster", get(cluster))
         .route("/v1/node", get(this_node))
+        .route("/v1/groups/{id}/accept-damage", post(accept_damage))
         .route("/v1/nodes", post(add_node))
         .route("/v1/nodes/{id}", delete(on_node(Order::Remove)))
         .route("/v1/nodes/{id}/metrics", get(node_metrics))
@@ -56,6 +57,14 @@ pub fn routes() -> Router<Arc<Node>> {
             post(on_node(|host| Order::GiveUp { host, given_up: true }))
                 .delete(on_node(|host| Order::GiveUp { host, given_up: false })),
         )
+}
+
+async fn accept_damage(
+    State(node): Shared,
+    Id(group): Id<GroupId>,
+    Query(scope): Query<InCell>,
+) -> Result<impl IntoResponse> {
+    node.ask_cell(scope.or_own(&node), &Order::AcceptDamage(group)).await.map(Reply)
 }
 
 async fn share_of(budget: &Semaphore, share: usize) -> Result<SemaphorePermit<'_>> {

@@ -131,7 +131,9 @@ impl Jobs {
         let archiver = self.archiver.clone();
         run(&self.archive, move |reader| {
             let receipt = Receipt::new(recording.status.id, reader.mailbox.clone());
-            if let Some(replay) = reader.replay(&recording, Codec::Zstd) {
+            if recording.status.turns_lost {
+                archiver(ArchiveJob { status: recording.status, replay: None, receipt });
+            } else if let replay @ Some(_) = reader.replay(&recording, Codec::Zstd) {
                 archiver(ArchiveJob { status: recording.status, replay, receipt });
             }
         });

@@ -6,7 +6,7 @@ use crate::mailbox::{Letter, Mailbox};
 use crossbeam_channel::Sender;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::replay::{Codec, Header, Replay};
-use ironfield_replica::{Block, Recording, SegmentId, SegmentNumber};
+use ironfield_replica::{Block, Recording, SegmentFile, SegmentId, SegmentNumber};
 use ironfield_store::segment::{self, SegmentError, Segments};
 use std::time::Duration;
 use std::{io, thread};
@@ -69,10 +69,10 @@ impl Reader {
         }))
     }
 
-    pub fn export(&mut self, id: SegmentId) -> Option<Vec<u8>> {
-        let file = patiently(|| self.segments.read_raw(on_disk(id))).ok()?;
-        self.budget.spend(READ_OVERHEAD + file.len());
-        Some(file)
+    pub fn export(&mut self, id: SegmentId) -> Option<SegmentFile> {
+        let bytes = patiently(|| self.segments.read_remains(on_disk(id))).ok()?;
+        self.budget.spend(READ_OVERHEAD + bytes.len());
+        Some(SegmentFile { is_damaged: segment::verify(on_disk(id), &bytes).is_err(), bytes })
     }
 
     /// The match's replay file, only if it is whole: chained from the seed to the last turn.

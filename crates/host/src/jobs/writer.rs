@@ -85,7 +85,7 @@ impl Writer {
             Change::Install(id, ref file) => {
                 let installed = self.segments.install(on_disk(id), file);
                 if let Err(error) = &installed {
-                    tracing::warn!(?id, %error, "cannot install a peer's segment");
+                    tracing::warn!(?id, %error, "a peer's copy has not made a segment whole");
                 }
                 let ok = installed.is_ok();
                 self.mailbox.post(Letter::Done(Done::SegmentInstalled { id, ok }));

@@ -4,6 +4,7 @@
 //! everything that any client was sent against the replay. None asserts a speed: a wait fails only
 //! after half a minute, and a silence is watched for longer than a failover takes.
 
+mod damage;
 mod disks;
 mod failover;
 mod harness;

@@ -61,3 +61,20 @@ pub fn corrupt(folder: &Path, rng: &mut Rng) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Flips one bit of the write-ahead log, in a byte that is not padding.
+pub fn flip_bit_in_log(folder: &Path, rng: &mut Rng) -> io::Result<()> {
+    let mut logs = Vec::new();
+    for path in files(folder).into_iter().filter(|it| it.extension().is_some_and(|it| it == "wal"))
+    {
+        logs.push((fs::read(&path)?, path));
+    }
+    let written = || {
+        let bytes =
+            logs.iter().flat_map(|(bytes, path)| (0..).zip(bytes).map(move |it| (path, it)));
+        bytes.filter(|(_, (_, byte))| **byte != 0)
+    };
+    let chosen = written().nth(rng.usize(..written().count().max(1)));
+    let Some((path, (at, byte))) = chosen else { return Ok(()) };
+    fs::File::options().write(true).open(path)?.write_all_at(&[byte ^ 1 << rng.u8(..8)], at)
+}

@@ -63,7 +63,7 @@ impl Harm {
         match self.kind {
             _ if self.is_archive && node.role == Role::Host => Means::switch("archive_down"),
             _ if !self.nodes.contains(&node.id) => Means::Nothing,
-            Kill | Wipe | OldDisk | Corrupt => Means::Kill,
+            Kill | Wipe | OldDisk | Corrupt | FlipBit => Means::Kill,
             Drain => Means::Terminate,
             Pause => Means::Freeze,
             // etcd has no switches. To its clients, each of these looks like a freeze or a death.
@@ -114,6 +114,7 @@ impl Harm {
             match self.kind {
                 FaultKind::Wipe => disk::wipe(&node.data)?,
                 FaultKind::Corrupt => disk::corrupt(&node.data, rng)?,
+                FaultKind::FlipBit => disk::flip_bit_in_log(&node.data, rng)?,
                 FaultKind::OldDisk => {
                     disk::wipe(&node.data)?;
                     std::fs::rename(backup_of(node, self.index), &node.data)?;

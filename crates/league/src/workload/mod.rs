@@ -155,6 +155,7 @@ pub enum FaultKind {
     Wipe,
     OldDisk,
     Corrupt,
+    FlipBit,
     SlowDisk,
     DiskFull,
     ClockJump,

@@ -26,6 +26,7 @@ impl Host {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))
             }
             Call::Overview => Ok(Reply::Overview(self.overview())),
+            Call::AcceptDamage(group) => self.accept_damage(group),
             Call::Drain(draining) => {
                 cx.draining = draining;
                 Ok(Reply::Done)
@@ -57,6 +58,9 @@ impl Host {
         let is_held = self.replicas.wake(group).is_some();
         if let Some(mut leading) = self.replicas.leading(group, cx) {
             return leading.on_call(id, call);
+        }
+        if self.replicas.get(group).is_some_and(|replica| replica.is_blocked()) {
+            return cx.out.reply(id, Err(Refusal::LogLost(group)));
         }
         let hint = cx.cell.last_leader(group);
         // The group of an id being created exists, though word of it may still be on its way.

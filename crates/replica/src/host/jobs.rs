@@ -18,8 +18,8 @@ impl Host {
                 }
             }
             Done::SegmentExported { id, to, file } => {
-                cx.segments.on_exported(id, to, file.as_deref(), &mut cx.out);
-                if file.is_none() {
+                cx.segments.on_exported(id, to, file.as_ref(), &mut cx.out);
+                if file.is_none_or(|file| file.is_damaged) {
                     self.on_segment_damaged(id);
                 }
             }
@@ -54,6 +54,7 @@ impl Host {
         let was_missing = self.cx.segments.missing();
         if let Err(number) = blocks {
             self.on_segment_damaged(SegmentId { group: purpose.room().group(), number });
+            self.cx.segments.on_read(purpose.room(), number, false);
         }
         match (purpose, blocks) {
             (Purpose::Page { room, number }, blocks) => {
@@ -78,6 +79,9 @@ impl Host {
                     self.cx.pending.probe(room, unread, &mut self.cx.out);
                 }
                 self.tell_referee(room, Some(term), Referee::recall_failed);
+            }
+            (Purpose::Probe { room, number }, Ok(_)) => {
+                self.cx.segments.on_read(room, number, true)
             }
             _ => {}
         }

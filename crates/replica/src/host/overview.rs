@@ -78,6 +78,8 @@ fn recovering_view(
         rooms: recovery.log().map_or(0, |log| counts.of(id, log)),
         commits: false,
         recent_elections: 0,
+        log_lost: recovery.repair().is_blocked(),
+        turns_lost: Vec::new(),
         waiting_for: recovery.waiting_for(cx).into_iter().collect(),
     }
 }

@@ -5,6 +5,7 @@ use super::replicas::Replica;
 use crate::SegmentNumber;
 use crate::log::Log;
 use crate::recovery::Recovery;
+use crate::repair::Remains;
 use crate::restart::Incarnation;
 use crate::segments::Lack;
 use crate::wire::{GroupMessage, Holding, PeerMessage};
@@ -53,6 +54,10 @@ impl Host {
                 let lack = || lack(self.replicas.get(id.group), id.number);
                 cx.segments.on_wanted(id, from, lack, &mut cx.out);
             }
+            PeerMessage::DamagedSegment(id, file) => {
+                cx.segments.on_received(id, file, &mut cx.out);
+                cx.segments.on_lacking(id, from, Lack::Missing);
+            }
             PeerMessage::NoSegment(id, lack) => cx.segments.on_lacking(id, from, lack),
             PeerMessage::Segment(id, file) => cx.segments.on_received(id, file, &mut cx.out),
             PeerMessage::Formats(support) => cx.formats.on_support(cx.now, from, support),
@@ -80,13 +85,25 @@ impl Host {
                 // The asker must not act on an accepted loss that this host knows to be withdrawn.
                 let bulletin = self.bulletin();
                 self.cx.out.peer(from, &bulletin);
-                self.cx.out.group(from, id, GroupMessage::Holds { nonce, holding });
+                let damaged = self.replicas.get(id).and_then(Replica::damage).map(|it| it.extent);
+                self.cx.out.group(from, id, GroupMessage::Holds { nonce, holding, damaged });
                 if member && self.replicas.get(id).is_none() && has_room {
                     self.start_recovery(id);
                 }
             }
-            (GroupMessage::Holds { nonce, holding }, Some(Replica::Recovering(recovery))) => {
-                recovery.on_holds(from, nonce, holding);
+            (
+                GroupMessage::Holds { nonce, holding, damaged },
+                Some(Replica::Recovering(recovery)),
+            ) => {
+                recovery.on_holds(from, nonce, holding, damaged);
+            }
+            (GroupMessage::Gather { nonce }, Some(replica)) => {
+                let intact = log_for(replica, from).map(Log::image);
+                let remains = Box::new(Remains { intact, damage: replica.damage().cloned() });
+                cx.out.group(from, id, GroupMessage::Remains { nonce, remains });
+            }
+            (GroupMessage::Remains { nonce, remains }, Some(Replica::Recovering(recovery))) => {
+                recovery.on_remains(from, nonce, *remains);
             }
             (GroupMessage::Borrow { nonce }, Some(replica)) => {
                 if let Some(log) = log_for(replica, from) {
@@ -112,7 +129,8 @@ impl Host {
             }
             // A log that goes beyond `index` may hold a later change that took this host back in.
             (GroupMessage::Dismiss { index }, Some(replica))
-                if replica.log().is_none_or(|log| log.last().index <= index) =>
+                if replica.log().is_none_or(|log| log.last().index <= index)
+                    && replica.damage().is_none_or(|damage| damage.extent.last.index <= index) =>
             {
                 tracing::info!(group = %id, "this host's replica has been replaced; dropping it");
                 self.forget(id);

@@ -1,6 +1,7 @@
 //! The host's replicas, and when each next needs attention.
 
 use crate::context::Context;
+use crate::damage::Damage;
 use crate::group::Group;
 use crate::leader::Leading;
 use crate::log::Log;
@@ -40,6 +41,19 @@ impl Replica {
             Replica::Recovering(recovery) => recovery.log(),
             Replica::Active(group) => Some(group.consensus.log()),
         }
+    }
+
+    /// What its disk has lost, until that is made good.
+    pub fn damage(&self) -> Option<&Damage> {
+        match self {
+            Replica::Recovering(recovery) => recovery.repair().damage(),
+            Replica::Active(_) => None,
+        }
+    }
+
+    /// Whether it waits for a part of the log that is on no disk.
+    pub fn is_blocked(&self) -> bool {
+        matches!(self, Replica::Recovering(recovery) if recovery.repair().is_blocked())
     }
 
     pub fn active(&self) -> Option<&Group> {
@@ -138,7 +152,13 @@ impl Replicas {
             Replica::Recovering(recovery) => match recovery.tick(cx) {
                 Progress::Waiting => cx.now + RECOVERY_EVERY,
                 Progress::Recovered(log) => return self.activate(id, log, cx),
-                Progress::Unwanted => return drop(self.remove(id)),
+                Progress::Unwanted => {
+                    if cx.wal.holds(id) {
+                        cx.wal.forget(id);
+                    }
+                    cx.borrowing.remove(&id);
+                    return drop(self.remove(id));
+                }
             },
         };
         if wake != scheduled.wake {

@@ -169,10 +169,11 @@ impl Host {
         // A group that is idle or stuck takes no checkpoints, and would hold the shared log back.
         let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.seal_every).collect();
         for id in stale {
-            if let Some(log) = self.replicas.get(id).and_then(Replica::log) {
-                cx.wal.base(cx.now, id, log);
+            if let Some(replica) = self.replicas.get(id) {
+                cx.wal.remains(cx.now, id, replica.log(), replica.damage());
             }
         }
+        cx.wal.take_inventory();
         cx.wal.plan_trim();
 
         if cx.now >= self.routine.next_orphan_sweep && cx.cell.knows_every_group(cx.now) {

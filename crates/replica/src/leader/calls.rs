@@ -223,6 +223,7 @@ impl Leading<'_> {
                 _ => return Ok(None),
             },
             Question::Recording(id) => match find(id)? {
+                _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::TurnsLost),
                 hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
                 _ => return Err(Refusal::NotEnded),
             },
@@ -240,6 +241,7 @@ impl Leading<'_> {
             spec: hosted.room.spec().clone(),
             leader: Some(self.cx.me()),
             replicas: self.consensus.members.voters.clone(),
+            turns_lost: self.cx.segments.loss(hosted.id).is_some(),
             room: hosted.room.status(),
         }
     }

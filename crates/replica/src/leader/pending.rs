@@ -36,6 +36,7 @@ pub enum Purpose {
     /// Only to find out whether a segment is damaged.
     Probe {
         room: MatchId,
+        number: SegmentNumber,
     },
     Check {
         room: MatchId,
@@ -58,7 +59,7 @@ impl Purpose {
     pub fn room(&self) -> MatchId {
         let (Purpose::Page { room, .. }
         | Purpose::Recall { room, .. }
-        | Purpose::Probe { room }
+        | Purpose::Probe { room, .. }
         | Purpose::Check { room, .. }) = self;
         *room
     }
@@ -80,7 +81,7 @@ impl Pending {
         let urgency = Urgency::Player;
         for &number in segments {
             if self.has_room(urgency) {
-                let token = self.begin(Purpose::Probe { room });
+                let token = self.begin(Purpose::Probe { room, number });
                 out.job(Job::Read { token, room, segments: vec![number], urgency });
             }
         }

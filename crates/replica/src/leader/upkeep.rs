@@ -4,6 +4,7 @@ use super::Leading;
 use crate::command::{Command, Slot};
 use crate::context::Context;
 use crate::members::{Change, REPLICAS};
+use crate::segments::Loss;
 use crate::state::Hosted;
 use crate::{Health, Job, placement};
 use ironfield_protocol::format::{Format, Needs};
@@ -113,6 +114,8 @@ impl Leading<'_> {
                 (live, turns_per_s, rates) =
                     (live + 1, turns_per_s + u32::from(hz), rates | 1 << hz);
             }
+            let doubtful = self.cx.segments.take_unprobed(hosted.id, &hosted.history);
+            self.cx.pending.probe(hosted.id, &doubtful, &mut self.cx.out);
             unarchived +=
                 usize::from(matches!(self.retire(slot, hosted), Some(Retirement::Ended { .. })));
         }
@@ -133,7 +136,9 @@ impl Leading<'_> {
                 Retirement::Ended { at: now, try_archive_at: now }
             }
             Retirement::Ended { at, try_archive_at }
-                if now >= try_archive_at && self.cx.pending.begin_archiving(hosted.id) =>
+                if now >= try_archive_at
+                    && self.cx.segments.loss(hosted.id) != Some(Loss::Unresolved)
+                    && self.cx.pending.begin_archiving(hosted.id) =>
             {
                 let recording = self.recording(hosted);
                 self.cx.out.job(Job::Archive(recording));

@@ -173,7 +173,7 @@ impl Cell {
             Effect::ToEdge { frames, .. } => {
                 frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
             }
-            Effect::Log { batch, bytes } => {
+            Effect::Log { batch, bytes, .. } => {
                 disk.batches.push((batch, bytes));
                 self.give(from, Input::Logged(batch));
             }
@@ -215,7 +215,10 @@ impl Cell {
                 Done::SegmentExported {
                     id,
                     to,
-                    file: Some(self.exported.len().to_le_bytes().into()),
+                    file: Some(SegmentFile {
+                        bytes: self.exported.len().to_le_bytes().into(),
+                        is_damaged: false,
+                    }),
                 }
             }
             Job::InstallSegment { id, file } => {

@@ -87,7 +87,23 @@ pub fn directory_range(header: &[u8]) -> Result<Range<u64>, SegmentError> {
     Ok(HEADER as u64..HEADER as u64 + u64::from(word(header, 8)?))
 }
 
+/// Where the directory ends by the header's length field, however damaged the rest of it is.
+pub fn claimed_directory_end(header: &[u8]) -> u64 {
+    HEADER as u64 + u64::from(word(header, 8).unwrap_or(0))
+}
+
+fn slice(file: &[u8], range: Range<u64>) -> Result<&[u8], SegmentError> {
+    file.get(range.start as usize..range.end as usize).ok_or(SegmentError::Damaged)
+}
+
 impl Directory {
+    /// The directory at the start of `file`, and where it ends.
+    pub fn of_file(id: SegmentId, file: &[u8]) -> Result<(Directory, u64), SegmentError> {
+        let range = directory_range(file)?;
+        let end = range.end;
+        Ok((Directory::decode(id, file, slice(file, range)?)?, end))
+    }
+
     pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Directory, SegmentError> {
         if word(header, 12)? != crc32fast::hash(bytes) {
             return Err(SegmentError::Damaged);
@@ -104,7 +120,7 @@ impl Part {
         start..start.saturating_add(self.packed_len.into())
     }
 
-    fn check(&self, packed: &[u8]) -> Result<(), SegmentError> {
+    pub fn check(&self, packed: &[u8]) -> Result<(), SegmentError> {
         (crc32fast::hash(packed) == self.checksum).then_some(()).ok_or(SegmentError::Damaged)
     }
 
@@ -121,14 +137,10 @@ impl Part {
 
 /// Checks that `file` is the whole of segment `id`, with every checksum right.
 pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
-    let slice = |range: Range<u64>| {
-        file.get(range.start as usize..range.end as usize).ok_or(SegmentError::Damaged)
-    };
-    let range = directory_range(file)?;
-    let base = range.end;
-    for entry in Directory::decode(id, file, slice(range)?)?.entries {
+    let (directory, base) = Directory::of_file(id, file)?;
+    for entry in directory.entries {
         for part in [entry.turns, entry.reports] {
-            part.check(slice(part.range(base))?)?;
+            part.check(slice(file, part.range(base))?)?;
         }
     }
     Ok(())

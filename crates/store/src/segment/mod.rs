@@ -3,10 +3,12 @@
 //! A file for each room would cost a host thousands of syncs at every seal; this costs two a group.
 
 mod format;
+mod mend;
 
 pub use format::verify;
 
 use crate::Disk;
+use crate::disk::read_around_damage;
 use format::{Directory, Entry, Part};
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -84,17 +86,30 @@ impl Segments {
         Ok(Some(Block { room, first, count, turns: unpack(turns)?, reports: unpack(reports)? }))
     }
 
-    /// The whole file, verified, for a peer to [`install`](Self::install).
+    /// The file as it is, damaged or not, for a peer to [`install`](Self::install).
+    pub fn read_remains(&self, id: SegmentId) -> Result<Vec<u8>, SegmentError> {
+        Ok(read_around_damage(&self.open(id)?.file)?)
+    }
+
+    /// The whole file, verified.
     pub fn read_raw(&self, id: SegmentId) -> Result<Vec<u8>, SegmentError> {
         let file = self.open(id)?;
         let bytes = file.read(0..file.len)?;
         verify(id, &bytes).map(|()| bytes)
     }
 
-    /// Saves a peer's copy, if it is sound and is that segment.
+    /// Saves a peer's copy, if it is sound and is that segment. A damaged copy only lends its sound
+    /// pieces to the file that is here, and the result is an error unless that makes it whole.
     pub fn install(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
-        verify(id, file)?;
-        Ok(self.disk.replace(&self.path(id), file)?)
+        if verify(id, file).is_ok() {
+            return Ok(self.disk.replace(&self.path(id), file)?);
+        }
+        let own = self.read_remains(id)?;
+        let mended = mend::mend(id, &own, file);
+        if mended != own {
+            self.disk.replace(&self.path(id), &mended)?;
+        }
+        verify(id, &mended)
     }
 
     /// Reads the file, checks it, and returns its size.

@@ -40,19 +40,33 @@ pub fn list(dir: &Path) -> io::Result<Vec<FileName>> {
     Ok(names)
 }
 
-fn encode_floor(floor: u64) -> Vec<u8> {
-    let floor = floor.to_le_bytes();
-    [&floor[..], &crc32fast::hash(&floor).to_le_bytes()].concat()
+fn encode_number(number: u64) -> Vec<u8> {
+    let number = number.to_le_bytes();
+    [&number[..], &crc32fast::hash(&number).to_le_bytes()].concat()
 }
 
 /// The floor is how a lost first file is told from a trimmed one.
 pub fn save_floor(disk: &Disk, dir: &Path, floor: u64) -> io::Result<()> {
-    disk.replace(&dir.join("floor"), &encode_floor(floor))
+    disk.replace(&dir.join("floor"), &encode_number(floor))
 }
 
 /// A damaged floor reads as none, which at worst reports trimmed batches as lost.
 pub fn load_floor(dir: &Path) -> io::Result<u64> {
-    let bytes = read_if_there(&dir.join("floor"))?.unwrap_or_default();
-    let floor = bytes.first_chunk().copied().map(u64::from_le_bytes);
-    Ok(floor.filter(|&floor| encode_floor(floor) == bytes).unwrap_or(FIRST_BATCH))
+    load_number(&dir.join("floor"))
+}
+
+/// The ceiling is how a lost last file is told from one that was never begun. Every batch below it
+/// was saved. It is not synced: an old ceiling is still true, and a damaged one reads as none.
+pub fn save_ceiling(disk: &Disk, dir: &Path, ceiling: u64) -> io::Result<()> {
+    disk.open(&dir.join("ceiling"))?.write_at(&encode_number(ceiling), 0)
+}
+
+pub fn load_ceiling(dir: &Path) -> io::Result<u64> {
+    load_number(&dir.join("ceiling"))
+}
+
+fn load_number(path: &Path) -> io::Result<u64> {
+    let bytes = read_if_there(path)?.unwrap_or_default();
+    let number = bytes.first_chunk().copied().map(u64::from_le_bytes);
+    Ok(number.filter(|&number| encode_number(number) == bytes).unwrap_or(FIRST_BATCH))
 }

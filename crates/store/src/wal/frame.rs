@@ -4,11 +4,13 @@
 //! header checksum u32 | body checksum u32 | first batch u64 | body length u64 | body | zeros
 //! ```
 //!
-//! Numbers are little-endian and the body is the batches, each with its length. Both checksums
+//! Numbers are little-endian and the body is the [`Summary`] of the frame before, and then the
+//! batches, each with its length. A frame with no batches is a *receipt*. Both checksums
 //! start from the file's random salt, so neither a recycled file's old frames nor a player's input
 //! that is dressed up as a frame can pass for one.
 
 use ironfield_protocol::frame;
+use serde::{Deserialize, Serialize};
 
 /// Frames start on a page, so that a torn write cannot touch a page that is already saved, and so
 /// that a reader knows where to look for the next frame after damage.
@@ -16,8 +18,16 @@ pub const PAGE: usize = 4096;
 
 const HEADER: usize = 24;
 
+/// What the writer said of the batches from `first` up to the frame that carries this.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Summary<'a> {
+    pub first: u64,
+    pub bytes: &'a [u8],
+}
+
 pub struct Frame<'a> {
     pub first: u64,
+    pub previous: Option<Summary<'a>>,
     pub batches: Vec<&'a [u8]>,
     /// With its padding.
     pub len: usize,
@@ -30,9 +40,16 @@ fn checksum(salt: u32, bytes: &[u8]) -> [u8; 4] {
 }
 
 /// Replaces the contents of `out`.
-pub fn encode(out: &mut Vec<u8>, salt: u32, first: u64, batches: &[impl AsRef<[u8]>]) {
+pub fn encode(
+    out: &mut Vec<u8>,
+    salt: u32,
+    first: u64,
+    previous: Option<Summary>,
+    batches: &[impl AsRef<[u8]>],
+) {
     out.clear();
     out.resize(HEADER, 0);
+    frame::put(out, &previous);
     for batch in batches {
         frame::put_bytes(out, batch.as_ref());
     }
@@ -57,7 +74,9 @@ pub fn decode(bytes: &[u8], salt: u32) -> Option<Frame<'_>> {
     if header[4..8] != checksum(salt, body) {
         return None;
     }
-    let batches: Vec<_> = frame::each(body).collect::<Result<_, _>>().ok()?;
+    let mut parts = frame::each(body);
+    let previous = parts.next()?.and_then(frame::decode).ok()?;
+    let batches: Vec<_> = parts.collect::<Result<_, _>>().ok()?;
     first.checked_add(batches.len() as u64)?;
-    Some(Frame { first, batches, len: (HEADER + body.len()).next_multiple_of(PAGE) })
+    Some(Frame { first, previous, batches, len: (HEADER + body.len()).next_multiple_of(PAGE) })
 }

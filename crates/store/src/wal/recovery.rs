@@ -2,11 +2,10 @@
 
 use super::files::{self, FileName};
 use super::{Wal, frame};
-use crate::Disk;
+use crate::disk::{Disk, read_around_damage};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,7 +14,12 @@ pub enum Found<'a> {
         number: u64,
         bytes: &'a [u8],
     },
-    /// These batches were saved, and are damaged or missing.
+    /// These batches were saved and are damaged, and this is the summary that came with them.
+    Summary {
+        numbers: Range<u64>,
+        bytes: &'a [u8],
+    },
+    /// These batches were saved, and are damaged or missing. So is their summary, if they had one.
     Gap(Range<u64>),
 }
 
@@ -45,6 +49,16 @@ impl Recovery {
                     continue;
                 };
                 offset += frame.len;
+                if let Some(summary) = frame.previous.filter(|_| frame.first > self.next) {
+                    self.skip_to(summary.first.min(frame.first), &mut visit);
+                    tracing::warn!(
+                        from = self.next,
+                        to = frame.first,
+                        "saved batches of the log are damaged"
+                    );
+                    visit(Found::Summary { numbers: self.next..frame.first, bytes: summary.bytes });
+                    self.next = frame.first;
+                }
                 self.skip_to(frame.first, &mut visit);
                 for (bytes, number) in frame.batches.into_iter().zip(frame.first..) {
                     // A lower number is below the floor, or the second copy of a retried write.
@@ -55,6 +69,7 @@ impl Recovery {
                 }
             }
         }
+        self.skip_to(files::load_ceiling(&self.dir)?, &mut visit);
         Ok(Wal::new(self.dir, self.disk, self.files, self.next))
     }
 
@@ -67,18 +82,9 @@ impl Recovery {
     }
 }
 
-/// A page that the disk cannot read is left as zeros: it is damage like any other.
 fn read(path: &Path) -> io::Result<Vec<u8>> {
     let file = File::open(path)?;
     // A killed process may have left its last frame only in memory. Once read it counts as saved.
     file.sync_data()?;
-    let mut bytes = vec![0; file.metadata()?.len() as usize];
-    if file.read_exact_at(&mut bytes, 0).is_err() {
-        for (page, offset) in bytes.chunks_mut(frame::PAGE).zip((0..).step_by(frame::PAGE)) {
-            if file.read_exact_at(page, offset).is_err() {
-                page.fill(0);
-            }
-        }
-    }
-    Ok(bytes)
+    read_around_damage(&file)
 }

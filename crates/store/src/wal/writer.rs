@@ -4,7 +4,7 @@
 //! blocks costs about half as much (journal/write-ahead-log.md).
 
 use super::files::{self, FileName};
-use super::frame;
+use super::frame::{self, Summary};
 use crate::disk::{self, Disk, DiskFile};
 use std::collections::VecDeque;
 use std::io;
@@ -29,6 +29,8 @@ pub struct Wal {
     /// `None` at start and after a failure: nothing is ever written behind a doubtful frame.
     tail: Option<Tail>,
     next: u64,
+    /// The summary of the newest frame, with the number of that frame's first batch.
+    summary: Option<(u64, Vec<u8>)>,
     file_bytes: u64,
     buffer: Vec<u8>,
 }
@@ -50,6 +52,7 @@ impl Wal {
             spares: 0,
             tail: None,
             next,
+            summary: None,
             file_bytes: FILE_BYTES,
             buffer: Vec::new(),
         }
@@ -65,26 +68,53 @@ impl Wal {
         self.next
     }
 
-    /// Saves `batches` with one write and one sync.
+    /// Like [`append_with_summary`](Self::append_with_summary), but damage to these is a plain gap.
+    pub fn append(&mut self, batches: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        self.append_with_summary(batches, None)
+    }
+
+    /// Saves `batches` with one sync. If they are ever damaged, `summary` is read in their place.
     ///
     /// After an error none of them counts as saved, though they may yet be found at the next start.
     /// The next call must therefore begin with the same batches. It writes to a fresh file, since
     /// after a failed sync the kernel may call pages clean that never reached the disk.
-    pub fn append(&mut self, batches: &[impl AsRef<[u8]>]) -> io::Result<()> {
+    pub fn append_with_summary(
+        &mut self,
+        batches: &[impl AsRef<[u8]>],
+        summary: Option<&[u8]>,
+    ) -> io::Result<()> {
         let tail = self.tail.take().filter(|tail| tail.len < self.file_bytes);
         let mut tail = tail.map_or_else(|| self.begin_file(), Ok)?;
-        frame::encode(&mut self.buffer, tail.salt, self.next, batches);
+        self.encode(tail.salt, batches);
         let end = tail.len + self.buffer.len() as u64;
-        if end > tail.size {
+        if end + frame::PAGE as u64 > tail.size {
             let padding = (end / 4).min(PADDING_MAX).min(self.file_bytes.saturating_sub(end));
-            tail.size = end + padding - padding % frame::PAGE as u64;
+            // One page more, for the receipt.
+            tail.size = end + padding - padding % frame::PAGE as u64 + frame::PAGE as u64;
             self.buffer.resize((tail.size - tail.len) as usize, 0);
         }
         tail.file.write_at(&self.buffer, tail.len)?;
         tail.file.sync()?;
-        tail.len = end;
-        self.tail = Some(tail);
+        let is_new_file = std::mem::replace(&mut tail.len, end) == 0;
+        self.summary = summary.map(|summary| (self.next, summary.to_vec()));
         self.next += batches.len() as u64;
+        // The batches are saved whatever becomes of the receipt.
+        self.tail = self.write_receipt(&tail, is_new_file).is_ok().then_some(tail);
+        Ok(())
+    }
+
+    fn encode(&mut self, salt: u32, batches: &[impl AsRef<[u8]>]) {
+        let previous = self.summary.as_ref().map(|(first, bytes)| Summary { first: *first, bytes });
+        frame::encode(&mut self.buffer, salt, self.next, previous, batches);
+    }
+
+    /// Leaves evidence that the newest frame was whole, so that damage to it is not taken for a tear.
+    fn write_receipt(&mut self, tail: &Tail, is_new_file: bool) -> io::Result<()> {
+        self.encode(tail.salt, &[] as &[&[u8]]);
+        tail.file.write_at(&self.buffer, tail.len)?;
+        if is_new_file {
+            files::save_ceiling(&self.disk, &self.dir, self.next)?;
+        }
         Ok(())
     }
 

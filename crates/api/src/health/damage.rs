@@ -1,0 +1,27 @@
+//! The check for data that is damaged on every disk, which only an operator can settle.
+
+use super::Evidence;
+use std::collections::BTreeSet;
+
+/// A sentence names at most this many matches.
+const NAMED_MAX: usize = 5;
+
+pub fn nothing_is_lost(evidence: &Evidence) -> Vec<String> {
+    let mut problems = BTreeSet::new();
+    for view in evidence.cores().flat_map(|(_, core)| &core.groups) {
+        let group = view.id;
+        let advice = format!(
+            "Bring back a disk that has it, or run `ironfield admin accept-damage {group}`."
+        );
+        if view.log_lost {
+            problems.insert(format!("Group {group} stands still: part of its log is damaged on every disk that saved it. {advice}"));
+        }
+        if !view.turns_lost.is_empty() {
+            let named: Vec<_> =
+                view.turns_lost.iter().take(NAMED_MAX).map(ToString::to_string).collect();
+            let (count, named) = (view.turns_lost.len(), named.join(", "));
+            problems.insert(format!("Matches that cannot be archived, since no running host can read a segment with their turns: {count} ({named}). {advice}"));
+        }
+    }
+    problems.into_iter().collect()
+}

@@ -1,0 +1,22 @@
+//! An operator's order to go on without data that is damaged on every disk.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::{Refusal, Reply};
+use ironfield_protocol::GroupId;
+
+impl Host {
+    /// The order covers only what is known to be lost now, so it is no licence for a later loss.
+    pub(super) fn accept_damage(&mut self, group: GroupId) -> Result<Reply, Refusal> {
+        match self.replicas.wake(group) {
+            Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
+                recovery.accept_damage(&mut self.cx);
+                Ok(Reply::Done)
+            }
+            _ if self.cx.segments.accept_loss(group) => Ok(Reply::Done),
+            _ => {
+                Err(Refusal::NoEffect(format!("group {group} is not known to have lost anything")))
+            }
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Recovery when disks have lost parts of a log: protocol-aware recovery (Alagappan et al.,
+//! FAST 2018). [journal/repair.md](../../../journal/repair.md) has the argument in full.
+//!
+//! A damaged replica answers a survey with the intact start of its log, and with the [`Extent`]
+//! that the log really had. If no intact log reaches that far, the recovering replica gathers what
+//! every disk has left and assembles the longest log that it can. What is still missing then is
+//! given up only if it cannot have been committed. Otherwise the group waits, for a host that has
+//! the piece or for an operator to accept the loss.
+
+use crate::context::Context;
+use crate::damage::{Damage, Extent, Pieces};
+use crate::log::{Image, Log, Position, TERMS_PER_ERA};
+use crate::members::Members;
+use crate::wire::{GroupMessage, Holding};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// As with a borrowed log, the first answer after a start is often lost, so the wait starts short.
+const GATHER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const GATHER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+
+/// How often a group that waits for a missing piece looks for it again.
+const SEARCH_EVERY: Duration = Duration::from_secs(5);
+
+/// No entry is committed until this many replicas have saved it, in a group of three or four.
+const COPIES_TO_COMMIT: usize = 2;
+
+/// All that one replica has of a group's log.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Remains {
+    pub intact: Option<Image>,
+    pub damage: Option<Damage>,
+}
+
+/// The answers to a survey, once they are all in.
+pub struct Findings<'a> {
+    pub group: GroupId,
+    pub nonce: u64,
+    pub answers: &'a BTreeMap<NodeId, Option<Holding>>,
+    pub own: Option<&'a Log>,
+    /// Where the most up-to-date intact log ends, and its members.
+    pub best: Option<(Position, &'a Members)>,
+}
+
+pub enum Verdict {
+    /// The best intact log has every entry that may have been committed.
+    Proceed,
+    /// It may not have, and an operator has accepted that.
+    ProceedAfterLoss,
+    Wait,
+    /// The pieces make a better log than any disk had. It may have other members, who must be asked.
+    Assembled(Box<Log>),
+    SurveyAgain {
+        at: Time,
+    },
+}
+
+struct Gathering {
+    awaited: BTreeSet<NodeId>,
+    until: Time,
+    logs: Vec<Log>,
+    pieces: Pieces,
+    extents: Vec<Extent>,
+}
+
+impl Gathering {
+    fn take(&mut self, log: Option<Log>, damage: Option<Damage>) {
+        if let Some(log) = log {
+            self.pieces.add_log(&log);
+            self.extents.push(Extent::of(&log));
+            self.logs.push(log);
+        }
+        if let Some(Damage { extent, pieces }) = damage {
+            self.pieces.merge(pieces);
+            self.extents.push(extent);
+        }
+    }
+
+    fn assemble(&self) -> Option<Log> {
+        let mut log = self.pieces.assemble(&self.logs)?;
+        for extent in &self.extents {
+            log.ballot.term = log.ballot.term.max(extent.term);
+            // A commit index speaks only of the log that it was saved with.
+            if log.contains(extent.last) {
+                log.ballot.commit = log.ballot.commit.max(extent.commit.min(extent.last.index));
+            }
+        }
+        Some(log)
+    }
+}
+
+#[derive(Default)]
+pub struct Repair {
+    /// This replica's own. It is kept, on disk too, until the replica has a log that makes it good.
+    damage: Option<Damage>,
+    /// From the damaged replicas among those that have answered the present survey.
+    extents: BTreeMap<NodeId, Extent>,
+    gathering: Option<Gathering>,
+    patience: Duration,
+    blocked: bool,
+    loss_accepted: bool,
+}
+
+impl Repair {
+    pub fn new(damage: Option<Damage>) -> Repair {
+        Repair { damage, ..Repair::default() }
+    }
+
+    pub fn damage(&self) -> Option<&Damage> {
+        self.damage.as_ref()
+    }
+
+    pub fn knows_of_damage(&self) -> bool {
+        self.damage.is_some() || !self.extents.is_empty()
+    }
+
+    /// Whether the last search found that something which may have been committed is on no disk.
+    pub fn is_blocked(&self) -> bool {
+        self.blocked
+    }
+
+    pub fn accept_loss(&mut self) {
+        self.loss_accepted = true;
+    }
+
+    /// The highest term that a damaged replica is known to have reached.
+    pub fn term(&self) -> u64 {
+        let own = self.damage.iter().map(|damage| &damage.extent);
+        self.extents.values().chain(own).map(|extent| extent.term).max().unwrap_or(0)
+    }
+
+    pub fn forget_answers(&mut self) {
+        self.extents.clear();
+        self.gathering = None;
+    }
+
+    pub fn on_answer(&mut self, from: NodeId, damaged: Option<Extent>) {
+        self.extents.remove(&from);
+        self.extents.extend(damaged.map(|extent| (from, extent)));
+    }
+
+    pub fn on_remains(&mut self, from: NodeId, remains: Remains) {
+        if let Some(gathering) = &mut self.gathering
+            && gathering.awaited.remove(&from)
+        {
+            gathering.take(remains.intact.and_then(Log::from_image), remains.damage);
+        }
+    }
+
+    pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
+        let best = findings.best.map(|(last, _)| last).unwrap_or_default();
+        let damaged = self.damaged(findings, cx.me());
+        if damaged.values().any(|extent| extent.last > best)
+            && let Some(verdict) = self.gather(findings, best, cx)
+        {
+            return verdict;
+        }
+        self.blocked = may_lack_a_committed_entry(findings.best, &damaged);
+        if !self.blocked {
+            Verdict::Proceed
+        } else if self.loss_accepted {
+            cov_mark::hit!(loss_of_log_accepted);
+            tracing::warn!(group = %findings.group, ?best, "going on without the lost part of the log");
+            self.blocked = false;
+            Verdict::ProceedAfterLoss
+        } else {
+            cov_mark::hit!(log_lost_on_every_disk);
+            tracing::error!(group = %findings.group, ?best, ?damaged, "part of the log is on no disk; the group's matches stand still");
+            Verdict::SurveyAgain { at: cx.now + SEARCH_EVERY }
+        }
+    }
+
+    /// The damaged replicas, this one included. Damage from before an accepted loss no longer counts.
+    fn damaged(&self, findings: &Findings, me: NodeId) -> BTreeMap<NodeId, Extent> {
+        let theirs = findings.answers.values().flatten().map(|held| held.term);
+        let term = theirs.chain(findings.own.map(|log| log.ballot.term)).max().unwrap_or(0);
+        let mut damaged = self.extents.clone();
+        damaged.extend(self.damage.as_ref().map(|damage| (me, damage.extent)));
+        damaged.retain(|_, extent| extent.term / TERMS_PER_ERA >= term / TERMS_PER_ERA);
+        damaged
+    }
+
+    /// `None` once every replica's remains are in, and they make no log that goes beyond `best`.
+    fn gather(&mut self, findings: &Findings, best: Position, cx: &mut Context) -> Option<Verdict> {
+        let Some(gathering) = &self.gathering else {
+            if cx.may_borrow() {
+                self.begin_gathering(findings, cx);
+            }
+            return Some(Verdict::Wait);
+        };
+        let is_complete = gathering.awaited.is_empty();
+        if !is_complete && cx.now < gathering.until {
+            return Some(Verdict::Wait);
+        }
+        cx.borrowing.remove(&findings.group);
+        if !is_complete {
+            return Some(Verdict::SurveyAgain { at: cx.now });
+        }
+        // Another replica may have assembled the same log since it answered. That does no harm.
+        let log = gathering.assemble().filter(|log| log.last() > best)?;
+        cov_mark::hit!(log_assembled_from_pieces);
+        tracing::info!(group = %findings.group, from = ?best, to = ?log.last(), "repaired the log from the pieces on several disks");
+        if let (Some(damage), Some(replaced)) = (&mut self.damage, findings.own) {
+            damage.pieces.add_log(replaced);
+        }
+        Some(Verdict::Assembled(Box::new(log)))
+    }
+
+    fn begin_gathering(&mut self, findings: &Findings, cx: &mut Context) {
+        let intact = findings.answers.iter().filter(|(_, held)| held.is_some());
+        let awaited: BTreeSet<_> =
+            intact.map(|(host, _)| host).chain(self.extents.keys()).copied().collect();
+        for &host in &awaited {
+            cx.out.group(host, findings.group, GroupMessage::Gather { nonce: findings.nonce });
+        }
+        cx.borrowing.insert(findings.group);
+        self.patience = (2 * self.patience).clamp(GATHER_TIMEOUT_MIN, GATHER_TIMEOUT_MAX);
+        let (logs, pieces, extents) = Default::default();
+        let mut gathering =
+            Gathering { awaited, until: cx.now + self.patience, logs, pieces, extents };
+        gathering.take(findings.own.cloned(), self.damage.clone());
+        self.gathering = Some(gathering);
+    }
+}
+
+/// Whether an entry beyond the best intact log was committed, or may have been.
+///
+/// A replica with nothing at all is taken at its word, as a rolled-back one has to be: it cannot be
+/// told from one that has yet to join. If it did hold more, the commit index of a damaged one shows it.
+fn may_lack_a_committed_entry(
+    best: Option<(Position, &Members)>,
+    damaged: &BTreeMap<NodeId, Extent>,
+) -> bool {
+    // With no checkpoint on any disk, all but the group's founding is lost.
+    let last = best.map_or(Position::FOUNDING, |(last, _)| last);
+    let is_member = |host| best.is_none_or(|(_, members)| members.contains(host));
+    let was_committed = |extent: &Extent| extent.last > last && extent.commit > last.index;
+    let holders =
+        damaged.iter().filter(|&(&host, extent)| is_member(host) && extent.may_exceed(last));
+    damaged.values().any(was_committed) || holders.count() >= COPIES_TO_COMMIT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { term, index }
+    }
+
+    fn reached(last: Position, commit: u64) -> Extent {
+        Extent { term: last.term, last, commit, open_ended: false }
+    }
+
+    /// With hosts 1 to 3 as the members, and a best log that ends at index 10 of term 2.
+    fn must_wait(damaged: &[(u32, Extent)]) -> bool {
+        let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() };
+        let damaged = damaged.iter().map(|&(host, extent)| (NodeId(host), extent)).collect();
+        may_lack_a_committed_entry(Some((at(2, 10), &members)), &damaged)
+    }
+
+    #[test]
+    fn a_missing_entry_is_given_up_only_if_it_cannot_have_been_committed() {
+        let (made_good, one_more) = (reached(at(2, 10), 10), reached(at(2, 11), 10));
+        let unknown = Extent { open_ended: true, ..reached(at(2, 4), 4) };
+        assert!(!must_wait(&[(1, made_good), (2, made_good), (3, made_good)]));
+        assert!(!must_wait(&[(1, one_more), (2, made_good)]));
+        assert!(!must_wait(&[(1, unknown), (2, made_good)]));
+        assert!(must_wait(&[(1, one_more), (2, one_more)]));
+        assert!(must_wait(&[(1, one_more), (2, unknown)]));
+        assert!(must_wait(&[(1, unknown), (2, unknown)]));
+        assert!(!must_wait(&[(1, unknown), (4, unknown)]), "host 4 has been replaced");
+    }
+
+    #[test]
+    fn one_replica_that_knows_of_a_commit_outweighs_two_that_look_sound() {
+        assert!(must_wait(&[(1, reached(at(2, 11), 11))]));
+    }
+
+    #[test]
+    fn with_no_checkpoint_left_only_a_group_that_saved_nothing_is_given_up() {
+        let alone = |extent| may_lack_a_committed_entry(None, &[(NodeId(1), extent)].into());
+        assert!(!alone(reached(at(2, 2), 1)));
+        assert!(alone(reached(at(2, 2), 2)));
+    }
+}
