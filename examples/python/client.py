@@ -2,8 +2,9 @@
 
     python3 client.py PASS_JSON INPUTS
 
-Its game is a running hash of every input. A player sends INPUTS of them, one a turn, and then goes
-on until the match is ended. To stay short it tries edges one at a time, and blocks while it connects.
+Its game is a running hash of every turn and every input. A player sends INPUTS inputs, one a turn, and
+then goes on until the match is ended. To stay short it tries edges one at a time, and blocks while
+it connects.
 """
 
 import json
@@ -29,10 +30,14 @@ class Game:
         self.value = int.from_bytes(state, "big")
 
     def play(self, items):
+        self.absorb(b"\xff")  # The world has a clock: it changes even in a turn with no input.
         for name, item in items:
             if name == "Input":
-                for byte in bytes([item["seat"]]) + item["payload"]:
-                    self.value = (self.value ^ byte) * 0x100000001B3 % 2**64
+                self.absorb(bytes([item["seat"]]) + item["payload"])
+
+    def absorb(self, data):
+        for byte in data:
+            self.value = (self.value ^ byte) * 0x100000001B3 % 2**64
 
     def state(self):
         return self.value.to_bytes(8, "big")
@@ -49,6 +54,7 @@ class Client:
         self.unsettled, self.kept, self.reports = [], {}, []
         self.ready = self.over = False
         self.strays = 0
+        self.hashes, self.ending = {}, None
 
     def run(self):
         while not self.over:
@@ -137,11 +143,26 @@ class Client:
         self.game.play(items)
         say("turn", number)
         names = {name for name, _ in items}
+        self.compare(number, items)
         if "Ended" in names:
             self.over = True
-            say("ended", self.game.hash().hex())
+            # The final hash is that of the turn with Ending. The world has moved on since then.
+            say("ended", self.hashes[self.ending].hex())
         elif self.seat is not None:
             self.answer(number, names)
+
+    def compare(self, number, items):
+        """Says so if our hash differs from a player's, and is not that of a majority."""
+        self.hashes[number] = self.game.hash()
+        self.hashes.pop(number - 1000, None)
+        for name, item in items:
+            if name == "Ending":
+                self.ending = number
+            elif name in ("Diverged", "Ended"):
+                turn = item["turn"] if name == "Diverged" else self.ending
+                votes = [vote["hash"] for vote in item["hashes"]]
+                if votes and turn in self.hashes and 2 * votes.count(self.hashes[turn]) <= len(votes):
+                    say("out of sync", turn)
 
     def settle(self, items):
         for name, item in items:

@@ -1,9 +1,10 @@
 import { Client, formatHash, inputsOf, Runner, type Game, type Pass } from "ironfield";
 
-const tug: Game<{ rope: number; pulls: number }> = {
-  begin: () => ({ rope: 0, pulls: 0 }),
+const tug: Game<{ rope: number; pulls: number; clock: number }> = {
+  begin: () => ({ rope: 0, pulls: 0, clock: 0 }),
 
   step(world, turn) {
+    world.clock += 1;
     for (const { seat, payload } of inputsOf(turn)) {
       // An input is whatever bytes a player chose to send, so check it.
       const [strength = 0] = payload;
@@ -13,14 +14,15 @@ const tug: Game<{ rope: number; pulls: number }> = {
     }
   },
 
-  hash: ({ rope, pulls }) => (BigInt(pulls) << 32n) | BigInt(rope >>> 0),
+  hash: ({ rope, pulls, clock }) =>
+    (BigInt(clock & 0xffff) << 48n) ^ (BigInt(pulls) << 32n) ^ BigInt(rope >>> 0),
 
-  save: ({ rope, pulls }) => new Uint8Array(Int32Array.of(rope, pulls).buffer),
+  save: ({ rope, pulls, clock }) => new Uint8Array(Int32Array.of(rope, pulls, clock).buffer),
 
   load(state) {
-    const [rope, pulls] = new Int32Array(state.slice().buffer);
-    if (state.length !== 8) throw new Error("this is not a saved tug of war");
-    return { rope: rope!, pulls: pulls! };
+    const [rope, pulls, clock] = new Int32Array(state.slice().buffer);
+    if (state.length !== 12) throw new Error("this is not a saved tug of war");
+    return { rope: rope!, pulls: pulls!, clock: clock! };
   },
 };
 
@@ -32,14 +34,17 @@ async function play(pass: Pass): Promise<bigint> {
     runner.advance();
     for (let notice; (notice = client.nextNotice());) {
       if (notice.kind === "failed") throw notice.failure;
-      console.log(notice.kind === "input_saved" ? `the rope is at ${runner.world?.rope}` : notice);
+      else if (notice.kind === "input_saved") console.log(`the rope is at ${runner.world?.rope}`);
+      else if (notice.kind === "interrupted") console.log(`Interrupted: ${client.lastError}`);
+      else console.log(notice);
     }
     if (!runner.world || !client.canSend || client.playedTurns === 0) continue;
     // This stands in for a player's hands. Only the world must be deterministic.
     if (runner.world.pulls >= 100) client.finish();
     else if (Math.random() < 0.08) client.send(Uint8Array.of(1 + Math.floor(3 * Math.random())));
   }
-  return tug.hash(runner.world!);
+  if (client.finalHash === null) throw new Error("this client left before the end");
+  return client.finalHash;
 }
 
 const pass = process.argv[2];

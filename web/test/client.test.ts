@@ -212,3 +212,37 @@ test("a stall too long to hide leaves no delay behind", (t) => {
     assert.equal(client.playedTurns, log.turns.length);
   }
 });
+
+test("the final hash is that of the turn with `ending`, as the server records it", (t) => {
+  const { client, log, newest, play, runner } = scripted(t);
+  const turns = [log.add(), log.add(items.ending), log.add(), log.add(items.ended)];
+  const edge = newest().open().welcome();
+  edge.turns(...turns);
+  assert.equal(client.finalHash, null);
+  play();
+  assert.deepEqual([client.finalHash, runner.world], [2n, { turns: 4n }]);
+});
+
+test("every player outside a majority is told, even if there is none or the flag is late", (t) => {
+  const { log, newest, play } = scripted(t);
+  const edge = newest().open().welcome().turns(log.add());
+  const told = (...hashes: bigint[]) => {
+    edge.turns(log.add(items.diverged(0, hashes)));
+    return play("out_of_sync").length === 1;
+  };
+  for (const wait of [0, 300]) {
+    for (let turn = 0; turn < wait; turn++) edge.turns(log.add());
+    assert.ok(told(1n, 2n) && told(1n, 2n, 3n) && told(1n, 1n, 2n, 2n) && told(1n, 2n, 2n));
+    assert.ok(!told(1n, 1n, 2n));
+  }
+});
+
+test("a client that cannot get in says so, and why", (t) => {
+  const { client, newest, play, wait } = scripted(t);
+  newest().dispatchEvent(Object.assign(new Event("error"), { message: "unknown issuer" }));
+  assert.deepEqual(play("interrupted"), [{ kind: "interrupted" }]);
+  assert.equal(client.lastError?.message, "a: unknown issuer");
+  wait(6000);
+  assert.deepEqual(play("interrupted"), []);
+  assert.match(client.lastError!.message, /no answer came/);
+});

@@ -92,6 +92,13 @@ test("the determinism check passes the reference game, and names each kind of bu
   assert.throws(() => check(unsaved), /is not saved/);
 });
 
+test("the determinism check gives the hash that players report at the end", () => {
+  const short = new Log();
+  for (const parts of [[], [items.ending], [], [items.ended]]) short.add(...parts);
+  const { spec, turns } = readReplay(replayFile(short.turns));
+  assert.equal(checkDeterminism(counting, spec, turns), 2n);
+});
+
 test("the console's rates come from counters, with a gap where a node restarted", () => {
   const node = (uptime_s: number, turns_saved: number) => {
     const counters = { uptime_s, turns_saved, commits: turns_saved, commit_us: 2000 * turns_saved };

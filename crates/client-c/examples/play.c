@@ -1,4 +1,4 @@
-/* A whole game in C: its world is a running hash of every input.
+/* A whole game in C: its world is a running hash of every turn and every input.
  *
  *   cargo build --release -p ironfield-client-c
  *   cc crates/client-c/examples/play.c -Icrates/client-c/include -Ltarget/release -lironfield_c -o play
@@ -17,6 +17,7 @@ static uint64_t world;
 static void absorb(uint8_t byte) { world = (world ^ byte) * 0x100000001b3; }
 
 static void play(const IronfieldDuty *duty) {
+    absorb(0xff); /* The world has a clock: it changes even in a turn with no input. */
     for (const IronfieldItem *item = duty->items; item < duty->items + duty->item_count; item++) {
         if (item->kind != IRONFIELD_ITEM_KIND_INPUT) continue;
         absorb(item->seat);
@@ -51,12 +52,16 @@ static void perform(IronfieldClient *client, const IronfieldDuty *duty) {
 }
 
 /* Returns false if the client has failed. */
-static bool show(const IronfieldNotice *notice) {
+static bool show(const IronfieldClient *client, const IronfieldNotice *notice) {
+    uint64_t hash;
     switch (notice->kind) {
     case IRONFIELD_NOTICE_KIND_CONNECTED: printf("connected\n"); break;
     case IRONFIELD_NOTICE_KIND_INPUT_SAVED: printf("saved %" PRIu32 "\n", notice->number); break;
     case IRONFIELD_NOTICE_KIND_INPUT_LOST: printf("lost %" PRIu32 "\n", notice->number); break;
-    case IRONFIELD_NOTICE_KIND_ENDED: printf("ended %016" PRIx64 "\n", world); break;
+    case IRONFIELD_NOTICE_KIND_OUT_OF_SYNC: printf("out of sync %" PRIu32 "\n", notice->number); break;
+    case IRONFIELD_NOTICE_KIND_ENDED:
+        if (ironfield_final_hash(client, &hash)) printf("ended %016" PRIx64 "\n", hash);
+        break;
     case IRONFIELD_NOTICE_KIND_FAILED: fprintf(stderr, "%s\n", ironfield_error()); return false;
     default: break;
     }
@@ -81,7 +86,7 @@ int main(int argc, char **argv) {
             size_t len = (size_t)snprintf(order, sizeof order, "%d", inputs_left);
             if (ironfield_send(client, (uint8_t *)order, len, NULL) == IRONFIELD_SEND_QUEUED) inputs_left--;
         }
-        for (IronfieldNotice notice; ironfield_next_notice(client, &notice);) well &= show(&notice);
+        for (IronfieldNotice notice; ironfield_next_notice(client, &notice);) well &= show(client, &notice);
     }
     ironfield_close(client);
     return !well;

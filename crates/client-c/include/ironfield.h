@@ -71,7 +71,8 @@ typedef enum IronfieldNoticeKind {
   IRONFIELD_NOTICE_KIND_SNAPSHOT_REJECTED,
   // The state after turn `number` is too large to be a snapshot.
   IRONFIELD_NOTICE_KIND_STATE_TOO_LARGE,
-  // This game's hash after turn `number` is not the one that most players reported.
+  // This game's hash after turn `number` differs from a player's, and is not that of a
+  // majority. In a duel or an even split there is no majority, so every player is told.
   IRONFIELD_NOTICE_KIND_OUT_OF_SYNC,
   // The last turn has been played, or this client has left.
   IRONFIELD_NOTICE_KIND_ENDED,
@@ -227,6 +228,11 @@ void ironfield_leave(struct IronfieldClient *client);
 // # Safety
 // `pass_json` ends with a zero.
 bool ironfield_renew(struct IronfieldClient *client, const char *pass_json);
+
+// Gives the hash that the game reported for the turn that held `ENDING`, or returns false if it has
+// not played that turn. This is the hash that the server records in `final_hashes`. A few more
+// turns follow it, so the world's hash after the last turn differs in any game with a clock.
+bool ironfield_final_hash(const struct IronfieldClient *client, uint64_t *hash);
 
 struct IronfieldStatus ironfield_status(const struct IronfieldClient *client);
 

@@ -258,6 +258,17 @@ pub unsafe extern "C" fn ironfield_renew(
     pass.map(|pass| client.client.renew(pass)).map_err(complain).is_ok()
 }
 
+/// Gives the hash that the game reported for the turn that held `ENDING`, or returns false if it has
+/// not played that turn. This is the hash that the server records in `final_hashes`. A few more
+/// turns follow it, so the world's hash after the last turn differs in any game with a clock.
+#[unsafe(no_mangle)]
+pub extern "C" fn ironfield_final_hash(
+    client: &IronfieldClient,
+    hash: &mut MaybeUninit<u64>,
+) -> bool {
+    client.client.final_hash().map(|found| hash.write(found.into())).is_some()
+}
+
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_status(client: &IronfieldClient) -> IronfieldStatus {
     client.client.session().into()

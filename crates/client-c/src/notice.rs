@@ -21,7 +21,8 @@ pub enum IronfieldNoticeKind {
     SnapshotRejected,
     /// The state after turn `number` is too large to be a snapshot.
     StateTooLarge,
-    /// This game's hash after turn `number` is not the one that most players reported.
+    /// This game's hash after turn `number` differs from a player's, and is not that of a
+    /// majority. In a duel or an even split there is no majority, so every player is told.
     OutOfSync,
     /// The last turn has been played, or this client has left.
     Ended,

@@ -12,6 +12,7 @@ use std::time::Duration;
 struct Tug {
     rope: i32,
     pulls: u32,
+    clock: u32,
 }
 
 impl Game for Tug {
@@ -20,6 +21,7 @@ impl Game for Tug {
     }
 
     fn step(&mut self, turn: &Turn) {
+        self.clock += 1;
         for input in turn.inputs() {
             // An input is whatever bytes a player chose to send, so check it.
             if let [strength @ 1..=3] = *input.payload {
@@ -31,16 +33,18 @@ impl Game for Tug {
     }
 
     fn hash(&self) -> StateHash {
-        (u64::from(self.pulls) << 32 | u64::from(self.rope as u32)).into()
+        let [clock, pulls, rope] = [self.clock, self.pulls, self.rope as u32].map(u64::from);
+        ((clock << 48) ^ (pulls << 32) ^ rope).into()
     }
 
     fn save(&self) -> Vec<u8> {
-        [self.rope.to_le_bytes(), self.pulls.to_le_bytes()].concat()
+        [self.rope.to_le_bytes(), self.pulls.to_le_bytes(), self.clock.to_le_bytes()].concat()
     }
 
     fn load(state: &[u8]) -> Option<Tug> {
-        let (&[rope, pulls], []) = state.as_chunks() else { return None };
-        Some(Tug { rope: i32::from_le_bytes(rope), pulls: u32::from_le_bytes(pulls) })
+        let (&[rope, pulls, clock], []) = state.as_chunks() else { return None };
+        let [pulls, clock] = [pulls, clock].map(u32::from_le_bytes);
+        Some(Tug { rope: i32::from_le_bytes(rope), pulls, clock })
     }
 }
 
@@ -74,7 +78,7 @@ pub fn play(pass: Pass) -> Result<StateHash, Box<dyn Error>> {
             }
         }
     }
-    Ok(world.hash())
+    Ok(client.final_hash().ok_or("this client left before the end")?)
 }
 
 /// Stands in for a player's hands. It may use chance: only the world must be deterministic.

@@ -131,6 +131,11 @@ impl Client {
         self.session.is_over()
     }
 
+    /// See [`Session::final_hash`].
+    pub fn final_hash(&self) -> Option<StateHash> {
+        self.session.final_hash()
+    }
+
     /// For the match's settings, the seat, and figures.
     pub fn session(&self) -> &Session {
         &self.session

@@ -1,6 +1,6 @@
 //! Finds, offline, the bugs that would split a match: run it on a replay before a game ships.
 
-use ironfield_protocol::turn::Turn;
+use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchSpec, StateHash, TurnNumber};
 
 /// How many turns a loaded copy plays before it is replaced by a newly loaded one. It is prime, so
@@ -38,13 +38,17 @@ pub enum Nondeterminism {
 }
 
 /// Plays `turns` in three worlds: two from the seed, and one that keeps being saved and loaded, as
-/// a late joiner's is. Returns the final hash, to be compared between platforms and builds.
+/// a late joiner's is.
+///
+/// Returns the final hash, to be compared with the server's `final_hashes` and between platforms.
+/// That is the hash after the turn that holds `Ending`, or after the last turn if none does.
 pub fn check_determinism<'a, G: Game>(
     spec: &MatchSpec,
     turns: impl IntoIterator<Item = Turn<'a>>,
 ) -> Result<StateHash, Nondeterminism> {
     let (mut first, mut second) = (G::begin(spec), G::begin(spec));
     let mut joiner: Option<(G, TurnNumber)> = None;
+    let mut final_hash = None;
     for (index, next) in turns.into_iter().enumerate() {
         let turn = next.number();
         first.step(&next);
@@ -52,6 +56,9 @@ pub fn check_determinism<'a, G: Game>(
         let hash = first.hash();
         if second.hash() != hash {
             return Err(Nondeterminism::RunsDiffer { turn });
+        }
+        if next.events().any(|event| matches!(event, Event::Ending { .. })) {
+            final_hash = Some(hash);
         }
         if let Some((world, saved)) = &mut joiner {
             world.step(&next);
@@ -68,5 +75,5 @@ pub fn check_determinism<'a, G: Game>(
             joiner = Some((loaded.ok_or(Nondeterminism::LoadDiffers { turn })?, turn));
         }
     }
-    Ok(first.hash())
+    Ok(final_hash.unwrap_or_else(|| first.hash()))
 }

@@ -37,7 +37,8 @@ pub enum Notice {
     StateTooLarge {
         turn: TurnNumber,
     },
-    /// This game's hash after `turn` is not the one that most players reported.
+    /// This game's hash after `turn` differs from a player's, and is not that of a majority.
+    /// In a duel or an even split there is no majority, so every player is told.
     OutOfSync {
         turn: TurnNumber,
     },

@@ -26,6 +26,14 @@ struct Waiting {
     has_events: bool,
 }
 
+/// The players' hashes of one turn differ, and this game's is not that of a majority.
+#[derive(Clone, Copy)]
+pub(crate) struct Desync {
+    pub turn: TurnNumber,
+    /// Another hash has a majority. If none has, nobody can tell which game is wrong.
+    pub is_outvoted: bool,
+}
+
 /// What the game has been told to do about its world.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum World {
@@ -54,8 +62,10 @@ pub(crate) struct Playback {
     pub goal: TurnNumber,
     /// The turn that held `Ending`: the room is waiting for its hash.
     pub ending: Option<TurnNumber>,
-    /// A turn after which the game's hash is not the majority's.
-    pub outvoted: Option<TurnNumber>,
+    /// The game's hash after that turn.
+    pub final_hash: Option<StateHash>,
+    /// A desync that the owner has not been told of yet.
+    pub desync: Option<Desync>,
     pub lagging: SeatSet,
     hashes: VecDeque<(TurnNumber, StateHash)>,
 }
@@ -108,8 +118,8 @@ impl Playback {
         }
     }
 
-    /// `vouches`: whether this client is a player.
-    pub fn next(&mut self, now: Time, spec: &MatchSpec, vouches: bool) -> Option<Duty> {
+    /// The next duty that is due. `seat` is `None` for a spectator.
+    pub fn next(&mut self, now: Time, spec: &MatchSpec, seat: Option<Seat>) -> Option<Duty> {
         if let Some(duty) = self.duty.take() {
             return Some(duty);
         }
@@ -126,15 +136,16 @@ impl Playback {
             self.duty = Some(Duty::Hash { turn: number });
         }
         if has_events {
-            let worth_saving = vouches && number.saturating_add(useful_turns(spec)) >= self.goal;
+            let worth_saving =
+                seat.is_some() && number.saturating_add(useful_turns(spec)) >= self.goal;
             for event in turn.turn().events() {
-                self.witness(number, event, worth_saving);
+                self.witness(number, event, seat, worth_saving);
             }
         }
         Some(Duty::Play(turn))
     }
 
-    fn witness(&mut self, turn: TurnNumber, event: Event, worth_saving: bool) {
+    fn witness(&mut self, turn: TurnNumber, event: Event, seat: Option<Seat>, worth_saving: bool) {
         match event {
             Event::SnapshotDue if worth_saving => self.duty = Some(Duty::Save { turn }),
             Event::SnapshotDue => _ = self.duty.get_or_insert(Duty::Hash { turn }),
@@ -143,8 +154,8 @@ impl Playback {
                 self.ending = Some(turn);
             }
             Event::Lagging { seats } => self.lagging = seats,
-            Event::Diverged(flag) => self.compare(flag.turn, &flag.hashes),
-            Event::Ended { hashes } => self.compare(self.ending.unwrap_or(turn), &hashes),
+            Event::Diverged(flag) => self.compare(flag.turn, &flag.hashes, seat),
+            Event::Ended { hashes } => self.compare(self.ending.unwrap_or(turn), &hashes, seat),
             _ => {}
         }
     }
@@ -153,16 +164,28 @@ impl Playback {
         let oldest = turn.saturating_sub(REMEMBERED_TURNS);
         self.hashes.retain(|(kept, _)| (oldest..turn).contains(kept));
         self.hashes.push_back((turn, hash));
+        if self.ending == Some(turn) {
+            self.final_hash = Some(hash);
+        }
     }
 
-    fn compare(&mut self, turn: TurnNumber, votes: &[(Seat, StateHash)]) {
-        let Some(&(_, own)) = self.hashes.iter().find(|(kept, _)| *kept == turn) else { return };
-        let wins = |hash| {
+    /// Compares the game's hash of `turn` with those that the players reported.
+    fn compare(&mut self, turn: TurnNumber, votes: &[(Seat, StateHash)], seat: Option<Seat>) {
+        let remembered = self.hashes.iter().find(|(kept, _)| *kept == turn).map(|kept| kept.1);
+        // A flag may come after the hash is forgotten. It holds this seat's own report, which came
+        // from this game if the turn is one that it played live.
+        let reported = votes.iter().find(|vote| Some(vote.0) == seat && turn >= self.goal);
+        let Some(own) = remembered.or(reported.map(|vote| vote.1)) else { return };
+        let has_majority = |hash| {
             let backers = votes.iter().filter(|vote| vote.1 == hash).count();
             backers >= 2 && 2 * backers > votes.len()
         };
-        if votes.iter().any(|&(_, hash)| hash != own && wins(hash)) {
-            self.outvoted = Some(turn);
+        if votes.iter().any(|vote| vote.1 != own) && !has_majority(own) {
+            // Of several flags in one turn, one that has a majority says the most.
+            let is_outvoted = votes.iter().any(|vote| has_majority(vote.1));
+            if is_outvoted || self.desync.is_none() {
+                self.desync = Some(Desync { turn, is_outvoted });
+            }
         }
     }
 }

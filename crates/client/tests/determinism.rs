@@ -1,6 +1,6 @@
 use ironfield_client::{Game, Nondeterminism, check_determinism};
 use ironfield_game::{Script, World};
-use ironfield_protocol::turn::{Input, Turn, TurnWriter};
+use ironfield_protocol::turn::{EndReason, Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{Link, MatchSpec, Seat, StateHash};
 use std::sync::atomic::{AtomicU8, Ordering};
 
@@ -80,4 +80,24 @@ fn the_reference_game_passes_and_each_planted_bug_is_named() {
         check::<FORGETS_A_FIELD>(),
         Err(Nondeterminism::StateMissing { saved: 65, turn: 70 })
     );
+}
+
+#[test]
+fn the_final_hash_is_the_one_that_players_report_and_not_that_of_the_last_turn() {
+    let write = |(number, event): (u32, Option<Event>)| {
+        let mut bytes = Vec::new();
+        let mut writer = TurnWriter::new(&mut bytes, number);
+        event.into_iter().for_each(|event| writer.event(event));
+        writer.finish(Link::default());
+        bytes
+    };
+    let ending = Event::Ending { reason: EndReason::Finished };
+    let events = [None, Some(ending), None, Some(Event::Ended { hashes: vec![] })];
+    let log: Vec<_> = (0..).zip(events).map(write).collect();
+    let hash_of = |log: &[Vec<u8>]| {
+        let turns = log.iter().map(|bytes| Turn::parse(bytes).unwrap());
+        check_determinism::<Flawed<SOUND>>(&MatchSpec::default(), turns).unwrap()
+    };
+    assert_eq!(hash_of(&log), hash_of(&log[..2]));
+    assert_ne!(hash_of(&log), hash_of(&log[..1]));
 }

@@ -62,9 +62,11 @@ export class Client {
   nextDuty(): Duty | null {
     const { session } = this;
     if (session.stage === "ended") return null;
-    const turn = this.playback.outvoted;
-    this.playback.outvoted = null;
-    if (turn !== null && !session.distrustSnapshot()) session.notify({ kind: "out_of_sync", turn });
+    const { desync } = this.playback;
+    this.playback.desync = null;
+    if (desync && !(desync.isOutvoted && session.distrustSnapshot())) {
+      session.notify({ kind: "out_of_sync", turn: desync.turn });
+    }
     const { playback } = this;
     if (!session.caughtUp && playback.isBetweenTurns && playback.played >= playback.goal) {
       session.caughtUp = true;
@@ -76,7 +78,7 @@ export class Client {
       session.stop("ended");
       session.notify({ kind: "ended" });
     }
-    return session.spec && playback.next(performance.now(), session.spec, session.seat !== null);
+    return session.spec && playback.next(performance.now(), session.spec, session.seat);
   }
 
   /** The oldest are dropped if thousands go unread. */
@@ -191,6 +193,20 @@ export class Client {
   get canSend(): boolean {
     const { seat, spec, stage, outbox } = this.session;
     return seat !== null && spec !== null && stage === "receiving" && !outbox.isLeaving;
+  }
+
+  /**
+   * The hash that the game gave for the turn that held `ending`, once it has played that turn.
+   * This is the hash that the server records in `final_hashes`. A few more turns follow it, so
+   * the hash of the world after the last turn is a different one in any game with a clock.
+   */
+  get finalHash(): bigint | null {
+    return this.playback.finalHash;
+  }
+
+  /** Why a connection last failed: the place to look when a client never gets in. */
+  get lastError(): Error | null {
+    return this.session.route.lastError;
   }
 
   /** Whether it has ended or failed. */

@@ -9,7 +9,8 @@ import { Malformed } from "./postcard.js";
 /** What the client needs of a WebSocket. A browser's and the `ws` package's both fit. */
 export interface Socket {
   binaryType: string;
-  addEventListener(type: "open" | "close" | "error", listener: () => void): void;
+  addEventListener(type: "open" | "close", listener: () => void): void;
+  addEventListener(type: "error", listener: (event: object) => void): void;
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
   send(bytes: Uint8Array<ArrayBuffer>): void;
   close(): void;
@@ -27,13 +28,15 @@ export interface Listener {
   heard(): void;
   /** Throwing `Malformed` loses the connection. */
   message(message: ServerMessage): void;
-  lost(): void;
+  /** `why` is a few words for a person. */
+  lost(why: string): void;
 }
 
 /** Once it is closed, its listener hears nothing more. */
 export class Connection {
   private readonly frames = new FrameSplitter(SERVER_FRAME_MAX);
   private socket: Socket | null = null;
+  private isClosed = false;
 
   constructor(
     dial: Dial,
@@ -42,16 +45,20 @@ export class Connection {
   ) {
     try {
       this.socket = dial(url);
-    } catch {
-      // A bad URL, or `ws:` from an `https:` page. The attempt expires like any that fails.
+    } catch (error) {
+      // The URL is bad, or is `ws:` in an `https:` page. The listener is not ready to hear it yet.
+      queueMicrotask(() => this.isClosed || listener.lost(String(error)));
       return;
     }
-    const lost = () => this.socket && listener.lost();
+    const lost = (why: string) => this.socket && listener.lost(why);
     this.socket.binaryType = "arraybuffer";
     this.socket.addEventListener("open", () => this.socket && listener.opened());
     this.socket.addEventListener("message", ({ data }) => this.socket && this.receive(data));
-    this.socket.addEventListener("close", lost);
-    this.socket.addEventListener("error", lost);
+    this.socket.addEventListener("close", () => lost("the connection closed"));
+    // Node says what went wrong. A browser tells only its own console.
+    this.socket.addEventListener("error", (event) =>
+      lost(("message" in event && String(event.message)) || "the connection failed"),
+    );
   }
 
   send(message: ClientMessage): void {
@@ -60,13 +67,13 @@ export class Connection {
 
   close(): void {
     const socket = this.socket;
-    this.socket = null;
+    [this.socket, this.isClosed] = [null, true];
     socket?.close();
     socket?.terminate?.();
   }
 
   private receive(data: unknown): void {
-    if (typeof data === "string") return this.listener.lost();
+    if (typeof data === "string") return this.listener.lost("a text message came");
     this.listener.heard();
     this.frames.push(new Uint8Array(data as ArrayBuffer));
     try {
@@ -75,7 +82,7 @@ export class Connection {
       }
     } catch (error) {
       if (!(error instanceof Malformed)) throw error;
-      if (this.socket) this.listener.lost();
+      if (this.socket) this.listener.lost(error.message);
     }
   }
 }

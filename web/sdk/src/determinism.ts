@@ -3,19 +3,22 @@
 import { equalBytes } from "./postcard.js";
 import { tryLoad, type Game } from "./runner.js";
 import type { MatchSpec } from "./spec.js";
-import type { Turn } from "./turn.js";
+import { hasEvent, type Turn } from "./turn.js";
 
 /** It is prime, so that saves do not keep falling at the same point in a game's own cycles. */
 const RELOAD_EVERY_TURNS = 13;
 
 /**
  * Plays `turns` in three worlds: two from the seed, and one that keeps being saved and loaded, as a
- * late joiner's is. Throws at the first difference. Returns the final hash, to be compared between
- * browsers and builds.
+ * late joiner's is. Throws at the first difference.
+ *
+ * Returns the final hash, to be compared with the server's `final_hashes` and between browsers.
+ * That is the hash after the turn that holds `ending`, or after the last turn if none does.
  */
 export function checkDeterminism<World>(game: Game<World>, spec: MatchSpec, turns: Turn[]): bigint {
   const [first, second] = [game.begin(spec), game.begin(spec)];
   let joiner: World | null = null;
+  let finalHash: bigint | null = null;
   for (const [index, turn] of turns.entries()) {
     const fail = (what: string) => new Error(`after turn ${turn.number}, ${what}`);
     for (const world of [first, second, joiner]) if (world !== null) game.step(world, turn);
@@ -23,6 +26,7 @@ export function checkDeterminism<World>(game: Game<World>, spec: MatchSpec, turn
     if (game.hash(second) !== hash) {
       throw fail("two runs from one seed differ: look for clocks, Math.random and globals");
     }
+    if (hasEvent(turn, "ending")) finalHash = hash;
     if (joiner !== null && game.hash(joiner) !== hash) {
       throw fail("a loaded world differs: something that the game depends on is not saved");
     }
@@ -36,5 +40,5 @@ export function checkDeterminism<World>(game: Game<World>, spec: MatchSpec, turn
       throw fail("the saved state does not load, or not to the same hash");
     }
   }
-  return game.hash(first);
+  return finalHash ?? game.hash(first);
 }

@@ -4,7 +4,7 @@ import type { Farewell, Refusal } from "./messages.js";
 
 export type Notice =
   | { kind: "connected"; node: number; again: boolean }
-  /** The connection closed or went silent. The client is looking for another. */
+  /** The connection was lost, or the first cannot be made. The client goes on trying. */
   | { kind: "interrupted" }
   /** The game has played every turn that the match had when it joined. */
   | { kind: "caught_up" }
@@ -18,7 +18,10 @@ export type Notice =
   | { kind: "snapshot_rejected"; turn: number }
   /** The state is over the match's `snapshotBytesMax`, so only its hash was reported. */
   | { kind: "state_too_large"; turn: number }
-  /** This game's hash after `turn` is not the one that most players reported. */
+  /**
+   * This game's hash after `turn` differs from a player's, and is not that of a majority.
+   * In a duel or an even split there is no majority, so every player is told.
+   */
   | { kind: "out_of_sync"; turn: number }
   /** The last turn has been played, or this client has left. */
   | { kind: "ended" }

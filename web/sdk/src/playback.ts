@@ -30,6 +30,13 @@ const BEHIND_TURNS = 10;
 /** A divergence is flagged within 40 turns of its reports, which may themselves be late. */
 const REMEMBERED_TURNS = 128;
 
+/** The players' hashes of one turn differ, and this game's is not that of a majority. */
+interface Desync {
+  turn: number;
+  /** Another hash has a majority. If none has, nobody can tell which game is wrong. */
+  isOutvoted: boolean;
+}
+
 export class Playback {
   /** Where the game's world comes from. */
   origin: "nowhere" | "seed" | { claim: SnapshotClaim; loaded: boolean } = "nowhere";
@@ -39,8 +46,10 @@ export class Playback {
   goal = 0;
   /** The turn that held `ending`: the room is waiting for its hash. */
   ending: number | null = null;
-  /** A turn after which the game's hash is not the majority's. */
-  outvoted: number | null = null;
+  /** The game's hash after that turn. */
+  finalHash: bigint | null = null;
+  /** A desync that the owner has not been told of yet. */
+  desync: Desync | null = null;
   lagging: number[] = [];
   /** Whether the rest should wait in the server's log. */
   isFull = false;
@@ -81,8 +90,8 @@ export class Playback {
     this.isFull ||= this.waitingBytes > WAITING_BYTES_MAX;
   }
 
-  /** `vouches`: whether this client is a player. */
-  next(now: number, spec: MatchSpec, vouches: boolean): Duty | null {
+  /** The next duty that is due. `seat` is `null` for a spectator. */
+  next(now: number, spec: MatchSpec, seat: number | null): Duty | null {
     const [duty, waiting] = [this.duty, this.turns.get(this.played)];
     if (duty) {
       this.duty = null;
@@ -95,9 +104,9 @@ export class Playback {
     this.waitingBytes -= turn.bytes.length + TURN_OVERHEAD_BYTES;
     this.isFull &&= this.waitingBytes > WAITING_BYTES_MAX / 2;
     if (turn.number % spec.hashEveryTurns === 0) this.duty = { kind: "hash", turn: turn.number };
-    const worthSaving = vouches && turn.number + usefulTurns(spec) >= this.goal;
+    const worthSaving = seat !== null && turn.number + usefulTurns(spec) >= this.goal;
     for (const item of turn.items) {
-      if (item.kind !== "input") this.witness(turn.number, item, worthSaving);
+      if (item.kind !== "input") this.witness(turn.number, item, seat, worthSaving);
     }
     return { kind: "play", turn };
   }
@@ -105,9 +114,15 @@ export class Playback {
   remember(turn: number, hash: bigint): void {
     const recent = (kept: { turn: number }) => kept.turn + REMEMBERED_TURNS >= turn;
     this.hashes = [...this.hashes.filter(recent), { turn, hash }];
+    if (turn === this.ending) this.finalHash = hash;
   }
 
-  private witness(turn: number, event: MatchEvent, worthSaving: boolean): void {
+  private witness(
+    turn: number,
+    event: MatchEvent,
+    seat: number | null,
+    worthSaving: boolean,
+  ): void {
     if (event.kind === "snapshot_due") {
       this.duty = { kind: worthSaving ? "save" : "hash", turn };
     } else if (event.kind === "ending") {
@@ -116,20 +131,26 @@ export class Playback {
     } else if (event.kind === "lagging") {
       this.lagging = event.seats;
     } else if (event.kind === "diverged") {
-      this.compare(event.turn, event.hashes);
+      this.compare(event.turn, event.hashes, seat);
     } else if (event.kind === "ended") {
-      this.compare(this.ending ?? turn, event.hashes);
+      this.compare(this.ending ?? turn, event.hashes, seat);
     }
   }
 
-  private compare(turn: number, votes: SeatHash[]): void {
-    const own = this.hashes.findLast((kept) => kept.turn === turn)?.hash;
-    const wins = (hash: bigint) => {
+  /** Compares the game's hash of `turn` with those that the players reported. */
+  private compare(turn: number, votes: SeatHash[], seat: number | null): void {
+    const remembered = this.hashes.findLast((kept) => kept.turn === turn);
+    // A flag may come after the hash is forgotten. It holds this seat's own report, which came
+    // from this game if the turn is one that it played live.
+    const reported = votes.find((vote) => vote.seat === seat && turn >= this.goal);
+    const own = (remembered ?? reported)?.hash;
+    const hasMajority = (hash: bigint) => {
       const backers = votes.filter((vote) => vote.hash === hash).length;
       return backers >= 2 && 2 * backers > votes.length;
     };
-    if (own !== undefined && votes.some(({ hash }) => hash !== own && wins(hash))) {
-      this.outvoted = turn;
-    }
+    if (own === undefined || hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
+    // Of several flags in one turn, one that has a majority says the most.
+    const isOutvoted = votes.some(({ hash }) => hasMajority(hash));
+    if (isOutvoted || !this.desync) this.desync = { turn, isOutvoted };
   }
 }

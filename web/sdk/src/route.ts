@@ -7,7 +7,7 @@
 import { Connection, type Dial } from "./connection.js";
 import { isTemporary, VERSION } from "./messages.js";
 import type { EdgeAddress, Farewell, ServerMessage, Start } from "./messages.js";
-import type { Notify } from "./notice.js";
+import { Failure, type Notify } from "./notice.js";
 
 const STAGGER_MS = 250;
 /** An edge that answers but cannot welcome is waiting out an election. Others would do the same. */
@@ -38,6 +38,7 @@ interface Candidate {
 
 export interface Leg {
   node: number;
+  url: string;
   connection: Connection;
   /** What its `hello` asked for, once that is sent. */
   start: Start | null;
@@ -59,6 +60,8 @@ export interface Rider {
 export class Route {
   /** The connection that was welcomed last. */
   current: Leg | null = null;
+  /** Why a connection or an attempt last failed. */
+  lastError: Error | null = null;
   /** At most one for each edge. */
   private attempts: Leg[] = [];
   private edges: Candidate[] = [];
@@ -70,7 +73,7 @@ export class Route {
   private firstDismissal: number | null = null;
   private silenceMs = 0;
   private jitterMs = 0;
-  private interrupted = true;
+  private interrupted = false;
 
   constructor(private readonly rider: Rider) {}
 
@@ -106,13 +109,13 @@ export class Route {
   moved(leg: Leg, addresses: EdgeAddress[]): void {
     this.prefer(addresses);
     if (leg === this.current) leg.leaving = true;
-    else this.drop(leg);
+    else this.drop(leg, "the edge is about to stop");
   }
 
   /** Returns whether the farewell is final. */
   dismissed(leg: Leg, why: Farewell): boolean {
     const [now, wasCurrent] = [performance.now(), leg === this.current];
-    this.drop(leg);
+    this.drop(leg, new Failure(why).message);
     if (why === "displaced") return wasCurrent && this.attempts.length === 0 && !this.blameAStray();
     if (isTemporary(why) || (this.current && now < this.due(this.current))) return false;
     for (const edge of this.edges) edge.dismissed ||= edge.node === leg.node;
@@ -132,10 +135,12 @@ export class Route {
 
   tick(): void {
     const now = performance.now();
-    for (const leg of this.attempts) if (now >= leg.heard + PATIENCE_MS) this.drop(leg);
+    for (const leg of this.attempts)
+      if (now >= leg.heard + PATIENCE_MS) this.drop(leg, "no answer came");
     const { current } = this;
     const silent = current !== null && now >= this.due(current);
     if (silent) {
+      if (!this.interrupted) this.lastError = new Error(`${current.url}: the edge went silent`);
       this.interrupt();
     } else if (current && this.interrupted && this.attempts.length === 0) {
       this.interrupted = false;
@@ -156,10 +161,17 @@ export class Route {
       opened: () => this.greet(leg),
       heard: () => this.heard(leg),
       message: (message) => this.rider.message(leg, message),
-      lost: () => this.drop(leg),
+      lost: (why) => this.drop(leg, why),
     });
     const times = { dialed: now, greeted: now, heard: now, roundTripMs: null };
-    const leg: Leg = { node: edge.node, connection, start: null, leaving: false, ...times };
+    const leg: Leg = {
+      node: edge.node,
+      url: edge.url,
+      connection,
+      start: null,
+      leaving: false,
+      ...times,
+    };
     this.attempts.push(leg);
     [this.nextEdge, this.nextDial] = [this.edges.indexOf(edge) + 1, now + STAGGER_MS];
   }
@@ -179,14 +191,15 @@ export class Route {
     this.nextDial = Math.max(this.nextDial, wait);
   }
 
-  private drop(leg: Leg): void {
+  private drop(leg: Leg, why: string): void {
+    this.lastError = new Error(`${leg.url}: ${why}`);
     if (leg === this.current) {
       leg.connection.close();
       this.current = null;
-      this.interrupt();
     } else {
       this.abandon(leg);
     }
+    if (!this.current) this.interrupt();
     if (this.attempts.length === 0) this.nextDial = 0;
     const edge = this.edges.find(({ node }) => node === leg.node);
     if (!edge) return;

@@ -23,6 +23,7 @@ export const items = {
     new Writer().u32(0).u8(seat).u32(seq).bytes(Uint8Array.from(payload)).finish(),
   snapshotDue: Uint8Array.of(1, 8),
   paused: Uint8Array.of(1, 6),
+  ending: Uint8Array.of(1, 10, 1),
   ended: Uint8Array.of(1, 11, 0),
   diverged(turn: number, hashes: bigint[]) {
     const to = new Writer().u32(1).u32(9).u32(turn).u8(0).u32(hashes.length);

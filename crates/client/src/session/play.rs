@@ -2,7 +2,7 @@
 
 use super::{Position, Session, Stage};
 use crate::outbox::Report;
-use crate::playback::{Playback, World};
+use crate::playback::{Desync, Playback, World};
 use crate::vault::claim;
 use crate::{Duty, Notice, SavedState, SendError, Trace};
 use ironfield_protocol::client::{SnapshotClaim, Start};
@@ -23,8 +23,8 @@ const REJECTIONS_MAX: u8 = 3;
 impl Session {
     /// Call it until it gives `None`, once a frame. A game that is behind may stop early.
     pub fn next_duty(&mut self, now: Time) -> Option<Duty> {
-        if let Some(turn) = self.playback.outvoted.take()
-            && !self.distrust_snapshot(now)
+        if let Some(Desync { turn, is_outvoted }) = self.playback.desync.take()
+            && !(is_outvoted && self.distrust_snapshot(now))
         {
             self.out.notify(Notice::OutOfSync { turn });
         }
@@ -40,13 +40,13 @@ impl Session {
         if self.playback.is_full() {
             self.route.excuse_silence(now);
         }
-        self.playback.next(now, self.spec.as_ref()?, self.seat.is_some())
+        self.playback.next(now, self.spec.as_ref()?, self.seat)
     }
 
     /// When `next_duty` should next be called, unless bytes arrive first.
     pub fn next_duty_at(&self) -> Time {
         let at_once =
-            self.playback.outvoted.is_some() || self.is_newly_level() || self.is_played_out();
+            self.playback.desync.is_some() || self.is_newly_level() || self.is_played_out();
         if at_once { Time::ZERO } else { self.playback.next_at() }
     }
 
@@ -58,6 +58,13 @@ impl Session {
 
     fn is_played_out(&self) -> bool {
         self.stage == Stage::Complete && self.playback.is_empty()
+    }
+
+    /// The hash that the game gave for the turn that held `Ending`, once it has played that turn.
+    /// This is the hash that the server records in `final_hashes`. A few more turns follow it, so
+    /// the hash of the world after the last turn is a different one in any game with a clock.
+    pub fn final_hash(&self) -> Option<StateHash> {
+        self.playback.final_hash
     }
 
     /// The answer to `Duty::Restore`: the hash of the loaded world, or `None` if it did not load.

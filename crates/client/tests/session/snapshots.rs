@@ -133,3 +133,26 @@ fn snapshots_are_kept_for_as_long_as_a_delayed_spectator_could_want_them() {
     rig.say(0, ServerMessage::UploadWanted { turn: 400 });
     assert!(matches!(rig.conns[0].actions().last(), Some(Action::Upload { turn: 400, .. })));
 }
+
+/// The notices of a player whose hash of turn 10 is `votes[1]`, when the room flags these votes.
+fn notices_of_a_split(votes: &[u8], turns_later: u32) -> Vec<Notice> {
+    let mut rig = Rig::playing(11);
+    let own = rig.world_after(10).hash();
+    let hash = |vote| if vote == votes[SEAT.index()] { own } else { StateHash([vote; 8]) };
+    let hashes = (0..).map(Seat).zip(votes.iter().copied().map(hash)).collect();
+    rig.live(0, turns_later);
+    rig.notices.clear();
+    rig.turn(0, &[], &[Event::Diverged(Divergence { turn: 10, minority: SeatSet::EMPTY, hashes })]);
+    rig.notices
+}
+
+#[test]
+fn every_player_outside_a_majority_is_told_even_if_there_is_none_or_the_flag_is_late() {
+    for turns_later in [0, 300] {
+        for votes in [&[1, 2][..], &[1, 2, 3], &[1, 1, 2, 2], &[1, 1, 2, 3], &[2, 1, 2]] {
+            let notices = notices_of_a_split(votes, turns_later);
+            assert_eq!(notices, [Notice::OutOfSync { turn: 10 }], "{votes:?}");
+        }
+        assert_eq!(notices_of_a_split(&[1, 1, 2], turns_later), []);
+    }
+}

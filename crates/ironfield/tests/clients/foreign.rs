@@ -2,9 +2,11 @@
 //! and print the same lines, so each checks the other.
 
 use crate::{Running, in_repository, start};
+use ironfield_client::{Client, Duty, Options};
 use ironfield_league::workload::Transport;
 use ironfield_protocol::api::{Pass, PassRequest};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_protocol::turn::Event;
 use ironfield_protocol::{MatchSpec, NodeId, Seat};
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
@@ -85,7 +87,9 @@ fn c_player(running: &Running, pass: &Pass, transport: &str) -> Player {
     // Names as well as numbers, so that the resolver has its turn.
     let pass = serde_json::to_string(pass).unwrap().replace("127.0.0.1", "localhost");
     let arguments = [&pass, &INPUTS.to_string(), transport, &running.cluster.access().trust_pem];
-    Player::spawn(Command::new(running.dir.path().join("play")).args(arguments))
+    // Cargo's search path may lead to an older build of the library than the one beside this test.
+    let mut play = Command::new(running.dir.path().join("play"));
+    Player::spawn(play.env_remove("LD_LIBRARY_PATH").args(arguments))
 }
 
 /// Two players lose their edge, which is also their leader; then two spectators join from a snapshot.
@@ -136,11 +140,18 @@ fn play_through(
         assert!(player.said("connected").len() >= 2 && player.said("lost").is_empty());
     }
     assert!(spectators.iter().all(|spectator| spectator.said("restored").len() == 1));
-    let bytes = inputs.iter().flat_map(|input| [&[input.seat.0], input.payload].concat());
-    let hash =
-        bytes.fold(spec.seed, |hash, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3));
+    let absorb = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    let mut hash = spec.seed;
+    for turn in replay.turns() {
+        let inputs = turn.inputs().flat_map(|input| [&[input.seat.0], input.payload].concat());
+        hash = [0xff].into_iter().chain(inputs).fold(hash, absorb);
+        if turn.events().any(|event| matches!(event, Event::Ending { .. })) {
+            break;
+        }
+    }
     for client in players.iter().chain(&spectators) {
         assert_eq!(client.said("ended"), [format!("{hash:016x}")]);
+        assert!(client.said("out of sync").is_empty());
     }
 }
 
@@ -173,5 +184,31 @@ fn c_plays_through_a_frozen_host_over_tls_and_over_websocket() {
         compile_c(&running);
         let freeze = |host| running.cluster.signal(host, libc::SIGSTOP);
         play_through(&running, freeze, |_, pass| c_player(&running, pass, name));
+    }
+}
+
+#[test]
+fn c_and_python_are_both_told_when_their_opponent_plays_another_game() {
+    let running = start(Transport::Tcp);
+    compile_c(&running);
+    for language in ["c", "python"] {
+        let spec = MatchSpec { turn_hz: 60, ..MatchSpec::default() };
+        let [own, other] = running.api.create(language, &spec).unwrap().passes.try_into().unwrap();
+        let mut player =
+            if language == "c" { c_player(&running, &own, "tcp") } else { python_player(&own) };
+        let mut opponent = Client::connect(other, Options::default()).unwrap();
+        let opponent = std::thread::spawn(move || {
+            while !opponent.is_over() {
+                opponent.wait(Duration::from_millis(10));
+                while let Some(duty) = opponent.next_duty() {
+                    if let Duty::Hash { turn } = duty {
+                        opponent.report(turn, 0);
+                    }
+                }
+            }
+        });
+        player.await_said("out of sync", 1);
+        running.api.end(own.match_id).unwrap();
+        opponent.join().unwrap();
     }
 }

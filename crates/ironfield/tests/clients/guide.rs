@@ -6,7 +6,7 @@ mod first_match;
 
 use crate::{in_repository, start};
 use ironfield_league::workload::Transport;
-use ironfield_protocol::MatchSpec;
+use ironfield_protocol::{MatchSpec, Seat};
 use std::fs::read_to_string;
 
 #[test]
@@ -28,5 +28,8 @@ fn the_guides_game_plays_to_its_end_and_its_replay_gives_the_same_hash() {
 
     let replayed = first_match::check(&running.api.replay(created.status.id).unwrap()).unwrap();
     assert_eq!(hashes, [replayed; 2]);
-    assert!(u64::from(replayed) >> 32 >= 100, "too few pulls");
+    let mut reported = running.api.inspect(created.status.id).unwrap().room.final_hashes;
+    reported.sort_by_key(|&(seat, _)| seat);
+    assert_eq!(reported, [(Seat(0), replayed), (Seat(1), replayed)]);
+    assert!((u64::from(replayed) >> 32) as u16 >= 100, "too few pulls");
 }
