@@ -24,8 +24,13 @@ A shard cannot know of faults that come from outside, so it keeps enough to judg
 that it used and each hitch with the commands of the next 6 s; for each second, the ordinary gaps and commands
 of everyone else; for each group, its leaders. Who was hit is worked out at the end. This costs some precision:
 
-- A player that was hit but had no hitch is given the longest ordinary gap of those seconds, which is an upper
-  bound. Its commands stay among the bystanders', which they can dilute.
+- A wait of more than one period + 30 ms is kept with its player, to the millisecond. A player whose turns were
+  all on time is given the longest wait that anyone had in those seconds, up to that limit, which is an upper bound.
+  The commands of a player that was hit but had no hitch stay among the bystanders', which they can dilute.
+  At first only hitches were kept with the player, and shorter waits under the second in which they began. An
+  independent review found that a fault on a whole second then lost every gap under 250 ms, since such a gap begins in
+  the second before. Filing it under the second in which it ended would not have been enough: every player would still
+  have been given the worst one's gap, and bystanders that of the players who were hit.
 - Bystanders' commands are kept by whole seconds and rounded up to 2 ms.
 - An election is explained if it comes during a fault, or within 5 s of its end, at a host that shares a
   group with the one that failed. An unrelated election in that window goes uncounted.

@@ -14,6 +14,7 @@ pub mod cluster;
 mod histogram;
 mod history;
 mod inputs;
+mod late_turns;
 mod local;
 mod merge;
 mod placement;

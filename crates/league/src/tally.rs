@@ -3,6 +3,7 @@
 
 use crate::clock::RunMs;
 use crate::histogram::Histogram;
+use crate::late_turns::LateTurns;
 use crate::plan::MatchKey;
 use anyhow::Context;
 use ironfield_protocol::{GroupId, NodeId, Seat, TurnNumber};
@@ -53,6 +54,7 @@ pub struct Violations {
 pub struct Second {
     /// By when they were meant to be sent. Precise only near and above the period.
     pub commands: Histogram,
+    /// The longest wait for a turn that began in this second and was no hitch.
     pub gap_max_ms: u32,
 }
 
@@ -72,6 +74,7 @@ pub struct ClientLog {
     /// Each edge that welcomed it.
     pub edges: Vec<(RunMs, NodeId)>,
     pub episodes: Vec<Episode>,
+    pub late_turns: LateTurns,
     pub marks: Vec<Mark>,
 }
 

@@ -1,8 +1,9 @@
-//! Times what one bot gets. Ordinary turns and commands go into its shard's sums; a hitch, and the
-//! commands around it, are kept with the bot, to be set against the faults later.
+//! Times what one bot gets. Ordinary turns and commands go into its shard's sums. A late turn is
+//! kept with the bot, as is a hitch with the commands around it, to be set against the faults later.
 
 use super::Surroundings;
 use crate::histogram::tenths_of_ms;
+use crate::late_turns::LateTurns;
 use crate::plan::MatchPlan;
 use crate::shard::Stage;
 use crate::tally::{ClientLog, Episode, Mark};
@@ -52,6 +53,7 @@ impl Meter {
             pace: (0, 0),
             edges: Vec::new(),
             episodes: Vec::new(),
+            late_turns: LateTurns::default(),
             marks: Vec::new(),
         };
         Meter {
@@ -141,7 +143,9 @@ impl Meter {
                 .into_iter()
                 .for_each(|episode| episode.hitches.push(hitch));
         } else {
-            let second = around.counts.second(timetable.run_ms(since));
+            let began_ms = timetable.run_ms(since);
+            self.log.late_turns.record(began_ms, gap_ms, self.period.as_millis() as u32);
+            let second = around.counts.second(began_ms);
             second.gap_max_ms = second.gap_max_ms.max(gap_ms);
         }
     }

@@ -3,6 +3,7 @@
 use super::Evening;
 use super::strikes::{Groups, Strike};
 use crate::histogram::Histogram;
+use crate::late_turns::ON_TIME_OVER_PERIOD_MS;
 use crate::tally::{ClientLog, Counts};
 use serde::Serialize;
 use std::ops::Range;
@@ -71,10 +72,11 @@ fn overlaps(span: &Range<f64>, from: f64, until: f64) -> bool {
     from < span.end && span.start < until
 }
 
-fn hitches<'a>(client: &'a ClientLog, span: &'a Range<f64>) -> impl Iterator<Item = u32> + 'a {
+/// The longest of a player's waits that overlap `span`, if any of them was late.
+fn longest_late_gap(client: &ClientLog, span: &Range<f64>) -> Option<u32> {
     let within =
         |&(at, gap): &(u32, u32)| overlaps(span, at.into(), f64::from(at) + f64::from(gap));
-    client.hitches().filter(within).map(|(_, gap)| gap)
+    client.hitches().chain(client.late_turns.iter()).filter(within).map(|(_, gap)| gap).max()
 }
 
 pub fn judge(
@@ -103,8 +105,15 @@ fn judge_one(
     // Whole seconds, and no more than a tenth of one short at either end.
     let watched = (strike.from_ms + 100.0) as usize / 1000..(aftermath.end + 900.0) as usize / 1000;
     let seconds = counts.seconds.iter().take(watched.end).skip(watched.start);
-    // A player with no hitch waited no longer than the longest ordinary gap of those seconds.
-    let ordinary_gap = seconds.clone().map(|second| second.gap_max_ms).max();
+    // A wait is filed under the second in which it began, which may be the one before the fault.
+    let first_second = (span.start - HITCH_LEAD_MS).max(0.0) as usize / 1000;
+    let gap_seconds = counts.seconds.iter().take(watched.end).skip(first_second);
+    let anyones_gap = gap_seconds.map(|second| second.gap_max_ms).max();
+    // Exact for a player that had a late turn, and an upper bound for one whose turns were on time.
+    let longest_gap = |client: &ClientLog, span| {
+        let on_time = evening.period_ms(client.key) as u32 + ON_TIME_OVER_PERIOD_MS;
+        longest_late_gap(client, span).or(anyones_gap.map(|gap| gap.min(on_time)))
+    };
     let (mut gaps, mut commands, mut bystander_gap) =
         (Histogram::default(), Histogram::default(), None);
     seconds.for_each(|second| commands.add(&second.commands));
@@ -118,7 +127,7 @@ fn judge_one(
             continue;
         }
         if f64::from(client.from_ms) <= strike.from_ms && case.hit(client, groups) {
-            let gap = hitches(client, span).max().or(ordinary_gap).unwrap_or(0);
+            let gap = longest_gap(client, span).unwrap_or(0);
             gaps.record(gap);
             figures.gap_max_ms = Some(figures.gap_max_ms.unwrap_or(0.0).max(gap.into()));
             figures.players_late +=
@@ -127,7 +136,7 @@ fn judge_one(
             .iter()
             .any(|other| !std::ptr::eq(*other, case) && other.hit(client, groups))
         {
-            bystander_gap = bystander_gap.max(ordinary_gap).max(hitches(client, aftermath).max());
+            bystander_gap = bystander_gap.max(longest_gap(client, aftermath));
             let disturbed = client.episodes.iter().flat_map(|episode| &episode.commands);
             let disturbed = disturbed.filter(|(at, _)| watched.contains(&(*at as usize / 1000)));
             disturbed.for_each(|(_, wait_ms)| commands.record(wait_ms * 10));

@@ -45,6 +45,7 @@ fn player(group: u8, edge: u32, hitches: &[(u32, u32)]) -> ClientLog {
         pace: (1200, 120_000),
         edges: vec![(0, NodeId(edge))],
         episodes: vec![Episode { hitches: hitches.to_vec(), commands }],
+        late_turns: Default::default(),
         marks: Vec::new(),
     }
 }
@@ -79,6 +80,27 @@ fn a_fault_hits_those_whose_leader_or_edge_it_took_and_the_rest_stand_by() {
     assert_eq!(figures.bystander_command_p99_ms, Some(300.0));
     assert_eq!((figures.smooth_share, figures.violations), (Some(0.5), 0));
     assert_eq!((figures.matches, figures.players), (3, 4));
+}
+
+#[test]
+fn a_short_gap_is_exact_for_each_player_wherever_in_a_second_the_fault_falls() {
+    for fault_ms in [10_000, 10_030, 10_450, 10_950] {
+        let waited = |group, edge, began_ms, gap_ms| {
+            let mut client = player(group, edge, &[]);
+            client.late_turns.record(began_ms, gap_ms, 100);
+            client
+        };
+        let mut clients = vec![waited(1, 4, fault_ms - 80, 162); 200];
+        clients.push(waited(1, 4, fault_ms - 80, 211));
+        clients.push(waited(3, 3, fault_ms - 80, 140));
+        clients.push(waited(1, 4, fault_ms - 300, 240));
+        let mut evening = evening(clients, vec![kill(1, fault_ms.into(), 15_000.0)]);
+        evening.shards[0].tally.populations[0].second(fault_ms - 80).gap_max_ms = 240;
+        let figures = figures(&evening);
+        assert_eq!(figures.failover_gap_max_ms, Some(211.0), "{fault_ms}");
+        assert_eq!(figures.failover_gap_p99_ms, Some(162.0), "{fault_ms}");
+        assert_eq!(figures.bystander_gap_max_ms, Some(140.0), "{fault_ms}");
+    }
 }
 
 #[test]
