@@ -78,8 +78,15 @@ export function canUpgrade(player: Player): boolean {
   return player.level < LEVEL_MAX && player.gold >= upgradePrice(player);
 }
 
+const SETUP = /^state_bytes=(\d+)$/;
+
+/** Whether a match's `setup` says that it is played with the reference game. */
+export function isReferenceGame(setup: string): boolean {
+  return SETUP.test(setup);
+}
+
 function stateBytes(setup: string): number {
-  const asked = Number(/^state_bytes=(\d+)$/.exec(setup)?.[1] ?? 0);
+  const asked = Number(SETUP.exec(setup)?.[1] ?? 0);
   return asked < 2 ** 32 ? Math.min(asked, STATE_BYTES_MAX) : 0;
 }
 

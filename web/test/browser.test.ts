@@ -126,5 +126,14 @@ test("over https and wss, the console asks for the key, finds a match and watche
   for (const { client } of players) client.send(Uint8Array.of(1, 63, 128, 128));
   await playOn(page, 5);
   for (const { client } of players) client.finish();
-  assert.equal(await fact(page, "Final hash"), await until("the end", () => players[0]!.hash));
+  const hash = await until("the end", () => players[0]!.hash);
+
+  // Nothing in its setup says that this is the reference game, so it is not drawn as that.
+  for (const next of ["Watch replay", "Details"]) {
+    await page.getByText("The console cannot draw this game").waitFor();
+    assert.equal(await fact(page, "Final hash"), hash);
+    assert.equal(await page.locator("canvas, .scores").count(), 0);
+    await follow(page, next);
+    await page.getByText(next === "Details" ? "Setup" : "Commands in all").waitFor();
+  }
 });

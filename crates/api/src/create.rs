@@ -6,6 +6,7 @@
 use crate::leader::{AtCore, AtLeader, status_in, unexpected};
 use crate::matches::Inspect;
 use crate::question::{PATIENCE, Question, rendezvous};
+use crate::seed::Seed;
 use crate::{Error, Node, Result, passes};
 use bytes::Bytes;
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode, ResumeMatch};
@@ -68,7 +69,8 @@ impl Node {
     pub(crate) async fn create(
         &self,
         key: Option<&[u8]>,
-        request: CreateMatch,
+        mut request: CreateMatch,
+        seed: Seed,
         log: Log,
     ) -> Result<Created> {
         request.spec.check().map_err(Error::bad_request)?;
@@ -85,12 +87,14 @@ impl Node {
         let cells = request.cell.map_or_else(|| self.cells_in_order_for(key), |cell| vec![cell]);
         let mut id = self.allocate(&cells).await?;
         if let Some(key) = key {
-            let claim = Call::Claim { key, request: fingerprint(&request, &log), candidate: id };
+            let claim =
+                Call::Claim { key, request: fingerprint(&request, seed, &log), candidate: id };
             let Reply::Id(winner) = self.ask_cell(cells[0], &AtLeader(claim)).await?? else {
                 return Err(unexpected());
             };
             id = winner;
         }
+        request.spec.seed = seed.choose(request.spec.seed);
         let status = self.found(id, request, log).await?;
         let seats = (0..status.spec.seats).map(Seat);
         let passes = self.seat_passes(&status, seats, lifetime).await?;
@@ -150,10 +154,13 @@ impl Node {
 }
 
 /// Tells a retry from a different request. A ticket's lifetime may differ between retries.
-fn fingerprint(request: &CreateMatch, log: &Log) -> Digest {
+fn fingerprint(request: &CreateMatch, seed: Seed, log: &Log) -> Digest {
     let mut bytes = Vec::new();
     // The last turn's link stands for all the turns before it.
-    frame::put_value(&mut bytes, &(&request.spec, &request.label, request.cell, log.pieces.last()));
+    frame::put_value(
+        &mut bytes,
+        &(&request.spec, seed, &request.label, request.cell, log.pieces.last()),
+    );
     Digest::of(&bytes)
 }
 

@@ -22,6 +22,7 @@ mod question;
 mod repair;
 mod replays;
 mod roster;
+mod seed;
 pub mod telemetry;
 
 pub use archive::Archive;

@@ -15,6 +15,6 @@ mod world;
 pub use map::{MAP_SIZE, MINES, Point, base};
 pub use order::Order;
 pub use script::Script;
-pub use state::{BadState, setup};
+pub use state::{BadState, is_setup, setup};
 pub use unit::{Job, Unit};
 pub use world::{Player, Standing, UNITS_PER_SEAT, World};

@@ -23,9 +23,17 @@ pub fn setup(state_bytes: u32) -> String {
     format!("state_bytes={state_bytes}")
 }
 
+/// Whether a `MatchSpec::setup` is one that [`setup`] gives, and so names the reference game.
+pub fn is_setup(setup: &str) -> bool {
+    asked_state_bytes(setup).is_some()
+}
+
 pub(crate) fn state_bytes(setup: &str) -> u32 {
-    let digits = setup.strip_prefix("state_bytes=").filter(|rest| !rest.starts_with('+'));
-    digits.and_then(|digits| digits.parse::<u32>().ok()).unwrap_or(0).min(STATE_BYTES_MAX)
+    asked_state_bytes(setup).unwrap_or(0).min(STATE_BYTES_MAX)
+}
+
+fn asked_state_bytes(setup: &str) -> Option<u32> {
+    setup.strip_prefix("state_bytes=").filter(|rest| !rest.starts_with('+'))?.parse().ok()
 }
 
 impl World {

@@ -32,7 +32,8 @@ pub enum Command {
     /// Check a replay's checksum and chain, and that it is complete. Exits with 1 if not
     Verify {
         file: PathBuf,
-        /// Also play it with the reference game, and say which seats' hashes were right
+        /// Also play it with the reference game, and say which seats' hashes were right. Exits
+        /// with 1 for a match of another game
         #[arg(long)]
         simulate: bool,
     },
@@ -127,33 +128,68 @@ fn verify(file: &[u8], simulate: bool) -> Result<()> {
     if simulate { check_hashes(&replay) } else { Ok(()) }
 }
 
-/// Compares the reference game's own hash with every reported one that the log holds.
-fn check_hashes(replay: &Replay) -> Result<()> {
-    let (mut world, mut truth) = (World::new(&replay.header().spec), Vec::new());
-    let (mut ending, mut final_hashes) = (0, Vec::new());
-    let judge = |truth: &[StateHash], turn: TurnNumber, hashes: &[(Seat, StateHash)]| {
-        let Some(right) = truth.get(turn as usize) else { return false };
-        let wrong = hashes.iter().filter(|(_, hash)| hash != right).map(|(seat, _)| seat.0);
+/// The hashes that seats reported for one turn, beside the reference game's own.
+struct Comparison {
+    turn: TurnNumber,
+    simulated: StateHash,
+    reported: Vec<(Seat, StateHash)>,
+}
+
+impl Comparison {
+    fn has_match(&self) -> bool {
+        self.reported.iter().any(|&(_, hash)| hash == self.simulated)
+    }
+
+    fn print(&self) {
+        let Comparison { turn, simulated, reported } = self;
+        let wrong = reported.iter().filter(|(_, hash)| hash != simulated).map(|(seat, _)| seat.0);
         match wrong.collect::<Vec<_>>() {
             wrong if wrong.is_empty() => {
-                println!("turn {turn}: {right}, as {} seats reported", hashes.len())
+                println!("turn {turn}: {simulated}, as {} seats reported", reported.len())
             }
-            wrong => println!("turn {turn}: {right}; seats {wrong:?} reported otherwise"),
+            wrong => println!("turn {turn}: {simulated}; seats {wrong:?} reported otherwise"),
         }
-        hashes.is_empty() || hashes.iter().any(|(_, hash)| hash == right)
-    };
+    }
+}
+
+/// Says which seats' hashes were the reference game's. That verdict means nothing for another game,
+/// so it is given only if the match's setup or a matching hash shows that this game was played.
+fn check_hashes(replay: &Replay) -> Result<()> {
+    let comparisons = simulate(replay);
+    ensure!(
+        ironfield_game::is_setup(&replay.header().spec.setup)
+            || comparisons.iter().any(Comparison::has_match),
+        "this seems to be a match of another game: neither its setup nor any reported hash is the \
+         reference game's. Check it with `check_determinism` from the SDK"
+    );
+    comparisons.iter().for_each(Comparison::print);
+    let ended_well = |last: &Comparison| last.reported.is_empty() || last.has_match();
+    ensure!(
+        comparisons.last().is_some_and(ended_well),
+        "no seat ended on the reference game's hash"
+    );
+    Ok(())
+}
+
+/// Plays the reference game, and gives a comparison for each divergence and then one for the end.
+fn simulate(replay: &Replay) -> Vec<Comparison> {
+    let (mut world, mut hashes) = (World::new(&replay.header().spec), Vec::new());
+    let (mut ending, mut reports, mut final_hashes) = (0, Vec::new(), Vec::new());
     for turn in replay.turns() {
         world.step(&turn);
-        truth.push(world.hash());
+        hashes.push(world.hash());
         for event in turn.events() {
             match event {
-                Event::Diverged(found) => _ = judge(&truth, found.turn, &found.hashes),
+                Event::Diverged(found) => reports.push((found.turn, found.hashes)),
                 Event::Ending { .. } => ending = turn.number(),
                 Event::Ended { hashes } => final_hashes = hashes,
                 _ => {}
             }
         }
     }
-    ensure!(judge(&truth, ending, &final_hashes), "no seat ended on the reference game's hash");
-    Ok(())
+    reports.push((ending, final_hashes));
+    let compare = |(turn, reported)| {
+        Some(Comparison { turn, simulated: *hashes.get(turn as usize)?, reported })
+    };
+    reports.into_iter().filter_map(compare).collect()
 }

@@ -1,13 +1,14 @@
 // A match played or watched through the SDK, with what the page shows about it.
 
-import { Client, periodMs, Runner, SendError, type Notice, type Pass, type Turn } from "ironfield";
+import { Client, formatHash, periodMs, Runner, SendError } from "ironfield";
+import type { Notice, Pass, Turn } from "ironfield";
 import { referenceGame } from "../../game/game.js";
 import type { Point } from "../../game/map.js";
 import { encodeOrder, type Order } from "../../game/order.js";
-import { hashWorld } from "../../game/state.js";
 import type { Scene } from "../../game/view/units.js";
 import { step, type World } from "../../game/world.js";
 import { count } from "./format.js";
+import { reportedHash } from "./parts/other-game.js";
 import { linesOf, type Line } from "./story.js";
 
 const LINES_KEPT = 100;
@@ -21,26 +22,37 @@ export class LiveMatch {
   commandsSaved = 0;
   /** From sending the last command until it came back in a turn. */
   commandMs: number | null = null;
-  /** The hash after the turn that held `Ending`, which is the one that the seats compare. */
-  finalHash: bigint | null = null;
-  private readonly runner: Runner<World>;
+  /** `null` for a match of another game, which is followed but not simulated. */
+  private readonly runner: Runner<World> | null = null;
+  private reportedHash: string | null = null;
   private readonly sentAt = new Map<number, number>();
   private before: Point[] = [];
   private steppedAt = 0;
 
-  constructor(readonly pass: Pass) {
-    this.client = new Client(pass);
+  constructor(
+    readonly pass: Pass,
+    readonly isReferenceGame: boolean,
+  ) {
+    // A snapshot of another game could not be loaded, so such a match is read from its start.
+    this.client = new Client(pass, { fromSeed: !isReferenceGame });
     const game = { ...referenceGame, step: (world: World, turn: Turn) => this.step(world, turn) };
-    this.runner = new Runner(this.client, game);
+    if (isReferenceGame) this.runner = new Runner(this.client, game);
+  }
+
+  /** This page's own final hash or, if it has no world, the one that the players reported. */
+  get finalHash(): string | null {
+    const { finalHash } = this.client;
+    return finalHash === null ? this.reportedHash : formatHash(finalHash);
   }
 
   advance(): void {
-    this.runner.advance(ADVANCE_MS_MAX);
+    if (this.runner) this.runner.advance(ADVANCE_MS_MAX);
+    else this.followEvents();
     for (let notice; (notice = this.client.nextNotice());) this.notice(notice);
   }
 
   scene(): Scene | null {
-    const [{ world }, { spec }] = [this.runner, this.client];
+    const [world, { spec }] = [this.runner?.world, this.client];
     if (!world || !spec) return null;
     const progress = Math.min((performance.now() - this.steppedAt) / periodMs(spec), 1);
     return { world, before: this.before, progress };
@@ -55,11 +67,18 @@ export class LiveMatch {
     }
   }
 
+  private followEvents(): void {
+    for (let duty; (duty = this.client.nextDuty());) {
+      if (duty.kind !== "play") continue;
+      this.reportedHash = reportedHash(duty.turn);
+      this.keep(linesOf(duty.turn));
+    }
+  }
+
   private step(world: World, turn: Turn): void {
     this.before = world.units.map((unit) => unit.at);
     this.steppedAt = performance.now();
     step(world, turn);
-    if (turn.items.some((item) => item.kind === "ending")) this.finalHash = hashWorld(world);
     this.keep(linesOf(turn));
   }
 
@@ -70,7 +89,7 @@ export class LiveMatch {
         return this.tell("info", `${notice.again ? "Moved" : "Connected"} to node ${notice.node}`);
       case "interrupted":
         this.state = "reconnecting";
-        return this.tell("warn", "The connection was lost");
+        return this.tell("warn", `No connection (${this.client.lastError?.message})`);
       case "input_saved":
         this.commandsSaved += 1;
         this.commandMs = performance.now() - (this.sentAt.get(notice.seq) ?? NaN);
@@ -80,7 +99,7 @@ export class LiveMatch {
       case "snapshot_rejected":
         return this.tell("warn", `Could not use the snapshot of turn ${count(notice.turn)}`);
       case "out_of_sync":
-        return this.tell("bad", `This world is wrong since turn ${count(notice.turn)}`);
+        return this.tell("bad", `This world differs from a player's at turn ${count(notice.turn)}`);
       case "ended":
         return void (this.state = "ended");
       case "failed":

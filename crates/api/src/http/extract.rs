@@ -32,16 +32,32 @@ pub async fn body(body: Body, bytes_max: usize) -> Result<Vec<u8>> {
     tokio::time::timeout(BODY_TIME, read).await.map_err(late)?
 }
 
-/// Whatever the content type says. An empty body is `{}`.
+/// A body that is taken for JSON, whatever the content type says. An empty body stands for `{}`.
+pub struct JsonText(Vec<u8>);
+
+impl JsonText {
+    pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
+        let json = if self.0.is_empty() { b"{}" } else { &self.0[..] };
+        serde_json::from_slice(json).map_err(Error::bad_request)
+    }
+}
+
+impl<S: Sync> FromRequest<S> for JsonText {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self> {
+        body(request.into_body(), JSON_BYTES_MAX).await.map(JsonText)
+    }
+}
+
+/// A [`JsonText`], parsed.
 pub struct Json<T>(pub T);
 
 impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
     type Rejection = Error;
 
-    async fn from_request(request: Request, _: &S) -> Result<Self> {
-        let bytes = body(request.into_body(), JSON_BYTES_MAX).await?;
-        let json = if bytes.is_empty() { b"{}" } else { &bytes[..] };
-        serde_json::from_slice(json).map(Json).map_err(Error::bad_request)
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        JsonText::from_request(request, state).await?.parse().map(Json)
     }
 }
 

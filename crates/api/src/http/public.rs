@@ -1,7 +1,7 @@
 //! The routes under `/v1`. `docs/openapi.json` describes them, and a test holds the two together.
 
 use super::Shared;
-use super::extract::{self, Id, IdempotencyKey, Json, Query};
+use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query};
 use super::guard::LOG_KIB_MAX;
 use crate::admin::Order;
 use crate::cluster::Scrape;
@@ -10,6 +10,7 @@ use crate::feed::ReadFeed;
 use crate::health::{Report, Survey};
 use crate::matches::{End, Inspect};
 use crate::question::Question;
+use crate::seed::Seed;
 use crate::{Error, Node, Result};
 use axum::body::Body;
 use axum::extract::State;
@@ -78,9 +79,11 @@ async fn share_of(budget: &Semaphore, share: usize) -> Result<SemaphorePermit<'_
 async fn create(
     State(node): Shared,
     IdempotencyKey(key): IdempotencyKey,
-    Json(request): Json<CreateMatch>,
+    body: JsonText,
 ) -> Result<impl IntoResponse> {
-    Ok((StatusCode::CREATED, Reply(node.create(key.as_deref(), request, Log::default()).await?)))
+    let (request, seed) = (body.parse()?, Seed::of_request(&body.parse()?));
+    let created = node.create(key.as_deref(), request, seed, Log::default()).await?;
+    Ok((StatusCode::CREATED, Reply(created)))
 }
 
 async fn resume(
@@ -104,7 +107,7 @@ async fn resume(
     let (request, log) = tokio::task::spawn_blocking(read).await.map_err(Error::unavailable)??;
     let _saving = share_of(&node.budgets.log_kib, log.bytes() >> 10).await?;
     drop(uploading);
-    Ok((StatusCode::CREATED, Reply(node.create(key.as_deref(), request, log).await?)))
+    Ok((StatusCode::CREATED, Reply(node.create(key.as_deref(), request, Seed::Given, log).await?)))
 }
 
 async fn list(State(node): Shared, Query(query): Query<MatchQuery>) -> Result<Reply<MatchPage>> {

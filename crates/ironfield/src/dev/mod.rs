@@ -122,8 +122,12 @@ impl Dev {
 
     /// Returns the passes of the free seats.
     async fn open_table(&self, kind: &Kind) -> Result<Vec<Pass>> {
-        let spec =
-            MatchSpec { seats: kind.seats, seed: fastrand::u32(..).into(), ..MatchSpec::default() };
+        let spec = MatchSpec {
+            seats: kind.seats,
+            seed: fastrand::u32(..).into(),
+            setup: ironfield_game::setup(0),
+            ..MatchSpec::default()
+        };
         let request = CreateMatch { spec, label: kind.label.into(), ..CreateMatch::default() };
         let client = *self.running_hosts().first().context("no host is running")?;
         let Created { status, mut passes } = client.post("/v1/matches", &request).await?;

@@ -3,6 +3,8 @@ use crate::openapi::Api;
 use crate::player::play;
 use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
 use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus};
+use ironfield_protocol::replay::{Codec, Header, Replay};
+use ironfield_protocol::turn::{EndReason, Event, TurnWriter};
 use ironfield_protocol::{MatchId, Seat};
 use serde_json::json;
 use std::net::TcpStream;
@@ -169,4 +171,25 @@ fn a_cell_that_is_all_on_one_machine_archives_too() {
     let id = api.create_running("alone");
     end(&api, id);
     api.status_once(id, |status| status.replicas.is_empty());
+}
+
+#[test]
+fn no_seat_of_another_game_is_judged_by_the_reference_game() {
+    let mut replay = Replay::new(Header::default());
+    let hashes = vec![(Seat(0), 1.into()), (Seat(1), 1.into())];
+    let events = [Event::Ending { reason: EndReason::Finished }, Event::Ended { hashes }];
+    for (number, event) in (0..).zip(events) {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        turn.event(event);
+        turn.finish(replay.link());
+        replay.push(&bytes).unwrap();
+    }
+    let lab = Lab::new(false).with_cell("");
+    std::fs::write(lab.path("other"), replay.write(Codec::Plain)).unwrap();
+    lab.run_ok(1, "replay verify other");
+    let verdict = lab.run(1, "replay verify other --simulate");
+    let said = text(&verdict);
+    assert!(said.contains("another game") && !said.contains("reported otherwise"), "{said}");
+    assert_eq!(verdict.status.code(), Some(1));
 }

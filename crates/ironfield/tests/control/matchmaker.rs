@@ -173,3 +173,19 @@ fn a_long_recorded_log_comes_back_unchanged_and_a_full_cell_says_so() {
     });
     refusal.assert_refused(503, Overloaded, "no room");
 }
+
+#[test]
+fn a_seed_that_is_left_out_is_random_and_the_same_for_every_retry() {
+    let lab = Lab::new(false).with_cell("");
+    let seed = |host, key, body| lab.api(host).create(key, body).status.spec.seed;
+    let bodies = [("a", json!({})), ("b", json!({})), ("c", json!({ "spec": { "seats": 3 } }))];
+    let at = |host| bodies.clone().map(|(key, body)| seed(host, key, body));
+    let seeds = at(1);
+    assert_eq!(BTreeSet::from(seeds).len(), 3, "{seeds:?}");
+    assert!(seeds.iter().all(|&seed| seed < 1 << 53), "JavaScript would round one of {seeds:?}");
+    assert_eq!([at(2), at(3)], [seeds; 2]);
+
+    let zero = json!({ "spec": { "seed": 0 } });
+    assert_eq!(seed(1, "zero", zero.clone()), 0);
+    assert_eq!(lab.api(1).send("POST /v1/matches", Some("a"), zero.to_string().into()).status, 409);
+}

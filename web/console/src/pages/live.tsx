@@ -1,11 +1,17 @@
 // Watching a match as a spectator or, under `ironfield dev`, playing a seat against bots.
-// The field shows the reference game. For a match of another game only the events mean anything.
+// The field shows the reference game. For a match of another game there are only turns and events.
 
 import { formatHash, type Pass } from "ironfield";
 import { useEffect } from "preact/hooks";
 import { hashWorld } from "../../../game/state.js";
 import type { Field } from "../../../game/view/field.js";
-import { canUpgrade, LEVEL_MAX, upgradePrice, type Player } from "../../../game/world.js";
+import {
+  canUpgrade,
+  isReferenceGame,
+  LEVEL_MAX,
+  upgradePrice,
+  type Player,
+} from "../../../game/world.js";
 import { get, post } from "../api.js";
 import { count, matchName, sentence } from "../format.js";
 import { useFetched, useTicks } from "../hooks.js";
@@ -13,6 +19,7 @@ import { LiveMatch } from "../live-match.js";
 import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { MatchFaults } from "../parts/dev.js";
+import { OtherGame } from "../parts/other-game.js";
 import type { MatchStatus } from "../wire.js";
 import { EndMatch, useMatch } from "./match.js";
 
@@ -23,9 +30,10 @@ const VIEW = { spectators: 1 };
 
 export function LivePage({ watch }: { watch?: string }) {
   const join = async () => {
-    if (!watch) return new LiveMatch(await seatAgainstBots());
+    if (!watch) return new LiveMatch(await seatAgainstBots(), true);
+    const { spec } = await get<MatchStatus>(`/v1/matches/${watch}`);
     const { passes } = await post<{ passes: [Pass] }>(`/v1/matches/${watch}/passes`, VIEW);
-    return new LiveMatch(passes[0]);
+    return new LiveMatch(passes[0], isReferenceGame(spec.setup));
   };
   const { value: live, error } = useFetched(join, []);
   return live ? <Live live={live} /> : <Problem error={error} />;
@@ -55,8 +63,6 @@ function Live({ live }: { live: LiveMatch }) {
       {state instanceof Error || <Badge tone={STATE_TONES[state]}>{sentence(state)}</Badge>}
     </>
   );
-  const frame = () => (live.advance(), live.scene());
-  const setUp = (field: Field) => seat !== null && field.control(seat, (order) => live.give(order));
   return (
     <>
       <Heading
@@ -81,25 +87,34 @@ function Live({ live }: { live: LiveMatch }) {
       </Heading>
       {state instanceof Error && <Problem error={state} />}
       <div class="columns aside">
-        <Card>
-          <div class="field">
-            <FieldCanvas frame={frame} setUp={setUp} />
-            {!world && state === "joining" && <Empty title="Joining…" />}
-          </div>
-          <footer>
-            {seat !== null && world ? (
-              <Commands live={live} player={world.players[seat]!} />
-            ) : (
-              <span>Turns are played with the rules of the reference game.</span>
-            )}
-          </footer>
-        </Card>
+        <Card>{live.isReferenceGame ? <Battle live={live} /> : <OtherGame />}</Card>
         <div class="stack">
           <Connection live={live} />
           {world && <Scores world={world} own={seat} />}
           <Events lines={live.lines} turnHz={live.client.spec?.turnHz ?? 1} />
         </div>
       </div>
+    </>
+  );
+}
+
+function Battle({ live }: { live: LiveMatch }) {
+  const [{ seat }, world] = [live.pass, live.scene()?.world];
+  const frame = () => (live.advance(), live.scene());
+  const setUp = (field: Field) => seat !== null && field.control(seat, (order) => live.give(order));
+  return (
+    <>
+      <div class="field">
+        <FieldCanvas frame={frame} setUp={setUp} />
+        {!world && live.state === "joining" && <Empty title="Joining…" />}
+      </div>
+      <footer>
+        {seat !== null && world ? (
+          <Commands live={live} player={world.players[seat]!} />
+        ) : (
+          <span>This is a match of the reference game.</span>
+        )}
+      </footer>
     </>
   );
 }
@@ -117,12 +132,10 @@ function Commands({ live, player }: { live: LiveMatch; player: Player }) {
 
 function Connection({ live }: { live: LiveMatch }) {
   const [{ client, finalHash }, world] = [live, live.scene()?.world];
-  const hash = finalHash ?? (world && hashWorld(world));
+  const hash = finalHash ?? (world && formatHash(hashWorld(world)));
   const facts = {
     Turn: count(client.playedTurns),
-    [finalHash === null ? "Hash" : "Final hash"]: (
-      <span class="mono">{hash === undefined ? "–" : formatHash(hash)}</span>
-    ),
+    ...(hash && { [finalHash === null ? "Hash" : "Final hash"]: <span class="mono">{hash}</span> }),
     Edge: client.edge === null ? "–" : `Node ${client.edge}`,
     ...(live.pass.seat !== null && {
       "Commands saved": count(live.commandsSaved),

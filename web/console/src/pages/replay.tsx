@@ -5,11 +5,13 @@ import { useMemo } from "preact/hooks";
 import { hashWorld } from "../../../game/state.js";
 import { Timeline } from "../../../game/timeline.js";
 import type { Scene } from "../../../game/view/units.js";
+import { isReferenceGame } from "../../../game/world.js";
 import { download } from "../api.js";
 import { clock, count, matchName, sum } from "../format.js";
 import { useFetched, useTicks } from "../hooks.js";
 import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
+import { OtherGame, reportedHash } from "../parts/other-game.js";
 import { linesOf, type Line } from "../story.js";
 
 const SPEEDS = [1, 4, 16, 64];
@@ -19,8 +21,53 @@ const MARKS_MAX = 200;
 export function ReplayPage({ id }: { id: string }) {
   const load = async () => readReplay(await download(`/v1/matches/${id}/replay?codec=plain`));
   const { value: replay, error } = useFetched(load, [id]);
-  if (replay) return <Viewer replay={replay} />;
-  return error ? <Problem error={error} /> : <Empty title="Loading the replay…" />;
+  if (!replay) return error ? <Problem error={error} /> : <Empty title="Loading the replay…" />;
+  const title = (
+    <>
+      {matchName({ id, label: replay.label })} <Badge tone="info">Replay</Badge>
+    </>
+  );
+  return (
+    <>
+      <Heading title={title} about="Every turn has been checked against the chain from the seed">
+        <a class="button" href={`#/matches/${id}`}>
+          Details
+        </a>
+      </Heading>
+      <div class="columns aside">
+        {isReferenceGame(replay.spec.setup) ? (
+          <Viewer replay={replay} />
+        ) : (
+          <Summary replay={replay} />
+        )}
+      </div>
+    </>
+  );
+}
+
+const commandsIn = ({ turns }: Replay) => sum(turns.map((turn) => inputsOf(turn).length));
+
+/** All that can be said of a replay without its game's rules. */
+function Summary({ replay }: { replay: Replay }) {
+  const { spec, turns } = replay;
+  const facts = {
+    Turns: count(turns.length),
+    "Final hash": <span class="mono">{reportedHash(turns.at(-1))}</span>,
+    "Commands in all": count(commandsIn(replay)),
+  };
+  return (
+    <>
+      <Card>
+        <OtherGame />
+      </Card>
+      <div class="stack">
+        <Card>
+          <Facts facts={facts} />
+        </Card>
+        <Events lines={turns.flatMap(linesOf)} turnHz={spec.turnHz} />
+      </div>
+    </>
+  );
 }
 
 /** Where the viewer is, in turns and parts of a turn. */
@@ -60,17 +107,12 @@ class Playhead {
 }
 
 function Viewer({ replay }: { replay: Replay }) {
-  const { matchId: id, label, spec, turns } = replay;
+  const { spec, turns } = replay;
   const head = useMemo(() => new Playhead(replay), []);
   const lines = useMemo(() => turns.flatMap(linesOf), []);
-  const commands = useMemo(() => sum(turns.map((turn) => inputsOf(turn).length)), []);
+  const commands = useMemo(() => commandsIn(replay), []);
   useTicks(PANEL_MS);
   const { world } = head.scene;
-  const title = (
-    <>
-      {matchName({ id, label })} <Badge tone="info">Replay</Badge>
-    </>
-  );
   const facts = {
     Turn: `${count(world.turns)} of ${count(turns.length)}`,
     Hash: <span class="mono">{formatHash(hashWorld(world))}</span>,
@@ -79,25 +121,18 @@ function Viewer({ replay }: { replay: Replay }) {
   const marks = lines.filter(({ tone }) => tone !== "idle").slice(0, MARKS_MAX);
   return (
     <>
-      <Heading title={title} about="Every turn has been checked against the chain from the seed">
-        <a class="button" href={`#/matches/${id}`}>
-          Details
-        </a>
-      </Heading>
-      <div class="columns aside">
-        <Card>
-          <div class="field">
-            <FieldCanvas frame={() => head.advance()} />
-          </div>
-          <Transport head={head} replay={replay} marks={marks} />
-        </Card>
-        <div class="stack">
-          <Card>
-            <Facts facts={facts} />
-          </Card>
-          <Scores world={world} />
-          <Events lines={lines.filter(({ turn }) => turn < world.turns)} turnHz={spec.turnHz} />
+      <Card>
+        <div class="field">
+          <FieldCanvas frame={() => head.advance()} />
         </div>
+        <Transport head={head} replay={replay} marks={marks} />
+      </Card>
+      <div class="stack">
+        <Card>
+          <Facts facts={facts} />
+        </Card>
+        <Scores world={world} />
+        <Events lines={lines.filter(({ turn }) => turn < world.turns)} turnHz={spec.turnHz} />
       </div>
     </>
   );
