@@ -138,8 +138,12 @@ impl Feed {
         }
     }
 
+    pub fn has_players(&self) -> bool {
+        self.players.iter().any(Option::is_some)
+    }
+
     pub fn has_clients(&self) -> bool {
-        self.players.iter().any(Option::is_some) || !self.views.is_empty()
+        self.has_players() || !self.views.is_empty()
     }
 
     /// Whether the newest turn may wait for the next, to share its packet. Feeds take turns at that.

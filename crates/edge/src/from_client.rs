@@ -192,6 +192,8 @@ impl Edge {
         let ticket = self.keys.verify(ticket, self.unix_s).map_err(|why| (why, ""))?;
         self.make_room(now, ticket)?;
         self.release(id);
+        self.drop_refused_feed(ticket.room);
+        let is_new_feed = self.feeds.of_room(ticket.room).is_none();
         let key = self.feed_for(now, ticket, start);
         let feed = &mut self.feeds[key];
         let serial = self.next_serial;
@@ -218,6 +220,10 @@ impl Edge {
             (Grant::Seat(_), _) => self.attach(now, id),
             (Grant::View { .. }, Supply::Open(_)) => self.welcome(now, id, 0),
             (Grant::View { .. }, _) => _ = feed.waiters.insert(id, Lane::Joining),
+        }
+        // A feed is opened only now, so that the leader hears whether a player is waiting for it.
+        if is_new_feed {
+            self.open_feed(now, key);
         }
         Ok(())
     }
@@ -277,15 +283,12 @@ impl Edge {
     }
 
     fn feed_for(&mut self, now: Time, ticket: Ticket, start: Start) -> FeedKey {
-        self.drop_refused_feed(ticket.room);
         self.feeds.of_room(ticket.room).unwrap_or_else(|| {
             let first_wanted = match start {
                 Start::Turn(turn) => Some(turn.saturating_sub(RESUME_MARGIN_TURNS)),
                 Start::Snapshot { .. } => None,
             };
-            let key = self.feeds.insert(Feed::new(now, ticket.room, first_wanted));
-            self.open_feed(now, key);
-            key
+            self.feeds.insert(Feed::new(now, ticket.room, first_wanted))
         })
     }
 

@@ -73,9 +73,11 @@ impl Edge {
                 return Err(Malformed::BadMessage);
             }
             ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
-            ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
+            ToEdge::Attached { seat, conn, epoch, first_seq, out_of_numbers, .. } => {
                 if let Some((id, guest)) = self.seated(key, seat, conn) {
-                    guest.role.player().expect("only players are seated").epoch = Some(epoch);
+                    let player = guest.role.player().expect("only players are seated");
+                    player.epoch = Some(epoch);
+                    player.unsaved.out_of_numbers = out_of_numbers;
                     self.welcome(now, id, first_seq);
                 }
             }
@@ -136,6 +138,10 @@ impl Edge {
         let supply = match why {
             Closure::NotLeader { .. } => Supply::Unrouted { retry_at: now + REOPEN_AFTER },
             Closure::NoSuchMatch => Supply::Refused(Farewell::NoSuchMatch),
+            // The player may have come after the feed was asked for in the name of spectators.
+            Closure::Overloaded if self.feeds[key].has_players() => {
+                Supply::Unrouted { retry_at: now + REOPEN_AFTER }
+            }
             Closure::Overloaded => Supply::Refused(Farewell::Overloaded),
         };
         self.feeds.unroute(now, key, supply);

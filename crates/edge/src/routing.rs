@@ -5,7 +5,7 @@ use crate::second_path::Asked;
 use crate::trunk::Trunk;
 use crate::{ConnId, Edge, TrunkEffect};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::trunk::{ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
 #[derive(Clone, Copy)]
@@ -95,7 +95,8 @@ impl Edge {
         let feed = &self.feeds[key];
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
         let players = feed.players;
-        self.trunk(route).send_now(&ToHost::Open { feed: route.id, room, from });
+        let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
+        self.trunk(route).send_now(&ToHost::Open { feed: route.id, room, from, urgency });
         self.counts.feeds_opened += 1;
         players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
     }

@@ -34,6 +34,8 @@ pub struct Unsaved {
     payloads: Vec<u8>,
     newest_taken: Option<InputSeq>,
     newest_saved: Option<InputSeq>,
+    /// The seat had used the highest input number when this connection took it.
+    pub out_of_numbers: bool,
 
     reports: VecDeque<(Time, TurnNumber, StateHash)>,
     vouch: Option<(Time, SnapshotClaim)>,
@@ -72,6 +74,10 @@ impl Unsaved {
     fn take_input(&mut self, seq: InputSeq, payload: &[u8]) -> Result<bool, Refusal> {
         if payload.len() > INPUT_BYTES_MAX {
             return Err(Refusal::TooLarge);
+        }
+        // `Welcome` had no unused number to offer, so this may be a new input, and it cannot land.
+        if self.out_of_numbers && seq == InputSeq::MAX {
+            return Err(Refusal::OutOfOrder);
         }
         if Some(seq) <= self.newest_taken {
             let is_held = self.inputs.binary_search_by_key(&seq, |&(seq, _)| seq).is_ok();

@@ -27,7 +27,7 @@ pub struct Epoch {
     pub count: u64,
 }
 
-/// Who is waiting for old turns. A host serves players before spectators.
+/// Who is waiting for a feed or for old turns. A host serves players before spectators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     Player,
@@ -44,11 +44,13 @@ pub enum ToHost<'a> {
         action: Action<'a>,
     },
     /// Answered by `Opened` or `Closed`. Live turns follow, from `from` if the host has that turn
-    /// in memory and otherwise from the newest.
+    /// in memory and otherwise from the newest. If the room has all the feeds that it may, one that
+    /// a player waits for takes the place of one that only spectators use.
     Open {
         feed: FeedId,
         room: MatchId,
         from: Option<TurnNumber>,
+        urgency: Urgency,
     },
     Close {
         feed: FeedId,
@@ -127,6 +129,8 @@ pub enum ToEdge<'a> {
         conn: u64,
         epoch: Epoch,
         first_seq: InputSeq,
+        /// The seat has had an input with the highest number, so not even `first_seq` can land.
+        out_of_numbers: bool,
     },
     Displaced {
         feed: FeedId,

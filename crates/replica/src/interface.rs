@@ -190,6 +190,8 @@ pub enum Job {
     WriteSegment { id: SegmentId, blocks: Vec<Block> },
     /// This room's block from each of these segments of its group.
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
+    /// [`RecallJob::run`](crate::RecallJob::run). Each room has at most one out in a term.
+    Recall { token: u64, job: crate::RecallJob },
     /// The whole file, even if it is damaged, for a peer that lacks some or all of it.
     ExportSegment { id: SegmentId, to: NodeId },
     /// Verify what a peer exported and store it durably, replacing any such file. If it is damaged,
@@ -210,6 +212,10 @@ pub enum Done {
     Read {
         token: u64,
         blocks: Result<Vec<Block>, SegmentNumber>,
+    },
+    Recalled {
+        token: u64,
+        answer: Result<ironfield_room::Recalled, SegmentNumber>,
     },
     /// `None` if it is missing.
     SegmentExported {

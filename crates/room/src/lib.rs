@@ -15,7 +15,7 @@ mod referee;
 mod room;
 mod snapshot;
 
-pub use referee::{Duty, Referee, UploadPolicy};
+pub use referee::{Duty, RecallRequest, Recalled, Referee, UploadPolicy};
 pub use room::{PreloadError, Room};
 pub use snapshot::check_snapshot;
 

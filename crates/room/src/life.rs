@@ -41,6 +41,8 @@ pub(crate) struct Life {
     pub waited_ms: u32,
     pub paused_ms: u32,
     pub ending: Option<(TurnNumber, EndReason)>,
+    /// The turn that holds `Left`, for each seat in `left`.
+    left_at: Vec<(Seat, TurnNumber)>,
     pub final_hashes: Vec<(Seat, StateHash)>,
     pub ballots: Ballots,
 }
@@ -63,6 +65,7 @@ impl Life {
             waited_ms: 0,
             paused_ms: 0,
             ending: None,
+            left_at: Vec::new(),
             final_hashes: Vec::new(),
             ballots: Ballots::default(),
         }
@@ -113,6 +116,9 @@ impl Life {
             }
             Event::Left { seat } => {
                 self.playing.remove(seat);
+                if !self.left.contains(seat) {
+                    self.left_at.push((seat, self.turns));
+                }
                 self.left.insert(seat);
             }
             Event::Dropped { seat } => {
@@ -139,6 +145,10 @@ impl Life {
         }
         self.link = link;
         self.turns += 1;
+    }
+
+    pub fn had_left_before(&self, seat: Seat, turn: TurnNumber) -> bool {
+        self.left.contains(seat) && self.left_at.iter().any(|&(who, at)| who == seat && at < turn)
     }
 
     pub fn presence(&self, seat: Seat) -> Presence {

@@ -7,10 +7,13 @@
 mod draft;
 mod inputs;
 mod judge;
+mod late_reports;
 mod recall;
 mod row;
 mod steward;
 mod uploads;
+
+pub use late_reports::{RecallRequest, Recalled};
 
 use crate::record::Note;
 use crate::{Room, ballot};
@@ -22,6 +25,7 @@ use ironfield_protocol::turn::Event;
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, Time, TurnNumber};
 use judge::Judge;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use steward::Steward;
 use uploads::Uploads;
 
@@ -39,28 +43,16 @@ pub enum UploadPolicy {
 /// Something that the referee needs done.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Duty {
-    AskUpload {
-        seat: Seat,
-        turn: TurnNumber,
-    },
+    /// Ask this seat for a snapshot, which is `len` bytes long when unpacked.
+    AskUpload { seat: Seat, turn: TurnNumber, len: u32 },
     /// Run [`check_snapshot`](crate::check_snapshot), keep the bytes if they pass, and answer with
     /// [`Referee::snapshot_checked`].
-    Check {
-        seat: Seat,
-        header: SnapshotHeader,
-        packed: Vec<u8>,
-    },
+    Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
     /// The answer to [`Referee::find_snapshot`]: a snapshot that passed its check, or none.
-    Found {
-        asker: u64,
-        before: TurnNumber,
-        turn: Option<TurnNumber>,
-    },
-    /// Answer [`Referee::recalled`] with all that [`Room::take_reports`] has returned until now,
-    /// from the seal that took turn `from` on. One that is not answered is repeated.
-    Recall {
-        from: TurnNumber,
-    },
+    Found { asker: u64, before: TurnNumber, turn: Option<TurnNumber> },
+    /// Run [`RecallRequest::judge`] on another thread, and answer with [`Referee::recalled`]. A
+    /// request that is not answered is repeated.
+    Recall(Arc<RecallRequest>),
 }
 
 #[derive(Debug)]
@@ -130,6 +122,9 @@ impl Referee {
                     self.inputs.offer(seat, seq, payload);
                 }
             }
+            // A seat that has left may still watch, but it has no say about the turns since.
+            Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. })
+                if life.had_left_before(seat, turn) => {}
             Action::Report { turn, hash } => self.judge.hear(seat, turn, hash, life.turns),
             Action::Vouch(claim) => self.vouch(seat, claim),
             Action::Upload { turn, packed_len, offset, bytes } => {
@@ -142,6 +137,11 @@ impl Referee {
             Action::Finish => self.steward.roll().finished.insert(seat),
             Action::Leave => self.steward.leave(seat),
         }
+    }
+
+    /// Whether `seat` has had an input with the highest number, and so can have no more.
+    pub fn is_out_of_input_numbers(&self, seat: Seat) -> bool {
+        self.draft.life.last_seq.get(seat.index()) == Some(&Some(InputSeq::MAX))
     }
 
     fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {
@@ -224,8 +224,8 @@ impl Referee {
     }
 
     /// The answer to [`Duty::Recall`].
-    pub fn recalled(&mut self, _now: Time, from: TurnNumber, reports: Vec<Vec<u8>>) {
-        self.judge.recalled(from, &reports, self.draft.life.turns);
+    pub fn recalled(&mut self, _now: Time, answer: Recalled) {
+        self.judge.recalled(answer, self.draft.life.turns);
     }
 
     /// A [`Duty::Recall`] met a damaged segment, which is being fetched from a peer.
@@ -238,7 +238,7 @@ impl Referee {
         self.poll_within(now, room, u32::MAX)
     }
 
-    /// The size of the snapshot that is being uploaded or checked, if any.
+    /// The total size of the snapshots that are being uploaded or checked.
     pub fn upload_len(&self) -> u32 {
         if self.uploads_idle { 0 } else { self.uploads.len_under_way() }
     }

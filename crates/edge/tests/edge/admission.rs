@@ -119,3 +119,24 @@ fn a_crowd_that_keeps_trying_does_not_keep_a_leaders_refusal_alive() {
     let player = rig.player(0, 0);
     assert_eq!(byes(&mut rig, [player]), [None]);
 }
+
+#[test]
+fn a_player_gets_in_when_spectators_have_used_up_the_rooms_feeds() {
+    for follows_a_spectator in [false, true] {
+        let mut rig = Rig::new();
+        rig.hosts[0].full = true;
+        if follows_a_spectator {
+            rig.spectator(Start::Turn(0));
+        }
+        let player = rig.player(0, 0);
+        rig.wait_ms(400);
+        let is_welcome = |message| matches!(message, ServerMessage::Welcome(_));
+        assert!(rig.clients[player].messages().into_iter().any(is_welcome));
+        assert_eq!(rig.clients[player].bye(), None);
+    }
+    let mut rig = Rig::new();
+    rig.hosts[0].full = true;
+    let spectator = rig.spectator(Start::Turn(0));
+    rig.wait_ms(400);
+    assert_eq!(rig.clients[spectator].bye(), Some(Farewell::Overloaded));
+}

@@ -82,3 +82,18 @@ fn an_upload_is_free_of_the_allowance_only_if_it_was_asked_for() {
         assert_eq!(rig.edge.may_read(rig.now, ConnId(player)), player == asked);
     }
 }
+
+#[test]
+fn the_last_number_is_refused_once_the_seat_has_used_it() {
+    for is_used in [false, true] {
+        let mut rig = Rig::new();
+        rig.hosts[0].out_of_numbers = is_used;
+        let player = rig.player(0, 0);
+        rig.wait_ms(20);
+        rig.acts(player, input(InputSeq::MAX));
+        rig.wait_ms(20);
+        let refusal = is_used.then_some((InputSeq::MAX, Refusal::OutOfOrder));
+        assert_eq!(rig.clients[player].refusals(), refusal.as_slice());
+        assert_eq!(rig.hosts[0].actions().len(), usize::from(!is_used));
+    }
+}

@@ -25,6 +25,9 @@ pub fn keys() -> TicketKeys {
 pub struct Host {
     pub silent: bool,
     pub cut_off: bool,
+    pub out_of_numbers: bool,
+    /// The room has all the feeds that it may.
+    pub full: bool,
     pub feed: Option<FeedId>,
     pub snapshot: Option<(TurnNumber, Vec<u8>)>,
     /// It falls silent after sending this many more parts of the snapshot.
@@ -240,6 +243,9 @@ impl Rig {
             ToHost::Open { feed, room: asked, .. } if asked != room() => {
                 ToEdge::Closed { feed, why: Closure::NoSuchMatch }
             }
+            ToHost::Open { feed, urgency: Urgency::Spectator, .. } if self.hosts[host].full => {
+                ToEdge::Closed { feed, why: Closure::Overloaded }
+            }
             ToHost::Open { feed, .. } => {
                 self.hosts[host].feed = Some(feed);
                 let head = self.log.len() as u32;
@@ -249,7 +255,14 @@ impl Rig {
             }
             ToHost::Attach { feed, seat, conn, epoch } => {
                 let epoch = epoch.unwrap_or(Epoch { term: self.term, count: conn });
-                ToEdge::Attached { feed, seat, conn, epoch, first_seq: 1 }
+                ToEdge::Attached {
+                    feed,
+                    seat,
+                    conn,
+                    epoch,
+                    first_seq: 1,
+                    out_of_numbers: self.hosts[host].out_of_numbers,
+                }
             }
             ToHost::Fetch { feed, from, .. } => {
                 let page = self.log.iter().skip(from as usize).take(PAGE_TURNS);

@@ -88,7 +88,17 @@ impl Leader {
             }
             ToHost::Attach { feed, seat, conn, .. } => {
                 let epoch = Epoch { term: 1, count: conn };
-                self.say(link, &ToEdge::Attached { feed, seat, conn, epoch, first_seq: 1 });
+                self.say(
+                    link,
+                    &ToEdge::Attached {
+                        feed,
+                        seat,
+                        conn,
+                        epoch,
+                        first_seq: 1,
+                        out_of_numbers: false,
+                    },
+                );
             }
             ToHost::Fetch { feed, from, .. } => {
                 let mut turns = Vec::new();

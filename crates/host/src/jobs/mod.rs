@@ -35,6 +35,8 @@ const fn class(name: &'static str, nice: i32, mib_per_second: Option<u64>) -> Cl
 const PLAYERS: Class = class("read-players", 3, None);
 /// Unsealed turns fill memory and the log for as long as this falls behind.
 const WRITER: Class = class("write-segments", 5, None);
+/// Any seat can cause this work, so it holds up no other. It has no rate, since flags have a deadline.
+const LATE_REPORTS: Class = class("late-reports", 6, None);
 /// An hour's match is about 2 MB, so some thirty joins from the seed each second.
 const SPECTATORS: Class = class("read-spectators", 8, Some(64));
 /// Its own class, so that no flood of downloads keeps ended matches on the replicas.
@@ -50,6 +52,7 @@ type Task = Box<dyn FnOnce(&mut Reader) + Send>;
 /// The threads end when this is dropped.
 pub struct Jobs {
     players: Sender<Task>,
+    late_reports: Sender<Task>,
     spectators: Sender<Task>,
     archive: Sender<Task>,
     downloads: Sender<Task>,
@@ -74,6 +77,7 @@ impl Jobs {
         let scrubbed = Scrubbed::default();
         let jobs = Jobs {
             players: reader(PLAYERS)?,
+            late_reports: reader(LATE_REPORTS)?,
             spectators: reader(SPECTATORS)?,
             archive: reader(ARCHIVE)?,
             downloads: reader(DOWNLOADS)?,
@@ -101,6 +105,10 @@ impl Jobs {
                     blocks: reader.blocks(room, &segments),
                 });
             }
+            Job::Recall { token, job } => answer(&self.late_reports, move |reader| {
+                let room = job.room;
+                Done::Recalled { token, answer: job.run(|number| reader.reports(room, number)) }
+            }),
             Job::ExportSegment { id, to } => {
                 answer(&self.repair, move |reader| Done::SegmentExported {
                     id,

@@ -69,6 +69,15 @@ impl Reader {
         }))
     }
 
+    /// The room's hash reports in one segment, or `None` if they cannot be read.
+    pub fn reports(&mut self, room: MatchId, number: SegmentNumber) -> Option<Vec<u8>> {
+        let id = SegmentId { group: room.group(), number };
+        let reports = patiently(|| self.segments.read_reports(on_disk(id), room)).inspect_err(
+            |error| tracing::warn!(group = %id.group, number, %error, "cannot read a segment"),
+        );
+        reports.ok()
+    }
+
     pub fn export(&mut self, id: SegmentId) -> Option<SegmentFile> {
         let bytes = patiently(|| self.segments.read_remains(on_disk(id))).ok()?;
         self.budget.spend(READ_OVERHEAD + bytes.len());

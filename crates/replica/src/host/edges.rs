@@ -53,13 +53,13 @@ impl Host {
             Ok(ToHost::Ping) => {
                 cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
             }
-            Ok(ToHost::Open { feed, room, from })
+            Ok(ToHost::Open { feed, room, from, urgency })
                 if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>
             {
                 let hint = cx.cell.last_leader(room.group()).filter(|&leader| leader != cx.me());
                 self.replicas.wake(room.group());
                 match self.replicas.leading(room.group(), cx) {
-                    Some(mut leading) => leading.open_feed(edge, feed, room, from),
+                    Some(mut leading) => leading.open_feed(edge, feed, room, from, urgency),
                     None => cx
                         .out
                         .edge(edge, &ToEdge::Closed { feed, why: Closure::NotLeader { hint } }),

@@ -5,7 +5,7 @@ use super::replicas::Replica;
 use crate::leader::{self, Purpose};
 use crate::{Block, Done, SegmentId, SegmentNumber};
 use ironfield_protocol::{MatchId, Time};
-use ironfield_room::Referee;
+use ironfield_room::{Recalled, Referee};
 
 impl Host {
     pub(super) fn on_done(&mut self, done: Done) {
@@ -29,6 +29,7 @@ impl Host {
                 self.replicas.wake(id.group);
             }
             Done::Read { token, blocks } => self.on_read(token, blocks),
+            Done::Recalled { token, answer } => self.on_recalled(token, answer),
             Done::SnapshotChecked { token, ok } => self.on_snapshot_checked(token, ok),
             Done::Archived { room, ok } => {
                 cx.pending.finish_archiving(room);
@@ -51,28 +52,34 @@ impl Host {
 
     fn on_read(&mut self, token: u64, blocks: Result<Vec<Block>, SegmentNumber>) {
         let Some(purpose) = self.cx.pending.finish(token) else { return };
-        let was_missing = self.cx.segments.missing();
         if let Err(number) = blocks {
             self.on_segment_damaged(SegmentId { group: purpose.room().group(), number });
             self.cx.segments.on_read(purpose.room(), number, false);
         }
         match (purpose, blocks) {
             (Purpose::Page { room, number }, blocks) => {
-                leader::page_read(
-                    room,
-                    number,
-                    blocks.ok().and_then(|mut read| read.pop()),
-                    &mut self.cx,
-                );
+                let block = blocks.ok().and_then(|mut read| read.pop());
+                leader::page_read(room, number, block, &mut self.cx);
             }
-            (Purpose::Recall { room, term, from, warm, .. }, Ok(blocks)) => {
-                let reports =
-                    blocks.iter().map(|block| block.reports.to_vec()).chain(warm).collect();
-                self.tell_referee(room, Some(term), |referee, now| {
-                    referee.recalled(now, from, reports)
-                });
+            (Purpose::Probe { room, number }, Ok(_)) => {
+                self.cx.segments.on_read(room, number, true)
             }
-            (Purpose::Recall { room, term, segments, .. }, Err(number)) => {
+            _ => {}
+        }
+    }
+
+    fn on_recalled(&mut self, token: u64, answer: Result<Recalled, SegmentNumber>) {
+        let Some(Purpose::Recall { room, term, segments }) = self.cx.pending.finish(token) else {
+            return;
+        };
+        match answer {
+            Ok(answer) => {
+                self.tell_referee(room, Some(term), |referee, now| referee.recalled(now, answer));
+            }
+            Err(number) => {
+                let was_missing = self.cx.segments.missing();
+                self.on_segment_damaged(SegmentId { group: room.group(), number });
+                self.cx.segments.on_read(room, number, false);
                 if self.cx.segments.missing() > was_missing {
                     cov_mark::hit!(recall_probes_for_more_damage);
                     let unread = &segments[segments.partition_point(|&read| read <= number)..];
@@ -80,10 +87,6 @@ impl Host {
                 }
                 self.tell_referee(room, Some(term), Referee::recall_failed);
             }
-            (Purpose::Probe { room, number }, Ok(_)) => {
-                self.cx.segments.on_read(room, number, true)
-            }
-            _ => {}
         }
     }
 

@@ -2,12 +2,13 @@
 
 use super::pending::Purpose;
 use super::{Leading, Led};
-use crate::Job;
 use crate::command::Slot;
 use crate::state::Hosted;
+use crate::{Job, RecallJob};
 use ironfield_protocol::trunk::{ToEdge, Urgency};
-use ironfield_protocol::{MatchId, Time, TurnNumber};
-use ironfield_room::{Duty, Referee};
+use ironfield_protocol::{MatchId, Time};
+use ironfield_room::{Duty, RecallRequest, Referee};
+use std::sync::Arc;
 
 /// The snapshots that may be on their way to one host at once: sixteen of the largest usual size.
 const UPLOADING_BYTES_MAX: u32 = 256 << 20;
@@ -28,13 +29,12 @@ impl Leading<'_> {
                 referee.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
         {
             match duty {
-                Duty::AskUpload { seat, turn } => {
+                Duty::AskUpload { seat, turn, len } => {
                     if let Some(feed) = audience.holder(seat) {
                         self.cx
                             .out
                             .edge(feed.edge, &ToEdge::UploadWanted { feed: feed.id, seat, turn });
                     }
-                    let len = referee.upload_len();
                     self.leader.uploading = self.leader.uploading.saturating_add(len);
                     self.cx.uploading = self.cx.uploading.saturating_add(len);
                 }
@@ -53,26 +53,23 @@ impl Leading<'_> {
                             .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
                     }
                 }
-                Duty::Recall { from } => self.recall(hosted, from),
+                Duty::Recall(request) => self.recall(hosted, request),
             }
         }
     }
 
-    /// If the disk is too busy, this does nothing and the referee asks again.
-    fn recall(&mut self, hosted: &Hosted, from: TurnNumber) {
-        let (segments, warm) = hosted.history.blocks_from(from);
-        let warm = warm.iter().map(|block| block.reports.to_vec()).collect();
-        let (room, term, urgency) = (hosted.id, self.leader.term, Urgency::Player);
-        if self.cx.pending.has_room(urgency) {
-            let token = self.cx.pending.begin(Purpose::Recall {
-                room,
-                term,
-                from,
-                segments: segments.clone(),
-                warm,
-            });
-            self.cx.out.job(Job::Read { token, room, segments, urgency });
+    /// Has late reports judged on another thread. If the disk is too busy, or the room's last job is
+    /// still out, this does nothing and the referee asks again.
+    fn recall(&mut self, hosted: &Hosted, request: Arc<RecallRequest>) {
+        let (room, term) = (hosted.id, self.leader.term);
+        if !self.cx.pending.has_room(Urgency::Player) || self.cx.pending.is_recalling(room, term) {
+            return;
         }
+        let (segments, warm) = hosted.history.blocks_from(request.first_turn());
+        let warm = warm.iter().map(|block| block.reports.clone()).collect();
+        let token =
+            self.cx.pending.begin(Purpose::Recall { room, term, segments: segments.clone() });
+        self.cx.out.job(Job::Recall { token, job: RecallJob { room, segments, warm, request } });
     }
 
     /// Tells a room's referee something, and then does whatever that leads to.

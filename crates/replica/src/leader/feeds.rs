@@ -91,6 +91,21 @@ impl Audience {
         }
     }
 
+    /// If the room has all the feeds that it may, closes the newest that holds no seat. The
+    /// spectators behind it go to another edge.
+    fn make_room_for_a_player(&mut self, cx: &mut Context) {
+        let holds_no_seat = |(feed, _): &(Feed, u64)| {
+            self.places.iter().all(|place| place.holder.is_none_or(|holder| holder.feed != *feed))
+        };
+        if self.feeds.len() >= FEEDS_PER_ROOM_MAX
+            && let Some(at) = self.feeds.iter().rposition(holds_no_seat)
+        {
+            let (feed, _) = self.feeds.remove(at);
+            cx.feeds.rooms.remove(&feed);
+            cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why: Closure::Overloaded });
+        }
+    }
+
     pub fn holder(&self, seat: Seat) -> Option<Feed> {
         Some(self.places.get(seat.index())?.holder?.feed)
     }
@@ -101,13 +116,25 @@ impl Audience {
 }
 
 impl Leading<'_> {
-    pub fn open_feed(&mut self, edge: EdgeId, id: FeedId, room: MatchId, from: Option<TurnNumber>) {
+    pub fn open_feed(
+        &mut self,
+        edge: EdgeId,
+        id: FeedId,
+        room: MatchId,
+        from: Option<TurnNumber>,
+        urgency: Urgency,
+    ) {
         let feed = Feed { edge, id };
         let Ok((slot, hosted)) = self.state.find(room) else {
             return self.deny_once_confirmed(feed);
         };
         self.leader.serial += 1;
         let name = self.leader.serial;
+        if urgency == Urgency::Player
+            && let Some(led) = self.leader.led(slot)
+        {
+            led.audience.make_room_for_a_player(self.cx);
+        }
         let has_place =
             |led: &&mut Led| led.referee.is_some() && led.audience.feeds.len() < FEEDS_PER_ROOM_MAX;
         let Some(led) = self.leader.led(slot).filter(has_place) else {
@@ -198,8 +225,16 @@ impl Leading<'_> {
             Some(holder)
         } else {
             let first_seq = referee.attach(self.cx.now, seat);
+            let out_of_numbers = referee.is_out_of_input_numbers(seat);
             let Holder { feed, conn } = holder;
-            welcome = Some(ToEdge::Attached { feed: feed.id, seat, conn, epoch, first_seq });
+            welcome = Some(ToEdge::Attached {
+                feed: feed.id,
+                seat,
+                conn,
+                epoch,
+                first_seq,
+                out_of_numbers,
+            });
             place.epoch = Some(epoch);
             place.holder.replace(holder).filter(|&old| old != holder)
         };

@@ -25,13 +25,10 @@ pub enum Purpose {
         room: MatchId,
         number: SegmentNumber,
     },
-    /// `warm` are the reports that were still in memory, and follow those being read.
     Recall {
         room: MatchId,
         term: u64,
-        from: TurnNumber,
         segments: Vec<SegmentNumber>,
-        warm: Vec<Vec<u8>>,
     },
     /// Only to find out whether a segment is damaged.
     Probe {
@@ -85,6 +82,13 @@ impl Pending {
                 out.job(Job::Read { token, room, segments: vec![number], urgency });
             }
         }
+    }
+
+    pub fn is_recalling(&self, room: MatchId, in_term: u64) -> bool {
+        self.purposes.values().any(|purpose| {
+            purpose.room() == room
+                && matches!(purpose, Purpose::Recall { term, .. } if *term == in_term)
+        })
     }
 
     pub fn has_room(&self, urgency: Urgency) -> bool {

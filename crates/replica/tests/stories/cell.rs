@@ -1,7 +1,7 @@
 //! A few host cores on a perfect network and perfect disks, with one edge. Each story breaks one thing.
 
 use ironfield_protocol::format::Format;
-use ironfield_protocol::trunk::{FeedId, ToEdge, ToHost};
+use ironfield_protocol::trunk::{FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId, Time, frame};
 use ironfield_replica::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -35,6 +35,10 @@ pub struct Cell {
     pub turns: Vec<(Time, Vec<u8>)>,
     /// Each relayed turn, and when it came.
     pub relayed: Vec<(Time, Vec<u8>)>,
+    /// The feeds that hosts have closed or refused.
+    pub closed: Vec<FeedId>,
+    /// For each seat that was taken, whether it had input numbers left.
+    pub attached: Vec<bool>,
     hosts: BTreeMap<NodeId, Host>,
     /// Stands in for a segment file's bytes, which only the store understands.
     exported: Vec<Vec<Block>>,
@@ -147,8 +151,17 @@ impl Cell {
         let (Some(room), mut body) = (self.watched, Vec::new()) else { return };
         self.feeds += 1;
         let from = Some(self.turns.len().saturating_sub(1) as u32);
-        frame::put_value(&mut body, &ToHost::Open { feed: FeedId(self.feeds), room, from });
+        frame::put_value(
+            &mut body,
+            &ToHost::Open { feed: FeedId(self.feeds), room, from, urgency: Urgency::Player },
+        );
         self.give(leader, Input::Edge { from: EDGE, frame: &body });
+    }
+
+    pub fn tell(&mut self, host: NodeId, message: &ToHost) {
+        let mut body = Vec::new();
+        frame::put_value(&mut body, message);
+        self.give(host, Input::Edge { from: EDGE, frame: &body });
     }
 
     pub fn ask_for_relay(&mut self, host: NodeId, room: MatchId, from: usize) {
@@ -198,6 +211,8 @@ impl Cell {
                 }
                 assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
             }
+            ToEdge::Closed { feed, .. } => self.closed.push(feed),
+            ToEdge::Attached { out_of_numbers, .. } => self.attached.push(!out_of_numbers),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
             _ => {}
         }
@@ -232,7 +247,9 @@ impl Cell {
             Job::Archive(recording) => {
                 Done::Archived { room: recording.status.id, ok: !self.archive_is_down }
             }
-            Job::Read { .. } | Job::CheckSnapshot { .. } => panic!("no story needs {job:?}"),
+            Job::Read { .. } | Job::Recall { .. } | Job::CheckSnapshot { .. } => {
+                panic!("no story needs {job:?}")
+            }
         };
         self.give(host, Input::Done(done));
     }

@@ -2,19 +2,19 @@
 //!
 //! Whether a turn begins a disagreement depends only on the reports within one hash interval of
 //! it. The judge holds those of recent turns. A report about an older turn is saved at once, marks
-//! that turn *unjudged*, and is judged when its neighbours have been recalled from the segments.
+//! that turn *unjudged*, and is judged from the segments on another thread: see `late_reports`.
 
 use super::Duty;
 use super::draft::Draft;
+use super::late_reports::{RecallRequest, Recalled, Spans};
 use super::recall::Recall;
-use super::row::Row;
-use crate::record::{self, Filing, Note};
+use super::row::{self, Rows, Turns};
+use crate::record::{Filing, Note};
 use crate::{Room, ledger};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
+use std::collections::{BTreeSet, VecDeque};
 
 /// How long after its turn a flag waits for more reports, so as to name the minority. With hashes
 /// 20 turns apart, a state that went wrong is still flagged within 32.
@@ -34,28 +34,29 @@ const EARLY_MAX: usize = 8;
 /// Rows kept after a recall, from the late seat's newest report on, so that its next need none.
 const READ_AHEAD_ROWS: TurnNumber = 128;
 
-/// More rows than this are pruned even if no turns go by: 200 KB.
+/// Once this many rows have been added, they are pruned even if no turns go by: 200 KB.
 const ROWS_MAX: usize = 2048;
-
-type Turns = RangeInclusive<TurnNumber>;
 
 #[derive(Debug)]
 pub(super) struct Judge {
     reporters: Vec<Reporter>,
     /// The seats with anything queued or early.
     talking: SeatSet,
-    rows: BTreeMap<TurnNumber, Row>,
+    rows: Rows,
     /// `rows` lacks nothing from this turn on, nor within any reporter's `recalled`.
     complete_from: TurnNumber,
     /// Turns that are owed a flag.
     owed: BTreeSet<TurnNumber>,
-    unjudged: Option<Turns>,
+    /// Turns with late reports that wait for the next recall.
+    unjudged: Spans,
     unjudged_saved: Option<TurnNumber>,
     pub recall: Recall,
+    recalls: u64,
     filed: u64,
     hash_every: TurnNumber,
     window: TurnNumber,
     pruned_at: TurnNumber,
+    rows_after_pruning: usize,
 }
 
 #[derive(Debug, Default)]
@@ -74,21 +75,26 @@ impl Judge {
         let mut judge = Judge {
             reporters: (0..room.spec().seats).map(|_| Reporter::default()).collect(),
             talking: SeatSet::EMPTY,
-            rows: BTreeMap::new(),
+            rows: Rows::new(),
             complete_from: room.ledger.complete_from(),
             owed: BTreeSet::new(),
-            unjudged: None,
+            unjudged: Spans::default(),
             unjudged_saved: room.ledger.unjudged,
             recall: Recall::new(room.spec().period()),
+            recalls: 0,
             filed: room.ledger.filed,
             hash_every: room.spec().hash_every_turns,
             window: ledger::window_turns(room.spec()),
             pruned_at: room.turns(),
+            rows_after_pruning: 0,
         };
-        judge.learn(room.ledger.recent(), judge.complete_from..=TurnNumber::MAX);
+        for filing in room.ledger.recent().filter(|filing| filing.turn() >= judge.complete_from) {
+            judge.rows.entry(filing.turn()).or_default().add(filing);
+        }
         match room.ledger.unjudged {
             Some(turn) if judge.knows_around(turn) => judge.judge(turn..=room.turns()),
-            turn => judge.unjudged = turn.map(|turn| turn..=room.turns()),
+            Some(turn) => judge.unjudged.insert(turn..=room.turns()),
+            None => {}
         }
         judge
     }
@@ -120,7 +126,9 @@ impl Judge {
                 self.talking.remove(seat);
             }
         }
-        if turns - self.pruned_at >= self.window || self.rows.len() > ROWS_MAX {
+        if turns - self.pruned_at >= self.window
+            || self.rows.len() > self.rows_after_pruning + ROWS_MAX
+        {
             self.prune(turns);
         }
     }
@@ -140,8 +148,7 @@ impl Judge {
         if is_late {
             reporter.late_filed += 1;
             reporter.newest_late = Some(turn);
-            let (first, last) = self.unjudged.take().map_or((turn, turn), Turns::into_inner);
-            self.unjudged = Some(first.min(turn)..=last.max(turn));
+            self.unjudged.insert(turn..=turn);
         } else {
             self.judge(turn..=turn);
         }
@@ -153,30 +160,8 @@ impl Judge {
         first >= self.complete_from || recalled.any(|r| r.contains(&first) && r.contains(&last))
     }
 
-    fn learn(&mut self, filings: impl Iterator<Item = Filing>, about: Turns) {
-        for filing in filings.filter(|filing| about.contains(&filing.turn())) {
-            self.rows.entry(filing.turn()).or_default().add(filing);
-        }
-    }
-
-    /// Judges these turns, and the next few: an agreement can cut a run of disagreement in two.
     fn judge(&mut self, turns: Turns) {
-        for (&turn, row) in self.rows.range(*turns.start()..=turns.end() + self.hash_every) {
-            if row.has_new_suspect() && self.begins_a_run(turn, row) {
-                self.owed.insert(turn);
-            }
-        }
-    }
-
-    /// Whether two seats differ at `turn` that did not when last compared. If a comparison is
-    /// missing they may have agreed in it, so that begins a run too.
-    fn begins_a_run(&self, turn: TurnNumber, row: &Row) -> bool {
-        let earlier = self.rows.range(turn.saturating_sub(self.hash_every)..turn).rev();
-        let seats = || row.reporters.iter();
-        seats().flat_map(|a| seats().filter(move |b| a < *b).map(move |b| (a, b))).any(|(a, b)| {
-            row.conflict(a, b) == Some(true)
-                && earlier.clone().find_map(|(_, row)| row.conflict(a, b)) != Some(true)
-        })
+        self.owed.extend(row::owed_flags(&self.rows, turns, self.hash_every));
     }
 
     /// Puts the flags that are ready into the turn being written.
@@ -206,8 +191,8 @@ impl Judge {
 
     /// Saves where the next leader would have to begin judging.
     pub fn note_unjudged(&mut self, draft: &mut Draft) {
-        let late = self.unjudged.as_ref().map(Turns::start);
-        let oldest = late.into_iter().chain(self.owed.first()).min().copied();
+        let late = [self.unjudged.first(), self.recall.first_unjudged()];
+        let oldest = late.into_iter().flatten().chain(self.owed.first().copied()).min();
         if oldest != self.unjudged_saved {
             self.unjudged_saved = oldest;
             draft.note(Note::Unjudged(oldest));
@@ -215,28 +200,57 @@ impl Judge {
     }
 
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
-        let from = self.unjudged.as_ref()?.start().saturating_sub(self.hash_every);
-        if self.recall.expire(now) {
+        if self.recall.is_idle() && self.unjudged.first().is_none() {
+            return None;
+        }
+        if let Some(expired) = self.recall.expire(now) {
+            expired.unjudged.iter().for_each(|span| self.unjudged.insert(span));
             self.prune(self.pruned_at.max(room.turns()));
         }
-        self.recall.poll(now, room, from, self.filed).map(|from| Duty::Recall { from })
+        if self.recall.may_begin(now) {
+            let request = self.next_request();
+            self.recall.begin(request, self.filed);
+        }
+        self.recall.poll(now, room).map(Duty::Recall)
     }
 
-    pub fn recalled(&mut self, from: TurnNumber, sealed: &[Vec<u8>], turns: TurnNumber) {
-        let Some(unsealed) = self.recall.finish(from) else { return };
-        let Some((first, last)) = self.unjudged.take().map(Turns::into_inner) else { return };
-        let read_ahead = READ_AHEAD_ROWS * self.hash_every;
-        let filings = sealed.iter().chain([&unsealed]).flat_map(|blob| record::values(blob));
-        self.learn(filings, from..=last.saturating_add(read_ahead));
+    /// Hands every unjudged turn over to a new request.
+    fn next_request(&mut self) -> RecallRequest {
+        let hash_every = self.hash_every;
+        let read_ahead = (0..).map(Seat).zip(&mut self.reporters).filter_map(|(seat, reporter)| {
+            let turn = reporter.newest_late.take()?;
+            let first = Spans::span_of(turn).start().saturating_sub(hash_every);
+            Some((seat, first..=turn.saturating_add(READ_AHEAD_ROWS * hash_every)))
+        });
+        self.recalls += 1;
+        RecallRequest {
+            serial: self.recalls,
+            hash_every,
+            unjudged: std::mem::take(&mut self.unjudged),
+            read_ahead: read_ahead.collect(),
+            unsealed: Vec::new(),
+        }
+    }
 
-        // An even older report may have come while the disk was read.
-        let reach = if from == 0 { 0 } else { from + self.hash_every };
-        self.unjudged = (first < reach).then_some(first..=reach);
-        self.judge(first.max(reach)..=last.max(reach));
-        for reporter in &mut self.reporters {
-            if let Some(turn) = reporter.newest_late.take_if(|turn| *turn >= reach) {
-                let first = turn.saturating_sub(self.hash_every);
-                reporter.recalled = Some(first..=turn.saturating_add(read_ahead));
+    pub fn recalled(&mut self, answer: Recalled, turns: TurnNumber) {
+        let Some(request) = self.recall.finish(answer.serial) else { return };
+        for (turn, mut row) in answer.rows {
+            let held = self.rows.entry(turn).or_default();
+            row.merge(turn, held);
+            *held = row;
+        }
+        // A flag may have been raised while the disk was read.
+        self.owed.extend(answer.owed.into_iter().filter(|turn| self.rows[turn].has_new_suspect()));
+        for (seat, turns) in &request.read_ahead {
+            self.reporters[seat.index()].recalled = Some(turns.clone());
+        }
+        // So may more late reports have come. Those within what was read ahead need no more reading.
+        let meanwhile = std::mem::replace(&mut self.unjudged, answer.unjudged);
+        for span in meanwhile.iter() {
+            if span.clone().all(|turn| self.knows_around(turn)) {
+                self.judge(span);
+            } else {
+                self.unjudged.insert(span);
             }
         }
         self.prune(turns);
@@ -254,5 +268,6 @@ impl Judge {
                 || self.owed.contains(turn)
                 || recalled().any(|range| range.contains(turn))
         });
+        self.rows_after_pruning = self.rows.len();
     }
 }

@@ -1,7 +1,9 @@
 //! Fetching old reports back from the segments: one request at a time, and not too often.
 
+use super::late_reports::RecallRequest;
 use crate::Room;
 use ironfield_protocol::{Time, TurnNumber};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// A recall reads the disk, and any seat can cause one. A slow or restarted player needs one or
@@ -26,9 +28,15 @@ enum State {
     #[default]
     Idle,
     /// The judge may have forgotten any of the first `filed` filings, so they must be saved first.
-    Wanted { filed: u64 },
-    /// `unsealed` was copied when first asking: a seal may move it before the answer comes.
-    Asked { from: TurnNumber, unsealed: Vec<u8>, again: Time, until: Time },
+    Wanted {
+        filed: u64,
+        request: RecallRequest,
+    },
+    Asked {
+        request: Arc<RecallRequest>,
+        again: Time,
+        until: Time,
+    },
 }
 
 impl Recall {
@@ -41,33 +49,45 @@ impl Recall {
         matches!(self.state, State::Idle)
     }
 
-    /// Moves a recall of the filings about `from` and later along. Returns what to ask for now.
-    pub fn poll(
-        &mut self,
-        now: Time,
-        room: &Room,
-        from: TurnNumber,
-        filed: u64,
-    ) -> Option<TurnNumber> {
-        if self.is_idle() && self.paid_until < now + BURST * self.spacing {
-            self.state = State::Wanted { filed };
-        } else if self.is_idle() {
+    /// Whether a new recall may be begun now.
+    pub fn may_begin(&self, now: Time) -> bool {
+        let is_allowed = self.paid_until < now + BURST * self.spacing;
+        if self.is_idle() && !is_allowed {
             cov_mark::hit!(recall_waits_for_its_allowance);
         }
-        match &mut self.state {
-            State::Wanted { filed } if room.ledger.filed >= *filed => {
-                let (again, until) = (now + self.spacing, now + PATIENCE);
-                let unsealed = room.unsealed_reports().to_vec();
-                self.state = State::Asked { from, unsealed, again, until };
-                self.paid_until = self.paid_until.max(now) + self.spacing;
-                Some(from)
-            }
-            State::Asked { from, again, .. } if now >= *again => {
-                *again = now + self.spacing;
-                Some(*from)
-            }
-            _ => None,
+        self.is_idle() && is_allowed
+    }
+
+    /// `filed` is how many filings the judge has made so far.
+    pub fn begin(&mut self, request: RecallRequest, filed: u64) {
+        self.state = State::Wanted { filed, request };
+    }
+
+    /// The oldest turn that the recall under way is to judge.
+    pub fn first_unjudged(&self) -> Option<TurnNumber> {
+        match &self.state {
+            State::Idle => None,
+            State::Wanted { request, .. } => request.unjudged.first(),
+            State::Asked { request, .. } => request.unjudged.first(),
         }
+    }
+
+    /// Returns the request if it should be made, or made again, now.
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Arc<RecallRequest>> {
+        let (request, until) = match std::mem::take(&mut self.state) {
+            State::Wanted { filed, mut request } if room.ledger.filed >= filed => {
+                request.unsealed = room.unsealed_reports().to_vec();
+                self.paid_until = self.paid_until.max(now) + self.spacing;
+                (Arc::new(request), now + PATIENCE)
+            }
+            State::Asked { request, again, until } if now >= again => (request, until),
+            unchanged => {
+                self.state = unchanged;
+                return None;
+            }
+        };
+        self.state = State::Asked { request: request.clone(), again: now + self.spacing, until };
+        Some(request)
     }
 
     /// The read is over and the repair under way, so there is no need to wait as long.
@@ -77,23 +97,23 @@ impl Recall {
         }
     }
 
-    /// Gives up on an answer that is overdue, and says so.
-    pub fn expire(&mut self, now: Time) -> bool {
-        let overdue = matches!(self.state, State::Asked { until, .. } if now >= until);
-        if overdue {
-            self.state = State::Idle;
-        }
-        overdue
+    /// Gives up on a request whose answer is overdue, and returns it.
+    pub fn expire(&mut self, now: Time) -> Option<Arc<RecallRequest>> {
+        self.end_if(|_, until| now >= until)
     }
 
-    /// If a recall from `answered` is awaited, ends it and returns the filings that were unsealed.
-    pub fn finish(&mut self, answered: TurnNumber) -> Option<Vec<u8>> {
-        match std::mem::take(&mut self.state) {
-            State::Asked { from, unsealed, .. } if from == answered => Some(unsealed),
-            other => {
-                self.state = other;
-                None
-            }
-        }
+    /// If the request with this serial number is awaited, ends it and returns it.
+    pub fn finish(&mut self, serial: u64) -> Option<Arc<RecallRequest>> {
+        self.end_if(|request, _| request.serial == serial)
+    }
+
+    fn end_if(
+        &mut self,
+        is_over: impl Fn(&RecallRequest, Time) -> bool,
+    ) -> Option<Arc<RecallRequest>> {
+        let State::Asked { request, until, .. } = &self.state else { return None };
+        let request = is_over(request, *until).then(|| request.clone())?;
+        self.state = State::Idle;
+        Some(request)
     }
 }

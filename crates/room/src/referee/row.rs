@@ -4,6 +4,11 @@ use crate::SEATS;
 use crate::record::Filing;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+pub(super) type Turns = RangeInclusive<TurnNumber>;
+pub(super) type Rows = BTreeMap<TurnNumber, Row>;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Row {
@@ -42,6 +47,17 @@ impl Row {
         true
     }
 
+    /// Adds what was filed about the same turn after this row was read.
+    pub fn merge(&mut self, turn: TurnNumber, newer: &Row) {
+        for seat in newer.reporters.iter() {
+            self.add(Filing::Report { turn, seat, hash: newer.first[seat.index()] });
+        }
+        self.fickle = self.fickle | newer.fickle;
+        self.second = self.second.or(newer.second);
+        self.differs |= newer.differs;
+        self.flagged = self.flagged | newer.flagged;
+    }
+
     fn holders(&self, hash: StateHash) -> SeatSet {
         let steady = (self.reporters - self.fickle).iter();
         steady.filter(|seat| self.first[seat.index()] == hash).collect()
@@ -76,4 +92,27 @@ impl Row {
         let hashes = firsts.chain(self.second).collect();
         Divergence { turn, minority: self.minority().unwrap_or_default(), hashes }
     }
+}
+
+/// Which of `turns` are owed a flag, and which of the next few: an agreement can cut a run of
+/// disagreement in two. `rows` must be complete for one hash interval on either side.
+pub(super) fn owed_flags(
+    rows: &Rows,
+    turns: Turns,
+    hash_every: TurnNumber,
+) -> impl Iterator<Item = TurnNumber> {
+    rows.range(*turns.start()..=turns.end() + hash_every)
+        .filter(move |&(&turn, row)| row.has_new_suspect() && begins_a_run(rows, turn, hash_every))
+        .map(|(&turn, _)| turn)
+}
+
+/// Whether two seats differ at `turn` that did not when last compared. If a comparison is missing
+/// they may have agreed in it, so that begins a run too.
+fn begins_a_run(rows: &Rows, turn: TurnNumber, hash_every: TurnNumber) -> bool {
+    let (row, earlier) = (&rows[&turn], rows.range(turn.saturating_sub(hash_every)..turn).rev());
+    let seats = || row.reporters.iter();
+    seats().flat_map(|a| seats().filter(move |b| a < *b).map(move |b| (a, b))).any(|(a, b)| {
+        row.conflict(a, b) == Some(true)
+            && earlier.clone().find_map(|(_, row)| row.conflict(a, b)) != Some(true)
+    })
 }

@@ -1,7 +1,9 @@
 //! Gets the bytes of a winning snapshot from one of its backers, and answers those who want one.
 //!
-//! One upload runs at a time, so a room holds at most one unchecked snapshot, and no more of it
-//! than the length that was voted on. None of this is saved: a new leader just asks again.
+//! One seat is asked at first. While no upload finishes, another backer is asked beside it every
+//! `HEDGE_AFTER`, and the first to finish wins. So the fastest backer decides how long a snapshot
+//! takes, and a slow seat cannot hold it up. A seat has one upload at a time, of no more than the
+//! length that was voted on. None of this is saved: a new leader just asks again.
 
 use super::Duty;
 use super::steward::RECONNECT_GRACE;
@@ -25,6 +27,10 @@ const WISHES_MAX: usize = 4;
 const STALL: Duration = Duration::from_millis(1500);
 const BYTES_PER_S_MIN: u32 = 32 * 1024;
 
+/// How long the uploads under way have to themselves before another seat is asked as well. Less
+/// would often make several players pay for one snapshot.
+const HEDGE_AFTER: Duration = Duration::from_secs(2);
+
 /// The check runs on another thread, behind whatever else is queued there.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -42,12 +48,14 @@ pub(super) struct Uploads {
     /// Until then, backers that are not attached may be on their way from the last leader.
     settled_at: Time,
     attached: SeatSet,
-    /// Seats that sent wrong bytes are not asked again; those that stalled are asked last.
+    /// Seats that sent wrong bytes are not asked again; those that stalled or were overtaken are
+    /// asked last.
     liars: SeatSet,
     stallers: SeatSet,
     failed: BTreeMap<TurnNumber, SeatSet>,
     checked: BTreeMap<TurnNumber, SnapshotClaim>,
-    upload: Option<Upload>,
+    /// In the order in which they were asked for.
+    under_way: Vec<Upload>,
     askers: VecDeque<Asker>,
     /// The `before` of recent askers. The search goes on after they have been answered.
     wishes: Vec<TurnNumber>,
@@ -87,7 +95,7 @@ impl Uploads {
             stallers: SeatSet::EMPTY,
             failed: BTreeMap::new(),
             checked: BTreeMap::new(),
-            upload: None,
+            under_way: Vec::new(),
             askers: VecDeque::new(),
             wishes: Vec::new(),
         }
@@ -100,11 +108,7 @@ impl Uploads {
 
     pub fn detach(&mut self, seat: Seat) {
         self.attached.remove(seat);
-        if self
-            .upload
-            .take_if(|u| u.seat == seat && matches!(u.stage, Stage::Receiving(_)))
-            .is_some()
-        {
+        if self.take(|upload| upload.seat == seat && upload.is_receiving()).is_some() {
             self.stallers.insert(seat);
         }
     }
@@ -127,7 +131,7 @@ impl Uploads {
     }
 
     pub fn receive(&mut self, now: Time, seat: Seat, turn: TurnNumber, chunk: Chunk) {
-        let Some(upload) = self.upload.as_mut().filter(|u| u.is(seat, turn)) else { return };
+        let Some(upload) = self.under_way.iter_mut().find(|u| u.is(seat, turn)) else { return };
         let Stage::Receiving(packed) = &mut upload.stage else { return };
         if chunk.offset == 0 {
             packed.clear();
@@ -141,7 +145,7 @@ impl Uploads {
             || packed.len() + chunk.bytes.len() > chunk.packed_len as usize
         {
             self.liars.insert(seat);
-            self.upload = None;
+            self.take(|upload| upload.seat == seat);
             return;
         }
         packed.extend_from_slice(chunk.bytes);
@@ -155,24 +159,34 @@ impl Uploads {
     }
 
     pub fn decline(&mut self, seat: Seat, turn: TurnNumber) {
-        if self
-            .upload
-            .take_if(|u| u.is(seat, turn) && matches!(u.stage, Stage::Receiving(_)))
-            .is_some()
-        {
+        if self.take(|upload| upload.is(seat, turn) && upload.is_receiving()).is_some() {
             self.failed.entry(turn).or_default().insert(seat);
         }
     }
 
     pub fn checked(&mut self, turn: TurnNumber, seat: Seat, ok: bool) {
-        let upload =
-            self.upload.take_if(|u| u.is(seat, turn) && matches!(u.stage, Stage::Checking));
-        match upload {
-            Some(upload) if ok => drop(self.checked.insert(turn, upload.header.claim)),
+        match self.take(|u| u.is(seat, turn) && matches!(u.stage, Stage::Checking)) {
+            Some(upload) if ok => self.accept(upload),
             // Too late to say for which claim: the caller's bytes for that turn are now unknown.
             None if ok => self.evicted(turn),
             _ => self.liars.insert(seat),
         }
+    }
+
+    /// Notes a snapshot that passed its check, and gives up the other uploads of it.
+    fn accept(&mut self, winner: Upload) {
+        let claim = winner.header.claim;
+        self.checked.insert(claim.turn, claim);
+        self.stallers.remove(winner.seat);
+        while let Some(loser) = self.take(|u| u.header.claim == claim && u.is_receiving()) {
+            if loser.asked_at < winner.asked_at {
+                self.stallers.insert(loser.seat);
+            }
+        }
+    }
+
+    fn take(&mut self, which: impl Fn(&Upload) -> bool) -> Option<Upload> {
+        self.under_way.iter().position(which).map(|at| self.under_way.remove(at))
     }
 
     pub fn evicted(&mut self, turn: TurnNumber) {
@@ -180,39 +194,45 @@ impl Uploads {
     }
 
     pub fn len_under_way(&self) -> u32 {
-        self.upload.as_ref().map_or(0, |upload| upload.header.claim.len)
+        self.under_way.iter().map(|upload| upload.header.claim.len).sum()
     }
 
     /// If so, polls will find nothing to do until the next `find`.
     pub fn is_idle(&self) -> bool {
         let unwanted = self.askers.is_empty() && self.wishes.is_empty();
-        unwanted && self.upload.is_none() && self.policy == UploadPolicy::OnDemand
+        unwanted && self.under_way.is_empty() && self.policy == UploadPolicy::OnDemand
     }
 
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
-        if let Some(upload) = self.upload.take_if(|upload| now >= upload.deadline) {
+        while let Some(upload) = self.take(|upload| now >= upload.deadline) {
             self.stallers.insert(upload.seat);
             self.failed.entry(upload.header.claim.turn).or_default().insert(upload.seat);
         }
-        let duty = match &mut self.upload {
-            Some(upload) => upload.check(),
-            None => self.ask(now, room),
-        };
-        duty.or_else(|| self.answer(now, room))
+        let check = self.under_way.iter_mut().find_map(Upload::check);
+        check.or_else(|| self.ask(now, room)).or_else(|| self.answer(now, room))
     }
 
     fn ask(&mut self, now: Time, room: &Room) -> Option<Duty> {
+        let is_slow =
+            |upload: &Upload| upload.is_receiving() && now - upload.asked_at >= HEDGE_AFTER;
+        if !self.under_way.iter().all(is_slow) {
+            return None;
+        }
         if self.policy == UploadPolicy::Periodic
             && let Some(ballot) = winners(room, TurnNumber::MAX).next()
             && let Some(duty) = self.ask_for(now, room, ballot)
         {
             return Some(duty);
         }
-        while let Some(&before) = self.wishes.first() {
-            match self.best(now, room, before) {
-                Some(ballot) if !self.is_checked(ballot) => return self.ask_for(now, room, ballot),
-                _ => self.wishes.remove(0),
-            };
+        let mut at = 0;
+        while let Some(&before) = self.wishes.get(at) {
+            match self.best(now, room, before).filter(|ballot| !self.is_checked(ballot)) {
+                Some(ballot) => match self.ask_for(now, room, ballot) {
+                    Some(duty) => return Some(duty),
+                    None => at += 1,
+                },
+                None => _ = self.wishes.remove(at),
+            }
         }
         None
     }
@@ -221,7 +241,8 @@ impl Uploads {
         let (claim, _) = ballot
             .winner()
             .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(ballot))?;
-        let seat = (self.untried(ballot) & self.attached).iter().min_by_key(|&seat| {
+        let busy: SeatSet = self.under_way.iter().map(|upload| upload.seat).collect();
+        let seat = ((self.untried(ballot) & self.attached) - busy).iter().min_by_key(|&seat| {
             // All else being equal, seats take turns: an upload costs a player bandwidth.
             let rota = seat.0.wrapping_add(ballot.link.0[0]) % room.spec().seats;
             (self.stallers.contains(seat), room.life.lagging.contains(seat), rota)
@@ -229,14 +250,14 @@ impl Uploads {
         let is_kept = |turn: &TurnNumber| room.life.ballots.get(*turn).is_some();
         self.failed.retain(|turn, _| is_kept(turn));
         self.checked.retain(|turn, _| is_kept(turn));
-        self.upload = Some(Upload {
+        self.under_way.push(Upload {
             seat,
             header: SnapshotHeader { claim, link: ballot.link, packed_len: 0 },
             stage: Stage::Receiving(Vec::new()),
             asked_at: now,
             deadline: now + STALL,
         });
-        Some(Duty::AskUpload { seat, turn: ballot.turn })
+        Some(Duty::AskUpload { seat, turn: ballot.turn, len: claim.len })
     }
 
     fn answer(&mut self, now: Time, room: &Room) -> Option<Duty> {
@@ -253,10 +274,9 @@ impl Uploads {
     fn best<'a>(&self, now: Time, room: &'a Room, before: TurnNumber) -> Option<&'a Ballot> {
         let reachable =
             if now < self.settled_at { room.life.roll.connected } else { SeatSet::EMPTY };
-        let sending = self.upload.as_ref().map(|upload| upload.header.claim.turn);
         winners(room, before).find(|ballot| {
             self.is_checked(ballot)
-                || sending == Some(ballot.turn)
+                || self.under_way.iter().any(|upload| upload.header.claim.turn == ballot.turn)
                 || !(self.untried(ballot) & (self.attached | reachable)).is_empty()
         })
     }
@@ -282,6 +302,10 @@ fn winners(room: &Room, before: TurnNumber) -> impl Iterator<Item = &Ballot> {
 impl Upload {
     fn is(&self, seat: Seat, turn: TurnNumber) -> bool {
         self.seat == seat && self.header.claim.turn == turn
+    }
+
+    fn is_receiving(&self) -> bool {
+        matches!(self.stage, Stage::Receiving(_))
     }
 
     fn check(&mut self) -> Option<Duty> {

@@ -1,4 +1,5 @@
 use crate::table::{SEAL_EVERY_TICKS, TRUE, Table, seats, spec};
+use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, frame};
 
@@ -182,4 +183,72 @@ fn a_room_is_no_larger_after_two_hours_than_after_six_minutes() {
     };
     let (young, old) = (size_at(3599), size_at(71_999));
     assert!(old.0 < young.0 * 5 / 4 && old.1 < young.1 * 5 / 4, "{young:?} became {old:?}");
+}
+
+#[test]
+fn a_seat_that_has_left_is_heard_only_about_the_turns_that_it_played() {
+    let mut table = all_but_the_last_report(3);
+    table.run_through(15);
+    table.act(2, Action::Leave);
+    table.run_through(40);
+    table.fail_over();
+    table.seat_everyone();
+    table.report(2, 40, WRONG);
+    table.report(2, 60, WRONG);
+    table.run_through(80);
+    assert_eq!(table.flagged(), []);
+    table.report(2, 10, WRONG);
+    table.run(1);
+    assert_eq!(table.flagged(), [10]);
+}
+
+#[test]
+fn late_reports_give_the_referee_no_more_to_do_in_an_old_match_than_in_a_young_one() {
+    let answer_size = |age| {
+        let mut table = all_but_the_last_report(3);
+        table.run_through(age);
+        (10..age - 2000).step_by(500).rev().for_each(|turn| table.report(2, turn, TRUE));
+        table.report(2, 20, WRONG);
+        table.run(2);
+        assert_eq!(table.flagged(), [20]);
+        table.answer_size_max
+    };
+    let (young, old) = (answer_size(3000), answer_size(72_000));
+    assert!(old < young * 5 / 4, "{young} became {old}");
+}
+
+#[test]
+fn reports_that_come_while_the_disk_is_read_are_judged_too() {
+    let mut table = all_but_the_last_report(3);
+    table.run_through(6000);
+    table.disk_answers = false;
+    table.report(2, 1000, WRONG);
+    table.run(1);
+    // One is within what is being read, one is older, and one is newer.
+    [1200, 10, 4000].into_iter().for_each(|turn| table.report(2, turn, WRONG));
+    table.report(1, 1000, WRONG + 1);
+    table.run(1);
+    table.disk_answers = true;
+    let request = table.unanswered.take().unwrap();
+    table.answer(&request);
+    table.run(2);
+    table.answer(&request);
+    table.run(40);
+    let mut flags: Vec<_> =
+        table.flags().iter().map(|(_, it)| (it.turn, it.hashes.len())).collect();
+    flags.sort();
+    assert_eq!(flags, [(10, 3), (1000, 4), (1200, 3), (4000, 3)]);
+}
+
+#[test]
+fn more_old_lies_than_one_recall_takes_are_all_flagged() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(40_000);
+    table.disk_answers = false;
+    (20..=39_000).step_by(20).for_each(|turn| table.report(1, turn, WRONG));
+    table.run(5);
+    table.disk_answers = true;
+    table.fail_over();
+    table.run(40);
+    assert_eq!(table.flagged().len(), 1950);
 }

@@ -234,3 +234,47 @@ fn a_snapshot_that_the_host_has_no_memory_for_is_asked_for_once_it_has() {
     table.find_snapshot(NEWEST);
     assert_eq!((table.referee.upload_len(), &table.found[..]), (0, &[None, Some(600)][..]));
 }
+
+/// Every seat that is asked uploads just above the least rate allowed, until `honest` is asked.
+fn crawl_until_asked(table: &mut Table, honest: u8) {
+    const PIECE: &[u8] = &[0; 4096];
+    let mut offsets = [0; 8];
+    for _ in 0..45 {
+        if table.asked.last().is_some_and(|&(seat, _)| seat == honest) {
+            return;
+        }
+        for (seat, turn) in table.asked.clone() {
+            let offset = offsets[usize::from(seat)];
+            table.act(seat, Action::Upload { turn, packed_len: 1 << 20, offset, bytes: PIECE });
+            offsets[usize::from(seat)] += PIECE.len() as u32;
+        }
+        table.run(1);
+    }
+    panic!("seat {honest} was not asked, only {:?}", table.asked);
+}
+
+#[test]
+fn seats_that_upload_slowly_are_overtaken_and_then_asked_last() {
+    let state = &vec![1; 1 << 20];
+    for honest in 0..3 {
+        let mut table = voting(3);
+        vouch(&mut table, &[0, 1, 2], TRUE, state);
+        table.run(1);
+        table.find_snapshot(NEWEST);
+        crawl_until_asked(&mut table, honest);
+        let overtaken = table.asked.len() - 1;
+        assert_eq!(table.referee.upload_len() as usize, (overtaken + 1) * state.len());
+        upload(&mut table, state);
+        table.find_snapshot(NEWEST);
+        assert_eq!((table.found.last(), table.referee.upload_len()), (Some(&Some(600)), 0));
+
+        let slow: Vec<_> = table.asked[..overtaken].iter().map(|&(seat, _)| seat).collect();
+        for turn in (1200..=4800).step_by(600) {
+            table.run_through(turn);
+            vouch(&mut table, &[0, 1, 2], TRUE, STATE);
+            table.run(1);
+            table.find_snapshot(NEWEST);
+            assert!(!slow.contains(&upload(&mut table, STATE)));
+        }
+    }
+}

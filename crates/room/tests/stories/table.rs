@@ -3,7 +3,8 @@
 use ironfield_protocol::client::{Action, SnapshotClaim};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
-use ironfield_room::{Duty, Referee, Room, UploadPolicy, check_snapshot};
+use ironfield_room::{Duty, RecallRequest, Referee, Room, UploadPolicy, check_snapshot};
+use std::sync::Arc;
 
 pub const SEAL_EVERY_TICKS: u32 = 300;
 
@@ -17,6 +18,10 @@ pub struct Table {
     ticks: u32,
     pub recalls: u32,
     pub disk_answers: bool,
+    /// The last request that was made while the disk did not answer.
+    pub unanswered: Option<Arc<RecallRequest>>,
+    /// A measure of the most that one recall has given the referee to do.
+    pub answer_size_max: usize,
     pub upload_len_max: u32,
     pub asked: Vec<(u8, TurnNumber)>,
     pub found: Vec<Option<TurnNumber>>,
@@ -49,6 +54,8 @@ impl Table {
             ticks: 0,
             recalls: 0,
             disk_answers: true,
+            unanswered: None,
+            answer_size_max: 0,
             upload_len_max: u32::MAX,
             asked: Vec::new(),
             found: Vec::new(),
@@ -133,20 +140,24 @@ impl Table {
     fn do_duties(&mut self) {
         while let Some(duty) = self.referee.poll_within(self.now, &self.room, self.upload_len_max) {
             match duty {
-                Duty::AskUpload { seat, turn } => self.asked.push((seat.0, turn)),
+                Duty::AskUpload { seat, turn, .. } => self.asked.push((seat.0, turn)),
                 Duty::Found { turn, .. } => self.found.push(turn),
                 Duty::Check { seat, header, packed } => {
                     let ok = check_snapshot(&header, &packed);
                     self.referee.snapshot_checked(self.now, header.claim.turn, seat, ok);
                 }
-                Duty::Recall { from } if self.disk_answers => {
-                    self.recalls += 1;
-                    let blobs = self.sealed.iter().filter(|(turns, _)| *turns > from);
-                    self.referee.recalled(self.now, from, blobs.map(|s| s.1.clone()).collect());
-                }
-                Duty::Recall { .. } => {}
+                Duty::Recall(request) if self.disk_answers => self.answer(&request),
+                Duty::Recall(request) => self.unanswered = Some(request),
             }
         }
+    }
+
+    pub fn answer(&mut self, request: &RecallRequest) {
+        self.recalls += 1;
+        let sealed = self.sealed.iter().filter(|(turns, _)| *turns > request.first_turn());
+        let answer = request.judge(sealed.map(|(_, reports)| reports));
+        self.answer_size_max = self.answer_size_max.max(format!("{answer:?}").len());
+        self.referee.recalled(self.now, answer);
     }
 
     fn parsed(&self) -> impl Iterator<Item = Turn<'_>> {

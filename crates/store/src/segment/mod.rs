@@ -74,16 +74,18 @@ impl Segments {
     /// `None` if the segment is sound and has no block for `room`.
     pub fn read(&self, id: SegmentId, room: MatchId) -> Result<Option<Block>, SegmentError> {
         let file = self.open(id)?;
-        let header = file.read(0..format::HEADER as u64)?;
-        let range = format::directory_range(&header)?;
-        let base = range.end;
-        let directory = Directory::decode(id, &header, &file.read(range)?)?;
-        let Some(entry) = directory.entries.into_iter().find(|entry| entry.room == room) else {
-            return Ok(None);
-        };
+        let Some((entry, base)) = file.find(id, room)? else { return Ok(None) };
         let Entry { first, count, turns, reports, .. } = entry;
         let unpack = |part: Part| part.unpack(&file.read(part.range(base))?);
         Ok(Some(Block { room, first, count, turns: unpack(turns)?, reports: unpack(reports)? }))
+    }
+
+    /// Only the reports of a room's block, which may be far smaller than its turns. They are empty
+    /// if the segment has no block for `room`.
+    pub fn read_reports(&self, id: SegmentId, room: MatchId) -> Result<Vec<u8>, SegmentError> {
+        let file = self.open(id)?;
+        let Some((entry, base)) = file.find(id, room)? else { return Ok(Vec::new()) };
+        entry.reports.unpack(&file.read(entry.reports.range(base))?)
     }
 
     /// The file as it is, damaged or not, for a peer to [`install`](Self::install).
@@ -151,6 +153,16 @@ struct Opened {
 }
 
 impl Opened {
+    /// The room's entry in the directory, and the offset from which its parts are counted.
+    fn find(&self, id: SegmentId, room: MatchId) -> Result<Option<(Entry, u64)>, SegmentError> {
+        let header = self.read(0..format::HEADER as u64)?;
+        let range = format::directory_range(&header)?;
+        let base = range.end;
+        let directory = Directory::decode(id, &header, &self.read(range)?)?;
+        let entry = directory.entries.into_iter().find(|entry| entry.room == room);
+        Ok(entry.map(|entry| (entry, base)))
+    }
+
     fn read(&self, range: Range<u64>) -> Result<Vec<u8>, SegmentError> {
         if range.end > self.len {
             return Err(SegmentError::Damaged);
