@@ -32,8 +32,8 @@ extra flag, which P17 allows, and is right for a second reason: the report that 
 agreement that was lost. It also means that judging a turn needs only its neighbours.
 
 **Late reports.** One that is older than the window is saved at once, and a note marks its turn as
-unjudged. The leader reads that room's reports back from the segments, judges, and clears the mark; a new
-leader that finds the mark does the same. It keeps the next 128 rows, so a half-speed player reads the disk
+unjudged. The leader has that room's reports read back from the segments and judged
+[on another thread](one-client.md), and clears the mark; a new leader that finds the mark does the same. It keeps the next 128 rows, so a half-speed player reads the disk
 a handful of times in 10,000 turns (the test allows 5).
 
 **Naming the minority.** A flag waits until every connected seat has reported, or until 12 turns after the

@@ -61,7 +61,8 @@ pub struct NodeArgs {
     #[arg(long, help_heading = "Listening")]
     pub plaintext: bool,
 
-    /// A host of this cell; repeat it. The list may include this node. One is enough to join by
+    /// A host of this cell; repeat it. The list may include this node. One is enough to join
+    /// by. For example, 2@10.0.0.2:7001@10.0.0.2:7000
     #[arg(long, value_name = "ID@TRUNK@API", help_heading = "Cluster")]
     pub peer: Vec<Peer>,
     /// The registry of a cluster with many cells
@@ -88,16 +89,16 @@ pub struct NodeArgs {
     #[arg(long, value_name = "FORMAT", help_heading = "Cluster")]
     pub format_max: Option<u8>,
 
-    /// Client connections, in all
+    /// Client connections, in all [default: 200000]
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub connections_max: Option<u32>,
-    /// For caches of turns and snapshots, and for slow clients
+    /// For caches of turns and snapshots, and for slow clients [default: 512]
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub edge_memory_mib: Option<u32>,
-    /// How often a busy edge thread wakes
+    /// How often a busy edge thread wakes [default: 4000]
     #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
     pub edge_tick_us: Option<u64>,
-    /// The least time between two writes of inputs to one trunk
+    /// The least time between two writes of inputs to one trunk [default: 7000]
     #[arg(long, value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
     pub trunk_batch_us: Option<u64>,
 
@@ -125,22 +126,22 @@ pub struct ReplicaArgs {
     #[arg(long, help_heading = "Storage")]
     pub disk_reserve_mib: Option<u32>,
 
-    /// Rooms that share consensus, and so fail over together
+    /// Rooms that share consensus, and so fail over together [default: 100]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1000), help_heading = "Tuning")]
     pub rooms_per_group: Option<u32>,
-    /// No new match is placed on a host that holds this many replicas
+    /// No new match is placed on a host that holds this many replicas [default: 30000]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Tuning")]
     pub rooms_max: Option<u32>,
-    /// A host that is silent this long has its replicas made elsewhere
+    /// A host that is silent this long has its replicas made elsewhere [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub replace_after_s: Option<Duration>,
-    /// How long turns stay in the shared log
+    /// How long turns stay in the shared log [default: 30]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub seal_every_s: Option<Duration>,
-    /// How long an ended match stays on its replicas
+    /// How long an ended match stays on its replicas [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub linger_s: Option<Duration>,
-    /// The least time between two syncs of the log
+    /// The least time between two syncs of the log [default: 2000]
     #[arg(long, value_parser = value_parser!(u64).range(..=100_000), help_heading = "Tuning")]
     pub sync_batch_us: Option<u64>,
     /// Have every snapshot uploaded, and not only those that a joiner needs
