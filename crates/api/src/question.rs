@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_net::{Keys, Traffic};
 use ironfield_protocol::api::ProblemCode;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Inexpressible};
 use ironfield_protocol::{CellId, NodeInfo};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +33,8 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
 
 pub trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const NAME: &str;
+    /// The format that added it. An older node is not asked.
+    const SINCE: Format = Format::FIRST;
     type Answer: Serialize + DeserializeOwned + Send;
 
     fn answer(self, node: &Node) -> impl Future<Output = Result<Self::Answer>> + Send;
@@ -94,6 +96,9 @@ impl Node {
     pub(crate) async fn ask_at<Q: Question>(&self, url: &str, question: &Q) -> Result<Q::Answer> {
         let mut format = self.roster.versions().newest();
         loop {
+            if format < Q::SINCE {
+                return Err(Error::unavailable(Inexpressible(format)));
+            }
             let question = format.try_tagged(question).map_err(Error::unavailable)?;
             let sent = self.post(&format!("{url}{}", path::<Q>()), question).await;
             self.liveness.note(url, sent.is_ok());

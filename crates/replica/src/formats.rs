@@ -9,6 +9,9 @@
 //!
 //! So a host always uses a format at least as new as anything that it holds.
 
+#[cfg(test)]
+mod tests;
+
 use crate::cell::SILENT_AFTER;
 use crate::members::REPLICAS;
 use crate::wal::Wal;

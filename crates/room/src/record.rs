@@ -47,3 +47,10 @@ pub(crate) fn values<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Ite
         },
     )
 }
+
+#[test]
+fn layouts_are_as_recorded() {
+    ironfield_layout::check("room", |layouts| {
+        layouts.add::<Note>("note").add::<ironfield_protocol::turn::Item>("item of a turn");
+    });
+}

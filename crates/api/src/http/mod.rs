@@ -47,13 +47,34 @@ fn router(node: Arc<Node>) -> Router {
 
 const OPENAPI: &str = include_str!("../../../../docs/openapi.json");
 
-fn internal() -> Router<Arc<Node>> {
-    fn route<Q: Question>() -> Router<Arc<Node>> {
-        let serve =
-            async |State(node): Shared, body: Bytes| question::serve::<Q>(&node, body).await;
-        Router::new().route(&question::path::<Q>(), post(serve))
+/// One kind of question that nodes ask each other.
+struct Route {
+    router: Router<Arc<Node>>,
+    /// Whatever is served has its layout checked, so that no question can be forgotten.
+    #[cfg(test)]
+    add_layout: fn(&mut ironfield_layout::Layouts),
+}
+
+fn route<Q: Question>() -> Route {
+    let serve = async |State(node): Shared, body: Bytes| question::serve::<Q>(&node, body).await;
+    Route {
+        router: Router::new().route(&question::path::<Q>(), post(serve)),
+        #[cfg(test)]
+        add_layout: |layouts| {
+            if layouts.format() >= Q::SINCE {
+                layouts.add::<Q>(&format!("question {}", Q::NAME));
+                layouts.add::<crate::Result<Q::Answer>>(&format!("answer to {}", Q::NAME));
+            }
+        },
     }
-    let routes = [
+}
+
+fn internal() -> Router<Arc<Node>> {
+    questions().into_iter().map(|route| route.router).fold(Router::new(), Router::merge)
+}
+
+fn questions() -> Vec<Route> {
+    vec![
         route::<admin::Drain>(),
         route::<admin::Order>(),
         route::<cluster::Scrape>(),
@@ -76,8 +97,7 @@ fn internal() -> Router<Arc<Node>> {
         route::<repair::Mark>(),
         route::<replays::Assemble>(),
         route::<replays::Download>(),
-    ];
-    routes.into_iter().fold(Router::new(), Router::merge)
+    ]
 }
 
 /// It needs no key and costs the replica thread a little, so only so many get their turn a second.
@@ -93,4 +113,11 @@ async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
 
 async fn metrics(State(node): Shared) -> String {
     node.scrape().await
+}
+
+#[test]
+fn layouts_are_as_recorded() {
+    ironfield_layout::check("api", |layouts| {
+        questions().iter().for_each(|route| (route.add_layout)(layouts));
+    });
 }

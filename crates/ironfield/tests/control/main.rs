@@ -3,6 +3,7 @@
 
 mod archive;
 mod cells;
+mod fixture;
 mod health;
 mod lab;
 mod matchmaker;
@@ -10,3 +11,4 @@ mod openapi;
 mod operator;
 mod player;
 mod settings;
+mod upgrades;

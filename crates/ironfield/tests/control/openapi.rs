@@ -63,7 +63,7 @@ impl Api {
         Some(Answer { status: response.status().as_u16(), body: response.bytes().ok()?.into() })
     }
 
-    fn try_send(&self, line: &str, key: Option<&str>, body: Vec<u8>) -> Option<Answer> {
+    pub fn try_send(&self, line: &str, key: Option<&str>, body: Vec<u8>) -> Option<Answer> {
         let answer = self.unchecked(line, key, body.clone())?;
         let operation = operation(line);
         let listed = &operation["responses"][answer.status.to_string()];

@@ -208,3 +208,16 @@ impl Inbox {
         Ok(Some(incoming))
     }
 }
+
+#[test]
+fn layouts_are_as_recorded() {
+    use ironfield_protocol::ticket::Ticket;
+    use ironfield_protocol::trunk::{ToEdge, ToHost};
+    ironfield_layout::check("trunk", |layouts| {
+        layouts
+            .add::<Control>("control")
+            .add::<ToHost>("to a host")
+            .add::<ToEdge>("to an edge")
+            .add::<Ticket>("ticket");
+    });
+}

@@ -145,3 +145,10 @@ pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
     }
     Ok(())
 }
+
+#[test]
+fn layouts_are_as_recorded() {
+    ironfield_layout::check("store", |layouts| {
+        layouts.add::<Directory>("directory of a segment");
+    });
+}
