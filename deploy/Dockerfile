@@ -7,6 +7,8 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
+# `--build-arg IRONFIELD_COMMIT=$(git rev-parse --short HEAD)` lets each node say what it runs.
+ARG IRONFIELD_COMMIT
 RUN cargo build --release --locked -p ironfield
 
 FROM debian:bookworm-slim

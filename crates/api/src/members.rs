@@ -166,7 +166,16 @@ impl Node {
     }
 
     async fn greet(&self, peer: NodeInfo, greeting: Greet) -> NodeId {
-        let serving = match self.ask(&peer, &greeting).await {
+        let mut answer = self.ask(&peer, &greeting).await;
+        // If a whole cell has moved, as when its disks are restored elsewhere, every saved address
+        // is stale and only the configuration knows the new ones.
+        let configured = self.registry.read(|all| all.configured_api(peer.id).map(String::from));
+        if let Some(url) =
+            configured.filter(|url| answer.is_err() && Some(url) != peer.api.as_ref())
+        {
+            answer = self.ask_at(&url, &greeting).await;
+        }
+        let serving = match answer {
             Ok(answer) if answer.id == peer.id => {
                 self.registry.update(|directory| directory.merge_all(answer.entries));
                 self.registry.update(|directory| directory.borrow_contacts(answer.cells));

@@ -27,6 +27,9 @@ pub struct Directory {
     me: Entry,
     others: BTreeMap<NodeId, Entry>,
     cells: BTreeMap<CellId, Contacts>,
+    /// The APIs of the peers that the configuration names.
+    #[serde(skip)]
+    configured: BTreeMap<NodeId, String>,
     #[serde(skip)]
     pub(crate) awaits_etcd: bool,
 }
@@ -34,7 +37,8 @@ pub struct Directory {
 impl Directory {
     pub fn new(me: NodeInfo) -> Directory {
         let me = Entry { info: me, version: 1, removed: false };
-        Directory { me, others: BTreeMap::new(), cells: BTreeMap::new(), awaits_etcd: false }
+        let (others, cells, configured) = Default::default();
+        Directory { me, others, cells, configured, awaits_etcd: false }
     }
 
     pub fn me(&self) -> &Entry {
@@ -138,7 +142,13 @@ impl Directory {
         true
     }
 
+    /// Where the configuration says that this node's API is, whatever its entry says.
+    pub fn configured_api(&self, id: NodeId) -> Option<&str> {
+        self.configured.get(&id).map(String::as_str)
+    }
+
     pub(crate) fn seed(&mut self, info: NodeInfo) {
+        self.configured.extend(info.api.clone().map(|api| (info.id, api)));
         self.merge(Entry { info, version: 0, removed: false });
     }
 
