@@ -18,6 +18,10 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 /// A host that has only just come back is given no work: it may be about to fail again.
 const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
+/// A host this far from every other cannot lead: edges take a host for dead after 500 ms, and a
+/// leader stops closing turns when one has waited as long.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(400);
+
 /// A longer sync time is cut to this, so that no peer can make a multiple of it overflow.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(3600);
 
@@ -29,6 +33,8 @@ pub struct Status {
     /// Its log has taken no write for so long that the host should be replaced.
     pub disk_dead: bool,
     pub sync_time: Duration,
+    /// Its round trip to the nearest host that it hears.
+    pub least_round_trip: Duration,
     pub standby: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
@@ -168,6 +174,23 @@ impl Cell {
     pub fn response_time(&self, host: NodeId) -> Duration {
         let round_trip = self.get(host).map_or(Duration::ZERO, |peer| peer.contact.round_trip());
         round_trip + self.sync_time(host)
+    }
+
+    fn others_heard(&self, now: Time) -> impl Iterator<Item = &Peer> {
+        let heard = self.others().filter(move |&host| !self.is_silent(now, host));
+        heard.filter_map(|host| self.get(host))
+    }
+
+    pub fn least_round_trip(&self, now: Time) -> Duration {
+        self.others_heard(now).map(|peer| peer.contact.round_trip()).min().unwrap_or_default()
+    }
+
+    /// Whether this host's own network is slow. A round trip does not say which end is at fault,
+    /// so it is only if every round trip from here is long, and another host has a much shorter one.
+    pub fn has_slow_links(&self, now: Time) -> bool {
+        let ours = self.least_round_trip(now);
+        ours >= SLOW_ROUND_TRIP
+            && self.others_heard(now).any(|peer| peer.status.least_round_trip < ours / 2)
     }
 
     /// The response time of the quickest majority of these voters, or zero if no majority is heard.

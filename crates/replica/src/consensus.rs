@@ -226,6 +226,12 @@ impl Consensus {
     pub fn campaign(&mut self, cx: &mut Context) {
         self.timer.asked_around(cx.now, &mut cx.rng);
         self.handed_over = false;
+        // Only a leader dismisses a replaced replica, and it may be no voter that this one knows.
+        let leader = cx.cell.last_leader(self.group).filter(|&leader| leader != cx.me());
+        if let Some(leader) = leader.filter(|leader| !self.members.voters.contains(leader)) {
+            cov_mark::hit!(replica_asks_a_leader_that_it_knows_as_no_voter);
+            cx.out.group(leader, self.group, GroupMessage::Stray);
+        }
         if self.node.raft.promotable() {
             // It fails only if there is a change of members to apply first.
             let _ = self.node.campaign();

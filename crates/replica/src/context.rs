@@ -56,7 +56,7 @@ pub struct Context {
     /// This process has just stalled. Until then, the silence of others proves nothing.
     pub unsure_until: Time,
     pub draining: bool,
-    /// Since when, and until when, the disk counts as bad.
+    /// Since when, and until when, the disk or the network counts as bad.
     ailing: Option<(Time, Time)>,
 }
 
@@ -98,9 +98,22 @@ impl Context {
     pub fn check_disk(&mut self) {
         let now = self.now;
         if self.wal.failing || now >= self.unsure_until && self.wal.stalled_for(now) >= SLOW_SYNC {
-            self.ailing = Some((self.ailing.map_or(now, |(since, _)| since), now + AILING_FOR));
+            self.mark_ailing();
         }
         self.ailing = self.ailing.filter(|&(_, until)| now < until);
+    }
+
+    /// A host behind a slow network is treated like one with a slow disk: it gets no new work.
+    pub fn check_links(&mut self) {
+        if self.now >= self.unsure_until && self.cell.has_slow_links(self.now) {
+            cov_mark::hit!(host_found_its_links_slow);
+            self.mark_ailing();
+        }
+    }
+
+    fn mark_ailing(&mut self) {
+        let since = self.ailing.map_or(self.now, |(since, _)| since);
+        self.ailing = Some((since, self.now + AILING_FOR));
     }
 
     pub fn is_ailing(&self) -> bool {

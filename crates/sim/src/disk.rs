@@ -155,6 +155,10 @@ impl Disk {
         }
     }
 
+    pub fn segment_ids(&self) -> impl Iterator<Item = SegmentId> {
+        self.files.segments.keys().copied()
+    }
+
     pub fn damaged_segments(&self) -> impl Iterator<Item = SegmentId> {
         self.files.segments.iter().filter(|(_, segment)| is_damaged(segment)).map(|(&id, _)| id)
     }

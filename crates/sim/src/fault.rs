@@ -17,6 +17,9 @@ use std::time::Duration;
 /// A sync that no turn could wait for.
 const VERY_SLOW_SYNC: Duration = ms(500);
 
+/// A sync or a round trip of up to this long makes turns late, but does not make them fewer.
+const SLOW_BUT_USABLE: Duration = ms(200);
+
 /// How long a host that is asked to leave has before it is stopped.
 pub const DRAIN_TIME: Duration = ms(1500);
 
@@ -143,6 +146,15 @@ impl Fault {
         !matches!(self, SlowDisk | SlowSync(_) | SlowLink(_) | CutOneLink | StallPathTo(_))
     }
 
+    /// Whether turns would hardly flow if they had to wait for a machine with this fault.
+    fn holds_up_turns(self) -> bool {
+        match self {
+            Fault::SlowSync(sync) => sync > SLOW_BUT_USABLE,
+            Fault::SlowLink(lag) => 2 * lag > SLOW_BUT_USABLE,
+            _ => true,
+        }
+    }
+
     fn name(self) -> &'static str {
         match self {
             Fault::Kill => "faults: kill",
@@ -201,8 +213,15 @@ impl Sim<'_> {
         }
         let spared = fault == Fault::Destroy && self.is_indispensable(at);
         let fault = if spared { Fault::PowerLoss } else { fault };
-        let harms_disk =
-            matches!(fault, Fault::Damage(_) | Fault::Swap(_) | Fault::BitRot | Fault::Destroy);
+        // Only scripts stop a machine for ever like this, and they may mean to lose a majority.
+        let is_stop = matches!(fault, Fault::Kill | Fault::PowerLoss);
+        let for_ever = lasts == Planned::FOR_EVER && !is_stop;
+        if for_ever && fault.holds_up_turns() && self.is_indispensable(at) {
+            return;
+        }
+        let disables = for_ever && fault.disables();
+        let harms_disk = disables
+            || matches!(fault, Fault::Damage(_) | Fault::Swap(_) | Fault::BitRot | Fault::Destroy);
         if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
             return;
         }
@@ -227,17 +246,25 @@ impl Sim<'_> {
             let machine = &mut self.machines[at];
             machine.gone |= !machine.is_up() && matches!(undo[..], [Undo::Start(_)]);
             machine.sickness = Some(fault);
+            // Nobody can tell which end of one cut link is at fault, so either may be left behind.
+            if let (Fault::CutOneLink, [Undo::Mend(links)]) = (fault, &undo[..]) {
+                links.iter().for_each(|&(_, far)| self.machines[far].sickness = Some(fault));
+            }
         } else {
             undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
         }
     }
 
-    /// Clients need one edge, and a new match needs three hosts. One that has begun needs only two.
+    /// Clients need one edge, and turns keep their time only if a majority of replicas is quick.
     fn is_indispensable(&self, at: usize) -> bool {
         let scenario = self.world.scenario;
-        let last_edge = scenario.edges.iter().all(|&edge| edge == at || self.machines[edge].gone);
-        let more_to_create = self.matchmakers.iter().any(|matchmaker| matchmaker.id.is_none());
-        last_edge || (at < scenario.hosts && scenario.hosts <= 3 && more_to_create)
+        let is_out = |machine: usize| {
+            let machine = &self.machines[machine];
+            machine.gone || machine.sickness.is_some_and(Fault::holds_up_turns)
+        };
+        let last_edge = scenario.edges.iter().all(|&edge| edge == at || is_out(edge));
+        last_edge
+            || (at < scenario.hosts && (0..scenario.hosts).any(|host| host != at && is_out(host)))
     }
 
     fn undo_after(&mut self, wait: Duration, undo: Undo) {
@@ -302,6 +329,7 @@ impl Sim<'_> {
             }
             Fault::SkipTime(leap) => {
                 world.skipped += leap;
+                world.oracle.disks.skipped = world.skipped;
                 Vec::new()
             }
             Fault::ClockJump => {

@@ -2,8 +2,8 @@
 //! and clocks. A seed picks the cluster, the matches, the cheats and the faults, and the same seed
 //! always plays out the same way.
 //!
-//! Faults are injected for a while and then all undone, after which every match must go on, end
-//! and reach the archive. Throughout, the `oracle` checks the promises from the outside: it sees
+//! Faults are injected for a while and then undone, though one may last for ever. Every match
+//! must then go on, end and reach the archive. Throughout, the `oracle` checks the promises from the outside: it sees
 //! what clients send and get, and the bytes that disks hold. It also watches Raft's invariants.
 //!
 //! Not simulated: sockets, TLS, HTTP, the registry, and the store's file formats.
@@ -19,6 +19,7 @@ mod matchmaker;
 mod net;
 mod operator;
 mod oracle;
+mod progress;
 mod restart;
 mod scatter;
 mod scenario;

@@ -100,6 +100,7 @@ impl Machine {
         tracing::info!("node {} starts", node(self.index));
         self.starts += 1;
         world.builds.on_start(self.index);
+        self.sickness.take_if(|sickness| *sickness == Fault::Freeze);
         let process = Process {
             machine: self.index,
             start: self.starts,
@@ -138,7 +139,8 @@ impl Machine {
 
     /// Its timers and its backlog of packets race, as they do in a real process.
     pub fn thaw(&mut self, world: &mut World) {
-        if world.net.presence[self.index] == Presence::Frozen {
+        let is_for_ever = self.sickness == Some(Fault::Freeze);
+        if world.net.presence[self.index] == Presence::Frozen && !is_for_ever {
             world.net.presence[self.index] = Presence::Running;
             world.net.retransmit(2, &mut world.agenda);
             let (machine, start, wait) = (self.index, self.starts, world.agenda.some_ms(0..2));

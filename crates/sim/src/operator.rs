@@ -6,6 +6,7 @@ use crate::net::MACHINES_MAX;
 use crate::restart::Need;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use ironfield_replica::{GroupView, Overview, Role, SegmentId};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Operator {
@@ -13,6 +14,9 @@ pub struct Operator {
     views: [Option<(Time, Overview)>; MACHINES_MAX],
     /// No overview from before this says anything about the cell's health.
     pub disturbed_at: Time,
+    /// The highest term that each group has shown, and when one of those last rose.
+    terms: BTreeMap<GroupId, u64>,
+    pub last_election_at: Time,
     /// The one machine that may lack something that it once had on disk.
     pub damaged: Option<usize>,
     pub need: Need,
@@ -20,7 +24,19 @@ pub struct Operator {
 
 impl Operator {
     pub fn on_overview(&mut self, machine: usize, asked_at: Time, overview: Overview) {
+        for view in &overview.groups {
+            let highest = self.terms.entry(view.id).or_default();
+            if view.term > *highest {
+                (*highest, self.last_election_at) = (view.term, asked_at);
+            }
+        }
         self.views[machine] = Some((asked_at, overview));
+    }
+
+    /// Whether this machine held a replica of the group when it was last asked.
+    pub fn holds(&self, machine: usize, group: GroupId) -> bool {
+        let mut views = self.views[machine].iter().flat_map(|(_, overview)| &overview.groups);
+        views.any(|view| view.id == group)
     }
 
     /// For the story of a run that failed.
@@ -80,10 +96,15 @@ impl Operator {
             groups.extend(&overview.groups);
         }
         let machine = |node: &NodeId| &hosts[machine_of(*node)];
-        let usable = hosts.iter().filter(|machine| !machine.is_lost()).count();
+        // A full disk is as good as any other until there is something to write to it.
+        let is_usable = |machine: &Machine| {
+            let is_idle = machine.disk.full && machine.disk.newest_unsynced().is_none();
+            !machine.is_lost() || (is_idle && !machine.gone)
+        };
+        let usable = hosts.iter().filter(|machine| is_usable(machine)).count();
         let healthy = hosts.iter().filter(|machine| machine.is_healthy()).count();
         let is_sound = |view: &GroupView| {
-            let live = view.replicas.iter().filter(|node| !machine(node).is_lost()).count();
+            let live = view.replicas.iter().filter(|node| is_usable(machine(node))).count();
             led.contains(&view.id)
                 && view.role != Role::Recovering
                 && (healthy.min(3)..=usable.min(3)).contains(&live)

@@ -5,7 +5,8 @@
 //! disk current. Killing, draining, freezing or cutting off a host never brings that about.
 
 use crate::fault::{DRAIN_TIME, Fault, Planned};
-use crate::machine::node;
+use crate::machine::{Machine, node};
+use crate::net::Presence;
 use crate::sim::Sim;
 use ironfield_protocol::Time;
 use ironfield_replica::Call;
@@ -27,11 +28,11 @@ impl Sim<'_> {
     pub fn weigh_need_for_operator(&mut self, fault: Fault, at: usize, lasts: Duration) {
         use Fault::*;
         let hosts = &self.machines[..self.world.scenario.hosts];
-        let is_one_gone = hosts.iter().any(|machine| machine.gone);
-        let strikes_a_host = hosts.get(at).is_some_and(|machine| !machine.gone);
+        let is_one_gone = hosts.iter().any(Machine::is_lost);
+        let strikes_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
         let need = &mut self.world.operator.need;
         let was_whole = std::mem::take(&mut need.is_whole);
-        let is_final = fault == Destroy || lasts == Planned::FOR_EVER;
+        let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
         need.for_accept_loss |= match fault {
             PowerCutOfAll => is_one_gone,
             _ if need.is_rebooting && is_one_gone => true,
@@ -61,7 +62,10 @@ impl Sim<'_> {
         need.is_rebooting &= !need.is_whole;
         if healed && need.for_accept_loss {
             for at in 0..self.world.scenario.hosts {
-                if self.machines[at].gone {
+                if self.machines[at].is_lost() {
+                    // The runbook has a host stopped before its loss is accepted.
+                    self.machines[at].stop(Presence::Off, &mut self.world);
+                    self.machines[at].gone = true;
                     self.world.oracle.tally.add("calls for an operator", 1);
                     self.accept_loss(at);
                 }

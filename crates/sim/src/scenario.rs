@@ -24,6 +24,26 @@ const CALM_BETWEEN: Duration = ms(5000);
 const STALL_MS: Range<u64> = 240..1300;
 const BETWEEN_STALLS_MS: Range<u64> = 300..3000;
 
+/// One storm in this many has a fault that never heals, beside a machine that may be destroyed.
+const LASTING_ONE_IN: u32 = 5;
+
+/// Long enough for the sweeps that come every ten minutes, and for idempotency keys to expire.
+const LONG_RUN: Duration = Duration::from_secs(70 * 60);
+const LONG_RUNS_ONE_IN: u32 = 40;
+
+/// What may last for ever, beside a slow disk or link.
+const LASTING: [Fault; 9] = [
+    Fault::Undiallable,
+    Fault::Undiallable,
+    Fault::Freeze,
+    Fault::Isolate,
+    Fault::IsolateFromServers,
+    Fault::Mute,
+    Fault::Deafen,
+    Fault::CutOneLink,
+    Fault::DiskFull,
+];
+
 const ONE_MACHINE: [Fault; 16] = [
     Fault::Kill,
     Fault::PowerLoss,
@@ -81,8 +101,10 @@ pub struct Scenario {
     pub sync_time: Duration,
     pub matches: Vec<MatchPlan>,
     pub faults: Vec<Planned>,
-    /// Whatever is still broken is mended now.
+    /// Whatever is still broken is mended now, unless it was planned to last for ever.
     pub heal_at: Duration,
+    /// Once the cell has settled after that, this much time is skipped under the live matches.
+    pub skip: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -142,8 +164,17 @@ impl Scenario {
                 .collect(),
             faults: Vec::new(),
             heal_at,
+            skip: Duration::ZERO,
         };
         scenario.faults = scenario.draw_faults(rng);
+        if weather == Weather::Storm {
+            scenario.add_sickness(rng);
+        }
+        if rng.u32(..LONG_RUNS_ONE_IN) == 0 {
+            scenario.skip = LONG_RUN;
+            // A player who takes a few seconds to reconnect is away for minutes of skipped time.
+            scenario.matches.iter_mut().for_each(|plan| plan.spec.abandon_after_s = 86_400);
+        }
         scenario
     }
 
@@ -151,7 +182,8 @@ impl Scenario {
     /// between a leader and an edge, or now and then any two machines.
     pub fn with_stalls(seed: u64) -> Scenario {
         let (weather, last_host_at, faults) = (Weather::Calm, Duration::ZERO, Vec::new());
-        let mut scenario = Scenario { weather, last_host_at, faults, ..Scenario::from_seed(seed) };
+        let (skip, drawn) = (Duration::ZERO, Scenario::from_seed(seed));
+        let mut scenario = Scenario { weather, last_host_at, faults, skip, ..drawn };
         let (rng, mut at) = (&mut Rng::with_seed(!seed).fork(), FIRST_FAULT);
         while at < scenario.heal_at {
             let (target, other) = if rng.u32(..4) == 0 {
@@ -169,6 +201,37 @@ impl Scenario {
 
     pub fn machines(&self) -> usize {
         self.edges.iter().map(|edge| edge + 1).fold(self.hosts, usize::max)
+    }
+
+    /// Adds faults that make a machine slow or half reachable, and perhaps one that never heals.
+    fn add_sickness(&mut self, rng: &mut Rng) {
+        for _ in 0..pick(rng, &[0, 0, 1, 3]) {
+            let (at, lasts) = (some_time(rng, self.heal_at), some_time(rng, ms(10_000)));
+            let (target, fault) = (self.draw_host(rng), draw_sickness(rng, &[Fault::Undiallable]));
+            self.faults.push(Planned { at, lasts, target, fault });
+        }
+        if rng.u32(..LASTING_ONE_IN) == 0 {
+            // The other faults would often hide a loop, by leaving the sick host nothing to lead.
+            self.faults.truncate(pick(rng, &[0, 1, usize::MAX, usize::MAX]));
+            let (at, lasts) = (some_time(rng, self.heal_at), Planned::FOR_EVER);
+            let (target, fault) = (self.draw_host(rng), draw_sickness(rng, &LASTING));
+            if let Fault::SlowLink(lag) = fault {
+                // A late joiner gets one segment's turns for each round trip. It could never catch up
+                // if the seals, shrunk from 30 s, came as often as those.
+                self.config.seal_every = self.config.seal_every.max(10 * lag);
+            }
+            if fault == Fault::CutOneLink {
+                // It affects two hosts, so one more fault could cost a group its majority.
+                self.faults.clear();
+            }
+            self.faults.push(Planned { at, lasts, target, fault });
+        }
+    }
+
+    fn draw_host(&self, rng: &mut Rng) -> Target {
+        let (room, rank) = (rng.usize(..self.matches.len()), rng.usize(..3));
+        let any = Target::Machine(rng.usize(..self.hosts));
+        pick(rng, &[Target::Replica { room, rank: 0 }, Target::Replica { room, rank }, any])
     }
 
     pub(crate) fn draw_faults(&self, rng: &mut Rng) -> Vec<Planned> {
@@ -202,6 +265,16 @@ impl Scenario {
             }
         }
     }
+}
+
+/// A slow disk, a slow link, or one of `others`.
+fn draw_sickness(rng: &mut Rng, others: &[Fault]) -> Fault {
+    // From 8 ms to 2 s, with each doubling as likely as the next: any timeout may hide a band of
+    // delays that it gets wrong.
+    let least = 8 << rng.u32(..8);
+    let delay = ms(rng.u64(least..2 * least));
+    let other = pick(rng, others);
+    pick(rng, &[Fault::SlowSync(delay), Fault::SlowLink(delay / 2), other])
 }
 
 impl MatchPlan {

@@ -1,10 +1,10 @@
 //! The run itself: events in order of time, first under faults and then until all is well.
 
 use crate::agenda::{Agenda, Event, ms};
-use crate::bot::{Bot, Conduct};
+use crate::bot::Bot;
 use crate::fault::{Planned, Target, Undo};
 use crate::machine::{Machine, node};
-use crate::matchmaker::{Matchmaker, Stage};
+use crate::matchmaker::Matchmaker;
 use crate::net::{Net, Owner, Packet, Socket};
 use crate::operator::Operator;
 use crate::oracle::{LOSS_REPORTED, Oracle, Violation};
@@ -18,12 +18,6 @@ use std::time::Duration;
 const ROUNDS_EVERY: Duration = ms(100);
 const ROUNDS_PER_OVERVIEW: u32 = 5;
 const ROUNDS_PER_BACKUP: u32 = 20;
-
-/// After the faults, turns must flow again within this (P8).
-const RESUME_WITHIN: Duration = Duration::from_secs(30);
-
-/// And within this, every match has ended and is in the archive, and the cell is whole.
-const FINISH_WITHIN: Duration = Duration::from_secs(90);
 
 /// How long a run goes on after the faults, if they have destroyed every copy of something.
 const AFTER_A_LOSS: Duration = Duration::from_secs(10);
@@ -75,11 +69,11 @@ pub struct Sim<'a> {
     pub machines: Vec<Machine>,
     pub matchmakers: Vec<Matchmaker>,
     pub heal_at: Time,
-    bots: Vec<Bot>,
+    pub bots: Vec<Bot>,
     /// Who has yet to join which match, and when: a seat, or a spectator.
     arrivals: Vec<(Time, usize, Option<Seat>)>,
     rounds: u32,
-    finished: bool,
+    pub finished: bool,
 }
 
 impl<'a> Sim<'a> {
@@ -210,16 +204,10 @@ impl<'a> Sim<'a> {
     fn look_after_the_cell(&mut self) {
         let (hosts, healed) = (self.world.scenario.hosts, self.world.agenda.now > self.heal_at);
         let ailment = self.world.operator.ailment(&self.machines[..hosts]);
-        let gone = self.machines[..hosts].iter().position(|machine| machine.gone);
         if ailment.is_none() && !self.machines[..hosts].iter().any(Machine::is_lost) {
             self.world.operator.damaged = None;
         }
-        for at in 0..hosts {
-            self.tell(at, Call::Overview);
-            if let Some(host) = gone.filter(|_| healed).map(node) {
-                self.tell(at, Call::GiveUp { host, given_up: true });
-            }
-        }
+        (0..hosts).for_each(|at| self.tell(at, Call::Overview));
         self.accept_losses_if_needed(ailment.is_none(), healed);
         if healed && self.world.scenario.may_lose_data() && self.world.operator.sees_a_loss() {
             // The other groups play on for a while, in case one of them forks.
@@ -227,37 +215,6 @@ impl<'a> Sim<'a> {
             self.world.oracle.tally.add(LOSS_REPORTED, self.finished.into());
         } else if healed {
             self.demand_progress(ailment);
-        }
-    }
-
-    /// Ends each match once it lives and the cell has mended under it, and the run once nothing is
-    /// left undone.
-    fn demand_progress(&mut self, ailment: Option<String>) {
-        let (now, oracle) = (self.world.agenda.now, &mut self.world.oracle);
-        let whole = ailment.is_none();
-        let mut undone = ailment.map(|ailment| format!("the cell is not whole: {ailment}"));
-        for (room, matchmaker) in self.matchmakers.iter_mut().enumerate() {
-            let bots = || self.bots.iter().filter(|bot| bot.witness.room == room);
-            if matchmaker.end_at == Time::NEVER {
-                let mut honest = bots().filter(|bot| bot.conduct == Conduct::Honest);
-                let stuck = honest.find(|bot| !bot.witness.is_lively(self.heal_at, oracle));
-                if matchmaker.id.is_some() && stuck.is_none() && whole {
-                    matchmaker.end_at = now;
-                } else if now > self.heal_at + RESUME_WITHIN {
-                    let who = stuck
-                        .map_or(format!("{:?}", matchmaker.stage), |bot| bot.witness.to_string());
-                    oracle.fail("P8", format!("match {room} has not resumed: {who}; {undone:?}"));
-                }
-            }
-            if matchmaker.stage != Stage::Done || !oracle.books[room].archived {
-                undone = Some(format!("match {room} is not archived, in {:?}", matchmaker.stage));
-            } else if let Some(bot) = bots().find(|bot| !bot.session.is_over()) {
-                undone = Some(format!("{} never got the last turn", bot.witness));
-            }
-        }
-        match undone.or_else(|| self.world.builds.overdue(&self.machines)) {
-            Some(what) if now > self.heal_at + FINISH_WITHIN => oracle.fail("progress", what),
-            undone => self.finished = undone.is_none(),
         }
     }
 }

@@ -6,14 +6,19 @@ const SEEDS: u64 = 300;
 const STALL_SEEDS: u64 = 100;
 
 /// If the seeds stopped reaching one of these, the checks that go with it would pass for nothing.
-const MUST_REACH: [&str; 18] = [
+const MUST_REACH: [&str; 23] = [
+    "calls for an operator",
     "divergences flagged in time",
     "elections",
+    "faults that never heal",
     "faults: P19's experiment",
     "faults: corruption",
     "faults: machine destroyed",
     "faults: power cut of all",
     "faults: rollback",
+    "faults: skipped time",
+    "faults: slow link",
+    "faults: undiallable host",
     "faults: wipe",
     "handovers",
     "ms late at most, in a drain",

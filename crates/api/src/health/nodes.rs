@@ -36,7 +36,7 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
         _ if is_seen_as(Health::GivenUp) => "has been given up",
         NodeState::Unreachable => "does not answer",
         NodeState::Draining => "is draining",
-        _ if is_seen_as(Health::Ailing) => "has a slow or full disk",
+        _ if is_seen_as(Health::Ailing) => "has a slow or full disk, or a slow network",
         NodeState::Unready => "is not ready: it is catching up, or hears too few hosts",
         NodeState::Ready => return None,
     };

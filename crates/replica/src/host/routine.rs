@@ -47,6 +47,7 @@ impl Host {
             return;
         }
         self.routine.next_status = now + STATUS_EVERY;
+        self.cx.check_links();
         self.report_status();
         self.replace_lost_directory();
         self.found_directory_if_first();
@@ -103,6 +104,7 @@ impl Host {
         let status = Status {
             draining: self.cx.draining,
             ailing: self.cx.is_ailing(),
+            least_round_trip: self.cx.cell.least_round_trip(self.cx.now),
             full: self.is_full(),
             disk_dead: self.cx.wal.stalled_for(self.cx.now) > self.cx.config.replace_after,
             sync_time: self.cx.wal.sync_time(self.cx.now),
@@ -180,6 +182,7 @@ impl Host {
             self.routine.next_orphan_sweep = cx.now + ORPHANS_KEPT_FOR;
             for id in cx.segments.groups().into_iter().filter(|&id| self.replicas.get(id).is_none())
             {
+                cov_mark::hit!(orphaned_segments_swept);
                 cx.segments.delete(id, &mut cx.out, |_| true);
             }
         }

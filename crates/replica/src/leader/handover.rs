@@ -35,7 +35,8 @@ const HOMECOMING_SLOWER: u32 = 10;
 enum Reason {
     /// This host is draining, or has been given up.
     Leaving,
-    BadDisk,
+    /// Its disk is slow or full, or its network is slow.
+    Ailing,
     /// The host that should lead the group is able to again.
     Homecoming,
 }
@@ -96,7 +97,7 @@ impl Leading<'_> {
         if self.cx.is_leaving() {
             Reason::Leaving
         } else if self.cx.should_not_lead() {
-            Reason::BadDisk
+            Reason::Ailing
         } else {
             Reason::Homecoming
         }

@@ -124,10 +124,10 @@ impl Book {
         let saved =
             disks.saved_since(bytes, self.pages.last().map_or(Time::ZERO, |page| page.closed));
         require("P1", saved.is_some(), || format!("turn {n} was seen before two disks had it"))?;
-        let closed = saved.unwrap_or_default();
-        let early = self.next_slot - closed;
+        let (closed, on_the_clock) = saved.unwrap_or_default();
+        let early = self.next_slot - on_the_clock;
         require("P9", early <= TIMER_SLACK, || format!("turn {n} closed {early:?} early"))?;
-        self.next_slot = self.next_slot.max(closed) + self.spec.period();
+        self.next_slot = self.next_slot.max(on_the_clock) + self.spec.period();
 
         self.check_inputs(turn)?;
         self.add(turn, closed);

@@ -58,6 +58,7 @@ pub fn small_cell(hosts: usize, seed: u64) -> Scenario {
         matches: vec![duel(10)],
         faults: Vec::new(),
         heal_at: ms(14_000),
+        skip: Duration::ZERO,
     }
 }
 

@@ -1,0 +1,160 @@
+//! The liveness checks: what must happen once the faults are over, and how soon.
+//!
+//! Every match must be created and resume, the cell must become whole, and its elections must stop.
+//! A long run then skips hours and asks for the same again. Last, every match must end and reach
+//! the archive. All of this is required around a host that stays sick or is gone for good.
+
+use crate::bot::Conduct;
+use crate::fault::{Fault, Planned, Target};
+use crate::machine::Machine;
+use crate::matchmaker::Stage;
+use crate::sim::Sim;
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// After the faults, turns must flow again within this: P8 (failover time).
+const RESUME_WITHIN: Duration = Duration::from_secs(30);
+
+/// And within this, every match has ended and is in the archive, and the cell is whole.
+const FINISH_WITHIN: Duration = Duration::from_secs(90);
+
+/// Beside a sick host, a time this long in which no group holds an election must come.
+const ELECTIONS_STOP_FOR: Duration = Duration::from_secs(10);
+
+/// How much later than the others that requirement must be met. A handover that fails is tried
+/// again, each time after a longer wait.
+const ELECTIONS_STOP_WITHIN: Duration = Duration::from_secs(30);
+
+/// Time is skipped a minute at a time, because a group counts at most that long between two seals.
+const LEAP: Duration = Duration::from_secs(60);
+
+impl Sim<'_> {
+    /// Called twice a second once the faults are over, with the reason why the cell is not whole.
+    pub fn demand_progress(&mut self, ailment: Option<String>) {
+        let is_leaping = !self.world.skipped.is_zero() && self.has_time_to_skip();
+        let unsettled = self.check_settling(ailment);
+        let resumed = self.check_resumption(unsettled.as_deref());
+        if self.has_time_to_skip() {
+            let is_ready = unsettled.is_none() && resumed.iter().all(|&resumed| resumed);
+            if is_leaping || (is_ready && self.every_match_is_live_or_over()) {
+                return self.leap();
+            }
+        } else if unsettled.is_none() {
+            for (matchmaker, _) in self.matchmakers.iter_mut().zip(resumed).filter(|it| it.1) {
+                matchmaker.end_at = matchmaker.end_at.min(self.world.agenda.now);
+            }
+        }
+        let undone = self.unfinished_match().or(unsettled);
+        match undone.or_else(|| self.world.builds.overdue(&self.machines)) {
+            Some(what) if self.is_later_than(FINISH_WITHIN + self.time_to_replace()) => {
+                self.world.oracle.fail("progress", what);
+            }
+            undone => self.finished = undone.is_none(),
+        }
+    }
+
+    fn hosts(&self) -> &[Machine] {
+        &self.machines[..self.world.scenario.hosts]
+    }
+
+    fn is_later_than(&self, after_the_faults: Duration) -> bool {
+        self.world.agenda.now > self.heal_at + after_the_faults
+    }
+
+    /// No operator gives a lost host up, so the cell may take this long to do so by itself.
+    fn time_to_replace(&self) -> Duration {
+        let is_needed = self.hosts().len() > 3 && self.hosts().iter().any(Machine::is_lost);
+        if is_needed { self.world.scenario.config.replace_after } else { Duration::ZERO }
+    }
+
+    /// Says why the cell has not settled yet, and fails the run if that is overdue.
+    fn check_settling(&mut self, ailment: Option<String>) -> Option<String> {
+        let limit = RESUME_WITHIN + self.time_to_replace();
+        let is_playing = self.matchmakers.iter().any(|matchmaker| matchmaker.end_at == Time::NEVER);
+        if let Some(ailment) = ailment.or_else(|| self.unswept_segment()) {
+            let what = format!("the cell is not whole: {ailment}");
+            let is_overdue = is_playing && self.is_later_than(limit);
+            self.world.oracle.expect("P8", !is_overdue, || what.clone());
+            return Some(what);
+        }
+        let is_sick = self.hosts().iter().any(|host| host.sickness.is_some() && !host.gone);
+        let quiet_since = self.world.operator.last_election_at.max(self.heal_at);
+        if is_sick && is_playing && self.world.agenda.now < quiet_since + ELECTIONS_STOP_FOR {
+            let what = "elections do not stop";
+            let is_overdue = self.is_later_than(limit + ELECTIONS_STOP_WITHIN);
+            self.world.oracle.expect("election loop", !is_overdue, || what);
+            return Some(what.into());
+        }
+        None
+    }
+
+    /// Says of each match whether its players get turns again, or it has been told to end. Fails
+    /// the run if that is overdue.
+    fn check_resumption(&mut self, unsettled: Option<&str>) -> Vec<bool> {
+        let is_overdue = self.is_later_than(RESUME_WITHIN);
+        let mut resumed = Vec::new();
+        for (room, matchmaker) in self.matchmakers.iter().enumerate() {
+            let bots = self.bots.iter().filter(|bot| bot.witness.room == room);
+            let mut honest = bots.filter(|bot| bot.conduct == Conduct::Honest);
+            let stuck = honest.find(|bot| !bot.witness.is_lively(self.heal_at, &self.world.oracle));
+            let is_lively = matchmaker.id.is_some() && stuck.is_none();
+            resumed.push(is_lively || matchmaker.end_at != Time::NEVER);
+            self.world.oracle.expect("P8", resumed[room] || !is_overdue, || {
+                let who =
+                    stuck.map_or(format!("{:?}", matchmaker.stage), |it| it.witness.to_string());
+                format!("match {room} has not resumed: {who}; {unsettled:?}")
+            });
+        }
+        resumed
+    }
+
+    /// What is left to do for this match before the run can finish.
+    fn left_to_do(&self, room: usize) -> Option<String> {
+        let stage = self.matchmakers[room].stage;
+        if stage != Stage::Done || !self.world.oracle.books[room].archived {
+            return Some(format!("match {room} is not archived, in {stage:?}"));
+        }
+        let mut bots = self.bots.iter().filter(|bot| bot.witness.room == room);
+        let waiting = bots.find(|bot| !bot.session.is_over());
+        waiting.map(|bot| format!("{} never got the last turn", bot.witness))
+    }
+
+    fn unfinished_match(&self) -> Option<String> {
+        (0..self.matchmakers.len()).find_map(|room| self.left_to_do(room))
+    }
+
+    /// A leap would rightly cut short the time that an ended match waits for its last clients.
+    fn every_match_is_live_or_over(&self) -> bool {
+        let mut matchmakers = self.matchmakers.iter().enumerate();
+        matchmakers.all(|(room, it)| it.end_at == Time::NEVER || self.left_to_do(room).is_none())
+    }
+
+    fn has_time_to_skip(&self) -> bool {
+        self.world.skipped < self.world.scenario.skip
+    }
+
+    /// Each leap is one more fault, so the time limits count from the last.
+    fn leap(&mut self) {
+        let (at, lasts) = Default::default();
+        self.inject(Planned {
+            at,
+            lasts,
+            target: Target::Machine(0),
+            fault: Fault::SkipTime(LEAP),
+        });
+        self.heal_at = self.world.agenda.now;
+    }
+
+    /// After a long run, no host may keep a segment of a group that it does not hold. The sweep
+    /// waits while any host is unwell, since the group might yet need those files.
+    fn unswept_segment(&self) -> Option<String> {
+        let was_long = !self.world.scenario.skip.is_zero() && !self.has_time_to_skip();
+        let hosts =
+            Some(self.hosts()).filter(|all| was_long && all.iter().all(Machine::is_healthy))?;
+        hosts.iter().enumerate().find_map(|(index, host)| {
+            let mut segments = host.disk.segment_ids();
+            let orphan = segments.find(|id| !self.world.operator.holds(index, id.group))?;
+            Some(format!("machine {index} has not swept up {orphan:?}"))
+        })
+    }
+}

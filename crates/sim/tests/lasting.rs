@@ -1,0 +1,44 @@
+//! Faults that never heal, and time that passes: what the cell must do with no operator.
+
+mod script;
+
+use ironfield_sim::{Damage, Fault};
+use script::*;
+use std::time::Duration;
+
+#[test]
+fn a_leader_behind_a_slow_network_hands_its_matches_over() {
+    cov_mark::check!(host_found_its_links_slow);
+    sweep(3, 6, |cell, step| {
+        cell.matches = vec![duel(1), duel(20)];
+        cell.edges = vec![3];
+        cell.faults = vec![lasting(5000, Fault::SlowLink(ms(220 + 50 * step)), LEADER)];
+    });
+}
+
+#[test]
+fn a_replaced_replica_is_dismissed_by_a_leader_that_it_never_knew_as_a_voter() {
+    cov_mark::check!(replica_asks_a_leader_that_it_knows_as_no_voter);
+    sweep(4, 10, |cell, _| {
+        cell.config.replace_after = ms(2000);
+        // The home host is replaced while it is cut off. The two replicas that it knew then have
+        // slow disks for good, so they leave the lead to its successor.
+        cell.faults = vec![
+            fault(3000, Fault::IsolateFromServers, LEADER, 11_000),
+            lasting(8000, Fault::SlowSync(ms(150)), LEADER),
+            lasting(8000, Fault::SlowSync(ms(150)), FOLLOWER),
+            fault(9000, Fault::Kill, LEADER, 300),
+            fault(11_000, Fault::Kill, LEADER, 300),
+        ];
+    });
+}
+
+#[test]
+fn segments_of_a_group_that_a_host_has_lost_track_of_are_swept_up_in_time() {
+    cov_mark::check!(orphaned_segments_swept);
+    sweep(4, 12, |cell, _| {
+        (cell.config.seal_every, cell.config.replace_after) = (ms(700), ms(2000));
+        cell.faults = vec![fault(5000, Fault::Damage(Damage::Corruption), FOLLOWER, 7000)];
+        cell.skip = Duration::from_secs(11 * 60);
+    });
+}
