@@ -6,64 +6,17 @@
 use crate::leader::{AtCore, AtLeader, status_in, unexpected};
 use crate::matches::Inspect;
 use crate::question::{PATIENCE, Question, rendezvous};
+use crate::recorded::{Piece, Recorded};
 use crate::seed::Seed;
 use crate::{Error, Node, Result, passes};
-use bytes::Bytes;
-use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode, ResumeMatch};
-use ironfield_protocol::replay::Replay;
-use ironfield_protocol::turn::Event;
-use ironfield_protocol::{CellId, Digest, MatchId, Seat, TurnNumber, frame};
-use ironfield_replica::{Call, LABEL_BYTES_MAX, PRELOAD_BYTES_MAX, Refusal, Reply};
+use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
+use ironfield_protocol::{CellId, Digest, MatchId, Seat, frame};
+use ironfield_replica::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 
 /// If this many cells are full, so is the cluster, near enough.
 const CELLS_TRIED_MAX: usize = 8;
-
-/// Recorded turns, cut into the pieces that the core takes.
-#[derive(Default)]
-pub struct Log {
-    pieces: Vec<Bytes>,
-    /// The turn count after each piece.
-    ends: Vec<TurnNumber>,
-}
-
-impl Log {
-    /// Stops before the match began to end: there would be nothing to play after that.
-    pub fn cut(replay: &Replay, request: &ResumeMatch) -> Result<Log> {
-        let is_end = |event| matches!(event, Event::Ending { .. } | Event::Ended { .. });
-        let playable = replay.turns().take_while(|turn| !turn.events().any(is_end));
-        let (mut log, mut piece, mut count) = (Log::default(), Vec::new(), 0);
-        for turn in playable.take(request.turns.map_or(usize::MAX, |turns| turns as usize)) {
-            const PREFIX_MAX: usize = 5;
-            if !piece.is_empty()
-                && piece.len() + PREFIX_MAX + turn.bytes().len() > PRELOAD_BYTES_MAX
-            {
-                log.push(std::mem::take(&mut piece), count);
-            }
-            frame::put_bytes(&mut piece, turn.bytes());
-            count += 1;
-        }
-        log.push(piece, count);
-        match request.turns {
-            Some(wanted) if wanted > count => Err(Error::bad_request(format_args!(
-                "`turns` is {wanted}, but the replay has only {count} to resume from"
-            ))),
-            _ => Ok(log),
-        }
-    }
-
-    fn push(&mut self, piece: Vec<u8>, end: TurnNumber) {
-        if !piece.is_empty() {
-            self.pieces.push(piece.into());
-            self.ends.push(end);
-        }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.pieces.iter().map(Bytes::len).sum()
-    }
-}
 
 impl Node {
     pub(crate) async fn create(
@@ -71,7 +24,7 @@ impl Node {
         key: Option<&[u8]>,
         mut request: CreateMatch,
         seed: Seed,
-        log: Log,
+        log: Option<Recorded>,
     ) -> Result<Created> {
         request.spec.check().map_err(Error::bad_request)?;
         if request.label.len() > LABEL_BYTES_MAX {
@@ -132,8 +85,13 @@ impl Node {
         result
     }
 
-    async fn found(&self, id: MatchId, request: CreateMatch, log: Log) -> Result<MatchStatus> {
-        let (spec, label, recorded) = (request.spec, request.label, !log.pieces.is_empty());
+    async fn found(
+        &self,
+        id: MatchId,
+        request: CreateMatch,
+        log: Option<Recorded>,
+    ) -> Result<MatchStatus> {
+        let (spec, label, recorded) = (request.spec, request.label, log.is_some());
         let create = AtLeader(Call::Create { id, spec, label, recorded });
         let mut status = match self.ask_cell(id.cell(), &create).await? {
             Err(Refusal::Archived) => return self.ask_cell(id.cell(), &Inspect(id)).await,
@@ -141,11 +99,14 @@ impl Node {
             Err(Refusal::NoSuchMatch) => return Err(Error::unavailable("the group has gone")),
             verdict => status_in(verdict?)?,
         };
-        let total = log.ends.last().copied();
-        for (turns, end) in log.pieces.into_iter().zip(log.ends) {
-            let last = Some(end) == total;
-            if status.room.phase == Phase::Loading && (last || status.room.turns < end) {
-                let preload = AtLeader(Call::Preload { id, turns, last });
+        let Some(log) = log else { return Ok(status) };
+        let mut pieces = log.pieces().await?;
+        while status.room.phase == Phase::Loading
+            && let Some((Piece { turns, end, is_last }, rest)) = pieces.next().await?
+        {
+            pieces = rest;
+            if is_last || status.room.turns < end {
+                let preload = AtLeader(Call::Preload { id, turns, last: is_last });
                 status = status_in(self.ask_cell(id.cell(), &preload).await??)?;
             }
         }
@@ -154,13 +115,10 @@ impl Node {
 }
 
 /// Tells a retry from a different request. A ticket's lifetime may differ between retries.
-fn fingerprint(request: &CreateMatch, seed: Seed, log: &Log) -> Digest {
+fn fingerprint(request: &CreateMatch, seed: Seed, log: &Option<Recorded>) -> Digest {
     let mut bytes = Vec::new();
-    // The last turn's link stands for all the turns before it.
-    frame::put_value(
-        &mut bytes,
-        &(&request.spec, seed, &request.label, request.cell, log.pieces.last()),
-    );
+    let last_piece = log.as_ref().map(|log| &log.last_piece);
+    frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
     Digest::of(&bytes)
 }
 

@@ -3,7 +3,7 @@
 use crate::question::{PATIENCE, Question};
 use crate::{Error, Node, Result};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{GroupId, NodeId, NodeInfo};
+use ironfield_protocol::{GroupId, NodeId, NodeInfo, frame};
 use ironfield_replica::{Call, Refusal, Reply};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -12,9 +12,11 @@ use std::time::{Duration, Instant};
 
 const RETRY_GAP: Duration = Duration::from_millis(50);
 
-/// Recorded turns are checked on the thread that closes live ones, on three hosts. At this rate a
-/// leader takes a full piece every 16 ms, or five hour-long matches a second, and never a heap.
-const PRELOAD_BYTES_PER_S: f64 = 8e6;
+/// Recorded turns are checked on the thread that closes live ones, on three hosts, and written to the
+/// same log. So a leader takes them at a limited rate: the turns stand for the checking, and the
+/// bytes for the disk and the network. That is about four hour-long matches a second.
+const PRELOAD_TURNS_PER_S: f64 = 200e3;
+const PRELOAD_BYTES_PER_S: f64 = 32e6;
 
 /// Leaders are remembered only to save a hop, so a full table is simply emptied.
 const LEADERS_MAX: usize = 65_536;
@@ -49,9 +51,9 @@ impl Question for AtCore {
 
     async fn answer(self, node: &Node) -> Result<Verdict> {
         if let Call::Preload { turns, .. } = &self.0 {
-            let _one_at_a_time = node.preloading.lock().await;
-            let share_s = turns.len() as f64 / PRELOAD_BYTES_PER_S;
-            tokio::time::sleep(Duration::from_secs_f64(share_s)).await;
+            let worth_s = frame::each(turns).count() as f64 / PRELOAD_TURNS_PER_S
+                + turns.len() as f64 / PRELOAD_BYTES_PER_S;
+            node.preloading.book(Duration::from_secs_f64(worth_s)).await;
         }
         Ok(node.host()?.core.call(self.0).await)
     }

@@ -1,4 +1,4 @@
-//! The control plane: the HTTP API for matchmakers and operators, the archive, and the feed.
+//! The control plane: the HTTP API for matchmakers and operators, and the feed of results.
 //!
 //! It all runs on one Tokio thread, beside the threads that carry turns and never in their way. Any
 //! node answers any request: what concerns another cell goes to a host of that cell, and what
@@ -8,7 +8,6 @@ mod admin;
 mod archive;
 mod client;
 mod cluster;
-mod copies;
 mod create;
 mod error;
 mod feed;
@@ -19,30 +18,29 @@ mod matches;
 mod members;
 mod passes;
 mod question;
-mod repair;
+mod recorded;
 mod replays;
 mod roster;
 mod seed;
 pub mod telemetry;
+mod transfer;
 
-pub use archive::Archive;
 pub use client::{Client, ClientError};
 pub use error::Error;
 pub use http::console;
 
 use error::Result;
+use ironfield_archive::{Archive, Pacer};
 use ironfield_host::ArchiveJob;
 use ironfield_net::{Faults, Keys, Roster};
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::NodeVersion;
 use ironfield_registry::Registry;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tokio::sync::mpsc;
-
-/// How long a backend may be down and still miss nothing.
-const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 
 /// The parts of a host or gateway process that the API speaks for.
 pub struct Config {
@@ -56,6 +54,8 @@ pub struct Config {
     pub roster: Roster,
     pub metrics: telemetry::Metrics,
     pub edge: Arc<ironfield_gateway::Handle>,
+    /// A folder for large replays on their way in or out. Their files have no names.
+    pub scratch: PathBuf,
     /// `None` for a gateway.
     pub host: Option<HostConfig>,
 }
@@ -64,8 +64,6 @@ pub struct HostConfig {
     pub core: ironfield_host::Handle,
     pub archive: Archive,
     pub archive_jobs: mpsc::Receiver<ArchiveJob>,
-    /// How long replays are kept. `None` is for ever.
-    pub retention: Option<Duration>,
 }
 
 /// One host or gateway, as the control plane sees it.
@@ -79,13 +77,14 @@ pub struct Node {
     registry: Registry,
     metrics: telemetry::Metrics,
     edge: Arc<ironfield_gateway::Handle>,
+    scratch: PathBuf,
     host: Option<Host>,
     draining: AtomicBool,
     peer_client: question::PeerClient,
     liveness: members::Liveness,
     leaders: leader::Leaders,
-    /// The queue of recorded turns for this host's core.
-    preloading: tokio::sync::Mutex<()>,
+    /// Limits the rate at which recorded turns reach this host's core.
+    preloading: Pacer,
     audiences: passes::Audiences,
     budgets: http::Budgets,
 }
@@ -93,24 +92,27 @@ pub struct Node {
 struct Host {
     core: ironfield_host::Handle,
     archive: Archive,
-    feed: feed::Feed,
-    /// Whether some of its archive is known to have too few copies.
-    is_repairing: AtomicBool,
 }
 
 /// Serves for as long as the Tokio runtime that it is called in.
 pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
-    let Config { build, listener, tls, keys, faults, registry, roster, metrics, edge, host } =
-        config;
+    let Config {
+        build,
+        listener,
+        tls,
+        keys,
+        faults,
+        registry,
+        roster,
+        metrics,
+        edge,
+        scratch,
+        host,
+    } = config;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
-    let (host, chores) = host
-        .map(|HostConfig { core, archive, archive_jobs, retention }| {
-            (
-                Host { core, archive, feed: feed::Feed::default(), is_repairing: false.into() },
-                (archive_jobs, retention),
-            )
-        })
+    let (host, archive_jobs) = host
+        .map(|HostConfig { core, archive, archive_jobs }| (Host { core, archive }, archive_jobs))
         .unzip();
     let node = Arc::new(Node {
         info: roster.me(),
@@ -122,6 +124,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         registry,
         metrics,
         edge,
+        scratch,
         host,
         draining: AtomicBool::new(false),
         peer_client: Default::default(),
@@ -136,15 +139,10 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(async |node| node.keep_roster().await);
     node.spawn(async |node| node.keep_looking_up().await);
     node.spawn(async |node| node.metrics.keep_tidy().await);
-    if let Some((jobs, retention)) = chores {
+    if let Some(jobs) = archive_jobs {
+        node.spawn(async |node| node.run_archive().await);
         node.spawn(|node| node.keep_archiving(jobs));
-        node.spawn(async |node| node.keep_repairing().await);
-        node.spawn(async |node| node.keep_writing_feed().await);
         node.spawn(async |node| node.keep_announcing_divergences().await);
-        node.spawn(async |node| node.keep_expiring("feed", FEED_RETENTION).await);
-        if let Some(retention) = retention {
-            node.spawn(async move |node| node.keep_expiring("replays", retention).await);
-        }
     }
     Ok(node)
 }
@@ -181,7 +179,7 @@ impl Node {
 }
 
 /// The HTTP libraries make TLS settings of their own, for S3 and etcd, from the process's default.
-fn install_crypto() {
+pub fn install_crypto() {
     // See `ironfield_tls` for why it is ring.
     #[allow(deprecated)]
     let _already_installed = rustls::crypto::ring::default_provider().install_default();

@@ -1,10 +1,10 @@
 //! Finding matches: one by its id, wherever it is by now, or many, a page at a time.
 
-use crate::archive::Name;
 use crate::leader::{AtCore, AtLeader, status_in};
 use crate::question::Question;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_archive::{Name, read_json};
 use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase};
 use ironfield_protocol::{CellId, MatchId};
 use ironfield_replica::{Call, LABEL_BYTES_MAX, Refusal, Reply};
@@ -48,8 +48,8 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
         Ok(Err(refusal)) => gone(refusal),
         Err(error) => error,
     };
-    let json = node.find(&Name::Status(id)).await.found_or(otherwise)?;
-    serde_json::from_slice(&json).map_err(|error| Error::caused_by("the archived status", error))
+    let json = node.find_archived(Name::Status(id), otherwise).await?;
+    read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
 }
 
 /// What to say if the archive does not have a match either.

@@ -112,14 +112,20 @@ impl Node {
     }
 
     async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
+        let request = self.request_to_peer(url).await?.body(body);
+        let response = request.timeout(ANSWER_TIME_MAX).send().await?.error_for_status()?;
+        Ok(response.bytes().await?)
+    }
+
+    pub(crate) async fn request_to_peer(
+        &self,
+        url: &str,
+    ) -> anyhow::Result<reqwest::RequestBuilder> {
         if !self.faults.can_send(Traffic::Peer) {
             tokio::time::sleep(Duration::from_secs(1)).await;
             anyhow::bail!("timed out");
         }
-        let request = self.peer_client.get(&self.keys)?.post(url);
-        let request = request.bearer_auth(self.keys.peer_key()).body(body);
-        let response = request.timeout(ANSWER_TIME_MAX).send().await?.error_for_status()?;
-        Ok(response.bytes().await?)
+        Ok(self.peer_client.get(&self.keys)?.post(url).bearer_auth(self.keys.peer_key()))
     }
 
     /// Asks all of `nodes` at once. The answers are in their order.
@@ -137,16 +143,29 @@ impl Node {
         cell: CellId,
         question: &Q,
     ) -> Result<Q::Answer> {
-        if cell == self.info.cell && self.host.is_some() {
+        if self.is_host_of(cell) {
             return question.clone().answer(self).await;
         }
+        self.at_any_host_of(cell, |url| async move { self.ask_at(&url, question).await }).await
+    }
+
+    pub(crate) fn is_host_of(&self, cell: CellId) -> bool {
+        cell == self.info.cell && self.host.is_some()
+    }
+
+    /// Makes `call` with the URL of one host of `cell` after another, until one of them answers.
+    pub(crate) async fn at_any_host_of<T, F: Future<Output = Result<T>>>(
+        &self,
+        cell: CellId,
+        call: impl Fn(String) -> F,
+    ) -> Result<T> {
         if cell != self.info.cell {
             self.ensure_cells_known()?;
         }
         let deadline = Instant::now() + PATIENCE;
         let mut last = Error::not_found(format_args!("cell {cell} is not known here"));
         for url in self.ways_into(cell) {
-            match self.ask_at(&url, question).await {
+            match call(url).await {
                 Err(error) if error.code() == ProblemCode::Unavailable => last = error,
                 answer => return answer,
             }

@@ -23,6 +23,8 @@ impl Metrics {
         let buckets: Vec<_> = bounds.skip(3).map(|micros| micros as f64 / 1e6).collect();
         let handle = PrometheusBuilder::new().set_buckets(&buckets)?.install_recorder()?;
         metrics::counter!("ironfield_archive_failures_total").absolute(0);
+        metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);
+        metrics::counter!("ironfield_archive_copies_restored_total").absolute(0);
         Ok(Metrics(handle))
     }
 

@@ -4,6 +4,7 @@ use crate::mailbox::{Letter, Mailbox};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_replica::Done;
+use ironfield_store::Blob;
 use std::sync::Arc;
 
 pub(crate) type Archiver = Arc<dyn Fn(ArchiveJob) + Send + Sync>;
@@ -13,7 +14,7 @@ pub struct ArchiveJob {
     pub status: MatchStatus,
     /// The finished replay file, checked to be whole. There is none if some of the match's turns
     /// are lost and an operator has accepted that.
-    pub replay: Option<Vec<u8>>,
+    pub replay: Option<Blob>,
     pub receipt: Receipt,
 }
 

@@ -3,8 +3,8 @@
 use crate::jobs::Scrubbed;
 use crate::mailbox::{Caller, Download, Letter, Mailbox};
 use crate::stats::Board;
-use ironfield_protocol::replay::Codec;
 use ironfield_replica::{Call, Recording, Refusal, Reply, Stats};
+use ironfield_store::Blob;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -67,8 +67,8 @@ impl Handle {
 
     /// The replay file of a recording that this host gave out. It is never short: while one of its
     /// segments is being repaired, the answer is `Unavailable`.
-    pub async fn replay(&self, recording: Recording, codec: Codec) -> Result<Vec<u8>, Refusal> {
-        let letter = |caller| Letter::Download(Box::new(Download { recording, codec, caller }));
+    pub async fn replay(&self, recording: Recording) -> Result<Blob, Refusal> {
+        let letter = |caller| Letter::Download(Box::new(Download { recording, caller }));
         self.ask(&self.downloads, letter).await.unwrap_or(Err(Refusal::Unavailable))
     }
 

@@ -99,11 +99,12 @@ pub fn start(
     let poll = mio::Poll::new()?;
     let waker = Arc::new(mio::Waker::new(poll.registry(), driver::WAKER)?);
     let (mailbox, inbox) = mailbox::Mailbox::new(waker);
-    let housekeeping = housekeeping::spawn(dir.clone(), data, roster.clone(), &tuning, &mailbox)?;
+    let housekeeping =
+        housekeeping::spawn(dir.clone(), data.clone(), roster.clone(), &tuning, &mailbox)?;
     let (log, log_thread) =
         log_thread::spawn(wal, marker_file, dir.clone(), tuning.sync_batch, mailbox.clone())?;
     let (jobs, writer_thread) =
-        jobs::Jobs::start(dir.segments(), &tuning, &mailbox, Arc::new(archiver))?;
+        jobs::Jobs::start(dir.segments(), &data, &tuning, &mailbox, Arc::new(archiver))?;
     let board = stats::Board::new();
     let scrubbed = jobs.scrubbed.clone();
     let network = driver::Network { listener, roster, keys, faults };

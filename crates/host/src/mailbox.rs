@@ -4,8 +4,8 @@
 //! sender has one: a letter answers a job or a sync, or is one of a limited number of calls.
 
 use crossbeam_channel::{Receiver, Sender};
-use ironfield_protocol::replay::Codec;
 use ironfield_replica::{BatchNumber, Call, Done, Recording, Refusal, Reply, SegmentId};
+use ironfield_store::Blob;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -30,8 +30,7 @@ pub enum Trouble {
 
 pub struct Download {
     pub recording: Recording,
-    pub codec: Codec,
-    pub caller: Caller<Vec<u8>>,
+    pub caller: Caller<Blob>,
 }
 
 pub struct Caller<T = Reply> {

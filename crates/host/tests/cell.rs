@@ -2,9 +2,10 @@
 
 use ironfield_host::{ArchiveJob, Config, Handle, Tuning};
 use ironfield_net::{Faults, Roster, Seed};
-use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Replay};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{CellId, MatchSpec, NodeId, NodeInfo};
 use ironfield_replica::{Call, Health, Reply};
+use ironfield_store::Blob;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -98,16 +99,18 @@ fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
     receipt.stored();
     until(|| (one.handle.stats().matches_archived == 1).then_some(()));
 
-    let replay = replay.expect("no turn is lost");
+    let bytes = |blob: Blob| std::io::Read::bytes(std::io::BufReader::new(blob.reader()));
+    let bytes = |blob| bytes(blob).collect::<Result<Vec<_>, _>>().unwrap();
+    let replay = bytes(replay.unwrap());
     let archived = Replay::read(&replay, BODY_BYTES_MAX).unwrap();
     assert!(archived.is_complete() && archived.turn_count() == ended.room.turns);
     let recording = until(|| match one.call(Call::Recording(id)) {
         Reply::Recording(recording) if !recording.segments.is_empty() => Some(*recording),
         _ => None,
     });
-    assert_eq!(block_on(one.handle.replay(recording.clone(), Codec::Zstd)), Ok(replay));
+    assert_eq!(block_on(one.handle.replay(recording.clone())).map(bytes), Ok(replay));
     let mut short = recording;
     short.segments.truncate(1);
     short.tail.clear();
-    assert!(block_on(one.handle.replay(short, Codec::Zstd)).is_err());
+    assert!(block_on(one.handle.replay(short)).is_err());
 }

@@ -168,7 +168,7 @@ pub struct NodeStatus {
     /// `None` if it does not answer.
     pub version: Option<NodeVersion>,
     pub uptime_s: u64,
-    /// It is making new copies of archived matches, in place of some that were lost.
+    /// Its archived matches are not known to have enough copies. The cell's `problems` say why.
     pub repairing_archive: bool,
     pub clients: u64,
     #[serde(default)]

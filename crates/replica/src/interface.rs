@@ -31,8 +31,8 @@ pub struct Config {
     pub seal_every: Duration,
     /// How long an ended match stays, even once archived, so that every client gets its last turns.
     pub linger: Duration,
-    /// A match is ended once its turns come to this. Its replay is made in memory, and one over
-    /// `replay::BODY_BYTES_MAX` could be neither archived nor read.
+    /// A match is ended once its turns come to this, so that its replay stays under
+    /// `replay::BODY_BYTES_MAX`, which is all that readers accept.
     pub match_bytes_max: u64,
     pub snapshot_cache_bytes: usize,
     /// Ask for every snapshot that wins its vote, not only for those that a joiner needs.
@@ -54,7 +54,7 @@ impl Config {
             replace_after: Duration::from_secs(60),
             seal_every: Duration::from_secs(30),
             linger: Duration::from_secs(60),
-            match_bytes_max: 320 << 20,
+            match_bytes_max: ironfield_protocol::replay::MATCH_BYTES_MAX as u64,
             snapshot_cache_bytes: 128 << 20,
             periodic_uploads: false,
             standby: false,

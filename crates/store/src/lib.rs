@@ -8,12 +8,14 @@
 //! DATA/segments/   sealed turns, one file for each group and seal
 //! ```
 
+mod blob;
 mod data_dir;
 mod disk;
 mod format_file;
 pub mod segment;
 pub mod wal;
 
+pub use blob::{Blob, BlobReader, BlobWriter};
 pub use data_dir::{DataDir, OpenError};
 pub use disk::{Disk, Switches};
 pub use format_file::check_format;

@@ -1,13 +1,12 @@
 //! Reads the feed from a cursor, and never moves the cursor past a batch that it could not see.
 
-use super::Batch;
-use crate::archive::Name;
-use crate::copies::Search;
+use crate::archive::failed;
 use crate::question::Question;
 use crate::{Error, Node, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
+use ironfield_archive::{Batch, Name, Search, read_json};
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::frame;
 use serde::{Deserialize, Serialize};
@@ -65,25 +64,26 @@ impl Question for ReadFeed {
 }
 
 /// `None` if it has expired.
-async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Bytes>> {
+async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Batch>> {
+    let archive = &node.host()?.archive;
     // In folders it was put on two machines, so one silent host cannot be hiding it.
-    let spare_copies = usize::from(node.host()?.archive.is_folder());
-    match node.find(&name).await {
-        Search::Found(json) => Ok(Some(json)),
+    let spare_copies = usize::from(archive.store().is_folder());
+    match archive.find(node, name).await {
+        Search::Found(json) => read_json(json).await.map(Some).map_err(failed),
         Search::Missing { silent } if silent <= spare_copies => Ok(None),
         Search::Missing { .. } => Err(Error::unavailable("part of the feed is out of reach")),
     }
 }
 
-async fn read_stream<F: Future<Output = Result<Option<Bytes>>>>(
+async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
     fetch: impl Fn(u64) -> F,
     mut unread: BTreeSet<u64>,
     next: &mut u64,
     events: &mut Vec<FeedEvent>,
 ) {
     while let Some(number) = unread.pop_first().filter(|_| events.len() < PAGE_EVENTS) {
-        let Ok(json) = fetch(number).await else { return };
-        if let Some(batch) = json.and_then(|json| serde_json::from_slice::<Batch>(&json).ok()) {
+        let Ok(batch) = fetch(number).await else { return };
+        if let Some(batch) = batch {
             if let Some(skipped) = batch.previous.filter(|&one| (*next..number).contains(&one)) {
                 unread.extend([skipped, number]);
                 continue;
@@ -103,10 +103,11 @@ impl Question for ListBatches {
     type Answer = Vec<(u64, Vec<u64>)>;
 
     async fn answer(self, node: &Node) -> Result<Self::Answer> {
-        let (archive, mut streams) = (&node.host()?.archive, Vec::new());
-        for stream in archive.streams().await? {
+        let (archive, mut streams) = (node.host()?.archive.store(), Vec::new());
+        for stream in archive.streams().await.map_err(failed)? {
             let from = self.0.get(&stream).copied().unwrap_or(0);
-            streams.push((stream, archive.batches(stream, from, BATCHES_PER_STREAM).await?));
+            let numbers = archive.batches(stream, from, BATCHES_PER_STREAM).await;
+            streams.push((stream, numbers.map_err(failed)?));
         }
         Ok(streams)
     }
@@ -119,7 +120,7 @@ mod tests {
     use ironfield_protocol::{MatchId, SeatSet};
 
     /// Batches 0, 2 and 3 were stored, and the write of 1 failed. Only 0 and 3 were listed.
-    async fn read(two: Option<Result<Option<Bytes>>>) -> (u64, Vec<String>) {
+    async fn read(two: Option<Result<Option<Batch>>>) -> (u64, Vec<String>) {
         let two = &two;
         let fetch = |number: u64| async move {
             let previous = match (number, two) {
@@ -131,7 +132,7 @@ mod tests {
             let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
             let (match_id, label) = (MatchId::default(), number.to_string());
             let events = vec![FeedEvent::Divergence { match_id, label, divergence }];
-            Ok(Some(serde_json::to_vec(&Batch { previous, events }).unwrap().into()))
+            Ok(Some(Batch { previous, events }))
         };
         let (mut next, mut events) = (0, Vec::new());
         read_stream(fetch, [0, 3].into(), &mut next, &mut events).await;

@@ -6,7 +6,6 @@ use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::{NodeState, NodeStatus};
 use ironfield_replica::{Call, Overview, Reply};
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::Ordering::Relaxed;
 
 /// The default of every field must mean "not shown to be sound".
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +15,8 @@ pub struct NodeReport {
     pub core: Option<Overview>,
     /// Whether the host has verified every segment on its disk since it started.
     pub segments_verified: bool,
+    /// Why `status.repairing_archive` is set, as the end of a sentence about the host.
+    pub archive_problem: Option<String>,
 }
 
 impl NodeReport {
@@ -50,15 +51,13 @@ impl Question for Report {
         };
         let core = node.host.as_ref().map(|host| host.core.stats()).unwrap_or_default();
         let (edge, usage) = (node.edge.stats(), telemetry::Usage::now());
+        let archive_problem = node.host.as_ref().and_then(|host| host.archive.problem());
         let status = NodeStatus {
             info: node.info.clone(),
             state,
             version: Some(node.version()),
             uptime_s: node.started.elapsed().as_secs(),
-            repairing_archive: node
-                .host
-                .as_ref()
-                .is_some_and(|host| host.is_repairing.load(Relaxed)),
+            repairing_archive: archive_problem.is_some(),
             clients: (edge.players + edge.spectators) as u64,
             edge_threads: node.edge.threads(),
             rooms_led: core.rooms_led,
@@ -72,6 +71,6 @@ impl Question for Report {
             cpu_ms: usage.cpu.as_millis() as u64,
             rss_bytes: usage.rss_bytes,
         };
-        Ok(NodeReport { status, core: overview, segments_verified })
+        Ok(NodeReport { status, core: overview, segments_verified, archive_problem })
     }
 }

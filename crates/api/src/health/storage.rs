@@ -18,7 +18,8 @@ pub fn archive_has_its_copies(evidence: &Evidence) -> Vec<String> {
     let repairing = evidence.reports.iter().filter(|report| report.status.repairing_archive);
     let problems = repairing.map(|report| {
         let id = report.status.info.id;
-        format!("Host {id} is copying its archive, in place of copies that were lost.")
+        let problem = report.archive_problem.as_deref().unwrap_or("is copying its archive");
+        format!("Host {id} {problem}.")
     });
     problems.collect()
 }

@@ -44,6 +44,7 @@ fn sound_cell() -> Evidence {
                 segments_missing: 0,
             }),
             segments_verified: true,
+            archive_problem: None,
         }
     };
     Evidence { reports: HOSTS.map(report).into() }

@@ -24,6 +24,10 @@ use tower_http::add_extension::AddExtension;
 const STRANGER_TIME: Duration = Duration::from_secs(10);
 
 const IDLE_MAX: Duration = Duration::from_secs(120);
+
+/// How long a connection that this side has closed goes on discarding what the client still sends.
+const LINGER_TIME: Duration = Duration::from_secs(10);
+
 const STREAMS_MAX: u32 = 1024;
 
 /// How often a link that a fault test has cut looks whether it is healed.
@@ -94,7 +98,8 @@ async fn connect(
     tls: bool,
 ) -> io::Result<()> {
     tcp.set_nodelay(true)?;
-    let link = Link { tcp, faults: node.faults.clone(), caller: caller.clone(), cut: None };
+    let link =
+        Link { tcp, faults: node.faults.clone(), caller: caller.clone(), cut: None, linger: None };
     if !tls {
         return converse(link, router, caller).await;
     }
@@ -131,6 +136,8 @@ struct Link {
     faults: Faults,
     caller: Arc<Caller>,
     cut: Option<Pin<Box<Sleep>>>,
+    /// Set once the sending half is closed.
+    linger: Option<Pin<Box<Sleep>>>,
 }
 
 impl Link {
@@ -166,7 +173,22 @@ impl AsyncWrite for Link {
         Poll::Ready(Ok(()))
     }
 
+    /// A lingering close. Closing a socket with unread bytes resets the connection, and a client that
+    /// was still sending its body would lose the answer that refused it.
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        ready!(self.get_mut().open(cx, Faults::can_send)).poll_shutdown(cx)
+        let link = self.get_mut();
+        if link.linger.is_none() {
+            ready!(ready!(link.open(cx, Faults::can_send)).poll_shutdown(cx))?;
+        }
+        let linger = link.linger.get_or_insert_with(|| Box::pin(sleep(LINGER_TIME)));
+        let mut discarded = [0; 16 << 10];
+        while linger.as_mut().poll(cx).is_pending() {
+            let mut unread = ReadBuf::new(&mut discarded);
+            ready!(Pin::new(&mut link.tcp).poll_read(cx, &mut unread))?;
+            if unread.filled().is_empty() {
+                break;
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 }

@@ -4,32 +4,44 @@ use crate::{Error, Result};
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use futures_util::TryStreamExt;
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use ironfield_archive::{Blob, streaming};
 use ironfield_protocol::api::ProblemCode;
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
+use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
 /// A spec with the longest setup, every byte of it escaped, is 25 KiB.
 const JSON_BYTES_MAX: usize = 64 << 10;
-const BODY_TIME: Duration = Duration::from_secs(60);
+const JSON_TIME: Duration = Duration::from_secs(60);
+const FILE_TIME: Duration = Duration::from_secs(300);
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
 
-pub async fn body(body: Body, bytes_max: usize) -> Result<Vec<u8>> {
-    let read = async {
-        let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-        while let Some(chunk) = chunks.try_next().await.map_err(Error::bad_request)? {
-            if bytes.len() + chunk.len() > bytes_max {
-                let message = format!("the body is over {bytes_max} bytes");
-                return Err(Error::new(ProblemCode::TooLarge, message));
-            }
-            bytes.extend_from_slice(&chunk);
+/// The body's chunks, or an error once they come to more than `bytes_max`.
+fn bounded(body: Body, bytes_max: usize) -> impl Stream<Item = Result<Bytes>> {
+    let mut total = 0;
+    body.into_data_stream().map(move |chunk| {
+        let chunk = chunk.map_err(Error::bad_request)?;
+        total += chunk.len();
+        if total > bytes_max {
+            let message = format!("the body is over {bytes_max} bytes");
+            return Err(Error::new(ProblemCode::TooLarge, message));
         }
-        Ok(bytes)
-    };
+        Ok(chunk)
+    })
+}
+
+async fn within<T>(limit: Duration, read: impl Future<Output = Result<T>>) -> Result<T> {
     let late = |_| Error::bad_request("the body took too long to arrive");
-    tokio::time::timeout(BODY_TIME, read).await.map_err(late)?
+    tokio::time::timeout(limit, read).await.map_err(late)?
+}
+
+/// A body that may be too large for memory. If so, it goes to a file in `scratch`.
+pub async fn file(body: Body, bytes_max: usize, scratch: &Path) -> Result<Blob> {
+    within(FILE_TIME, streaming::spool(bounded(body, bytes_max), scratch)).await
 }
 
 /// A body that is taken for JSON, whatever the content type says. An empty body stands for `{}`.
@@ -46,7 +58,8 @@ impl<S: Sync> FromRequest<S> for JsonText {
     type Rejection = Error;
 
     async fn from_request(request: Request, _: &S) -> Result<Self> {
-        body(request.into_body(), JSON_BYTES_MAX).await.map(JsonText)
+        let bytes = bounded(request.into_body(), JSON_BYTES_MAX).map_ok(Vec::from).try_concat();
+        within(JSON_TIME, bytes).await.map(JsonText)
     }
 }
 

@@ -17,12 +17,11 @@ use tokio::sync::Semaphore;
 /// Each may hold a call at a core, which takes 2,048 from this node and its peers together.
 const REQUESTS_MAX: usize = 1024;
 
-/// Replays being received and unpacked: 64 MiB and 256 MiB each, at the very worst.
+/// Replays being received, checked or loaded. Each takes about 4 MiB of memory, and its own size of
+/// disk. One that was packed with a larger Zstandard window takes that too, up to 128 MiB.
 const UPLOADS_MAX: usize = 4;
 
-/// Recorded turns waiting to be saved.
-pub const LOG_KIB_MAX: usize = 256 << 10;
-
+/// Replays being fetched or sent. Each takes about 4 MiB of memory, and at most its own size of disk.
 const DOWNLOADS_MAX: usize = 16;
 
 const PROBE_GAP: Duration = Duration::from_millis(5);
@@ -30,9 +29,8 @@ const PROBE_GAP: Duration = Duration::from_millis(5);
 pub struct Budgets {
     requests: Semaphore,
     probes: Semaphore,
-    pub(super) uploads: Semaphore,
-    pub(super) log_kib: Semaphore,
-    pub(super) downloads: Semaphore,
+    pub(super) uploads: Arc<Semaphore>,
+    pub(super) downloads: Arc<Semaphore>,
     pub(super) readiness: Readiness,
 }
 
@@ -41,9 +39,8 @@ impl Default for Budgets {
         Budgets {
             requests: Semaphore::new(REQUESTS_MAX),
             probes: Semaphore::new(1),
-            uploads: Semaphore::new(UPLOADS_MAX),
-            log_kib: Semaphore::new(LOG_KIB_MAX),
-            downloads: Semaphore::new(DOWNLOADS_MAX),
+            uploads: Arc::new(Semaphore::new(UPLOADS_MAX)),
+            downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)),
             readiness: Readiness::default(),
         }
     }

@@ -2,6 +2,7 @@
 
 mod connection;
 pub mod console;
+mod download;
 mod extract;
 mod guard;
 mod public;
@@ -10,18 +11,23 @@ mod readiness;
 pub use connection::serve;
 pub use guard::Budgets;
 
+use crate::archive::peers;
 use crate::question::{self, Question};
+use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
-use crate::{admin, cluster, copies, create, feed, leader, matches, members, repair, replays};
+use crate::{admin, cluster, create, feed, leader, matches, members, replays};
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::body::Body;
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use bytes::Bytes;
 use ironfield_protocol::api::NodeState;
-use ironfield_protocol::replay::BODY_BYTES_MAX;
 use std::sync::Arc;
+
+/// Far more than any question needs. Files are not sent as questions.
+const QUESTION_BYTES_MAX: usize = 16 << 20;
 
 type Shared = State<Arc<Node>>;
 
@@ -32,7 +38,7 @@ fn router(node: Arc<Node>) -> Router {
         .merge(metrics)
         .route_layer(from_fn_with_state(node.clone(), guard::callers_only));
     let internal = internal()
-        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .layer(DefaultBodyLimit::max(QUESTION_BYTES_MAX))
         .route_layer(from_fn_with_state(node.clone(), guard::peers_only));
     Router::new()
         .route("/healthz", get("ok\n"))
@@ -69,6 +75,19 @@ fn route<Q: Question>() -> Route {
     }
 }
 
+fn transfer<T: Transfer>() -> Route {
+    let serve = async |State(node): Shared, Path(request): Path<String>, body: Body| {
+        transfer::serve::<T>(&node, &request, body).await
+    };
+    Route {
+        router: Router::new().route(&(transfer::path::<T>() + "{request}"), post(serve)),
+        #[cfg(test)]
+        add_layout: |layouts| {
+            layouts.add::<T>(&format!("transfer {}", T::NAME));
+        },
+    }
+}
+
 fn internal() -> Router<Arc<Node>> {
     questions().into_iter().map(|route| route.router).fold(Router::new(), Router::merge)
 }
@@ -78,9 +97,6 @@ fn questions() -> Vec<Route> {
         route::<admin::Drain>(),
         route::<admin::Order>(),
         route::<cluster::Scrape>(),
-        route::<copies::Fetch>(),
-        route::<copies::Has>(),
-        route::<copies::Keep>(),
         route::<create::Allocate>(),
         route::<feed::ListBatches>(),
         route::<feed::ReadFeed>(),
@@ -93,10 +109,13 @@ fn questions() -> Vec<Route> {
         route::<matches::List>(),
         route::<members::Greet>(),
         route::<members::ListMembers>(),
-        route::<repair::Holds>(),
-        route::<repair::Mark>(),
-        route::<replays::Assemble>(),
-        route::<replays::Download>(),
+        route::<peers::ChecksumOf>(),
+        route::<peers::Compare>(),
+        route::<peers::Probe>(),
+        transfer::<peers::Get>(),
+        transfer::<peers::Put>(),
+        transfer::<replays::Assemble>(),
+        transfer::<replays::Download>(),
     ]
 }
 

@@ -2,14 +2,13 @@
 
 use super::Shared;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query};
-use super::guard::LOG_KIB_MAX;
 use crate::admin::Order;
 use crate::cluster::Scrape;
-use crate::create::Log;
 use crate::feed::ReadFeed;
 use crate::health::{Report, Survey};
 use crate::matches::{End, Inspect};
 use crate::question::Question;
+use crate::recorded::{Recorded, blocking};
 use crate::seed::Seed;
 use crate::{Error, Node, Result};
 use axum::body::Body;
@@ -19,14 +18,12 @@ use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
 use axum::{Json as Reply, Router};
 use ironfield_protocol::api::*;
-use ironfield_protocol::replay::{self, Codec, Replay, ReplayError};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, SemaphorePermit};
-
-const UPLOAD_BYTES_MAX: usize = 64 << 20;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Past this wait for a share of a budget, a refusal is more use to the caller than more waiting.
 const QUEUE_TIME: Duration = Duration::from_secs(20);
@@ -68,8 +65,8 @@ async fn accept_damage(
     node.ask_cell(scope.or_own(&node), &Order::AcceptDamage(group)).await.map(Reply)
 }
 
-async fn share_of(budget: &Semaphore, share: usize) -> Result<SemaphorePermit<'_>> {
-    let permit = tokio::time::timeout(QUEUE_TIME, budget.acquire_many(share as u32)).await;
+async fn slot_of(budget: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+    let permit = tokio::time::timeout(QUEUE_TIME, budget.clone().acquire_owned()).await;
     permit
         .ok()
         .and_then(Result::ok)
@@ -82,7 +79,7 @@ async fn create(
     body: JsonText,
 ) -> Result<impl IntoResponse> {
     let (request, seed) = (body.parse()?, Seed::of_request(&body.parse()?));
-    let created = node.create(key.as_deref(), request, seed, Log::default()).await?;
+    let created = node.create(key.as_deref(), request, seed, None).await?;
     Ok((StatusCode::CREATED, Reply(created)))
 }
 
@@ -92,21 +89,12 @@ async fn resume(
     Query(request): Query<ResumeMatch>,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let uploading = share_of(&node.budgets.uploads, 1).await?;
-    let file = extract::body(body, UPLOAD_BYTES_MAX).await?;
-    let read = move || {
-        let replay = Replay::read(&file, LOG_KIB_MAX << 10).map_err(|error| match error {
-            ReplayError::TooLong(_) => Error::new(ProblemCode::TooLarge, error),
-            _ => Error::bad_request(error),
-        })?;
-        let (log, header) = (Log::cut(&replay, &request)?, replay.header().clone());
-        let ResumeMatch { label, cell, ticket_ttl_s, .. } = request;
-        let label = label.unwrap_or(header.label);
-        Ok::<_, Error>((CreateMatch { spec: header.spec, label, cell, ticket_ttl_s }, log))
-    };
-    let (request, log) = tokio::task::spawn_blocking(read).await.map_err(Error::unavailable)??;
-    let _saving = share_of(&node.budgets.log_kib, log.bytes() >> 10).await?;
-    drop(uploading);
+    let _slot = slot_of(&node.budgets.uploads).await?;
+    let file = extract::file(body, BODY_BYTES_MAX, &node.scratch).await?;
+    let ResumeMatch { turns, label, cell, ticket_ttl_s } = request;
+    let (header, log) = blocking(move || Recorded::check(file, turns)).await?;
+    let label = label.unwrap_or(header.label);
+    let request = CreateMatch { spec: header.spec, label, cell, ticket_ttl_s };
     Ok((StatusCode::CREATED, Reply(node.create(key.as_deref(), request, Seed::Given, log).await?)))
 }
 
@@ -142,8 +130,8 @@ async fn download(
     Id(id): Id<MatchId>,
     Query(packing): Query<Packing>,
 ) -> Result<impl IntoResponse> {
-    let _slot = share_of(&node.budgets.downloads, 1).await?;
-    Ok(([(header::CONTENT_TYPE, replay::MEDIA_TYPE)], node.replay(id, packing.codec).await?))
+    let slot = slot_of(&node.budgets.downloads).await?;
+    Ok(super::download::respond(node.replay(id, packing.codec).await?, slot))
 }
 
 #[derive(Deserialize)]

@@ -5,6 +5,7 @@
 
 mod budget;
 mod reader;
+mod replay;
 mod scrub;
 mod writer;
 
@@ -15,12 +16,12 @@ use crate::archive::{ArchiveJob, Archiver, Receipt};
 use crate::mailbox::{Caller, Download, Letter, Mailbox};
 use budget::Class;
 use crossbeam_channel::Sender;
-use ironfield_protocol::replay::Codec;
 use ironfield_protocol::trunk::Urgency;
 use ironfield_replica::{Done, Job, Recording, Refusal, SegmentId};
 use ironfield_store::segment::{self, Segments};
 use reader::Reader;
 use std::io;
+use std::path::Path;
 use std::thread::JoinHandle;
 use writer::Change;
 
@@ -67,12 +68,14 @@ impl Jobs {
     /// Also gives the thread that writes, which must end before the directory is let go.
     pub fn start(
         segments: &Segments,
+        scratch: &Path,
         tuning: &Tuning,
         mailbox: &Mailbox,
         archiver: Archiver,
     ) -> io::Result<(Jobs, JoinHandle<()>)> {
         let class = |class: Class| class.unless_off(tuning.budgets);
-        let reader = |of| reader::spawn(class(of), segments.clone(), mailbox.clone());
+        let reader =
+            |of| reader::spawn(class(of), segments.clone(), scratch.into(), mailbox.clone());
         let (writer, thread) = writer::spawn(class(WRITER), segments.clone(), mailbox.clone())?;
         let scrubbed = Scrubbed::default();
         let jobs = Jobs {
@@ -126,11 +129,11 @@ impl Jobs {
         }
     }
 
-    pub fn download(&self, Download { recording, codec, caller }: Download) {
+    pub fn download(&self, Download { recording, caller }: Download) {
         run(&self.downloads, move |reader| {
             let Caller { reply, _slot } = caller;
             if !reply.is_closed() {
-                reply.send(reader.replay(&recording, codec).ok_or(Refusal::Unavailable)).ok();
+                reply.send(reader.replay(&recording).ok_or(Refusal::Unavailable)).ok();
             }
         });
     }
@@ -141,7 +144,7 @@ impl Jobs {
             let receipt = Receipt::new(recording.status.id, reader.mailbox.clone());
             if recording.status.turns_lost {
                 archiver(ArchiveJob { status: recording.status, replay: None, receipt });
-            } else if let replay @ Some(_) = reader.replay(&recording, Codec::Zstd) {
+            } else if let replay @ Some(_) = reader.replay(&recording) {
                 archiver(ArchiveJob { status: recording.status, replay, receipt });
             }
         });

@@ -2,12 +2,12 @@
 
 use super::budget::{Budget, Class};
 use super::{Task, on_disk};
-use crate::mailbox::{Letter, Mailbox};
+use crate::mailbox::Mailbox;
 use crossbeam_channel::Sender;
 use ironfield_protocol::MatchId;
-use ironfield_protocol::replay::{Codec, Header, Replay};
-use ironfield_replica::{Block, Recording, SegmentFile, SegmentId, SegmentNumber};
+use ironfield_replica::{Block, SegmentFile, SegmentId, SegmentNumber};
 use ironfield_store::segment::{self, SegmentError, Segments};
+use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -20,14 +20,21 @@ const READ_OVERHEAD: usize = 4096;
 
 pub struct Reader {
     segments: Segments,
-    budget: Budget,
+    pub budget: Budget,
+    /// A folder for replays that are too large to put together in memory.
+    pub scratch: PathBuf,
     pub mailbox: Mailbox,
 }
 
-pub fn spawn(class: Class, segments: Segments, mailbox: Mailbox) -> io::Result<Sender<Task>> {
+pub fn spawn(
+    class: Class,
+    segments: Segments,
+    scratch: PathBuf,
+    mailbox: Mailbox,
+) -> io::Result<Sender<Task>> {
     let (sender, tasks) = crossbeam_channel::unbounded::<Task>();
     class.spawn(move |budget| {
-        let mut reader = Reader { segments, budget, mailbox };
+        let mut reader = Reader { segments, budget, scratch, mailbox };
         tasks.iter().for_each(|task| task(&mut reader));
     })?;
     Ok(sender)
@@ -53,7 +60,7 @@ impl Reader {
         numbers.iter().filter_map(|&number| self.block(room, number).transpose()).collect()
     }
 
-    fn block(
+    pub fn block(
         &mut self,
         room: MatchId,
         number: SegmentNumber,
@@ -82,41 +89,5 @@ impl Reader {
         let bytes = patiently(|| self.segments.read_remains(on_disk(id))).ok()?;
         self.budget.spend(READ_OVERHEAD + bytes.len());
         Some(SegmentFile { is_damaged: segment::verify(on_disk(id), &bytes).is_err(), bytes })
-    }
-
-    /// The match's replay file, only if it is whole: chained from the seed to the last turn.
-    pub fn replay(&mut self, recording: &Recording, codec: Codec) -> Option<Vec<u8>> {
-        let status = &recording.status;
-        let mut replay = Replay::new(Header {
-            match_id: status.id,
-            label: status.label.clone(),
-            spec: status.spec.clone(),
-        });
-        let mut push = |turns: &[u8]| {
-            let pushed = replay.push_framed(turns);
-            pushed
-                .inspect_err(
-                    |error| tracing::error!(room = %status.id, %error, "a replay is broken"),
-                )
-                .ok()
-        };
-        for &number in &recording.segments {
-            match self.block(status.id, number) {
-                Ok(Some(block)) => push(&block.turns)?,
-                Ok(None) => {}
-                Err(number) => {
-                    self.mailbox
-                        .post(Letter::Damaged(SegmentId { group: status.id.group(), number }));
-                    return None;
-                }
-            }
-        }
-        push(&recording.tail)?;
-        self.budget.spend(recording.tail.len());
-        if replay.turn_count() != status.room.turns {
-            tracing::error!(room = %status.id, turns = replay.turn_count(), "a replay is short");
-            return None;
-        }
-        Some(replay.write(codec))
     }
 }

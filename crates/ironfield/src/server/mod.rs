@@ -7,8 +7,9 @@ pub use args::{HostArgs, NodeArgs};
 
 use anyhow::{Context, Result};
 use args::{LogFormat, ReplicaArgs};
+use ironfield_api::HostConfig;
 use ironfield_api::telemetry::Metrics;
-use ironfield_api::{Archive, HostConfig};
+use ironfield_archive::{Archive, Location, Store};
 use ironfield_gateway::Addresses;
 use ironfield_net::{Faults, Keys, Roster, Seed};
 use ironfield_protocol::format::Unreadable;
@@ -27,7 +28,7 @@ const BLOCKING_THREADS_MAX: usize = 16;
 /// Where cores are short, turns come before the API, and the API before its blocking threads.
 const NICENESS_STEP: i32 = 5;
 
-/// Each holds a whole replay. The thread that makes them waits when the queue is full.
+/// Each holds a replay, in a file if it is over 1 MiB. The thread that makes them waits when the queue is full.
 const ARCHIVE_QUEUE: usize = 16;
 
 const HALT_CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -107,6 +108,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         roster,
         metrics,
         edge,
+        scratch: args.data.clone().unwrap_or_else(std::env::temp_dir),
         host,
     };
     let node = ironfield_api::start(config)?;
@@ -160,8 +162,12 @@ fn start_host(
     // Before the archive is opened, so that a node that is refused has written nothing.
     ironfield_store::check_format(&data, node.format_max())?;
     let place = host.archive(&data)?;
-    let archive = Archive::open(&place, node.cell, faults.clone());
-    let archive = archive.with_context(|| format!("cannot use the archive {place}"))?;
+    ironfield_api::install_crypto();
+    let location =
+        Location { archive: &place, cell: node.cell, host: node.id, scratch: data.clone() };
+    let store = Store::open(location, faults.clone());
+    let store = store.with_context(|| format!("cannot use the archive {place}"))?;
+    let archive = Archive::new(store, host.retention_days);
     let config = ironfield_host::Config {
         replica: host.replica(node),
         data,
@@ -174,7 +180,7 @@ fn start_host(
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
     // A job that cannot be sent is dropped, which reports it as failed.
     let core = ironfield_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
-    Ok(HostConfig { core, archive, archive_jobs, retention: host.retention_days })
+    Ok(HostConfig { core, archive, archive_jobs })
 }
 
 fn start_edge(

@@ -1,28 +1,33 @@
 use crate::lab::{Lab, text, tool, until};
 use crate::openapi::Api;
 use crate::player::play;
+use ironfield_league::cluster::Tethered;
 use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
 use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus};
 use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::{EndReason, Event, TurnWriter};
 use ironfield_protocol::{MatchId, Seat};
 use serde_json::json;
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
-const HASTY: &str = "--linger-s 0.5 --seal-every-s 0.5";
+pub const HASTY: &str = "--linger-s 0.5 --seal-every-s 0.5";
 
-fn end(api: &Api, id: MatchId) -> MatchStatus {
+pub fn end(api: &Api, id: MatchId) -> MatchStatus {
     api.status_once(id, |status| status.room.turns > 40);
     api.call(&format!("POST /v1/matches/{id}/end")).json()
 }
 
-fn replay(api: &Api, id: MatchId) -> Vec<u8> {
+pub fn replay(api: &Api, id: MatchId) -> Vec<u8> {
     api.call(&format!("GET /v1/matches/{id}/replay")).bytes()
 }
 
 /// Reads on from `cursor` until a wanted event comes, and returns all that came.
-fn follow(api: &Api, cursor: &mut String, wanted: impl Fn(&FeedEvent) -> bool) -> Vec<FeedEvent> {
+pub fn follow(
+    api: &Api,
+    cursor: &mut String,
+    wanted: impl Fn(&FeedEvent) -> bool,
+) -> Vec<FeedEvent> {
     let mut events = Vec::new();
     until("the feed has the event", || {
         let page: FeedPage = api.try_get(&format!("/v1/feed?cursor={cursor}"))?;
@@ -42,8 +47,31 @@ fn replace_machine(lab: &mut Lab, host: u32) {
     lab.await_members(host, 3);
 }
 
-fn result_of(id: MatchId) -> impl Fn(&FeedEvent) -> bool {
+pub fn result_of(id: MatchId) -> impl Fn(&FeedEvent) -> bool {
     move |event| matches!(event, FeedEvent::Result { status } if status.id == id)
+}
+
+/// Points the servers at an S3 server, which is not started yet.
+pub fn plan_s3(lab: &mut Lab) -> SocketAddr {
+    let address = lab.ports.claim().unwrap();
+    let variables = [
+        ("AWS_ENDPOINT", &*format!("http://{address}")),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "id"),
+        ("AWS_SECRET_ACCESS_KEY", "secret"),
+    ];
+    lab.environment = variables.map(|(name, value)| (name, value.into())).into();
+    address
+}
+
+pub fn start_s3(lab: &Lab, address: SocketAddr) -> Tethered {
+    std::fs::create_dir_all(lab.path("s3/bucket")).unwrap();
+    let mut s3 = tool("s3s-fs");
+    s3.args(["--host", "127.0.0.1", "--port", &address.port().to_string()]);
+    s3.args(["--access-key", "id", "--secret-key", "secret", "s3"]);
+    let s3 = lab.spawn(s3, "s3");
+    until("S3 listens", || TcpStream::connect(address).ok());
+    s3
 }
 
 #[test]
@@ -128,26 +156,14 @@ fn a_divergence_reaches_the_feed_at_once_and_the_replay_shows_who_was_wrong() {
 #[test]
 fn s3_takes_matches_once_it_is_up_and_gives_them_up_when_they_expire() {
     let mut lab = Lab::new(false);
-    let address = lab.ports.claim().unwrap();
-    let variables = [
-        ("AWS_ENDPOINT", &*format!("http://{address}")),
-        ("AWS_ALLOW_HTTP", "true"),
-        ("AWS_ACCESS_KEY_ID", "id"),
-        ("AWS_SECRET_ACCESS_KEY", "secret"),
-    ];
-    lab.environment = variables.map(|(name, value)| (name, value.into())).into();
+    let address = plan_s3(&mut lab);
     let mut lab = lab.with_cell(&format!("{HASTY} --archive s3://bucket/league"));
     let api = lab.api(1);
     let id = api.create_running("in s3");
     end(&api, id);
     let file = replay(&api, id);
 
-    std::fs::create_dir_all(lab.path("s3/bucket")).unwrap();
-    let mut s3 = tool("s3s-fs");
-    s3.args(["--host", "127.0.0.1", "--port", &address.port().to_string()]);
-    s3.args(["--access-key", "id", "--secret-key", "secret", "s3"]);
-    let _s3 = lab.spawn(s3, "s3");
-    until("S3 listens", || TcpStream::connect(address).ok());
+    let _s3 = start_s3(&lab, address);
     api.status_once(id, |status| status.replicas.is_empty());
     let object = lab.path(&format!("s3/bucket/league/replays/0/{}/{id}.replay", id.group()));
     assert_eq!(std::fs::read(&object).unwrap(), file);

@@ -2,10 +2,12 @@
 //! Every answer that any of these tests gets is checked against `docs/openapi.json`.
 
 mod archive;
+mod archive_faults;
 mod cells;
 mod fixture;
 mod health;
 mod lab;
+mod large_replays;
 mod matchmaker;
 mod openapi;
 mod operator;

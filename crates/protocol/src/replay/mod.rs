@@ -6,7 +6,10 @@
 //! ```
 //!
 //! It is what the archive keeps, what a download returns, and what a match is resumed from.
-//! `docs/replay.md` describes it for a reader in another language.
+//! `docs/replay.md` describes it for a reader in another language. A [`Replay`] is held in memory;
+//! servers use [`stream`] instead.
+
+pub mod stream;
 
 use crate::frame::{self, Malformed};
 use crate::limits::TURN_BYTES_MAX;
@@ -20,8 +23,13 @@ pub const MEDIA_TYPE: &str = "application/vnd.ironfield.replay";
 /// The default bound on an unpacked body: some 200 hours of an ordinary match.
 pub const BODY_BYTES_MAX: usize = 512 << 20;
 
+/// The most bytes of turns in one match, by default. It leaves room in a body for the last turns.
+pub const MATCH_BYTES_MAX: usize = 320 << 20;
+
 const MAGIC: &[u8; 8] = b"IFREPLAY";
 const VERSION: u8 = 1;
+/// The magic, the version and the codec.
+const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 const ZSTD_LEVEL: i32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,25 +71,21 @@ pub enum ReplayError {
     AfterEnd(TurnNumber),
 }
 
-/// Turns that are known to be well-formed, consecutive from 0 and chained to the header's seed.
+/// Checks that turns are well-formed, consecutive from 0 and chained to a match's seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Replay {
-    header: Header,
-    framed: Vec<u8>,
+pub struct Chain {
     count: TurnNumber,
     link: Link,
     ended: bool,
 }
 
-impl Replay {
-    /// One with no turns yet.
-    pub fn new(header: Header) -> Replay {
-        let link = Link::genesis(&header.spec);
-        Replay { header, framed: Vec::new(), count: 0, link, ended: false }
+impl Chain {
+    pub fn new(spec: &MatchSpec) -> Chain {
+        Chain { count: 0, link: Link::genesis(spec), ended: false }
     }
 
-    /// Adds the next turn. After an error nothing has changed.
-    pub fn push(&mut self, bytes: &[u8]) -> Result<(), ReplayError> {
+    /// Takes the next turn. After an error nothing has changed.
+    pub fn push<'a>(&mut self, bytes: &'a [u8]) -> Result<Turn<'a>, ReplayError> {
         if bytes.len() > TURN_BYTES_MAX {
             return Err(Malformed::TooLong { len: bytes.len(), max: TURN_BYTES_MAX }.into());
         }
@@ -92,8 +96,33 @@ impl Replay {
         if turn.number() != self.count || !turn.follows(self.link) {
             return Err(ReplayError::Chain(self.count));
         }
+        *self = Chain { count: self.count + 1, link: turn.link(), ended: turn.is_last() };
+        Ok(turn)
+    }
+
+    pub fn turn_count(&self) -> TurnNumber {
+        self.count
+    }
+}
+
+/// Turns that are known to be well-formed, consecutive from 0 and chained to the header's seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Replay {
+    header: Header,
+    framed: Vec<u8>,
+    chain: Chain,
+}
+
+impl Replay {
+    /// One with no turns yet.
+    pub fn new(header: Header) -> Replay {
+        Replay { chain: Chain::new(&header.spec), header, framed: Vec::new() }
+    }
+
+    /// Adds the next turn. After an error nothing has changed.
+    pub fn push(&mut self, bytes: &[u8]) -> Result<(), ReplayError> {
+        self.chain.push(bytes)?;
         frame::put_bytes(&mut self.framed, bytes);
-        (self.count, self.link, self.ended) = (self.count + 1, turn.link(), turn.is_last());
         Ok(())
     }
 
@@ -153,38 +182,37 @@ impl Replay {
     }
 
     pub fn turn_count(&self) -> TurnNumber {
-        self.count
+        self.chain.count
     }
 
     /// What the next turn must be chained to.
     pub fn link(&self) -> Link {
-        self.link
+        self.chain.link
     }
 
     /// Whether it reaches the match's last turn.
     pub fn is_complete(&self) -> bool {
-        self.ended
+        self.chain.ended
     }
 }
 
-/// Checks only that `file` is whole, which is much cheaper than reading it.
-pub fn check_sum(file: &[u8]) -> Result<(), ReplayError> {
-    open(file).map(drop)
+/// Reads the preamble at the start of `file`.
+fn codec_of(file: &[u8]) -> Result<Codec, ReplayError> {
+    let rest = file.strip_prefix(MAGIC).ok_or(ReplayError::NotAReplay)?;
+    match *rest.first_chunk().ok_or(ReplayError::Checksum)? {
+        [VERSION, 0] => Ok(Codec::Plain),
+        [VERSION, 1] => Ok(Codec::Zstd),
+        [version, codec] => Err(ReplayError::Unsupported { version, codec }),
+    }
 }
 
 fn open(file: &[u8]) -> Result<(Codec, &[u8]), ReplayError> {
-    let rest = file.strip_prefix(MAGIC).ok_or(ReplayError::NotAReplay)?;
-    let (&[version, codec], rest) = rest.split_first_chunk().ok_or(ReplayError::Checksum)?;
-    let known = match (version, codec) {
-        (VERSION, 0) => Codec::Plain,
-        (VERSION, 1) => Codec::Zstd,
-        _ => return Err(ReplayError::Unsupported { version, codec }),
-    };
+    let (codec, rest) = (codec_of(file)?, &file[PREAMBLE_BYTES..]);
     let (packed, sum) = rest.split_last_chunk::<32>().ok_or(ReplayError::Checksum)?;
     if blake3::hash(&file[..file.len() - sum.len()]) != *sum {
         return Err(ReplayError::Checksum);
     }
-    Ok((known, packed))
+    Ok((codec, packed))
 }
 
 #[cfg(test)]
@@ -200,7 +228,7 @@ mod tests {
         bytes
     }
 
-    fn recorded(turns: TurnNumber) -> Replay {
+    pub fn recorded(turns: TurnNumber) -> Replay {
         let mut replay = Replay::new(Header::default());
         for number in 0..turns {
             replay.push(&turn(number, replay.link(), Event::SnapshotDue)).unwrap();

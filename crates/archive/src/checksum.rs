@@ -1,0 +1,127 @@
+//! Every object carries a BLAKE3 checksum, so that damage is found and never copied.
+//!
+//! A replay file ends with one. A JSON object gets two members in front of its own, and so stays
+//! readable by any tool: `{"checksum":"<hex>","format":1,...}`. That checksum covers all that follows
+//! its comma. Neither depends on the format, so a newer object is never mistaken for a damaged one.
+
+use crate::{Blob, Name, Result};
+use anyhow::Context;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use std::io::{self, Read};
+
+const JSON_OPENING: &[u8] = br#"{"checksum":""#;
+const JSON_FORMAT: &[u8] = br#""format":1,"#;
+const AFTER_CHECKSUM: &[u8] = br#"","#;
+const HEX_LEN: usize = 2 * blake3::OUT_LEN;
+
+/// Far more than any status or batch. A longer file is damaged, and is not read into memory.
+const JSON_BYTES_MAX: u64 = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum([u8; blake3::OUT_LEN]);
+
+/// Adds the checksum and the format to a JSON object that has at least one member.
+pub fn with_checksum(json: &[u8]) -> Blob {
+    let covered = [JSON_FORMAT, &json[1..]].concat();
+    let hex = blake3::hash(&covered).to_hex();
+    Blob::Memory([JSON_OPENING, hex.as_bytes(), AFTER_CHECKSUM, &covered].concat().into())
+}
+
+/// Decodes a status or a batch that the archive returned.
+pub async fn read_json<T: DeserializeOwned>(blob: Blob) -> Result<T> {
+    let file = crate::blocking(move || read_all(&blob)).await?;
+    let Some((_, covered)) = split_checksum(&file) else {
+        return Ok(serde_json::from_slice(&file)?);
+    };
+    let members = covered.strip_prefix(JSON_FORMAT);
+    let members = members.context("it has a newer format than this version can read")?;
+    Ok(serde_json::from_slice(&[b"{", members].concat())?)
+}
+
+/// Reads the whole object, and returns its checksum unless it is damaged.
+pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
+    let blob = blob.clone();
+    let check = move || match name {
+        Name::Replay(_) => verify_replay(&blob),
+        Name::Status(_) | Name::Batch { .. } => Ok(verify_json(&read_all(&blob)?)),
+    };
+    // A file that is open and cannot be read has a bad sector, which is damage too.
+    let hash = crate::blocking(check).await.ok()??;
+    Some(Checksum(hash.into()))
+}
+
+fn verify_replay(blob: &Blob) -> io::Result<Option<blake3::Hash>> {
+    let (mut reader, mut written) = (blob.reader(), [0; blake3::OUT_LEN]);
+    let covered = (&mut reader).take(blob.size().saturating_sub(written.len() as u64));
+    let hash = blake3::Hasher::new().update_reader(covered)?.finalize();
+    reader.read_exact(&mut written)?;
+    Ok((hash == written).then_some(hash))
+}
+
+fn verify_json(file: &[u8]) -> Option<blake3::Hash> {
+    match split_checksum(file) {
+        Some((hex, covered)) => {
+            Some(blake3::hash(covered)).filter(|hash| hash.to_hex().as_bytes() == hex)
+        }
+        None => is_from_before_checksums(file).then(|| blake3::hash(file)),
+    }
+}
+
+/// Early versions wrote bare JSON, which began with one of these members.
+fn is_from_before_checksums(file: &[u8]) -> bool {
+    (file.starts_with(br#"{"id":"#) || file.starts_with(br#"{"previous":"#))
+        && serde_json::from_slice::<IgnoredAny>(file).is_ok()
+}
+
+fn split_checksum(file: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (hex, rest) = file.strip_prefix(JSON_OPENING)?.split_at_checked(HEX_LEN)?;
+    Some((hex, rest.strip_prefix(AFTER_CHECKSUM)?))
+}
+
+fn read_all(blob: &Blob) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    blob.reader().take(JSON_BYTES_MAX).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::MatchId;
+    use ironfield_protocol::replay::{Codec, Header, Replay};
+    use serde_json::{Value, json};
+
+    const STATUS: &[u8] = br#"{"id":"a","turns":1234}"#;
+
+    #[tokio::test]
+    async fn every_flipped_bit_and_every_cut_is_found() {
+        let id = MatchId::default();
+        let status = read_all(&with_checksum(STATUS)).unwrap();
+        let replay = Replay::new(Header::default()).write(Codec::Zstd);
+        for (name, file) in [(Name::Status(id), status), (Name::Replay(id), replay)] {
+            let is_sound =
+                async |file: Vec<u8>| verify(name, &Blob::Memory(file.into())).await.is_some();
+            assert!(is_sound(file.clone()).await);
+            for bit in 0..8 * file.len() {
+                let mut flipped = file.clone();
+                flipped[bit / 8] ^= 1 << (bit % 8);
+                assert!(!is_sound(flipped).await && !is_sound(file[..bit / 8].into()).await);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn older_json_is_read_and_newer_json_is_sound_but_refused() {
+        let name = Name::Status(MatchId::default());
+        for blob in [with_checksum(STATUS), Blob::Memory(STATUS.into())] {
+            assert!(verify(name, &blob).await.is_some());
+            assert_eq!(read_json::<Value>(blob).await.unwrap(), json!({"id": "a", "turns": 1234}));
+        }
+        let covered = r#""format":2,"id":"a"}"#;
+        let newer = format!(r#"{{"checksum":"{}",{covered}"#, blake3::hash(covered.as_bytes()));
+        let newer = Blob::Memory(newer.into());
+        assert!(verify(name, &newer).await.is_some());
+        assert!(read_json::<Value>(newer).await.is_err());
+    }
+}

@@ -1,0 +1,111 @@
+//! Deletes old objects, by a time that no single host's clock decides.
+//!
+//! A wrong clock could destroy replays in two ways: a fast one makes every object look old, and a
+//! slow one dates a new object in the past. So both use the median of the machines' clocks. Where
+//! there are two medians, each takes the one that keeps the object longer.
+
+use crate::layout::{FEED, REPLAYS};
+use crate::{Archive, Name, Result};
+use anyhow::Context;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// How long a backend may be down and still miss nothing in the feed.
+const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+
+const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
+
+/// The cell's time, in seconds since 1970. The true time is within it if at most one clock is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Bounds {
+    earliest: u64,
+    latest: u64,
+}
+
+impl Bounds {
+    /// One clock alone proves nothing.
+    fn of(mut clocks: Vec<u64>) -> Option<Bounds> {
+        clocks.sort_unstable();
+        let count = clocks.len();
+        (count >= 2)
+            .then(|| Bounds { earliest: clocks[(count - 1) / 2], latest: clocks[count / 2] })
+    }
+}
+
+/// The last reading of the cell's clocks, carried forward on the monotonic clock.
+#[derive(Default)]
+pub struct CellClock(Mutex<Option<(Bounds, Instant)>>);
+
+impl CellClock {
+    /// Takes one reading from each machine that answered.
+    pub fn set(&self, clocks: Vec<u64>) {
+        if let Some(bounds) = Bounds::of(clocks) {
+            *self.0.lock().expect("no holder panics") = Some((bounds, Instant::now()));
+        }
+    }
+
+    fn now(&self) -> Result<Bounds> {
+        let reading = *self.0.lock().expect("no holder panics");
+        let (bounds, at) = reading.context("no other machine has confirmed the time yet")?;
+        let elapsed = at.elapsed().as_secs();
+        Ok(Bounds { earliest: bounds.earliest + elapsed, latest: bounds.latest + elapsed })
+    }
+}
+
+impl Archive {
+    pub(crate) fn date_of_new_object(&self) -> Result<u64> {
+        // A bucket ignores the date, so writing to one does not wait for the other hosts.
+        if self.store.is_folder() { Ok(self.clock.now()?.latest) } else { Ok(0) }
+    }
+
+    /// Whether the next sweep will delete the object. If so, repair must not bring it back.
+    pub(crate) fn is_expired(&self, name: Name, archived_unix_s: u64) -> bool {
+        let retention = match name {
+            Name::Batch { .. } => Some(FEED_RETENTION),
+            Name::Replay(_) | Name::Status(_) => self.retention,
+        };
+        retention.is_some_and(|it| self.cutoff(it).is_ok_and(|cutoff| archived_unix_s < cutoff))
+    }
+
+    fn cutoff(&self, retention: Duration) -> Result<u64> {
+        Ok(self.clock.now()?.earliest.saturating_sub(retention.as_secs()))
+    }
+
+    pub(crate) async fn keep_expiring(&self) {
+        let replays = async {
+            if let Some(retention) = self.retention {
+                self.keep_sweeping(REPLAYS, retention).await;
+            }
+        };
+        tokio::join!(replays, self.keep_sweeping(FEED, FEED_RETENTION));
+    }
+
+    async fn keep_sweeping(&self, section: &str, retention: Duration) {
+        loop {
+            // The gap is random, so that hosts which share an archive do not all list it together.
+            let gap = SWEEP_EVERY_MAX.min(retention / 2);
+            tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
+            let sweep = async { self.store.expire(section, self.cutoff(retention)?).await };
+            match sweep.await {
+                Ok(0) => {}
+                Ok(deleted) => tracing::info!(section, deleted, "expired old parts of the archive"),
+                Err(error) => tracing::warn!(section, %error, "cannot expire the archive"),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_clock_never_shortens_an_objects_life() {
+        let bounds = |clocks: &[u64]| Bounds::of(clocks.into()).map(|it| (it.earliest, it.latest));
+        assert_eq!(bounds(&[9999]), None);
+        assert_eq!(bounds(&[9999, 500]), Some((500, 9999)));
+        assert_eq!(bounds(&[500, 1]), Some((1, 500)));
+        assert_eq!(bounds(&[9999, 500, 501]), Some((501, 501)));
+        assert_eq!(bounds(&[500, 1, 501, 502]), Some((500, 501)));
+    }
+}

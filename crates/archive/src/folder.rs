@@ -1,0 +1,130 @@
+//! An archive folder on a file system. Every method may block.
+
+use crate::layout::{self, FEED, Partition, REPLAYS};
+use crate::{Blob, Name};
+use ironfield_protocol::{CellId, NodeId};
+use std::fs::{self, DirEntry, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+#[derive(Clone)]
+pub struct Folder {
+    root: PathBuf,
+    cell: CellId,
+    /// This host's own subfolder, for its canary and for files that are half written.
+    private: PathBuf,
+}
+
+impl Folder {
+    pub fn open(root: &Path, cell: CellId, host: NodeId) -> io::Result<Folder> {
+        let root = std::path::absolute(root)?;
+        let private = root.join(format!("hosts/{cell}/{host}"));
+        unless_missing(fs::remove_dir_all(&private))?;
+        create_durably(&private)?;
+        Ok(Folder { root, cell, private })
+    }
+
+    fn path(&self, name: Name) -> PathBuf {
+        self.root.join(layout::path(self.cell, name))
+    }
+
+    /// Replaces the object atomically and durably. Its modification time records when it was first
+    /// archived, so that neither a later copy nor this host's clock moves its expiry.
+    pub fn write(&self, name: Name, blob: &Blob, archived_unix_s: u64) -> io::Result<()> {
+        let path = self.path(name);
+        let parent = path.parent().expect("an object is in a subfolder");
+        create_durably(&self.private)?;
+        // As for any new file, the umask decides who may read it.
+        let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+        let file = tempfile::Builder::new().permissions(permissions).tempfile_in(&self.private)?;
+        io::copy(&mut io::BufReader::with_capacity(1 << 16, blob.reader()), &mut file.as_file())?;
+        file.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(archived_unix_s))?;
+        file.as_file().sync_all()?;
+        create_durably(parent)?;
+        file.persist(&path)?;
+        File::open(parent)?.sync_all()
+    }
+
+    pub fn read(&self, name: Name) -> io::Result<Option<Blob>> {
+        unless_missing(File::open(self.path(name)))?.map(Blob::of_file).transpose()
+    }
+
+    pub fn archived_unix_s(&self, name: Name) -> io::Result<Option<u64>> {
+        let Some(file) = unless_missing(fs::metadata(self.path(name)))? else { return Ok(None) };
+        Ok(Some(file.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()))
+    }
+
+    pub fn partitions(&self) -> io::Result<Vec<Partition>> {
+        let section = |section| self.root.join(format!("{section}/{}", self.cell));
+        let mut partitions = Vec::new();
+        for_each_entry(&section(REPLAYS), |name, _| {
+            partitions.extend(name.parse().map(Partition::Group));
+            Ok(())
+        })?;
+        for_each_entry(&section(FEED), |name, _| {
+            partitions.extend(name.parse().map(Partition::Stream));
+            Ok(())
+        })?;
+        Ok(partitions)
+    }
+
+    /// Reads directories only and opens no object, which keeps it fast for millions of them.
+    pub fn list(&self, partition: Partition) -> io::Result<Vec<Name>> {
+        let mut names = Vec::new();
+        let mut add = |file_name: &str, _: &DirEntry| {
+            names.extend(partition.name_of(file_name));
+            Ok(())
+        };
+        let path = self.root.join(partition.path(self.cell));
+        match partition {
+            Partition::Group(_) => for_each_entry(&path, add)?,
+            Partition::Stream(_) => {
+                for_each_entry(&path, |_, shelf| for_each_entry(&shelf.path(), &mut add))?;
+            }
+        }
+        Ok(names)
+    }
+
+    /// Puts `new` in this host's canary file, and returns what was there. If that is not what the
+    /// host wrote last, the folder has been emptied or restored while the host was running.
+    pub fn swap_canary(&self, new: u64) -> io::Result<Option<u64>> {
+        let path = self.private.join("canary");
+        let old = unless_missing(fs::read(&path))?.and_then(|bytes| bytes.try_into().ok());
+        create_durably(&self.private)?;
+        // It is overwritten in place, which works on a full disk too.
+        let mut file = File::options().create(true).write(true).truncate(false).open(path)?;
+        file.write_all(&new.to_le_bytes())?;
+        file.set_len(size_of::<u64>() as u64)?;
+        Ok(old.map(u64::from_le_bytes))
+    }
+}
+
+/// A directory that is missing, or is a stray file, has no entries.
+fn for_each_entry(
+    directory: &Path,
+    mut visit: impl FnMut(&str, &DirEntry) -> io::Result<()>,
+) -> io::Result<()> {
+    for entry in unless_missing(fs::read_dir(directory))?.into_iter().flatten() {
+        let entry = entry?;
+        if let Some(name) = entry.file_name().to_str() {
+            visit(name, &entry)?;
+        }
+    }
+    Ok(())
+}
+
+fn create_durably(directory: &Path) -> io::Result<()> {
+    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(directory)?;
+    File::open(parent)?.sync_all()
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,64 @@
+//! Where each object is, under the folder or the bucket's prefix.
+//!
+//! ```text
+//! replays/<cell>/<group>/<match>.replay
+//! replays/<cell>/<group>/<match>.json          its last status
+//! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
+//! ```
+
+use crate::Name;
+use ironfield_protocol::{CellId, GroupId};
+use serde::{Deserialize, Serialize};
+
+pub const REPLAYS: &str = "replays";
+pub const FEED: &str = "feed";
+
+/// A stream's batches are in subfolders of this many, so that reading its tail lists little of it.
+pub const BATCHES_PER_SHELF: u64 = 256;
+
+/// The objects that are listed and compared together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Partition {
+    Group(GroupId),
+    Stream(u64),
+}
+
+impl Partition {
+    pub fn of(name: Name) -> Partition {
+        match name {
+            Name::Replay(id) | Name::Status(id) => Partition::Group(id.group()),
+            Name::Batch { stream, .. } => Partition::Stream(stream),
+        }
+    }
+
+    pub fn path(self, cell: CellId) -> String {
+        match self {
+            Partition::Group(group) => format!("{REPLAYS}/{cell}/{group}"),
+            Partition::Stream(stream) => format!("{FEED}/{cell}/{stream}"),
+        }
+    }
+
+    /// The object that a file of this partition holds, if the archive wrote that file.
+    pub fn name_of(self, file_name: &str) -> Option<Name> {
+        let name = match (self, file_name.split_once('.')?) {
+            (Partition::Group(_), (id, "replay")) => Name::Replay(id.parse().ok()?),
+            (Partition::Group(_), (id, "json")) => Name::Status(id.parse().ok()?),
+            (Partition::Stream(stream), (number, "json")) => {
+                Name::Batch { stream, number: number.parse().ok()? }
+            }
+            _ => return None,
+        };
+        (Partition::of(name) == self).then_some(name)
+    }
+}
+
+pub fn path(cell: CellId, name: Name) -> String {
+    let partition = Partition::of(name).path(cell);
+    match name {
+        Name::Replay(id) => format!("{partition}/{id}.replay"),
+        Name::Status(id) => format!("{partition}/{id}.json"),
+        Name::Batch { number, .. } => {
+            format!("{partition}/{}/{number}.json", number / BATCHES_PER_SHELF)
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Reads every object in the folder back, slowly and for ever, and replaces those that are damaged.
+
+use crate::anti_entropy::COPY_BYTES_PER_S;
+use crate::{Archive, Cell, Name, Pacer, Result, Search};
+use std::time::{Duration, Instant};
+
+/// A pass reads at most this much a second, and is followed by a rest of three times its length.
+const BYTES_PER_S: f64 = 16e6;
+const OBJECTS_PER_S: f64 = 500.0;
+const REST_FACTOR: u32 = 3;
+const REST_MIN: Duration = Duration::from_secs(5);
+
+/// After a start, the folder is not vouched for until it has been scrubbed for this long, or to its
+/// end. A whole pass can take a day, but a random sample shows whether much of it is damaged.
+const SAMPLE_TIME: Duration = Duration::from_secs(3);
+
+impl Archive {
+    pub(crate) async fn keep_scrubbing(&self, cell: &impl Cell) {
+        while self.store.is_folder() {
+            let began = Instant::now();
+            if let Err(error) = self.scrub(began).await {
+                tracing::warn!(%error, "cannot scrub the archive");
+            }
+            self.monitor.note_sampled();
+            tokio::time::sleep(REST_MIN.max(began.elapsed() * REST_FACTOR)).await;
+            // The monitor reports a host that does not answer, and the next pass tries again.
+            self.look_for_lost_copies(cell).await.ok();
+        }
+    }
+
+    /// The order is random, so that a host which is often restarted still reaches every object.
+    async fn scrub(&self, began: Instant) -> Result<()> {
+        let pacer = Pacer::default();
+        let mut partitions = self.store.in_folder(|folder| folder.partitions()).await?;
+        fastrand::shuffle(&mut partitions);
+        for partition in partitions {
+            let mut names = self.store.list(partition).await?;
+            fastrand::shuffle(&mut names);
+            for name in names {
+                // The store takes note of damage, whoever reads the object.
+                let size = self.store.get(name).await?.map_or(0, |blob| blob.size());
+                let worth = (size as f64 / BYTES_PER_S).max(1.0 / OBJECTS_PER_S);
+                pacer.book(Duration::from_secs_f64(worth)).await;
+                if began.elapsed() >= SAMPLE_TIME {
+                    self.monitor.note_sampled();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds files that have vanished from another host's folder, which no epoch would show.
+    async fn look_for_lost_copies(&self, cell: &impl Cell) -> Result<()> {
+        let Some(keepers) = self.monitor.keepers() else { return Ok(()) };
+        for partition in self.store.in_folder(|folder| folder.partitions()).await? {
+            if self.stays_short(cell, &keepers, partition).await? {
+                self.monitor.note_short(partition);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fetches a good copy of each damaged object. One that nobody has is tried again next time.
+    pub(crate) async fn replace_damaged(&self, cell: &impl Cell) {
+        let (damaged, pacer) = (self.store.damaged().clone(), Pacer::default());
+        for name in damaged {
+            if let Err(error) = self.replace(cell, name, &pacer).await {
+                tracing::warn!(?name, %error, "cannot replace a damaged object in the archive");
+            }
+        }
+    }
+
+    async fn replace(&self, cell: &impl Cell, name: Name, pacer: &Pacer) -> Result<()> {
+        let Some(archived_unix_s) = self.live_date(name).await? else {
+            // It has expired, or an operator has deleted the file to accept its loss.
+            self.store.damaged().remove(&name);
+            return Ok(());
+        };
+        if let Search::Found(blob) = self.find(cell, name).await {
+            pacer.book(Duration::from_secs_f64(blob.size() as f64 / COPY_BYTES_PER_S)).await;
+            self.store.put(name, blob, archived_unix_s).await?;
+            metrics::counter!("ironfield_archive_copies_restored_total").increment(1);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,210 @@
+//! The state machine that takes each ended match through its three objects.
+
+use crate::copies::{Copies, Step};
+use crate::feed::FeedWriter;
+use crate::{Keeper, Name, Storage, with_failure_domains};
+use bytes::Bytes;
+use ironfield_protocol::NodeId;
+use ironfield_protocol::api::{FeedEvent, MatchStatus};
+use serde::Serialize;
+use std::collections::{BTreeMap, VecDeque};
+
+/// Names one call of [`Archiver::archive`] or [`Archiver::announce_divergences`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestId(u64);
+
+/// Names the write of one object to one host.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteId {
+    object: u64,
+    pub host: NodeId,
+}
+
+/// What an object holds. `R` is the driver's handle to a replay file, which is never looked into.
+#[derive(Clone, Debug)]
+pub enum Content<R> {
+    Replay(R),
+    Json(Bytes),
+}
+
+#[derive(Debug)]
+pub enum Effect<R> {
+    /// Store the object durably on `write.host`, and call [`Archiver::on_written`] exactly once.
+    Write { write: WriteId, name: Name, content: Content<R> },
+    /// An object is on enough machines. If that is fewer than are wanted, repair should add more.
+    Stored { name: Name, copies: usize },
+    /// A match may be released only if `is_safe`. If not, the driver submits it again later.
+    Finished { request: RequestId, is_safe: bool },
+}
+
+/// Why an object is being stored, which decides what follows it.
+enum Purpose {
+    Replay(Match),
+    Status(Match),
+    Batch,
+}
+
+struct Match {
+    request: RequestId,
+    status: Box<MatchStatus>,
+    replicas: Vec<NodeId>,
+}
+
+struct Object<R> {
+    name: Name,
+    content: Content<R>,
+    copies: Copies,
+    purpose: Purpose,
+}
+
+/// One host's way into the archive. Its driver bounds the number of requests that are unfinished.
+pub struct Archiver<R> {
+    me: NodeId,
+    storage: Storage,
+    keepers: Vec<Keeper>,
+    feed: FeedWriter,
+    objects: BTreeMap<u64, Object<R>>,
+    last_id: u64,
+    effects: VecDeque<Effect<R>>,
+}
+
+impl<R: Clone> Archiver<R> {
+    /// `stream` must be a new random number at every start, because a restored disk could not say
+    /// how far the host's last stream of the feed had got.
+    pub fn new(me: NodeId, storage: Storage, stream: u64) -> Archiver<R> {
+        Archiver {
+            me,
+            storage,
+            keepers: Vec::new(),
+            feed: FeedWriter::new(stream),
+            objects: BTreeMap::new(),
+            last_id: 0,
+            effects: VecDeque::new(),
+        }
+    }
+
+    /// Sets the cell's hosts, this one included, for the objects that are begun from now on.
+    pub fn set_keepers(&mut self, keepers: Vec<Keeper>) {
+        self.keepers = with_failure_domains(keepers);
+    }
+
+    /// Begins to archive an ended match. Archiving a match twice is harmless. A match has no replay
+    /// if some of its turns are lost, and then only its status and its result are stored.
+    pub fn archive(&mut self, mut status: MatchStatus, replay: Option<R>) -> RequestId {
+        let (request, name) = (RequestId(self.new_id()), Name::Replay(status.id));
+        let replicas = std::mem::take(&mut status.replicas);
+        status.leader = None;
+        let ended = Match { request, status: Box::new(status), replicas };
+        match replay {
+            Some(replay) => self.store(name, Content::Replay(replay), Purpose::Replay(ended)),
+            None => self.store_status(ended),
+        }
+        request
+    }
+
+    /// Puts the divergences of running matches in the feed, unless this host already has.
+    pub fn announce_divergences(&mut self, matches: &[MatchStatus]) -> RequestId {
+        let request = RequestId(self.new_id());
+        let events: Vec<_> = matches.iter().flat_map(|one| self.feed.unannounced(one)).collect();
+        if events.is_empty() {
+            self.finish(request, true);
+        } else {
+            self.announce(request, events);
+        }
+        request
+    }
+
+    pub fn on_written(&mut self, write: WriteId, is_durable: bool) {
+        let mut object = self.objects.remove(&write.object).expect("each write is reported once");
+        match object.copies.on_written(write.host, is_durable) {
+            Step::WriteTo(hosts) => self.write(write.object, object, &hosts),
+            Step::Wait => self.write(write.object, object, &[]),
+            Step::Stored { copies } => {
+                self.effects.push_back(Effect::Stored { name: object.name, copies });
+                self.on_stored(object.purpose);
+            }
+            Step::Failed => match object.purpose {
+                Purpose::Replay(ended) | Purpose::Status(ended) => {
+                    self.finish(ended.request, false);
+                }
+                Purpose::Batch => {
+                    cov_mark::hit!(a_batch_of_the_feed_was_not_stored);
+                    self.finish_batch(false);
+                }
+            },
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Effect<R>> {
+        self.effects.pop_front()
+    }
+
+    fn on_stored(&mut self, purpose: Purpose) {
+        match purpose {
+            Purpose::Replay(ended) => self.store_status(ended),
+            Purpose::Status(Match { request, status, .. }) => {
+                let mut events = self.feed.unannounced(&status);
+                events.push(FeedEvent::Result { status: *status });
+                self.announce(request, events);
+            }
+            Purpose::Batch => self.finish_batch(true),
+        }
+    }
+
+    fn store_status(&mut self, ended: Match) {
+        let (name, content) = (Name::Status(ended.status.id), json(&ended.status));
+        self.store(name, content, Purpose::Status(ended));
+    }
+
+    fn announce(&mut self, request: RequestId, events: Vec<FeedEvent>) {
+        self.feed.enqueue(request, events);
+        self.begin_batch();
+    }
+
+    fn begin_batch(&mut self) {
+        if let Some((name, batch)) = self.feed.begin_batch() {
+            self.store(name, json(&batch), Purpose::Batch);
+        }
+    }
+
+    fn finish_batch(&mut self, is_stored: bool) {
+        for request in self.feed.finish_batch(is_stored) {
+            self.finish(request, is_stored);
+        }
+        self.begin_batch();
+    }
+
+    fn finish(&mut self, request: RequestId, is_safe: bool) {
+        self.effects.push_back(Effect::Finished { request, is_safe });
+    }
+
+    fn store(&mut self, name: Name, content: Content<R>, purpose: Purpose) {
+        // A match's copies go to its replicas' hosts, so the archive is spread as evenly as they are.
+        let preferred = match &purpose {
+            Purpose::Replay(ended) | Purpose::Status(ended) => &ended.replicas[..],
+            Purpose::Batch => &[],
+        };
+        let copies = Copies::new(self.me, self.storage, &self.keepers, preferred);
+        let id = self.new_id();
+        self.write(id, Object { name, content, copies, purpose }, &[self.me]);
+    }
+
+    /// Asks for the object to be written to `hosts`, and keeps it until they have answered.
+    fn write(&mut self, id: u64, object: Object<R>, hosts: &[NodeId]) {
+        self.effects.extend(hosts.iter().map(|&host| Effect::Write {
+            write: WriteId { object: id, host },
+            name: object.name,
+            content: object.content.clone(),
+        }));
+        self.objects.insert(id, object);
+    }
+
+    fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+fn json<R>(value: &impl Serialize) -> Content<R> {
+    Content::Json(serde_json::to_vec(value).expect("the API's types serialise").into())
+}

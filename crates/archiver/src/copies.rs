@@ -1,0 +1,165 @@
+//! Where the copies of one new object go, and how many are enough.
+
+use ironfield_protocol::NodeId;
+
+/// The number of machines that should have each object.
+pub const COPIES_WANTED: usize = 3;
+
+/// A write succeeds with this many, so that one dead host of three does not stop archiving.
+const COPIES_NEEDED: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Storage {
+    /// Each host has a folder, which may die with its machine.
+    Folders,
+    /// All hosts share a bucket, which keeps copies of its own.
+    Bucket,
+}
+
+/// A host that can keep copies.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Keeper {
+    pub id: NodeId,
+    /// Hosts on one machine fail together, so their copies count as one.
+    pub machine: String,
+    /// It failed to answer lately, so it is tried last.
+    pub is_suspect: bool,
+}
+
+/// Counts each host as a machine of its own if the whole cell is on one machine. Such a cell has
+/// nowhere safer to put a copy, and must still be able to release its matches.
+pub fn with_failure_domains(mut keepers: Vec<Keeper>) -> Vec<Keeper> {
+    if keepers.windows(2).all(|pair| pair[0].machine == pair[1].machine) {
+        keepers.iter_mut().for_each(|keeper| keeper.machine = keeper.id.to_string());
+    }
+    keepers
+}
+
+/// What to do next for one object.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Step {
+    WriteTo(Vec<NodeId>),
+    /// Some writes have yet to finish.
+    Wait,
+    Stored {
+        copies: usize,
+    },
+    Failed,
+}
+
+/// The writes of one object: first to this host, and then to others until enough have it.
+pub struct Copies {
+    me: NodeId,
+    storage: Storage,
+    /// Hosts on other machines that have not been tried, the best first.
+    untried: Vec<Keeper>,
+    pending: usize,
+    stored: usize,
+}
+
+impl Copies {
+    /// The caller begins with a write to `me`. Of the other hosts, the `preferred` come first.
+    pub fn new(me: NodeId, storage: Storage, keepers: &[Keeper], preferred: &[NodeId]) -> Copies {
+        let my_machine = keepers.iter().find(|keeper| keeper.id == me).map(|me| &me.machine);
+        let elsewhere = keepers.iter().filter(|keeper| Some(&keeper.machine) != my_machine);
+        let mut untried: Vec<Keeper> = elsewhere.cloned().collect();
+        untried.sort_by_key(|keeper| (keeper.is_suspect, !preferred.contains(&keeper.id)));
+        Copies { me, storage, untried, pending: 1, stored: 0 }
+    }
+
+    pub fn on_written(&mut self, host: NodeId, is_durable: bool) -> Step {
+        self.pending -= 1;
+        self.stored += usize::from(is_durable);
+        if host == self.me && !is_durable {
+            Step::Failed
+        } else if self.pending > 0 {
+            Step::Wait
+        } else if self.storage == Storage::Bucket || self.stored >= COPIES_NEEDED {
+            if self.stored == COPIES_NEEDED {
+                cov_mark::hit!(an_object_was_stored_short_of_a_copy);
+            }
+            Step::Stored { copies: self.stored }
+        } else {
+            self.try_more_hosts()
+        }
+    }
+
+    /// Only this host has the object, so the next hosts are chosen on different machines.
+    fn try_more_hosts(&mut self) -> Step {
+        let mut chosen: Vec<Keeper> = Vec::new();
+        self.untried.retain(|keeper| {
+            let is_chosen = self.stored + chosen.len() < COPIES_WANTED
+                && chosen.iter().all(|other| other.machine != keeper.machine);
+            chosen.extend(is_chosen.then(|| keeper.clone()));
+            !is_chosen
+        });
+        if chosen.is_empty() {
+            cov_mark::hit!(too_few_machines_took_a_copy);
+            return Step::Failed;
+        }
+        self.pending = chosen.len();
+        Step::WriteTo(chosen.iter().map(|keeper| keeper.id).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Hosts 1, 2 and so on, each on the machine that its letter names.
+    fn keepers(machines: &str) -> Vec<Keeper> {
+        let keeper = |(id, machine): (u32, char)| Keeper {
+            id: NodeId(id),
+            machine: machine.into(),
+            is_suspect: false,
+        };
+        with_failure_domains((1..).zip(machines.chars()).map(keeper).collect())
+    }
+
+    fn from_host_1(machines: &str) -> Copies {
+        Copies::new(NodeId(1), Storage::Folders, &keepers(machines), &[])
+    }
+
+    fn write_to(ids: &[u32]) -> Step {
+        Step::WriteTo(ids.iter().copied().map(NodeId).collect())
+    }
+
+    #[test]
+    fn one_copy_in_a_folder_is_never_enough() {
+        let mut copies = from_host_1("abc");
+        assert_eq!(copies.on_written(NodeId(1), true), write_to(&[2, 3]));
+        assert_eq!(copies.on_written(NodeId(2), false), Step::Wait);
+        assert_eq!(copies.on_written(NodeId(3), false), Step::Failed);
+        assert_eq!(from_host_1("a").on_written(NodeId(1), true), Step::Failed);
+    }
+
+    #[test]
+    fn further_hosts_are_tried_until_two_machines_have_the_object() {
+        let mut copies = from_host_1("aabbcde");
+        assert_eq!(copies.on_written(NodeId(1), true), write_to(&[3, 5]));
+        copies.on_written(NodeId(3), false);
+        assert_eq!(copies.on_written(NodeId(5), false), write_to(&[4, 6]));
+        assert_eq!(copies.on_written(NodeId(4), true), Step::Wait);
+        assert_eq!(copies.on_written(NodeId(6), false), Step::Stored { copies: 2 });
+    }
+
+    #[test]
+    fn preferred_hosts_come_first_and_suspects_last() {
+        let mut keepers = keepers("abcde");
+        keepers[3].is_suspect = true;
+        let mut copies = Copies::new(NodeId(1), Storage::Folders, &keepers, &[4, 5].map(NodeId));
+        assert_eq!(copies.on_written(NodeId(1), true), write_to(&[5, 2]));
+    }
+
+    #[test]
+    fn a_cell_on_one_machine_copies_between_its_hosts() {
+        assert_eq!(from_host_1("aaa").on_written(NodeId(1), true), write_to(&[2, 3]));
+    }
+
+    #[test]
+    fn a_bucket_needs_one_write_that_succeeds() {
+        let bucket = || Copies::new(NodeId(1), Storage::Bucket, &keepers("abc"), &[]);
+        assert_eq!(bucket().on_written(NodeId(1), true), Step::Stored { copies: 1 });
+        assert_eq!(bucket().on_written(NodeId(1), false), Step::Failed);
+    }
+}

@@ -1,0 +1,101 @@
+//! This host's stream of the results feed.
+//!
+//! Each run of each host writes its own stream of numbered batches, one batch at a time. So no clock
+//! orders the feed, and no host has to agree with another.
+
+use crate::{Name, RequestId};
+use ironfield_protocol::api::{FeedEvent, MatchStatus};
+use ironfield_protocol::{MatchId, TurnNumber};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The most divergences to remember as announced. Forgetting one only announces it again.
+const ANNOUNCED_MAX: usize = 100_000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Batch {
+    /// The last batch that is known to be stored. A write that failed leaves a hole in the numbers,
+    /// and this tells such a hole from a batch that is only out of sight.
+    pub previous: Option<u64>,
+    pub events: Vec<FeedEvent>,
+}
+
+/// Events, and the requests that are complete once those events are stored.
+#[derive(Default)]
+struct Pending {
+    events: Vec<FeedEvent>,
+    requests: Vec<RequestId>,
+}
+
+pub struct FeedWriter {
+    stream: u64,
+    /// A write that failed may still have landed, so a number is never used twice.
+    next_number: u64,
+    last_stored: Option<u64>,
+    queued: Pending,
+    writing: Option<Pending>,
+    announced: BTreeSet<(MatchId, TurnNumber)>,
+}
+
+impl FeedWriter {
+    pub fn new(stream: u64) -> FeedWriter {
+        FeedWriter {
+            stream,
+            next_number: 0,
+            last_stored: None,
+            queued: Pending::default(),
+            writing: None,
+            announced: BTreeSet::new(),
+        }
+    }
+
+    /// The match's divergences that this host has not put in the feed.
+    pub fn unannounced(&self, status: &MatchStatus) -> Vec<FeedEvent> {
+        let divergences = status.room.divergences.iter();
+        divergences
+            .filter(|divergence| !self.announced.contains(&(status.id, divergence.turn)))
+            .map(|divergence| FeedEvent::Divergence {
+                match_id: status.id,
+                label: status.label.clone(),
+                divergence: divergence.clone(),
+            })
+            .collect()
+    }
+
+    pub fn enqueue(&mut self, request: RequestId, events: Vec<FeedEvent>) {
+        self.queued.events.extend(events);
+        self.queued.requests.push(request);
+    }
+
+    /// Puts all that is queued in one batch, unless a batch is being written.
+    pub fn begin_batch(&mut self) -> Option<(Name, Batch)> {
+        if self.writing.is_some() || self.queued.requests.is_empty() {
+            return None;
+        }
+        let events = self.writing.insert(std::mem::take(&mut self.queued)).events.clone();
+        let name = Name::Batch { stream: self.stream, number: self.next_number };
+        Some((name, Batch { previous: self.last_stored, events }))
+    }
+
+    /// Returns the requests that were waiting for the batch.
+    pub fn finish_batch(&mut self, is_stored: bool) -> Vec<RequestId> {
+        let Pending { events, requests } = self.writing.take().expect("a batch was begun");
+        if is_stored {
+            self.last_stored = Some(self.next_number);
+            self.note_announced(&events);
+        }
+        self.next_number += 1;
+        requests
+    }
+
+    fn note_announced(&mut self, events: &[FeedEvent]) {
+        if self.announced.len() >= ANNOUNCED_MAX {
+            self.announced.clear();
+        }
+        for event in events {
+            if let FeedEvent::Divergence { match_id, divergence, .. } = event {
+                self.announced.insert((*match_id, divergence.turn));
+            }
+        }
+    }
+}

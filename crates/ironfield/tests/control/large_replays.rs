@@ -1,0 +1,87 @@
+//! Large replays and large bodies: they are streamed, and one that is too large gets its answer.
+
+use crate::archive::{HASTY, end, plan_s3, replay, start_s3};
+use crate::lab::Lab;
+use ironfield_protocol::Seat;
+use ironfield_protocol::api::{Created, NodeStatus};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
+use ironfield_protocol::turn::{Input, TurnWriter};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+/// A log of about `mib` MiB that does not compress.
+fn recorded(mib: u32) -> Replay {
+    let (mut replay, mut payload) = (Replay::new(Header::default()), [0; 1024]);
+    for number in 0..mib << 10 {
+        fastrand::fill(&mut payload);
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        turn.input(Input { seat: Seat(0), seq: number, payload: &payload });
+        turn.finish(replay.link());
+        replay.push(&bytes).unwrap();
+    }
+    replay
+}
+
+/// Resumes and ends a match through host 1, and returns it once it is only in the archive.
+fn archived(lab: &Lab, old: &Replay) -> Created {
+    let api = lab.api(1);
+    let created: Created =
+        api.send("POST /v1/matches/from-replay", Some("k"), old.write(Codec::Zstd)).json();
+    end(&api, created.status.id);
+    api.status_once(created.status.id, |status| status.replicas.is_empty());
+    created
+}
+
+fn request(lab: &Lab, host: u32, line: &str, body: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(lab.servers[&host].api).unwrap();
+    let key = lab.keys.api_key();
+    let headers =
+        format!("Host: x\r\nAuthorization: Bearer {key}\r\nContent-Length: {}", body.len());
+    socket.write_all(format!("{line} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+    socket.write_all(body).unwrap();
+    socket
+}
+
+fn status_of(socket: &mut TcpStream) -> String {
+    let mut start = [0; "HTTP/1.1 200".len()];
+    socket.read_exact(&mut start).unwrap();
+    String::from_utf8_lossy(&start["HTTP/1.1 ".len()..]).into()
+}
+
+#[test]
+fn downloads_in_progress_take_far_less_memory_than_their_replay() {
+    const MIB: u32 = 32;
+    const DOWNLOADS: u64 = 12;
+    let (lab, old) = (Lab::new(false).with_cell(HASTY), recorded(MIB));
+    let id = archived(&lab, &old).status.id;
+    let rss = || lab.api(2).call("GET /v1/node").json::<NodeStatus>().rss_bytes;
+    let (before, line) = (rss(), format!("GET /v1/matches/{id}/replay?codec=plain"));
+    let mut stalled: Vec<_> = (0..DOWNLOADS).map(|_| request(&lab, 2, &line, &[])).collect();
+    stalled.iter_mut().for_each(|socket| assert_eq!(status_of(socket), "200"));
+    let grown = rss().saturating_sub(before);
+    assert!(grown < DOWNLOADS * u64::from(MIB << 20) / 4, "it grew by {} MiB", grown >> 20);
+
+    for file in [lab.api(2).call(&line).bytes(), replay(&lab.api(3), id)] {
+        let new = Replay::read(&file, BODY_BYTES_MAX).unwrap();
+        assert!(new.is_complete() && new.framed().starts_with(old.framed()));
+    }
+}
+
+#[test]
+fn a_large_replay_goes_to_s3_in_parts_and_comes_back_whole() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let (lab, old) = (lab.with_cell(&format!("{HASTY} --archive s3://bucket")), recorded(11));
+    let file = replay(&lab.api(2), archived(&lab, &old).status.id);
+    assert!(Replay::read(&file, BODY_BYTES_MAX).unwrap().framed().starts_with(old.framed()));
+}
+
+#[test]
+fn a_client_that_sends_its_whole_body_before_it_reads_still_gets_the_refusal() {
+    let (lab, body) = (Lab::new(false).with_cell(""), vec![b' '; 20 << 20]);
+    assert_eq!(status_of(&mut request(&lab, 1, "POST /v1/matches", &body)), "413");
+    let bad_query = "POST /v1/matches/from-replay?turns=many";
+    assert_eq!(status_of(&mut request(&lab, 1, bad_query, &body)), "400");
+}

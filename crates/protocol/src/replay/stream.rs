@@ -1,0 +1,199 @@
+//! Reads and writes replay files of any size in a fixed amount of memory.
+
+use super::{Chain, Codec, Header, MAGIC, PREAMBLE_BYTES, ReplayError, VERSION, ZSTD_LEVEL};
+use crate::frame::{self, Malformed};
+use crate::limits::TURN_BYTES_MAX;
+use crate::turn::Turn;
+use std::io::{self, Cursor, Read};
+
+const CHECKSUM_BYTES: u64 = blake3::OUT_LEN as u64;
+const READ_BYTES: u64 = 64 << 10;
+
+/// A replay's unpacked body: the header's frame, and then a frame for each turn.
+pub type Body = Box<dyn Read + Send>;
+
+/// Why a replay could not be read.
+#[derive(Debug, thiserror::Error)]
+pub enum StreamError {
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Checks that a file of `len` bytes is a replay, and is whole.
+pub fn check_sum(mut file: impl Read, len: u64) -> Result<(), StreamError> {
+    let (preamble, _) = read_preamble(&mut file)?;
+    let covered = Cursor::new(preamble).chain((&mut file).take(packed_len(len)?));
+    let hash = blake3::Hasher::new().update_reader(covered)?.finalize();
+    let mut written = [0; blake3::OUT_LEN];
+    file.read_exact(&mut written)?;
+    if hash == written { Ok(()) } else { Err(ReplayError::Checksum.into()) }
+}
+
+/// The body of a file of `len` bytes, whose checksum the caller has checked.
+pub fn unpack(mut file: impl Read + Send + 'static, len: u64) -> Result<Body, StreamError> {
+    let (_, codec) = read_preamble(&mut file)?;
+    let packed = file.take(packed_len(len)?);
+    Ok(match codec {
+        Codec::Plain => Box::new(packed),
+        Codec::Zstd => Box::new(zstd::Decoder::new(packed)?),
+    })
+}
+
+/// The file that holds `body` unpacked.
+pub fn plain_file(body: impl Read) -> impl Read {
+    file_of(Codec::Plain, body)
+}
+
+/// The file that holds `body` packed. Its length goes in the Zstandard frame, as some readers need.
+pub fn packed_file(body: impl Read, body_len: u64) -> io::Result<impl Read> {
+    let mut packed = zstd::stream::read::Encoder::new(body, ZSTD_LEVEL)?;
+    packed.set_pledged_src_size(Some(body_len))?;
+    Ok(file_of(Codec::Zstd, packed))
+}
+
+fn file_of(codec: Codec, packed: impl Read) -> impl Read {
+    let preamble = [&MAGIC[..], &[VERSION, codec as u8]].concat();
+    let covered = Cursor::new(preamble).chain(packed);
+    WithChecksum { covered, hasher: blake3::Hasher::new(), checksum: None }
+}
+
+fn read_preamble(file: &mut impl Read) -> Result<(Vec<u8>, Codec), StreamError> {
+    let mut preamble = Vec::new();
+    file.take(PREAMBLE_BYTES as u64).read_to_end(&mut preamble)?;
+    let codec = super::codec_of(&preamble)?;
+    Ok((preamble, codec))
+}
+
+fn packed_len(file_len: u64) -> Result<u64, ReplayError> {
+    file_len.checked_sub(PREAMBLE_BYTES as u64 + CHECKSUM_BYTES).ok_or(ReplayError::Checksum)
+}
+
+/// Yields `covered`, and then its BLAKE3.
+struct WithChecksum<R> {
+    covered: R,
+    hasher: blake3::Hasher,
+    checksum: Option<Cursor<[u8; blake3::OUT_LEN]>>,
+}
+
+impl<R: Read> Read for WithChecksum<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.checksum.is_none() {
+            let count = self.covered.read(buffer)?;
+            self.hasher.update(&buffer[..count]);
+            if count > 0 || buffer.is_empty() {
+                return Ok(count);
+            }
+        }
+        self.checksum.get_or_insert_with(|| Cursor::new(self.hasher.finalize().into())).read(buffer)
+    }
+}
+
+/// Reads a body's turns one at a time, and checks that each is the next in the chain.
+pub struct Turns {
+    frames: Frames,
+    header: Header,
+    chain: Chain,
+}
+
+impl Turns {
+    /// Reads the header. No more than `body_bytes_max` is ever unpacked.
+    pub fn new(body: Body, body_bytes_max: usize) -> Result<Turns, ReplayError> {
+        let mut frames = Frames { body, body_bytes_max, read: 0, buffer: Vec::new(), start: 0 };
+        let header: Header = frame::decode(frames.next()?.ok_or(Malformed::BadLength)?)?;
+        header.spec.check()?;
+        Ok(Turns { frames, chain: Chain::new(&header.spec), header })
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn next_turn(&mut self) -> Result<Option<Turn<'_>>, ReplayError> {
+        self.frames.next()?.map(|bytes| self.chain.push(bytes)).transpose()
+    }
+}
+
+struct Frames {
+    body: Body,
+    body_bytes_max: usize,
+    read: usize,
+    buffer: Vec<u8>,
+    /// Where the next frame begins in the buffer.
+    start: usize,
+}
+
+impl Frames {
+    fn next(&mut self) -> Result<Option<&[u8]>, ReplayError> {
+        loop {
+            let mut rest = &self.buffer[self.start..];
+            if let Some(len) = frame::take(&mut rest, TURN_BYTES_MAX)?.map(<[u8]>::len) {
+                self.start = self.buffer.len() - rest.len();
+                return Ok(Some(&self.buffer[self.start - len..self.start]));
+            }
+            self.buffer.drain(..std::mem::take(&mut self.start));
+            let more = (&mut self.body).take(READ_BYTES).read_to_end(&mut self.buffer);
+            match more.map_err(|_| ReplayError::Packing)? {
+                0 if self.buffer.is_empty() => return Ok(None),
+                0 => return Err(Malformed::BadLength.into()),
+                count => self.read += count,
+            }
+            if self.read > self.body_bytes_max {
+                return Err(ReplayError::TooLong(self.body_bytes_max));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::recorded;
+    use super::super::{BODY_BYTES_MAX, Replay};
+    use super::*;
+
+    fn all(mut reader: impl Read) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).unwrap();
+        bytes
+    }
+
+    fn body_of(file: &[u8]) -> Body {
+        unpack(Cursor::new(file.to_vec()), file.len() as u64).unwrap()
+    }
+
+    fn count_turns(body: Body, body_bytes_max: usize) -> Result<usize, ReplayError> {
+        let (mut turns, mut count) = (Turns::new(body, body_bytes_max)?, 0);
+        while turns.next_turn()?.is_some() {
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    #[test]
+    fn streamed_files_are_the_files_that_are_made_in_memory() {
+        let replay = recorded(20_000);
+        let body = all(body_of(&replay.write(Codec::Zstd)));
+        assert_eq!(all(plain_file(&body[..])), replay.write(Codec::Plain));
+        let file = all(packed_file(&body[..], body.len() as u64).unwrap());
+        assert_eq!(Replay::read(&file, BODY_BYTES_MAX), Ok(replay));
+        let stated = zstd::zstd_safe::get_frame_content_size(&file[PREAMBLE_BYTES..]);
+        assert_eq!(stated.unwrap(), Some(body.len() as u64));
+        assert_eq!(count_turns(body_of(&file), body.len()), Ok(20_000));
+        assert_eq!(count_turns(body_of(&file), 99_000), Err(ReplayError::TooLong(99_000)));
+        let cut = Box::new(Cursor::new(body[..body.len() - 1].to_vec()));
+        assert_eq!(count_turns(cut, body.len()), Err(Malformed::BadLength.into()));
+    }
+
+    #[test]
+    fn a_changed_or_cut_file_fails_its_checksum() {
+        let file = recorded(20).write(Codec::Zstd);
+        assert!(check_sum(&file[..], file.len() as u64).is_ok());
+        for at in 0..file.len() {
+            let mut changed = file.clone();
+            changed[at] ^= 1;
+            assert!(check_sum(&changed[..], file.len() as u64).is_err());
+            assert!(check_sum(&file[..at], at as u64).is_err());
+        }
+    }
+}
