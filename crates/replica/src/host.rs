@@ -197,6 +197,12 @@ impl Host {
         })
     }
 
+    /// Whether a replica here has let go of the match, trusting the archive to have it. For tests.
+    pub fn has_released(&self, id: ironfield_protocol::MatchId) -> bool {
+        let mut groups = self.replicas.active().filter(|group| group.consensus.group == id.group());
+        groups.any(|group| matches!(group.state.find(id), Err(crate::Refusal::Archived)))
+    }
+
     /// Levels are as of the last 100 ms.
     pub fn stats(&self) -> Stats {
         self.cx.stats

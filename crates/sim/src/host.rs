@@ -1,6 +1,7 @@
 //! Drives one real [`Host`], as its thread, its log writer and its job pool would.
 
 use crate::agenda::{Event, ms};
+use crate::archive::{self, ArchiveDriver, Next};
 use crate::disk::Disk;
 use crate::machine::{Chore, Process, machine_of, node};
 use crate::matchmaker::Errand;
@@ -29,6 +30,7 @@ pub enum HostChore {
     /// The oldest job that writes is done.
     Wrote,
     Finish(Job),
+    ArchiveWrite(archive::Write),
     Call(Caller, Call),
     DiskChanged,
     Scrub,
@@ -39,6 +41,7 @@ pub struct HostDriver {
     core: Host,
     /// Names this run in its markers.
     run: u64,
+    archive: ArchiveDriver,
     /// The connections that this host dialled, to each machine on each lane.
     peers: Vec<[Option<Socket>; 2]>,
     /// The newest live connection from each machine. Only its closing says anything of that host.
@@ -64,6 +67,7 @@ impl HostDriver {
             process,
             core: Host::new(config, disk.restore(), now),
             run: seed,
+            archive: ArchiveDriver::new(process.machine, seed, world),
             peers: Vec::new(),
             heard_on: [None; MACHINES_MAX],
             milestones: 0,
@@ -186,6 +190,7 @@ impl HostDriver {
                     self.core.handle(now, Input::Done(done));
                 }
             }
+            HostChore::ArchiveWrite(write) => self.archive.perform(write, world),
             HostChore::Call(caller, call) => {
                 self.calls += 1;
                 self.callers.insert(CallId(self.calls), caller);
@@ -211,6 +216,14 @@ impl HostDriver {
     /// The end of a pass of the driver's loop.
     fn pass(&mut self, disk: &mut Disk, world: &mut World) {
         let now = self.process.now(world);
+        while let Some(next) = self.archive.poll(world) {
+            match next {
+                Next::Write(wait, write) => self.later(wait, HostChore::ArchiveWrite(write), world),
+                Next::Finished { room, ok } => {
+                    self.core.handle(now, Input::Done(Done::Archived { room, ok }));
+                }
+            }
+        }
         self.core.tick(now);
         world.oracle.on_pass(self.process.machine, &self.core, &mut self.checked);
         if let Some(unreadable) = self.core.halted() {
@@ -319,7 +332,7 @@ impl HostDriver {
         }
     }
 
-    fn perform(&self, job: Job, disk: &mut Disk, world: &mut World) -> Option<Done> {
+    fn perform(&mut self, job: Job, disk: &mut Disk, world: &mut World) -> Option<Done> {
         Some(match job {
             Job::WriteSegment { id, blocks } => {
                 disk.write_segment(id, blocks);
@@ -351,15 +364,15 @@ impl HostDriver {
                 ok: ironfield_room::check_snapshot(&header, &packed),
             },
             Job::Archive(recording) => {
-                let room = recording.status.id;
                 if recording.status.turns_lost {
                     world.oracle.fail("P18", "a match was given up though nobody accepted a loss");
                 }
-                let replay = read_replay(&recording, disk).filter(|_| !world.archive_down);
-                let ok = replay.is_some();
-                world.oracle.tally.add("archive jobs failed", u64::from(!ok));
-                replay.into_iter().for_each(|turns| world.oracle.on_archived(room, &turns));
-                Done::Archived { room, ok }
+                let Some(turns) = read_replay(&recording, disk) else {
+                    world.oracle.on_archive_verdict(recording.status.id, false);
+                    return Some(Done::Archived { room: recording.status.id, ok: false });
+                };
+                self.archive.begin(recording.status, turns.into(), world);
+                return None;
             }
         })
     }

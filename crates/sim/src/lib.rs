@@ -9,6 +9,7 @@
 //! Not simulated: sockets, TLS, HTTP, the registry, and the store's file formats.
 
 mod agenda;
+mod archive;
 mod bot;
 mod disk;
 mod edge;

@@ -3,6 +3,7 @@
 //! It keeps its own history and shares no logic with the server, so that one mistake cannot be
 //! made in both. Only the checks in `raft` look inside a host.
 
+mod archive;
 mod book;
 mod disks;
 mod flags;
@@ -18,9 +19,10 @@ use crate::bot::Conduct;
 use crate::host::frames;
 use crate::scenario::Weather;
 use crate::tally::Tally;
+use archive::Archived;
 use book::Book;
 use disks::Disks;
-use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat, Time};
+use ironfield_protocol::{MatchSpec, NodeId, Seat, Time};
 use ironfield_replica::{Host, Stats, inspect};
 use pace::Pace;
 use raft::Raft;
@@ -55,6 +57,7 @@ pub struct Oracle {
     pub disks: Disks,
     pub pace: Pace,
     raft: Raft,
+    archived: Archived,
     pub tally: Tally,
     witnesses: u32,
     first_violation: Option<Violation>,
@@ -68,6 +71,7 @@ impl Oracle {
             disks: Disks::default(),
             pace: Pace::new(weather),
             raft: Raft::default(),
+            archived: Archived::default(),
             tally: Tally::default(),
             witnesses: 0,
             first_violation: None,
@@ -121,13 +125,6 @@ impl Oracle {
         self.tally.add("replays checked", 1);
     }
 
-    pub fn on_archived(&mut self, id: MatchId, turns: &[u8]) {
-        if let Some(room) = self.books.iter().position(|book| book.id == Some(id)) {
-            self.on_replay(room, turns);
-            self.books[room].archived = true;
-        }
-    }
-
     /// Frames that one host sends to another, whether or not they arrive.
     pub fn on_peer_frames(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
         for (group, message) in frames(bytes).filter_map(inspect::raft_message) {
@@ -138,6 +135,7 @@ impl Oracle {
 
     /// A host's replicas, at the end of a pass of its loop.
     pub fn on_pass(&mut self, machine: usize, host: &Host, checked: &mut Checked) {
+        self.check_releases(host);
         for replica in host.active_replicas() {
             let verdict = self.raft.check(machine, &replica, checked);
             self.judge(verdict);
