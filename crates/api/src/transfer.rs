@@ -11,7 +11,8 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use futures_util::TryStreamExt;
 use ironfield_archive::{Blob, streaming};
-use ironfield_protocol::{NodeInfo, frame};
+use ironfield_protocol::NodeInfo;
+use ironfield_protocol::format::Format;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
@@ -22,7 +23,7 @@ const TRANSFER_TIME_MAX: Duration = Duration::from_secs(600);
 
 /// Every transfer is safe to repeat.
 pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
-    /// As with a question, a request that changes shape needs a new name.
+    /// Requests are always sent in the first format, so one that changes shape needs a new name.
     const NAME: &str;
 
     /// Takes the file that was sent, if any, and returns the file to send back, if any.
@@ -41,7 +42,8 @@ pub fn path<T: Transfer>() -> String {
 /// The receiving half of [`Node::transfer_at`].
 pub async fn serve<T: Transfer>(node: &Node, request: &str, body: Body) -> Result<Response> {
     let request = BASE64.decode(request).map_err(Error::bad_request)?;
-    let request: T = frame::decode(&request).map_err(Error::bad_request)?;
+    let request = node.roster.versions().newest().read_tagged::<T>(&request);
+    let (_, request) = request.map_err(|why| Error::caused_by("the request", why))?;
     let sent = streaming::spool(body.into_data_stream().map_err(io::Error::other), &node.scratch);
     let sent = sent.await.map_err(|error| Error::caused_by("receiving a file", error))?;
     Ok(match request.carry_out(node, unless_empty(sent)).await? {
@@ -76,8 +78,7 @@ impl Node {
         request: &T,
         sent: Option<Blob>,
     ) -> Result<Option<Blob>> {
-        let mut encoded = Vec::new();
-        frame::put_value(&mut encoded, request);
+        let encoded = Format::FIRST.tagged(request);
         let target = format!("{url}{}{}", path::<T>(), BASE64.encode(encoded));
         let exchange = async {
             let mut request = self.request_to_peer(&target).await?.timeout(TRANSFER_TIME_MAX);
