@@ -381,3 +381,6 @@ impl Recovery {
         self.step = Step::Fetching;
     }
 }
+
+#[cfg(test)]
+mod survey_tests;

@@ -2,11 +2,13 @@
 //! cell would not miss until the first had failed too.
 
 use super::rig::{Rig, at, entries, log, message};
+use crate::cell::Status;
 use crate::command::Command;
 use crate::log::NUMBER_MAX;
 use crate::members::Change;
 use crate::wire::{Kind, RaftMessage};
 use ironfield_protocol::NodeId;
+use std::time::Duration;
 
 fn heartbeat(term: u64, commit: u64) -> RaftMessage {
     RaftMessage { commit: at(0, commit), ..message(Kind::Heartbeat, term, at(0, 0)) }
@@ -220,6 +222,72 @@ fn a_follower_keeps_up_while_it_is_at_most_sixteen_entries_behind() {
         rig.hear(2, saved_up_to(index));
         let stragglers: Vec<_> = rig.consensus.stragglers(&rig.cx).collect();
         assert_eq!(stragglers, if behind > 16 { vec![NodeId(3)] } else { vec![] });
+    }
+}
+
+#[test]
+fn a_restarted_follower_is_probed_from_the_end_of_the_log_however_busy_the_leader_is() {
+    let mut rig = Rig::leader();
+    rig.consensus.forget_progress(NodeId(2));
+    let index = propose(&mut rig);
+    let probe = rig.take(Kind::Append).into_iter().find(|(to, _)| *to == 2).unwrap().1;
+    assert_eq!(probe.at.index, index - 1);
+
+    // The probe is lost. Nothing more goes to that follower until it answers a heartbeat.
+    assert_eq!(rig.ms_until(Kind::Heartbeat), Some(1));
+    assert_eq!(rig.ms_until(Kind::Heartbeat), Some(60));
+}
+
+#[test]
+fn a_leader_that_stood_still_hears_its_followers_before_it_gives_them_up() {
+    let mut rig = Rig::leader();
+    rig.cx.now += Duration::from_secs(5);
+    rig.cx.unsure_until = rig.cx.now + Duration::from_millis(150);
+    rig.wait_ms(149);
+    assert!(rig.consensus.is_leader());
+    rig.wait_ms(1);
+    assert!(!rig.consensus.is_leader());
+}
+
+#[test]
+fn slow_peers_are_given_longer_to_answer_and_to_vote() {
+    let slow = Status { sync_time: Duration::from_millis(200), ..Status::default() };
+    let wait_beside_slow_peers = |rig: &mut Rig, ms| {
+        for _ in 0..ms / 100 {
+            (1..=3).for_each(|host| rig.cx.cell.on_status(rig.cx.now, NodeId(host), slow));
+            rig.wait_ms(100);
+        }
+    };
+    let mut rig = Rig::leader();
+    wait_beside_slow_peers(&mut rig, 1100);
+    assert!(rig.consensus.is_leader());
+    wait_beside_slow_peers(&mut rig, 200);
+    assert!(!rig.consensus.is_leader());
+
+    let mut rig = Rig::follower(1, &[]);
+    rig.hear(2, message(Kind::AskVote, 2, at(1, 1)));
+    assert!(rig.consensus.deadline(&rig.cx) > rig.cx.now);
+    wait_beside_slow_peers(&mut rig, 1100);
+    assert!(rig.take(Kind::AskPreVote).is_empty());
+    wait_beside_slow_peers(&mut rig, 700);
+    assert!(!rig.take(Kind::AskPreVote).is_empty());
+}
+
+#[test]
+fn each_acknowledgement_waits_for_its_own_batch_and_no_longer() {
+    let mut rig = Rig::follower(2, &[]);
+    rig.disk_is_stalled = true;
+    let mut batches = Vec::new();
+    for previous in [at(1, 1), at(2, 2)] {
+        let entries = entries(previous.index + 1, &[2]);
+        rig.hear(1, RaftMessage { entries, ..message(Kind::Append, 2, previous) });
+        batches.push(rig.consensus.newest_batch);
+    }
+    for (batch, index) in batches.into_iter().zip(2..) {
+        rig.cx.wal.on_logged(rig.cx.now, batch, &mut Vec::new());
+        rig.settle();
+        let acknowledged = rig.take(Kind::Appended).into_iter().map(|(_, answer)| answer.at.index);
+        assert_eq!(acknowledged.collect::<Vec<_>>(), [index]);
     }
 }
 
