@@ -30,6 +30,8 @@ impl Sim<'_> {
         let hosts = &self.machines[..self.world.scenario.hosts];
         let is_one_gone = hosts.iter().any(Machine::is_lost);
         let strikes_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
+        // When the faults end, a host that is still draining is stopped at once, with no goodbye.
+        let is_cut_short = self.world.agenda.now + DRAIN_TIME > self.heal_at;
         let need = &mut self.world.operator.need;
         let was_whole = std::mem::take(&mut need.is_whole);
         let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
@@ -39,7 +41,7 @@ impl Sim<'_> {
             _ if !strikes_a_host => false,
             _ if is_final => is_one_gone || !was_whole,
             PowerLoss | Damage(_) | Swap(_) | MoveAway | MoveBack | BitRot => is_one_gone,
-            Reboot => is_one_gone && !was_whole,
+            Reboot => is_one_gone && (!was_whole || is_cut_short),
             _ => false,
         };
         need.is_rebooting |= fault == Reboot;

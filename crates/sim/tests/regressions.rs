@@ -6,6 +6,7 @@
 
 mod script;
 
+use ironfield_protocol::MatchSpec;
 use ironfield_sim::{Conduct, Damage, Fault, MatchPlan, Scenario, Target, Weather};
 use script::*;
 
@@ -296,4 +297,17 @@ fn a_match_stays_on_its_hosts_for_as_long_as_the_archive_is_down() {
         cell.faults = vec![fault(2000, Fault::ArchiveDown, LEADER, 12_000)];
     });
     assert!(tally.get("archive jobs failed") > 0);
+}
+
+#[test]
+fn a_player_who_moves_during_a_handover_keeps_its_old_connection_until_it_is_welcomed() {
+    cov_mark::check!(displacement_waits_for_the_welcome);
+    sweep(3, 60, |cell, step| {
+        (cell.weather, cell.trunk_delay, cell.sync_time) = (Weather::Calm, ms(8), ms(15));
+        cell.edges = vec![0, 1, 2];
+        let spec = MatchSpec { seats: 6, turn_hz: [20, 60][step as usize % 2], ..duel(10).spec };
+        cell.matches = vec![MatchPlan { spec, players: vec![Conduct::Honest; 6], ..duel(10) }];
+        cell.faults = vec![fault(3000 + 7 * step, Fault::Drain, LEADER, 0)];
+        cell.heal_at = ms(6000);
+    });
 }

@@ -89,9 +89,12 @@ impl Host {
 
     /// A feed that is not known has been closed, and the edge will hear of it.
     fn on_feed(&mut self, edge: EdgeId, feed: FeedId, message: ToHost) {
-        if let Some((group, slot)) = self.cx.feeds.find(edge, feed)
-            && let Some(mut leading) = self.replicas.leading(group, &mut self.cx)
-        {
+        let Some((group, slot)) = self.cx.feeds.find(edge, feed) else { return };
+        if matches!(message, ToHost::Attach { .. }) {
+            // Its welcome waits for an entry, which should not wait for the next turn.
+            self.replicas.wake(group);
+        }
+        if let Some(mut leading) = self.replicas.leading(group, &mut self.cx) {
             leading.on_feed(edge, feed, slot, message);
         }
     }

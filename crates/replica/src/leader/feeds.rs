@@ -241,8 +241,14 @@ impl Leading<'_> {
         if let Some(welcome) = welcome {
             self.tell_once_confirmed(holder.feed, welcome);
         }
-        if let Some(Holder { feed, conn }) = loser {
-            self.cx.out.edge(feed.edge, &ToEdge::Displaced { feed: feed.id, seat, conn });
+        let Some(loser @ Holder { feed, conn }) = loser else { return };
+        let displaced = ToEdge::Displaced { feed: feed.id, seat, conn };
+        if loser == holder {
+            self.cx.out.edge(feed.edge, &displaced);
+        } else {
+            // A player that is moving gets its turns on the old connection until the new one works.
+            cov_mark::hit!(displacement_waits_for_the_welcome);
+            self.tell_once_confirmed(feed, displaced);
         }
     }
 
