@@ -2,7 +2,10 @@
 #
 #   docker build -f deploy/Dockerfile -t ironfield .
 #   docker run --network host --stop-timeout 35 --ulimit nofile=1048576 \
-#     -v /etc/ironfield:/etc/ironfield:ro -v ironfield:/var/lib/ironfield ironfield
+#     -v /etc/ironfield:/etc/ironfield:ro -v ironfield:/var/lib/ironfield \
+#     -v /dev/shm:/dev/shm ironfield
+#
+# The last volume keeps the restart marker, which must be in memory and outlive the container.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /src

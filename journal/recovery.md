@@ -37,8 +37,9 @@ candidate, and both are among those who answer after its old life has ended.
 
 ## What it costs
 
-- With one replica gone for good, restarting a second stops the group, though plain Raft would go on.
-  The host logs whom it waits for, `ironfield admin` shows it, and an operator can accept the loss.
+- With one replica gone for good, restarting a second stopped the group, though plain Raft would go on.
+  That is now so only after a power cut: [safe-restart.md](safe-restart.md) has the proofs that a disk
+  is current. The host logs whom it waits for, `ironfield admin` shows it, and an operator can accept the loss.
 - A restart copies up to 30 s of log for each group, even when it lacks one entry. Three copies run at
   once, on their own connection. Sending only the missing entries would save about a megabyte a group.
 

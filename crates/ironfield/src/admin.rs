@@ -31,7 +31,8 @@ enum Command {
         /// The new node's API
         api: reqwest::Url,
     },
-    /// Move a node's leaderships and clients elsewhere, until it is restarted
+    /// Move a node's leaderships and clients elsewhere, until it is restarted. Refused if stopping
+    /// it would cost a group its majority
     Drain { node: NodeId },
     /// Make a host's replicas anew on other hosts, without waiting for it
     GiveUp {

@@ -60,6 +60,7 @@ impl Host {
     pub fn new(config: Config, restored: Restored, now: Time) -> Host {
         let readable = restored.check(config.format_max);
         let mut host = restored.in_use.scope(|| Host::resume(config, restored, now));
+        host.watch_restored_foundings();
         if let Err(unreadable) = readable {
             host.cx.out.halt(unreadable);
         }

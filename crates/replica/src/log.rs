@@ -177,6 +177,12 @@ impl Log {
         }
     }
 
+    /// The index of the last change of members since the checkpoint.
+    pub fn last_change(&self) -> Option<u64> {
+        let entries = self.after(self.checkpoint.at.index);
+        entries.filter(|entry| matches!(entry.body, Body::Members(_))).last().map(|it| it.at.index)
+    }
+
     /// Everyone who may be a member: changes not known to be committed only ever add to this.
     pub fn possible_members(&self) -> Members {
         let mut members = self.checkpoint.members.clone();

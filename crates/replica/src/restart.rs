@@ -24,7 +24,7 @@ use crate::log::Log;
 use crate::wire::Holding;
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// What is known about one replica's log on this disk. The default is that nothing is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,11 +54,36 @@ impl Standing {
         // which a copy of this disk could otherwise pass as current after the replica had gone on.
         let Some(answer) = answers.get(&witness) else { return false };
         let vouches = |holding: &Holding| {
-            // Under other voters, the replica could have recovered without asking the witness.
-            let set = |voters: &[NodeId]| voters.iter().copied().collect::<BTreeSet<_>>();
-            let same_voters = set(&holding.members.voters) == set(&log.possible_members().voters);
-            receipt.is_some() && holding.receipt == receipt && same_voters
+            // Under other members, the replica could have recovered without asking the witness.
+            let same_members = holding.last_change <= log.ballot.commit;
+            receipt.is_some() && holding.receipt == receipt && same_members
         };
         self.current || answer.as_ref().is_some_and(vouches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::{Ballot, Checkpoint, Image, Position};
+    use crate::members::Members;
+
+    #[test]
+    fn a_receipt_proves_nothing_once_the_members_have_changed_even_back_to_the_same() {
+        let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() };
+        let (at, witness) = (Position { term: 2, index: 40 }, NodeId(3));
+        let (segments, state) = Default::default();
+        let checkpoint =
+            Checkpoint { at, members: members.clone(), directory: false, segments, state };
+        let image = Image { ballot: Ballot::default(), checkpoint, entries: Vec::new() };
+        let log = Log::from_image(image).unwrap();
+        let receipt = Some(Receipts::default().issue(NodeId(2), 1, &mut fastrand::Rng::new()));
+        let standing = Standing { current: false, goodbye: Some(Goodbye { witness, receipt }) };
+
+        for (last_change, proves) in [(40, true), (41, false)] {
+            let (last, members) = (Position { term: 3, index: 90 }, members.clone());
+            let holding = Holding { term: 3, last, members, last_change, trusted: true, receipt };
+            assert_eq!(standing.proves(&log, &[(witness, Some(holding))].into()), proves);
+        }
     }
 }

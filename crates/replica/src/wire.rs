@@ -102,6 +102,8 @@ pub struct Holding {
     pub term: u64,
     pub last: Position,
     pub members: Members,
+    /// Its log has no change of members after this index.
+    pub last_change: u64,
     /// Whether the answer counts towards a majority: its replica has forgotten nothing, and knows
     /// of no other incarnation of the asker.
     pub trusted: bool,

@@ -25,6 +25,9 @@ struct Args {
     /// In place of each seed's faults, damage all disks at once, again and again.
     #[arg(long, conflicts_with_all = ["stalls", "upgrade"])]
     damage: bool,
+    /// In place of each seed's faults, restart hosts beside a dead one or on old disks.
+    #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage"])]
+    restarts: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -66,6 +69,7 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
             Args { stalls: true, .. } => (Scenario::with_stalls, " --stalls"),
             Args { upgrade: true, .. } => (Scenario::with_upgrade, " --upgrade"),
             Args { damage: true, .. } => (Scenario::with_damage, " --damage"),
+            Args { restarts: true, .. } => (Scenario::with_restarts, " --restarts"),
             _ => (Scenario::from_seed, ""),
         };
         let scenario = draw(args.first.wrapping_add(offset));

@@ -1,16 +1,66 @@
-//! When the guarantees allow a cell to wait for `accept-loss`. In every other run it must mend itself.
+//! Runs that are full of restarts, and when the guarantees allow a cell to wait for `accept-loss`.
+//! In every other run it must mend itself.
 //!
-//! This is judged from the faults alone, and never from what the hosts say that they wait for.
+//! The need for an operator is judged from the faults alone, and never from what the hosts say that they wait for.
 //! Beside a host that is gone for good, an operator is needed only if another host cannot prove its
 //! disk current. Killing, draining, freezing or cutting off a host never brings that about.
 
-use crate::fault::{DRAIN_TIME, Fault, Planned};
+use crate::agenda::ms;
+use crate::disk::Damage;
+use crate::fault::{DRAIN_TIME, Fault, Planned, Target};
 use crate::machine::{Machine, node};
 use crate::net::Presence;
+use crate::scenario::{Scenario, Weather};
 use crate::sim::Sim;
+use fastrand::Rng;
 use ironfield_protocol::Time;
 use ironfield_replica::Call;
 use std::time::Duration;
+
+/// Faults after which a host can prove its disk current.
+const PROVABLE: [Fault; 6] = [
+    Fault::Kill,
+    Fault::Kill,
+    Fault::Drain,
+    Fault::Reboot,
+    Fault::Freeze,
+    Fault::IsolateFromServers,
+];
+
+/// Faults that put an old disk where a current one is expected.
+const DECEPTIVE: [Fault; 3] = [
+    Fault::Swap(Damage::Rollback),
+    Fault::Ambush(Damage::Rollback),
+    Fault::SwapAmbush(Damage::Rollback),
+];
+
+impl Scenario {
+    /// The seed's cluster and matches, with restarts for faults. In half of the seeds a host has been
+    /// destroyed first. In the others, old disks are mixed in.
+    pub fn with_restarts(seed: u64) -> Scenario {
+        let (rng, drawn) = (&mut Rng::with_seed(!seed).fork(), Scenario::from_seed(seed));
+        let (mut faults, mut kinds, mut at) = (Vec::new(), PROVABLE.to_vec(), ms(4000));
+        let any_replica = |rng: &mut Rng| Target::Replica { room: 0, rank: rng.usize(..3) };
+        if rng.bool() {
+            let target = any_replica(rng);
+            faults.push(Planned { at, lasts: Duration::ZERO, target, fault: Fault::Destroy });
+            // A reboot needs quiet to get by without an operator, so most such seeds go without.
+            let reboots = rng.u32(..3) == 0;
+            kinds.retain(|&kind| reboots || kind != Fault::Reboot);
+        } else {
+            kinds.extend(DECEPTIVE);
+        }
+        let (spacing_ms, longest_ms) = (500 << rng.u32(..5), 100 << rng.u32(..6));
+        loop {
+            at += ms(rng.u64(..spacing_ms));
+            if at >= drawn.heal_at {
+                return Scenario { weather: Weather::Storm, faults, ..drawn };
+            }
+            let (lasts, fault) = (ms(rng.u64(..longest_ms)), kinds[rng.usize(..kinds.len())]);
+            faults.push(Planned { at, lasts, target: any_replica(rng), fault });
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Need {

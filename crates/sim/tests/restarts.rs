@@ -3,7 +3,9 @@
 
 mod script;
 
-use ironfield_sim::{Damage, Fault, Planned, Scenario, Tally, Target};
+use ironfield_sim::{
+    Damage, Fault, MatchPlan, Planned, Scenario, Tally, Target, repeat_command, run,
+};
 use script::*;
 
 const A: Target = Target::Machine(0);
@@ -12,6 +14,19 @@ const C: Target = Target::Machine(2);
 
 fn assert_unaided(tally: Tally) {
     assert_eq!(tally.get("calls for an operator"), 0);
+}
+
+#[test]
+fn the_fixed_seeds_full_of_restarts_keep_every_promise() {
+    cov_mark::check!(receipt_was_used_up);
+    let mut total = Tally::default();
+    for seed in 0..100 {
+        match run(&Scenario::with_restarts(seed)) {
+            Ok(tally) => total.merge(&tally),
+            Err(violation) => panic!("{violation}\n{} --restarts", repeat_command(seed)),
+        }
+    }
+    assert!(total.get("restarts beside a dead host that need no operator") >= 50, "{total}");
 }
 
 /// A cell of three loses A for good, and then B restarts twice in this way.
@@ -57,6 +72,23 @@ fn both_survivors_restart_at_once_and_again_within_their_first_syncs() {
             fault(7001 + 4 * step, Fault::Kill, B, 10),
             fault(7001 + 9 * step, Fault::Kill, C, 10),
         ];
+    }));
+}
+
+#[test]
+fn a_founding_that_a_restart_cut_short_does_not_wait_for_the_dead_host() {
+    cov_mark::check!(founding_abandoned_after_a_restart);
+    assert_unaided(sweep(3, 4, |cell, _| {
+        cell.config.rooms_per_group = 1;
+        cell.matches.extend(vec![MatchPlan { created_at: ms(6000), ..duel(10) }; 6]);
+        // B founds groups, and C dies with the invitations unread.
+        cell.faults = vec![
+            fault(3000, Fault::Destroy, A, 0),
+            fault(5990, Fault::Freeze, C, 300),
+            fault(6200, Fault::Kill, B, 300),
+            fault(6200, Fault::Kill, C, 300),
+        ];
+        cell.edges = vec![3];
     }));
 }
 

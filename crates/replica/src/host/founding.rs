@@ -92,26 +92,41 @@ impl Host {
         self.founding.recent.push((id, self.cx.now));
     }
 
+    /// A founding that a restart cut short is given the same time as a new one. Otherwise its
+    /// replica could wait for ever for a third voter that was absent from the start.
+    pub(super) fn watch_restored_foundings(&mut self) {
+        let is_current = |id| self.cx.wal.notes.standing(id).current;
+        let restored =
+            self.replicas.iter().filter(|&(id, replica)| is_current(id) && is_new(replica));
+        self.founding.recent.extend(restored.map(|(id, _)| (id, self.cx.now)));
+    }
+
     /// Whether a founding that began at `began` has had `fixed` and what slow hosts need besides.
     pub(super) fn is_founding_overdue(&self, id: GroupId, began: Time, fixed: Duration) -> bool {
-        let Some(group) = self.replicas.get(id).and_then(Replica::active) else { return true };
-        let response_time =
-            self.cx.cell.quorum_response_time(self.cx.now, &group.consensus.members);
+        let Some(log) = self.replicas.get(id).and_then(Replica::log) else { return true };
+        let response_time = self.cx.cell.quorum_response_time(self.cx.now, &log.checkpoint.members);
         self.cx.now - began >= fixed + FOUNDING_RESPONSES * response_time
     }
 
     /// Drops the replicas of groups that never elected a leader. Their logs hold only the founding.
     pub(super) fn abandon_failed_foundings(&mut self) {
         for (id, began) in std::mem::take(&mut self.founding.recent) {
-            let group = self.replicas.get(id).and_then(Replica::active);
-            if group.is_none_or(|group| group.consensus.log().last() != Position::FOUNDING) {
+            let Some(replica) = self.replicas.get(id).filter(|replica| is_new(replica)) else {
                 continue;
-            }
+            };
             if self.is_founding_overdue(id, began, LEADERLESS_FOR_MAX) {
+                if replica.active().is_none() {
+                    cov_mark::hit!(founding_abandoned_after_a_restart);
+                }
                 self.forget(id);
             } else {
                 self.founding.recent.push((id, began));
             }
         }
     }
+}
+
+/// Whether this replica's log holds nothing but its group's founding.
+fn is_new(replica: &Replica) -> bool {
+    replica.log().is_some_and(|log| log.last() == Position::FOUNDING)
 }

@@ -143,11 +143,15 @@ impl Host {
     fn holding(&mut self, id: GroupId, peer: NodeId, incarnation: Incarnation) -> Option<Holding> {
         let is_latest = self.hear_incarnation(peer, incarnation);
         let receipt = self.receipts.claim(peer, incarnation);
-        let log = log_for(self.replicas.wake(id)?, peer)?;
+        let replica = self.replicas.wake(id)?;
+        let applied_change = replica.active().map(|group| group.consensus.last_change);
+        let log = log_for(replica, peer)?;
+        let last_change = log.last_change().or(applied_change).unwrap_or(log.checkpoint.at.index);
         Some(Holding {
             term: log.ballot.term,
             last: log.last(),
             members: log.possible_members(),
+            last_change,
             trusted: is_latest && self.cx.wal.notes.standing(id).current,
             receipt,
         })

@@ -9,7 +9,7 @@ use ironfield_protocol::NodeId;
 
 fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Context) {
     let (term, last, members) = (log.ballot.term, log.last(), log.possible_members());
-    let holding = Holding { term, last, members, trusted: true, receipt: None };
+    let holding = Holding { term, last, members, last_change: 0, trusted: true, receipt: None };
     recovery.on_holds(NodeId(from), nonce, Some(holding), None);
     recovery.tick(cx);
 }
