@@ -215,6 +215,10 @@ impl Driver {
                     self.helpers.jobs.download(*download);
                     continue;
                 }
+                Letter::Unreadable(unreadable) => {
+                    self.roster.versions().halt(unreadable);
+                    return ControlFlow::Break(());
+                }
                 Letter::Stop => return ControlFlow::Break(()),
             };
             self.core.handle(now, input);

@@ -4,6 +4,7 @@
 //! sender has one: a letter answers a job or a sync, or is one of a limited number of calls.
 
 use crossbeam_channel::{Receiver, Sender};
+use ironfield_protocol::format::Unreadable;
 use ironfield_replica::{BatchNumber, Call, Done, Recording, Refusal, Reply, SegmentId};
 use ironfield_store::Blob;
 use std::sync::Arc;
@@ -14,6 +15,8 @@ pub enum Letter {
     /// That trouble has begun (`true`) or ended.
     Disk(Trouble, bool),
     Damaged(SegmentId),
+    /// The host must stop.
+    Unreadable(Unreadable),
     Done(Done),
     Call(Call, Caller),
     Download(Box<Download>),

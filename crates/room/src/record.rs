@@ -5,6 +5,7 @@
 
 use crate::life::Roll;
 use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber, frame};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ pub(crate) enum Note {
 }
 
 /// What is kept for as long as the match, so that a report can be judged however late it comes.
+///
+/// Segments hold these with no format tag. So a later format may add a variant, but no field.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Filing {
     Report { turn: TurnNumber, seat: Seat, hash: StateHash },
@@ -40,12 +43,9 @@ impl Filing {
 }
 
 /// The values that were written to `bytes` one after another.
+/// They were read once already, when their record was applied, so all are of a format of this build.
 pub(crate) fn values<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
-    std::iter::from_fn(
-        move || {
-            if bytes.is_empty() { None } else { frame::take_value(&mut bytes).ok() }
-        },
-    )
+    std::iter::from_fn(move || Format::REHEARSAL.scope(|| frame::take_value(&mut bytes).ok()))
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::budget::{Budget, Class};
 use super::{Task, on_disk};
-use crate::mailbox::Mailbox;
+use crate::mailbox::{Letter, Mailbox};
 use crossbeam_channel::Sender;
 use ironfield_protocol::MatchId;
 use ironfield_replica::{Block, SegmentFile, SegmentId, SegmentNumber};
@@ -40,17 +40,23 @@ pub fn spawn(
     Ok(sender)
 }
 
-fn patiently<T>(read: impl Fn() -> Result<T, SegmentError>) -> Result<T, SegmentError> {
-    for _ in 1..OPEN_TRIES {
-        match read() {
-            Err(SegmentError::Io(_)) => thread::sleep(RETRY_AFTER),
-            settled => return settled,
-        }
-    }
-    read()
-}
-
 impl Reader {
+    /// Tries again after an error that says nothing of the file, and stops the host at one that
+    /// says that this build cannot read it.
+    fn patiently<T>(&self, read: impl Fn() -> Result<T, SegmentError>) -> Result<T, SegmentError> {
+        let mut outcome = read();
+        for _ in 1..OPEN_TRIES {
+            if let Err(SegmentError::Io(_)) = outcome {
+                thread::sleep(RETRY_AFTER);
+                outcome = read();
+            }
+        }
+        if let Err(SegmentError::Unreadable(unreadable)) = &outcome {
+            self.mailbox.post(Letter::Unreadable(unreadable.clone()));
+        }
+        outcome
+    }
+
     /// The room's blocks in these segments, or the first segment that cannot be read.
     pub fn blocks(
         &mut self,
@@ -66,7 +72,7 @@ impl Reader {
         number: SegmentNumber,
     ) -> Result<Option<Block>, SegmentNumber> {
         let id = SegmentId { group: room.group(), number };
-        let block = patiently(|| self.segments.read(on_disk(id), room)).map_err(|error| {
+        let block = self.patiently(|| self.segments.read(on_disk(id), room)).map_err(|error| {
             tracing::warn!(group = %id.group, number, %error, "cannot read a segment");
             number
         })?;
@@ -79,14 +85,14 @@ impl Reader {
     /// The room's hash reports in one segment, or `None` if they cannot be read.
     pub fn reports(&mut self, room: MatchId, number: SegmentNumber) -> Option<Vec<u8>> {
         let id = SegmentId { group: room.group(), number };
-        let reports = patiently(|| self.segments.read_reports(on_disk(id), room)).inspect_err(
+        let reports = self.patiently(|| self.segments.read_reports(on_disk(id), room)).inspect_err(
             |error| tracing::warn!(group = %id.group, number, %error, "cannot read a segment"),
         );
         reports.ok()
     }
 
     pub fn export(&mut self, id: SegmentId) -> Option<SegmentFile> {
-        let bytes = patiently(|| self.segments.read_remains(on_disk(id))).ok()?;
+        let bytes = self.patiently(|| self.segments.read_remains(on_disk(id))).ok()?;
         self.budget.spend(READ_OVERHEAD + bytes.len());
         Some(SegmentFile { is_damaged: segment::verify(on_disk(id), &bytes).is_err(), bytes })
     }

@@ -49,6 +49,7 @@ pub fn spawn(
                         tracing::warn!(group = %id.group, id.number, "a segment is damaged");
                         mailbox.post(Letter::Damaged(in_core(id)));
                     }
+                    Err(SegmentError::Unreadable(it)) => return mailbox.post(Letter::Unreadable(it)),
                     // It has been deleted since it was listed.
                     Err(SegmentError::Missing) => {}
                     Err(SegmentError::Io(error)) => {

@@ -8,6 +8,7 @@
 //! one, so that reading a room costs only that room, and damage to one spoils no other.
 
 use super::{Block, SegmentError, SegmentId};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
@@ -105,11 +106,15 @@ impl Directory {
     }
 
     pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Directory, SegmentError> {
-        if word(header, 12)? != crc32fast::hash(bytes) {
+        // A header of zeros has the right checksum for an empty directory.
+        if bytes.is_empty() || word(header, 12)? != crc32fast::hash(bytes) {
             return Err(SegmentError::Damaged);
         }
-        let directory = frame::decode::<Directory>(bytes).ok();
-        directory.filter(|directory| directory.id == id).ok_or(SegmentError::Damaged)
+        let directory = Format::FIRST.decode::<Directory>(bytes).map_err(|why| {
+            let what = format_args!("segment {} of group {}", id.number, id.group);
+            SegmentError::Unreadable(why.in_reading(what))
+        })?;
+        (directory.id == id).then_some(directory).ok_or(SegmentError::Damaged)
     }
 }
 
@@ -144,6 +149,15 @@ pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn an_intact_directory_that_cannot_be_read_is_not_taken_for_damage() {
+    let id = SegmentId { group: Default::default(), number: 1 };
+    let file =
+        |checksum: u32| [MAGIC, &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), b"?"].concat();
+    assert!(matches!(verify(id, &file(crc32fast::hash(b"?"))), Err(SegmentError::Unreadable(_))));
+    assert!(matches!(verify(id, &file(0)), Err(SegmentError::Damaged)));
 }
 
 #[test]

@@ -10,6 +10,7 @@ pub use format::verify;
 use crate::Disk;
 use crate::disk::read_around_damage;
 use format::{Directory, Entry, Part};
+use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -41,6 +42,9 @@ pub enum SegmentError {
     Missing,
     #[error("the segment is damaged")]
     Damaged,
+    /// It passes its checksum, so it is not damaged, and must not be replaced.
+    #[error(transparent)]
+    Unreadable(Unreadable),
     /// Says nothing about the file: the process may only be out of descriptors or space.
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -9,7 +9,7 @@
 //! start from the file's random salt, so neither a recycled file's old frames nor a player's input
 //! that is dressed up as a frame can pass for one.
 
-use ironfield_protocol::frame;
+use ironfield_protocol::frame::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
 /// Frames start on a page, so that a torn write cannot touch a page that is already saved, and so
@@ -62,8 +62,19 @@ pub fn encode(
     out.resize(out.len().next_multiple_of(PAGE), 0);
 }
 
-/// The frame at the start of `bytes`, if there is an intact one.
-pub fn decode(bytes: &[u8], salt: u32) -> Option<Frame<'_>> {
+/// The frame at the start of `bytes`, if there is an intact one. One that passes its checksums and
+/// still cannot be read is an error: it is not damage, and must not be repaired away.
+pub fn decode(bytes: &[u8], salt: u32) -> Result<Option<Frame<'_>>, Malformed> {
+    let Some((first, body)) = intact(bytes, salt) else { return Ok(None) };
+    let mut parts = frame::each(body);
+    let previous = parts.next().ok_or(Malformed::BadLength)?.and_then(frame::decode)?;
+    let batches: Vec<_> = parts.collect::<Result<_, _>>()?;
+    first.checked_add(batches.len() as u64).ok_or(Malformed::BadMessage)?;
+    Ok(Some(Frame { first, previous, batches, len: (HEADER + body.len()).next_multiple_of(PAGE) }))
+}
+
+/// The number of the frame's first batch, and its body, if both checksums are right.
+fn intact(bytes: &[u8], salt: u32) -> Option<(u64, &[u8])> {
     let (header, rest) = bytes.split_at_checked(HEADER)?;
     if header[..4] != checksum(salt, &header[4..]) {
         return None;
@@ -71,12 +82,26 @@ pub fn decode(bytes: &[u8], salt: u32) -> Option<Frame<'_>> {
     let first = u64::from_le_bytes(*header[8..].first_chunk()?);
     let len = u64::from_le_bytes(*header[16..].first_chunk()?);
     let body = rest.get(..usize::try_from(len).ok()?)?;
-    if header[4..8] != checksum(salt, body) {
-        return None;
+    (header[4..8] == checksum(salt, body)).then_some((first, body))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn layouts_are_as_recorded() {
+        ironfield_layout::check("log-frames", |layouts| {
+            layouts.add::<Option<Summary>>("summary of the frame before");
+        });
     }
-    let mut parts = frame::each(body);
-    let previous = parts.next()?.and_then(frame::decode).ok()?;
-    let batches: Vec<_> = parts.collect::<Result<_, _>>().ok()?;
-    first.checked_add(batches.len() as u64)?;
-    Some(Frame { first, previous, batches, len: (HEADER + body.len()).next_multiple_of(PAGE) })
+
+    #[test]
+    fn an_intact_frame_that_cannot_be_read_is_not_taken_for_damage() {
+        let mut bytes = Vec::new();
+        encode(&mut bytes, 7, u64::MAX, None, &[b"a batch with no number left for it"]);
+        assert!(decode(&bytes, 7).is_err());
+        bytes[HEADER] ^= 1;
+        assert!(matches!(decode(&bytes, 7), Ok(None)));
+    }
 }

@@ -3,6 +3,7 @@
 use super::files::{self, FileName};
 use super::{Wal, frame};
 use crate::disk::{Disk, read_around_damage};
+use ironfield_protocol::format::{Format, FormatError};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -44,7 +45,11 @@ impl Recovery {
             let bytes = read(&name.path(&self.dir))?;
             let mut offset = 0;
             while offset < bytes.len() {
-                let Some(frame) = frame::decode(&bytes[offset..], name.salt) else {
+                let frame = frame::decode(&bytes[offset..], name.salt).map_err(|_| {
+                    let why = FormatError::Mismatch(Format::FIRST);
+                    io::Error::other(why.in_reading(name.path(&self.dir).display()))
+                })?;
+                let Some(frame) = frame else {
                     offset += frame::PAGE;
                     continue;
                 };
