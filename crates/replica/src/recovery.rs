@@ -371,6 +371,7 @@ impl Recovery {
         // It may have voted in this term and forgotten. A vote for itself is one that nobody counts.
         log.ballot.term = log.ballot.term.max(self.term);
         if self.after_loss {
+            cov_mark::hit!(recovered_after_a_loss);
             log.ballot.term = (log.ballot.term / TERMS_PER_ERA + 1) * TERMS_PER_ERA;
         }
         log.ballot.vote = cx.me().0.into();

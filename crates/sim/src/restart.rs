@@ -71,6 +71,8 @@ pub struct Need {
     /// A cell looks whole while a host drains, though that host is about to stop.
     last_drain_ends: Time,
     for_accept_loss: bool,
+    /// A script has had the loss accepted. That must be enough, whatever happens afterwards.
+    was_met: bool,
 }
 
 impl Sim<'_> {
@@ -95,6 +97,7 @@ impl Sim<'_> {
             _ => false,
         };
         need.is_rebooting |= fault == Reboot;
+        need.was_met |= fault == AcceptLoss;
         if matches!(fault, Drain | Reboot) {
             need.last_drain_ends = self.world.agenda.now + DRAIN_TIME;
         }
@@ -112,7 +115,7 @@ impl Sim<'_> {
         let need = &mut self.world.operator.need;
         need.is_whole = is_whole && self.world.agenda.now > need.last_drain_ends;
         need.is_rebooting &= !need.is_whole;
-        if healed && need.for_accept_loss {
+        if healed && need.for_accept_loss && !need.was_met {
             for at in 0..self.world.scenario.hosts {
                 if self.machines[at].is_lost() {
                     // The runbook has a host stopped before its loss is accepted.

@@ -160,6 +160,34 @@ fn a_marker_does_not_pass_once_its_host_has_run_elsewhere() {
 }
 
 #[test]
+fn a_loss_is_accepted_once_however_often_the_survivors_lose_power() {
+    cov_mark::check!(recovered_after_a_loss);
+    assert_unaided(sweep(3, 6, |cell, step| {
+        cell.faults = vec![
+            fault(3000, Fault::Destroy, A, 0),
+            fault(5000, Fault::AcceptLoss, A, 0),
+            fault(5050 + 100 * step, Fault::PowerCutOfAll, B, 100),
+            fault(10_000, Fault::PowerCutOfAll, B, 100),
+        ];
+    }));
+}
+
+#[test]
+fn a_leader_that_was_taken_for_lost_with_its_follower_gives_way_when_it_is_heard_again() {
+    cov_mark::check!(replica_was_left_behind_by_an_era);
+    sweep(5, 4, |cell, _| {
+        cell.edges = vec![5];
+        // Frozen, the two save no turn that the others lack, but they wake as a majority.
+        cell.faults = vec![
+            fault(5000, Fault::Freeze, LEADER, 6000),
+            fault(5000, Fault::Freeze, FOLLOWER, 6000),
+            fault(6000, Fault::AcceptLoss, LEADER, 0),
+            fault(6000, Fault::AcceptLoss, FOLLOWER, 0),
+        ];
+    });
+}
+
+#[test]
 fn groups_go_on_when_two_of_five_hosts_are_accepted_as_lost() {
     cov_mark::check!(members_were_forced);
     cov_mark::check!(replica_was_stranded);

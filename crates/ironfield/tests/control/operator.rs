@@ -64,6 +64,30 @@ fn a_group_that_waits_for_a_lost_disk_says_so_and_goes_on_when_told() {
     lab.api(2).status_once(id, |status| status.room.turns > turns + 20);
 }
 
+#[test]
+fn a_match_goes_on_when_two_of_its_three_hosts_are_accepted_as_lost() {
+    let mut lab = Lab::new(false).with_cell("");
+    let id = lab.api(1).create_running("k");
+    until("all is well", || lab.run(1, "admin health").status.success().then_some(()));
+    for spare in [4, 5] {
+        lab.plan(spare, "host", &lab.as_peer(1));
+        lab.start(spare);
+    }
+    [1, 4, 5].into_iter().for_each(|host| lab.await_members(host, 5));
+    let turns = lab.api(1).status_once(id, |_| true).room.turns;
+
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    [2, 3].into_iter().for_each(|host| drop(lab.run_ok(1, &format!("admin accept-loss {host}"))));
+
+    let api = lab.api(4);
+    let is_remade =
+        |replicas: &[NodeId]| [1, 4, 5].iter().all(|&it| replicas.contains(&NodeId(it)));
+    api.status_once(id, |status| status.room.turns > turns + 20 && is_remade(&status.replicas));
+    // The idempotency keys were on the same three hosts.
+    assert_eq!(api.create_running("k"), id);
+    until("it can be removed", || lab.run(4, "admin remove 2").status.success().then_some(()));
+}
+
 /// Hosts 1 and 2 come back from a power cut, which leaves them no proof that their disks are current.
 fn cut_power(lab: &mut Lab) {
     (1..=3).for_each(|host| lab.kill(host));

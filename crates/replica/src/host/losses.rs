@@ -68,7 +68,10 @@ fn is_stranded(group: &Group, cell: &Cell) -> bool {
     let newest_era = cell.last_term(consensus.group) / TERMS_PER_ERA;
     let is_left_behind =
         consensus.leader().is_some() && newest_era > consensus.term() / TERMS_PER_ERA;
-    is_left_behind
-        || cell.decisions.is_any_host_lost()
-            && lost_majority::is_lost(&consensus.log().possible_members(), cell)
+    if is_left_behind {
+        cov_mark::hit!(replica_was_left_behind_by_an_era);
+        return true;
+    }
+    cell.decisions.is_any_host_lost()
+        && lost_majority::is_lost(&consensus.log().possible_members(), cell)
 }
