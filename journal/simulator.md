@@ -2,19 +2,19 @@
 
 `crates/sim` runs the real host, edge, SDK and game in one thread, on simulated connections, disks and
 clocks. A seed picks 3 to 5 hosts, 2 or 3 edges, 1 to 3 matches at 1 to 60 turns a second (ten more in one
-seed of 50), their cheats, and a mix of faults. After 11 to 27 simulated seconds everything is mended. Then
-turns must flow and the cell must be whole within 30 s, and every match must end and reach the archive.
+seed of 50), their cheats, and a mix of faults. After 11 to 27 simulated seconds everything is mended, but
+for [a fault that lasts](#faults-that-never-heal). Then turns must flow and the cell must be whole within 30 s, and every match must end and reach the archive.
 
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --stalls
     cargo run --profile sim -p ironfield-sim -- --first 46898 --count 1 --verbose
 
-`cargo test` runs seeds 0 to 299, and fails if they stop reaching any of 18 named situations.
+`cargo test` runs seeds 0 to 299, and fails if they stop reaching any of a list of named situations.
 
 ## Choices
 
 - **The checks see only the outside.** Hooks in the cores would have been easier, but would share their
-  mistakes. For P1 and P9 the oracle searches every host's log batches for the bytes of a turn that a
+  mistakes. (Raft's invariants are now [the exception](tests-that-can-fail.md#invariants-and-not-only-outcomes).) For P1 and P9 the oracle searches every host's log batches for the bytes of a turn that a
   client got: that says when it closed and which disks had synced it, whatever the log's format.
 - **P16 and P17 have no allowance for faults.** `check-history` must guess from clocks when a report
   arrived. Here it counts as heard once a later input of the same session is in a turn. That is stricter,
@@ -28,7 +28,7 @@ turns must flow and the cell must be whole within 30 s, and every match must end
 
 Not simulated: sockets, TLS, HTTP, etcd and the store's files, which have tests of their own. The disk is
 the store's contract (a batch or a segment is intact or known to be missing), so a store that skipped its
-fsync would not show here. Monotonic clocks lose up to 0.1% but never gain, since no host could keep P9
+fsync would not show here, but in [its own tests](tests-that-can-fail.md#real-syncs). Monotonic clocks lose up to 0.1% but never gain, since no host could keep P9
 against a fast one.
 
 ## The runs
@@ -103,7 +103,7 @@ which is among the room's tests, and 22, which has none. Each of those scripts w
 
 ## Planted bugs
 
-`crates/sim/planted/run` applies each patch beside it to a copy of the source and runs the fixed seeds.
+`crates/sim/planted/run` plants each bug of [a list](tests-that-can-fail.md#the-planted-bugs) in a copy of the source.
 At `5ba0479`:
 
 | Planted | Seeds that fail, of 300 | Caught by | The first of them |
@@ -134,3 +134,43 @@ Five checks had been changed by their author after they failed. Someone else rea
 
 Seeds 500,000 to 505,999 had never been run. All passed, both before these changes (847 machines destroyed)
 and after (1,242), so the server needed no fix. The late flag above is now a stated limit of P17.
+
+## Faults that never heal
+
+An independent review found bugs that no seed could. Every fault but a destroyed machine healed within
+27 s, a disk was either normal or very slow, no run lasted ten minutes, and the simulator gave dead hosts
+up by itself. What changed:
+
+- **Slowness of every degree.** Syncs and round trips take 8 ms to 2 s, with each doubling as likely as the
+  next, because any timeout may hide a band of delays that it gets wrong. A host can also be undiallable.
+- **One storm in five has a fault that lasts:** a slow disk or link, or a host that is undiallable, frozen,
+  cut off, mute, deaf or full, or one cut link. Nothing is asked of the sick host, but one that cannot work must be replaced.
+- **No operator gives a host up.** The cell has `replace_after` longer to become whole when it must
+  replace one, and turns still have their 30 s. [safe-restart.md](safe-restart.md) says when a loss is accepted.
+- **The third host is no longer spared** while matches are still to be made.
+- **More liveness checks**, in `progress.rs`. Beside a sick host, ten seconds must come with no election in
+  any group. The number of groups must follow the number of matches: the most spare groups seen in 5,000 seeds was 6, and the limit is 12 or more.
+- **One seed in 40 skips 70 minutes** under its live matches. The servers' clocks leap a minute twice a
+  second, since a group counts at most a minute between seals. P9 is then judged by those clocks, and orphaned segments must be gone.
+
+What the new seeds found:
+
+| | What happened | Cure |
+|---|---|---|
+| A leader 590 ms from the others | Edges took it for dead and no input landed, but it never stepped aside. It also founded a group every 2.5 s for ever. | A host counts as ailing if its every round trip is over 400 ms and another host's is under half of that. |
+| A replaced replica stayed for ever | It asked only the voters that it knew, and the leader had been a learner when it left. | It also asks the last leader heard of. |
+| A drain made a turn 237 ms late | A moving player's old connection was closed before the new one was welcomed, and the welcome waited for the next turn. | Both wait for the same entry, which is proposed at once. |
+| A founder killed before its first sync, beside a dead host | An empty group waited for the dead host. | See [safe-restart.md](safe-restart.md). |
+
+Other failures were the new scenarios' own, and these are their limits now:
+
+- **Only one host is lastingly out**, or slower than 200 ms. With a second, every majority is slow, and no time is promised.
+  Three seeds in 9,000 failed that way. In one, a group of four voters, one dead and one 1.85 s away, had no leader for the run's last 13 s. That was not traced.
+- **A cut link comes alone**, and either end may be left behind, since nobody can tell which is at fault.
+- **Seals are at least five round trips apart.** A late joiner gets one segment for each round trip, so it
+  never caught up when seals, shrunk to 0.7 s, came faster. Nothing moves a client away from a slow edge that still works.
+- **A long run's matches are not abandoned**, since seconds spent reconnecting are minutes there.
+- **A full disk with nothing to write** still counts as a copy, and a reboot that the end of the faults cuts short has said no goodbye.
+
+All of this, with the cores' own growth, took a seed from 19 ms of CPU to 40. The second figure is from a
+machine with four times as many busy threads as cores. The profile is flat: nothing has over 6%.

@@ -6,7 +6,7 @@ use crate::net::MACHINES_MAX;
 use crate::restart::Need;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use ironfield_replica::{GroupView, Overview, Role, SegmentId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Operator {
@@ -62,6 +62,10 @@ impl Operator {
         let fresh = self.views.iter().flatten().filter(|(at, _)| *at > self.disturbed_at);
         let mut groups = fresh.flat_map(|(_, overview)| &overview.groups);
         groups.any(|view| view.log_lost || !view.turns_lost.is_empty())
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.groups().map(|view| view.id).collect::<BTreeSet<_>>().len()
     }
 
     /// The machines that hold a group, its leader's first.

@@ -25,6 +25,11 @@ const ELECTIONS_STOP_FOR: Duration = Duration::from_secs(10);
 /// again, each time after a longer wait.
 const ELECTIONS_STOP_WITHIN: Duration = Duration::from_secs(30);
 
+/// Beside the directory, a cell may have this many groups for each that its matches would fill,
+/// and this many more for each host.
+const PLACES_PER_MATCH: usize = 3;
+const SPARE_GROUPS_PER_HOST: usize = 4;
+
 /// Time is skipped a minute at a time, because a group counts at most that long between two seals.
 const LEAP: Duration = Duration::from_secs(60);
 
@@ -32,6 +37,7 @@ impl Sim<'_> {
     /// Called twice a second once the faults are over, with the reason why the cell is not whole.
     pub fn demand_progress(&mut self, ailment: Option<String>) {
         let is_leaping = !self.world.skipped.is_zero() && self.has_time_to_skip();
+        self.check_group_count();
         let unsettled = self.check_settling(ailment);
         let resumed = self.check_resumption(unsettled.as_deref());
         if self.has_time_to_skip() {
@@ -65,6 +71,17 @@ impl Sim<'_> {
     fn time_to_replace(&self) -> Duration {
         let is_needed = self.hosts().len() > 3 && self.hosts().iter().any(Machine::is_lost);
         if is_needed { self.world.scenario.config.replace_after } else { Duration::ZERO }
+    }
+
+    /// Groups must follow the number of matches, and not the number of faults.
+    fn check_group_count(&mut self) {
+        let (scenario, groups) = (self.world.scenario, self.world.operator.group_count());
+        let filled = scenario.matches.len().div_ceil(scenario.config.rooms_per_group);
+        // A caller that starts again leaves a place reserved for a while, so a match may take several.
+        let spare = groups.saturating_sub(1 + PLACES_PER_MATCH * filled);
+        self.world.oracle.tally.peak("spare groups at most", spare as u64);
+        let is_few = spare <= SPARE_GROUPS_PER_HOST * scenario.hosts;
+        self.world.oracle.expect("group leak", is_few, || format!("the cell has {groups} groups"));
     }
 
     /// Says why the cell has not settled yet, and fails the run if that is overdue.
