@@ -5,6 +5,7 @@ use crate::contact::{Contact, Probe, Stamp};
 use crate::decisions::{Decisions, Verdict};
 use crate::members::Members;
 use crate::outbox::Outbox;
+use crate::tombstones::Tombstones;
 use crate::wire::PeerMessage;
 use crate::{Config, Health, HostView, Member};
 use ironfield_protocol::{GroupId, NodeId, Time};
@@ -42,6 +43,8 @@ pub struct Status {
     pub groups_leaderless: u32,
     /// A group that is at home on this host is not led from it at present.
     pub awaits_a_group: bool,
+    /// The digest of its [`Tombstones`].
+    pub tombstones: u64,
     pub directory: Option<GroupId>,
     /// The lowest directory that it has a replica of, though that may still be being founded.
     pub holds_directory: Option<GroupId>,
@@ -73,6 +76,7 @@ pub struct Cell {
     hosts: BTreeMap<NodeId, Peer>,
     leaders: BTreeMap<GroupId, (u64, NodeId)>,
     pub decisions: Decisions,
+    tombstones: Tombstones,
     /// If two were ever founded, everyone settles on the lower.
     pub directory: Option<GroupId>,
 }
@@ -86,6 +90,7 @@ impl Cell {
             hosts: BTreeMap::new(),
             leaders: BTreeMap::new(),
             decisions: Decisions::default(),
+            tombstones: Tombstones::default(),
             directory: None,
         }
     }
@@ -216,8 +221,21 @@ impl Cell {
     }
 
     pub fn note_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {
+        if self.tombstones.contains(group) {
+            return;
+        }
         let known = self.leaders.entry(group).or_insert((term, leader));
         *known = (term, leader).max(*known);
+    }
+
+    /// Returns false if that was known already.
+    pub fn note_disbanded(&mut self, group: GroupId) -> bool {
+        self.leaders.remove(&group);
+        self.tombstones.insert(group)
+    }
+
+    pub fn tombstones(&self) -> &Tombstones {
+        &self.tombstones
     }
 
     /// The last host known to lead this group, whatever has become of it.

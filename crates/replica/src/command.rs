@@ -38,6 +38,8 @@ pub enum Command<'a> {
     },
     /// Nothing. Once it is saved, its leader knows that it still led when it was proposed.
     Barrier,
+    /// Ends the group for good, unless it has a room by now.
+    Disband,
     /// Counted in the state, and proposed only in a rehearsal of an upgrade.
     Rehearse(Needs<REHEARSAL>),
 }

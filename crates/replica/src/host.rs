@@ -4,6 +4,7 @@ mod allocation;
 mod api;
 mod bulletin;
 mod damage;
+mod disbanding;
 mod edges;
 mod founding;
 mod goodbye;
@@ -45,6 +46,8 @@ pub struct Host {
     replicas: Replicas,
     allocations: Allocations,
     founding: Founding,
+    /// The digest of the tombstones when they were last compared with those of the other hosts.
+    tombstones_last_shared: u64,
     routine: Routine,
     room_counts: RoomCounts,
     receipts: Receipts,
@@ -73,6 +76,11 @@ impl Host {
         cx.cell.decisions.clone_from(&notes.host.decisions);
         cx.wal.notes = notes;
         cx.formats.resume(&restored, &mut cx.wal);
+        if !restored.tombstones.is_empty() {
+            restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
+            restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
+            cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
+        }
         let mut replicas = Replicas::default();
         for (group, found) in restored.groups {
             let (log, damage) = found.into_parts();
@@ -92,6 +100,7 @@ impl Host {
             replicas,
             allocations,
             founding: Founding::default(),
+            tombstones_last_shared: 0,
             routine,
             room_counts: RoomCounts::default(),
             receipts: Receipts::default(),
@@ -156,6 +165,7 @@ impl Host {
         self.cx.check_disk();
         self.tick_routine();
         self.replicas.tick(&mut self.cx);
+        self.drop_disbanded_groups();
         self.allocate();
         self.tick_decisions();
         self.cx.segments.tick(now, &self.cx.cell, &mut self.cx.out);

@@ -31,6 +31,9 @@ pub struct Config {
     pub seal_every: Duration,
     /// How long an ended match stays, even once archived, so that every client gets its last turns.
     pub linger: Duration,
+    /// A group that has had no match for this long is disbanded. If it is less than the hour for
+    /// which idempotency keys last, a late retry of a create may be refused as unavailable.
+    pub disband_after: Duration,
     /// A match is ended once its turns come to this, so that its replay stays under
     /// `replay::BODY_BYTES_MAX`, which is all that readers accept.
     pub match_bytes_max: u64,
@@ -54,6 +57,7 @@ impl Config {
             replace_after: Duration::from_secs(60),
             seal_every: Duration::from_secs(30),
             linger: Duration::from_secs(60),
+            disband_after: Duration::from_secs(2 * 3600),
             match_bytes_max: ironfield_protocol::replay::MATCH_BYTES_MAX as u64,
             snapshot_cache_bytes: 128 << 20,
             periodic_uploads: false,

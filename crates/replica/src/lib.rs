@@ -37,6 +37,7 @@ mod sealing;
 mod segments;
 mod spacer;
 mod state;
+mod tombstones;
 mod wal;
 mod wire;
 

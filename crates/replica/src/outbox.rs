@@ -22,6 +22,7 @@ impl Outbox {
         let lane = match message {
             PeerMessage::Segment(..)
             | PeerMessage::DamagedSegment(..)
+            | PeerMessage::Tombstones(_)
             | PeerMessage::Group(_, GroupMessage::Lend { .. } | GroupMessage::Remains { .. }) => {
                 Lane::Bulk
             }

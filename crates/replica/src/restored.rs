@@ -50,6 +50,7 @@ impl Found {
 pub struct Restored {
     pub(crate) groups: BTreeMap<GroupId, Found>,
     pub(crate) segments: BTreeSet<SegmentId>,
+    pub(crate) tombstones: Vec<GroupId>,
     notes: FoundNotes,
     /// The newest format that this host had adopted, and the newest that it had used.
     pub(crate) adopted: Format,
@@ -133,6 +134,7 @@ impl Restored {
             }
             Record::Adopted(format) => self.adopted(format),
             Record::Note(note) => self.notes.note(note),
+            Record::Tombstones(groups) => self.tombstones.extend(groups),
             Record::Forget(group) => drop(self.groups.remove(&group)),
             Record::Damaged(group, damage) => {
                 let (rest, damage) = (&mut self.group(group).rest, damage.into_owned());

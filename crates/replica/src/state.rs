@@ -69,6 +69,7 @@ pub struct State {
     next_segment: SegmentNumber,
     /// The group's age by its leaders' monotonic clocks, so that no wall clock decides anything.
     age_s: u32,
+    disbanded: bool,
     /// How many `Rehearse` commands there have been.
     #[serde(default, with = "Since::<REHEARSAL>")]
     rehearsals: u32,
@@ -81,6 +82,10 @@ impl State {
 
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty() && self.released.is_empty() && self.claims.is_empty()
+    }
+
+    pub fn is_disbanded(&self) -> bool {
+        self.disbanded
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Hosted> {
@@ -159,6 +164,10 @@ impl State {
             }
             Command::Seal { elapsed_s } => self.seal(elapsed_s),
             Command::Barrier => Outcome::Nothing,
+            Command::Disband => {
+                self.disbanded = self.slots.is_empty();
+                Outcome::Nothing
+            }
             Command::Rehearse(_) => {
                 cov_mark::hit!(rehearsal_applied);
                 self.rehearsals = self.rehearsals.saturating_add(1);
@@ -168,7 +177,8 @@ impl State {
     }
 
     fn create(&mut self, id: MatchId, spec: MatchSpec, label: &str, loading: bool) -> Outcome {
-        if !matches!(self.find(id), Err(Refusal::NoSuchMatch)) || spec.check().is_err() {
+        let is_new = matches!(self.find(id), Err(Refusal::NoSuchMatch));
+        if !is_new || self.disbanded || spec.check().is_err() {
             return Outcome::Nothing;
         }
         let free = self.rooms.iter().position(Option::is_none).unwrap_or_else(|| {

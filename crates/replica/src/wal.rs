@@ -38,6 +38,8 @@ pub enum Record<'a> {
     Reached(GroupId, Extent),
     /// Every group of this host.
     Inventory(BTreeMap<GroupId, Extent>),
+    /// These groups have been disbanded, besides those in earlier records.
+    Tombstones(Vec<GroupId>),
 }
 
 fn put_record(out: &mut Vec<u8>, record: &Record) {
@@ -63,6 +65,8 @@ pub struct Wal {
     unlogged: VecDeque<Unlogged>,
     unlogged_bytes: usize,
     bases: BTreeMap<GroupId, (BatchNumber, Time)>,
+    /// The oldest batch that is needed for its tombstones, and when it was written.
+    tombstones: Option<(BatchNumber, Time)>,
     /// Trim before the first batch, once the second is logged.
     trim: Option<(BatchNumber, BatchNumber)>,
     pub failing: bool,
@@ -166,6 +170,21 @@ impl Wal {
         self.issued + 1
     }
 
+    pub fn add_tombstones(&mut self, now: Time, groups: Vec<GroupId>) {
+        self.put(&Record::Tombstones(groups));
+        self.tombstones.get_or_insert((self.issued + 1, now));
+    }
+
+    /// Writes all the tombstones out again, so that older batches can go.
+    pub fn renew_tombstones(&mut self, now: Time, all: Vec<GroupId>) {
+        self.tombstones = None;
+        self.add_tombstones(now, all);
+    }
+
+    pub fn has_tombstones_before(&self, time: Time) -> bool {
+        self.tombstones.is_some_and(|(batch, at)| at < time && self.is_logged(batch))
+    }
+
     /// `extent` is the group's once this record is saved, or `None` if the group is then gone.
     fn write(&mut self, group: GroupId, record: &Record, extent: Option<Extent>) -> BatchNumber {
         self.put(record);
@@ -241,7 +260,7 @@ impl Wal {
     /// Lets go of what every group has replaced, once those replacements are themselves on disk.
     pub fn plan_trim(&mut self) {
         let newest = self.issued + u64::from(!self.open.is_empty());
-        let oldest = self.bases.values().map(|base| base.0).min();
+        let oldest = self.bases.values().chain(&self.tombstones).map(|base| base.0).min();
         if let (None, Some(oldest)) = (self.trim, oldest) {
             self.trim = Some((oldest, newest));
         }

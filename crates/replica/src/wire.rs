@@ -28,6 +28,8 @@ pub enum PeerMessage<'a> {
     /// The sender's copy, which is damaged too, though perhaps not in the same place.
     DamagedSegment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
     NoSegment(SegmentId, Lack),
+    /// These groups have been disbanded.
+    Tombstones(Vec<GroupId>),
     Formats(Support),
     Bulletin(Bulletin),
     /// You have taken up this incarnation from your disk, but I have heard of another since.

@@ -90,3 +90,17 @@ fn a_group_founded_by_two_waits_for_its_founder_if_the_other_is_wiped() {
         });
     }
 }
+
+#[test]
+fn a_host_that_slept_through_a_disbanding_does_not_bring_the_group_back() {
+    cov_mark::check!(asked_about_a_disbanded_group);
+    for away in [Fault::PowerLoss, Fault::IsolateFromServers, Fault::Freeze] {
+        sweep(3, 4, |cell, _| {
+            (cell.config.linger, cell.config.disband_after) = (ms(4000), ms(3000));
+            cell.matches = vec![MatchPlan { end_at: Some(ms(4000)), ..duel(10) }];
+            cell.matches.push(duel_created_at(17_000));
+            cell.faults = vec![fault(3000, away, OTHER_FOLLOWER, 13_000)];
+            cell.heal_at = ms(20_000);
+        });
+    }
+}

@@ -141,6 +141,9 @@ pub struct ReplicaArgs {
     /// How long an ended match stays on its replicas [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub linger_s: Option<Duration>,
+    /// How long a group stays empty before it is disbanded; keep it above an hour [default: 7200]
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
+    pub disband_after_s: Option<Duration>,
     /// The least time between two syncs of the log [default: 2000]
     #[arg(long, value_parser = value_parser!(u64).range(..=100_000), help_heading = "Tuning")]
     pub sync_batch_us: Option<u64>,

@@ -137,6 +137,7 @@ impl ReplicaArgs {
         set(&mut config.replace_after, self.replace_after_s);
         set(&mut config.seal_every, self.seal_every_s);
         set(&mut config.linger, self.linger_s);
+        set(&mut config.disband_after, self.disband_after_s);
         config.periodic_uploads = self.periodic_uploads;
         config.standby = self.standby;
         config.format_max = node.format_max();

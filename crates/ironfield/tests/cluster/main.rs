@@ -11,5 +11,6 @@ mod harness;
 mod limits;
 mod long_match;
 mod membership;
+mod placement;
 mod restarts;
 mod stale;

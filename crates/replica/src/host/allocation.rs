@@ -86,6 +86,7 @@ impl Host {
             let leader = group.leader()?;
             let places = self.cx.config.rooms_per_group;
             let is_open = leader.load() < places
+                && !leader.is_disbanding()
                 && group.state.len() < HELD_PER_PLACE_MAX * places
                 && group.consensus.log().checkpoint.segments.len() < SEGMENTS_PINNED_MAX
                 && self.replicas_have_room(group);

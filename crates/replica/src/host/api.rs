@@ -55,6 +55,9 @@ impl Host {
 
     fn call_group(&mut self, group: GroupId, id: CallId, call: Call) {
         let cx = &mut self.cx;
+        if cx.cell.tombstones().contains(group) {
+            return cx.out.reply(id, Err(Refusal::NoSuchMatch));
+        }
         let is_held = self.replicas.wake(group).is_some();
         if let Some(mut leading) = self.replicas.leading(group, cx) {
             return leading.on_call(id, call);

@@ -57,12 +57,13 @@ impl Host {
                 if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>
             {
                 let hint = cx.cell.last_leader(room.group()).filter(|&leader| leader != cx.me());
+                let is_disbanded = cx.cell.tombstones().contains(room.group());
+                let why =
+                    if is_disbanded { Closure::NoSuchMatch } else { Closure::NotLeader { hint } };
                 self.replicas.wake(room.group());
                 match self.replicas.leading(room.group(), cx) {
                     Some(mut leading) => leading.open_feed(edge, feed, room, from, urgency),
-                    None => cx
-                        .out
-                        .edge(edge, &ToEdge::Closed { feed, why: Closure::NotLeader { hint } }),
+                    None => cx.out.edge(edge, &ToEdge::Closed { feed, why }),
                 }
             }
             Ok(

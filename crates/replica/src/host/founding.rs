@@ -48,7 +48,8 @@ impl Host {
         let mut rng = self.cx.rng.fork();
         let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
         let members = placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)?;
-        let id = GroupId(std::array::from_fn(|_| rng.u8(..)));
+        let mut ids = std::iter::repeat_with(|| GroupId(std::array::from_fn(|_| rng.u8(..))));
+        let id = ids.find(|&id| !self.cx.cell.tombstones().contains(id))?;
         tracing::debug!(group = %id, ?members, directory, "founding");
         for host in members.all() {
             if let Some(founded_after) = self.stamp_to_invite(host) {

@@ -60,11 +60,17 @@ impl Host {
             }
             PeerMessage::NoSegment(id, lack) => cx.segments.on_lacking(id, from, lack),
             PeerMessage::Segment(id, file) => cx.segments.on_received(id, file, &mut cx.out),
+            PeerMessage::Tombstones(groups) => self.on_tombstones(groups),
             PeerMessage::Formats(support) => cx.formats.on_support(cx.now, from, support),
         }
     }
 
     fn on_group(&mut self, from: NodeId, id: GroupId, message: GroupMessage) {
+        if self.cx.cell.tombstones().contains(id) {
+            // Never "I hold nothing", which would let the sender go on from its own old copy.
+            cov_mark::hit!(asked_about_a_disbanded_group);
+            return self.cx.out.peer(from, &PeerMessage::Tombstones(vec![id]));
+        }
         if !message.is_answer() {
             self.dismiss_if_stray(from, id);
         }
@@ -170,13 +176,18 @@ impl Host {
         }
     }
 
+    /// Drops this host's replica of a group that may go on elsewhere.
     pub(super) fn forget(&mut self, id: GroupId) {
+        self.founding.last_dropped = Some(self.cx.now);
+        self.drop_replica(id);
+    }
+
+    pub(super) fn drop_replica(&mut self, id: GroupId) {
         let cx = &mut self.cx;
         if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
             group.resign(cx);
         }
         cx.borrowing.remove(&id);
-        self.founding.last_dropped = Some(cx.now);
         cx.wal.forget(id);
         cx.segments.delete(id, &mut cx.out, |_| true);
     }

@@ -31,6 +31,8 @@ pub struct Replicas {
     timers: BTreeSet<(Time, GroupId)>,
     /// To be ticked in the next pass, whatever their timers say.
     pub woken: BTreeSet<GroupId>,
+    /// Those that have applied their `Disband`, and are to be dropped.
+    pub disbanded: Vec<GroupId>,
     /// Recovering, and perhaps waiting their turn to borrow.
     recovering: BTreeSet<GroupId>,
 }
@@ -147,6 +149,7 @@ impl Replicas {
         let wake = match &mut scheduled.replica {
             Replica::Active(group) => {
                 group.tick(cx);
+                self.disbanded.extend(group.state.is_disbanded().then_some(id));
                 group.deadline(cx)
             }
             Replica::Recovering(recovery) => match recovery.tick(cx) {

@@ -58,6 +58,7 @@ impl Host {
             self.abandon_failed_foundings();
             self.broadcast_bulletin();
             self.recover_stranded_replicas();
+            self.share_tombstones();
             self.tidy_disk();
         }
     }
@@ -113,6 +114,7 @@ impl Host {
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,
             groups_leaderless,
+            tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             directory: self.cx.cell.directory,
             holds_directory: self.directories().map(|(id, _)| id).min(),
@@ -176,6 +178,9 @@ impl Host {
             }
         }
         cx.wal.take_inventory();
+        if cx.wal.has_tombstones_before(cx.now - 3 * cx.config.seal_every) {
+            cx.wal.renew_tombstones(cx.now, cx.cell.tombstones().all());
+        }
         cx.wal.plan_trim();
 
         if cx.now >= self.routine.next_orphan_sweep && cx.cell.knows_every_group(cx.now) {

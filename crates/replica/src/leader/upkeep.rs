@@ -1,4 +1,4 @@
-//! A leader's slow chores: sealing, retiring ended matches and replacing replicas.
+//! A leader's slow chores: sealing, retiring ended matches, replacing replicas and disbanding.
 
 use super::Leading;
 use crate::command::{Command, Slot};
@@ -43,6 +43,10 @@ pub struct Upkeep {
     /// The index of a `Seal` that is not yet saved.
     sealing: u64,
     pub unarchived: usize,
+    /// When the group last had a room or an id given out, or else when this term began.
+    last_used: Time,
+    /// A `Disband` has been proposed, so no more ids are given out.
+    disbanding: bool,
 }
 
 impl Upkeep {
@@ -54,6 +58,8 @@ impl Upkeep {
             next_seal: cx.now + cx.config.seal_every * cx.rng.u32(100..1000) / 1000,
             sealing: 0,
             unarchived: 0,
+            last_used: cx.now,
+            disbanding: false,
         }
     }
 }
@@ -61,6 +67,10 @@ impl Upkeep {
 impl super::Leader {
     pub fn unarchived(&self) -> usize {
         self.upkeep.unarchived
+    }
+
+    pub fn is_disbanding(&self) -> bool {
+        self.upkeep.disbanding
     }
 }
 
@@ -70,6 +80,7 @@ impl Leading<'_> {
         self.tick_handover();
         if self.cx.now >= self.leader.upkeep.next_review {
             self.leader.upkeep.next_review = self.cx.now + REVIEW_EVERY;
+            self.disband_if_unused();
             self.review_rooms();
         } else if self.consensus.members.voters.len() <= REPLICAS {
             // With four voters every survivor is needed for each turn, so that must not wait.
@@ -96,6 +107,20 @@ impl Leading<'_> {
         if let Some(index) = self.consensus.propose(&seal, now) {
             upkeep.sealing = index;
             (upkeep.last_seal, upkeep.next_seal) = (now, now + self.cx.config.seal_every);
+        }
+    }
+
+    /// An id that was given out may be tied to an idempotency key and created much later, so it
+    /// keeps the group alive for as long as a match that has gone does.
+    fn disband_if_unused(&mut self) {
+        let (upkeep, now) = (&mut self.leader.upkeep, self.cx.now);
+        if self.state.len() > 0 || !self.leader.reserved.is_empty() {
+            (upkeep.last_used, upkeep.disbanding) = (now, false);
+        } else if now - upkeep.last_used >= self.cx.config.disband_after
+            && !upkeep.disbanding
+            && !self.consensus.log().checkpoint.directory
+        {
+            upkeep.disbanding = self.consensus.propose(&Command::Disband, now).is_some();
         }
     }
 

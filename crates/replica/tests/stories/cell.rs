@@ -13,6 +13,8 @@ const EDGE: EdgeId = EdgeId(1);
 /// Over twenty minutes of empty turns.
 pub const MATCH_BYTES_MAX: usize = 150_000;
 
+pub const DISBAND_AFTER_MS: u32 = 100_000;
+
 #[derive(Clone, Default)]
 pub struct Disk {
     /// Each batch with its number in the current run, or 0 if it is from an earlier one.
@@ -67,6 +69,7 @@ impl Cell {
             seal_every: Duration::from_secs(2),
             match_bytes_max: MATCH_BYTES_MAX as u64,
             replace_after: Duration::from_secs(30),
+            disband_after: Duration::from_millis(DISBAND_AFTER_MS.into()),
             standby: self.standbys.contains(&id),
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
@@ -103,6 +106,10 @@ impl Cell {
 
     pub fn call(&mut self, host: NodeId, call: Call) -> Result<Reply, Refusal> {
         self.give(host, Input::Call(CallId(0), call));
+        self.next_reply()
+    }
+
+    pub fn next_reply(&mut self) -> Result<Reply, Refusal> {
         loop {
             self.run_ms(1);
             if let Some(reply) = self.replies.pop_front() {

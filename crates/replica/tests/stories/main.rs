@@ -2,6 +2,7 @@
 
 mod cell;
 mod decisions;
+mod disbanding;
 mod feeds;
 mod placement;
 mod relays;

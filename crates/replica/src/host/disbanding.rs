@@ -1,0 +1,55 @@
+//! Dropping groups that have stayed empty, and making sure that they never come back.
+//!
+//! A leader proposes `Disband`. The first replica to apply it knows that the group is over for good,
+//! and tells the cell. Every host that hears of it drops its replica and keeps a tombstone.
+
+use super::Host;
+use crate::wire::PeerMessage;
+use ironfield_protocol::GroupId;
+
+impl Host {
+    /// Acts on the `Disband` entries that this host's replicas have just applied.
+    pub(super) fn drop_disbanded_groups(&mut self) {
+        let groups = std::mem::take(&mut self.replicas.disbanded);
+        if !groups.is_empty() {
+            cov_mark::hit!(group_disbanded);
+            tracing::info!(?groups, "disbanding groups that have stayed empty");
+            self.cx.cell.broadcast(&mut self.cx.out, &PeerMessage::Tombstones(groups.clone()));
+            self.on_tombstones(groups);
+        }
+    }
+
+    pub(super) fn on_tombstones(&mut self, mut groups: Vec<GroupId>) {
+        groups.retain(|&group| self.cx.cell.note_disbanded(group));
+        if groups.is_empty() {
+            return;
+        }
+        // Written first, so that no disk lacks both the replica and its tombstone.
+        self.cx.wal.add_tombstones(self.cx.now, groups.clone());
+        for group in groups {
+            if self.replicas.get(group).is_some() {
+                self.drop_replica(group);
+            }
+        }
+    }
+
+    /// Sends every tombstone to each host whose set differs, as it does after it lost its disk.
+    pub(super) fn share_tombstones(&mut self) {
+        let cx = &mut self.cx;
+        let tombstones = cx.cell.tombstones();
+        // A set that has just changed may differ only because the news is still on its way.
+        let was = std::mem::replace(&mut self.tombstones_last_shared, tombstones.digest());
+        if was != tombstones.digest() || tombstones.is_empty() {
+            return;
+        }
+        for (host, peer) in cx.cell.hosts() {
+            if peer.status.tombstones != was
+                && !cx.cell.is_silent(cx.now, host)
+                && host != cx.cell.me
+            {
+                cov_mark::hit!(tombstones_resent);
+                cx.out.peer(host, &PeerMessage::Tombstones(tombstones.all()));
+            }
+        }
+    }
+}
