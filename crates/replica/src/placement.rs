@@ -11,13 +11,19 @@ fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
     cell.hosts().filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
 }
 
+/// Hosts with less of this lead new matches first. One that is still getting its own groups back
+/// would found one more group for the match.
+fn reluctance(Peer { status, .. }: &Peer) -> (bool, bool) {
+    (status.standby, status.awaits_a_group || status.groups_recovering > 0)
+}
+
+pub fn has_another_eager_leader(cell: &Cell, now: Time) -> bool {
+    with_room(cell, now).any(|(id, peer)| id != cell.me && reluctance(peer) == (false, false))
+}
+
 /// The less loaded of two hosts drawn at random. Always taking the least loaded would send every
 /// match to whichever host has just come back.
 pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refusal> {
-    // A host that is still getting its own groups back would found one more for this match.
-    let reluctance = |Peer { status, .. }: &Peer| {
-        (status.standby, status.awaits_a_group || status.groups_recovering > 0)
-    };
     let least = with_room(cell, now).map(|(_, peer)| reluctance(peer)).min();
     let willing = with_room(cell, now).filter(|(_, peer)| Some(reluctance(peer)) == least);
     let mut hosts: Vec<_> = willing.map(|(id, peer)| (peer.status.rooms_led, id)).collect();

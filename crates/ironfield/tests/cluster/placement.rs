@@ -1,6 +1,45 @@
 //! One sick host stops no new match, and groups that stay empty go away.
 
 use crate::harness::{Cell, SEAL_OFTEN, ask, until};
+use ironfield_league::cluster::disk;
+use ironfield_protocol::api::GroupStatus;
+
+#[test]
+fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
+    let cell = Cell::start(3, &[]);
+    let hosts = cell.hosts();
+    hosts.iter().for_each(|&host| cell.cluster.kill(host));
+    hosts.iter().for_each(|&host| disk::wipe(&cell.data(host)).unwrap());
+    cell.restart(&hosts[1..]);
+    let game = cell.play();
+
+    cell.restart(&hosts[..1]);
+    cell.await_health();
+    game.finish();
+}
+
+#[test]
+fn a_host_that_cannot_be_dialled_is_named_and_holds_up_no_restart() {
+    let cell = Cell::start(4, &[]);
+    let (deaf, api) = (cell.hosts()[3], cell.api_of(cell.hosts()[0]));
+    let misadvertise = |command: &mut std::process::Command| {
+        command.args(["--advertise=127.0.0.9", "--advertise-clients=127.0.0.1"]);
+    };
+    cell.cluster.restart_with(deaf, misadvertise).unwrap();
+    let is_named = |problem: &String| problem.starts_with(&format!("Host {deaf} can dial out"));
+    until("it is named", || ask(|| api.cluster()).problems.iter().any(is_named));
+
+    let game = cell.play();
+    assert!(!game.status().replicas.contains(&deaf));
+    for host in game.status().replicas {
+        let is_whole = |group: &GroupStatus| {
+            group.id == game.id.group() && group.leader.is_some() && group.behind.is_empty()
+        };
+        cell.restart(&[host]);
+        game.advance();
+        until("it is back", || ask(|| api.cluster()).groups.iter().any(is_whole));
+    }
+}
 
 #[test]
 fn a_match_made_while_a_host_is_down_gets_its_third_copy_and_outlives_its_leader() {

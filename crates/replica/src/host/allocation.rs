@@ -3,7 +3,7 @@
 use super::Host;
 use super::replicas::Replica;
 use crate::group::Group;
-use crate::{CallId, Refusal, Reply};
+use crate::{CallId, Refusal, Reply, placement};
 use ironfield_protocol::{GroupId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -50,7 +50,7 @@ impl Host {
                 open.and_then(|id| self.replicas.leading(id, &mut self.cx))
             {
                 Ok(Reply::Id(leading.allocate()))
-            } else if self.found_enough_groups() {
+            } else if !self.should_leave_founding_to_others() && self.found_enough_groups() {
                 return;
             } else {
                 Err(Refusal::Unavailable)
@@ -78,6 +78,12 @@ impl Host {
     /// here meanwhile would found a group that is not needed.
     pub(super) fn awaits_a_group(&self) -> bool {
         self.home_groups().any(|group| group.leader().is_none() && group.consensus.has_had_leader())
+    }
+
+    /// The host that placed the match here may not have known that this one is still coming back.
+    fn should_leave_founding_to_others(&self) -> bool {
+        let is_returning = self.awaits_a_group() || self.cx.stats.groups_recovering > 0;
+        is_returning && placement::has_another_eager_leader(&self.cx.cell, self.cx.now)
     }
 
     /// Filling one group before the next keeps entries, and so wake-ups and syncs, few.

@@ -138,3 +138,13 @@ fn rolling_restarts_under_a_stream_of_new_matches_add_no_group() {
     assert_eq!(groups.iter().filter(|group| group.role == Role::Leader).count(), 2);
     assert_eq!(groups.len(), 4);
 }
+
+/// A host that has only just started hears nobody yet, so it places matches on itself.
+#[test]
+fn a_host_that_is_getting_its_group_back_leaves_a_new_match_to_the_others() {
+    let mut cell = Cell::new(3);
+    let (_, [home, ..]) = cell.play();
+    cell.start(home);
+    cell.run_ms(200);
+    assert_eq!(cell.call(home, Call::Allocate), Err(Refusal::Unavailable));
+}
