@@ -27,6 +27,12 @@ impl Edge {
                 }
                 return Ok(());
             }
+            ToEdge::Disbanded { group } => {
+                if let Some(cell) = self.trunks.get(&host).map(|trunk| trunk.cell) {
+                    self.on_disbanded(now, cell, group);
+                }
+                return Ok(());
+            }
             ToEdge::Pong { connected } => {
                 self.trunks.entry(host).and_modify(|trunk| trunk.pong(now, connected));
                 return Ok(());
@@ -103,7 +109,10 @@ impl Edge {
             ToEdge::SnapshotPart { turn, offset, bytes, .. } => {
                 self.on_snapshot_part(key, route, turn, offset, bytes);
             }
-            ToEdge::Leads { .. } | ToEdge::Pong { .. } | ToEdge::Relayed { .. } => {
+            ToEdge::Leads { .. }
+            | ToEdge::Disbanded { .. }
+            | ToEdge::Pong { .. }
+            | ToEdge::Relayed { .. } => {
                 unreachable!("these are about no feed of this host's")
             }
         }

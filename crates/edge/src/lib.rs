@@ -12,6 +12,7 @@
 mod allowance;
 mod asks;
 mod conn;
+mod disbanded;
 mod feed;
 mod from_client;
 mod from_host;
@@ -55,6 +56,8 @@ pub struct Edge {
 
     trunks: BTreeMap<NodeId, trunk::Trunk>,
     leaders: BTreeMap<(CellId, GroupId), routing::Leader>,
+    /// The groups that this sweep has found to be wanted, and long without a leader.
+    leaderless: BTreeSet<(CellId, GroupId)>,
     /// Since the last tick, who has relayed a turn of each group before its leader sent it.
     followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
     /// Other cells that this edge has served a match of, and when it last did.
@@ -84,6 +87,7 @@ impl Edge {
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
             trunks: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            leaderless: BTreeSet::new(),
             followers_ahead: BTreeMap::new(),
             foreign_cells: BTreeMap::new(),
             sweep: upkeep::Sweep::default(),

@@ -73,6 +73,7 @@ impl Edge {
         if elapsed == SWEEP {
             self.sweep = Sweep { started_at: now, next_conn: 0, next_feed: 0 };
             self.expire(now);
+            self.ask_about_leaderless_groups(now);
         }
     }
 
@@ -105,6 +106,7 @@ impl Edge {
         }
         if matches!(feed.supply, Supply::Unrouted { retry_at } if retry_at <= now) {
             self.open_feed(now, key);
+            self.note_if_leaderless(now, key);
         }
         self.seek_overdue_turn(now, key);
     }

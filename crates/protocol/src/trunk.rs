@@ -95,6 +95,10 @@ pub enum ToHost<'a> {
         room: MatchId,
         from: TurnNumber,
     },
+    /// Answered by `Disbanded` if that is so, and otherwise not at all.
+    CheckGroup {
+        group: GroupId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +176,10 @@ pub enum ToEdge<'a> {
         feed: FeedId,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
+    },
+    /// The group is gone for good, and all its matches with it.
+    Disbanded {
+        group: GroupId,
     },
 }
 

@@ -71,6 +71,11 @@ impl Group {
         self.leader.as_deref()
     }
 
+    /// Whether nothing is known to have been committed since the group's founding.
+    pub fn is_being_founded(&self) -> bool {
+        self.consensus.committed() == Position::FOUNDING.index
+    }
+
     pub fn leading<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
         let Group { leader, consensus, state, .. } = self;
         Some(Leading { leader: leader.as_mut()?, consensus, state, cx })

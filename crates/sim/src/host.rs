@@ -325,6 +325,7 @@ impl HostDriver {
             (Some(Caller::Operator { asked_at }), Ok(Reply::Overview(overview))) => {
                 let terms = overview.groups.iter().map(|group| group.term);
                 world.oracle.tally.peak("highest term", terms.max().unwrap_or(0));
+                world.oracle.tally.peak("groups held at most", overview.groups.len() as u64);
                 world.operator.on_overview(machine, asked_at, overview);
             }
             (Some(Caller::Operator { .. }), _) => {}

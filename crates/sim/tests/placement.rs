@@ -104,3 +104,24 @@ fn a_host_that_slept_through_a_disbanding_does_not_bring_the_group_back() {
         });
     }
 }
+
+#[test]
+fn a_spectator_of_a_match_whose_group_is_disbanded_is_told_that_it_is_gone() {
+    cov_mark::check!(feed_of_a_disbanded_group_refused);
+    sweep(3, 3, |cell, _| {
+        (cell.config.linger, cell.config.disband_after) = (ms(4000), ms(2000));
+        // One more spectator comes at the end of every script.
+        cell.matches = vec![MatchPlan { end_at: Some(ms(2000)), ..duel(10) }];
+    });
+}
+
+#[test]
+fn a_host_on_a_slow_link_founds_no_groups_without_end() {
+    cov_mark::check!(joined_by_invitation);
+    let tally = sweep(3, 12, |cell, step| {
+        cell.matches = (0..6).map(|at| duel_created_at(5000 + 100 * at)).collect();
+        cell.faults = vec![lasting(1000, Fault::SlowLink(ms(60 * step)), Target::Machine(1))];
+        cell.edges = vec![0, 3];
+    });
+    assert!(tally.get("groups held at most") <= 4, "{tally}");
+}

@@ -67,7 +67,7 @@ fn a_restarted_home_host_on_a_slow_link_causes_no_loop() {
 
 #[test]
 fn slow_disks_on_every_host_cause_no_loop() {
-    cov_mark::check!(leader_waited_for_slow_followers);
+    cov_mark::check!(election_outlasted_its_fixed_time);
     assert_leaders_last(|degree, lasts| {
         let mut faults = on_every_host(Fault::SlowSync(degree), lasts);
         faults.push(fault(SLOW_FROM_MS + 1000, Fault::Kill, LEADER, 500));

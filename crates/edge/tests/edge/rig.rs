@@ -282,7 +282,7 @@ impl Rig {
                 ToEdge::SnapshotPart { feed, turn, offset, bytes: &bytes }
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
-            ToHost::Relay { .. } => return,
+            ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
         };
         self.host_says(host, &answer);
     }

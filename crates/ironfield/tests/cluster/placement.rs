@@ -25,6 +25,14 @@ fn a_host_that_cannot_be_dialled_is_named_and_holds_up_no_restart() {
     let misadvertise = |command: &mut std::process::Command| {
         command.args(["--advertise=127.0.0.9", "--advertise-clients=127.0.0.1"]);
     };
+    // The others may reconnect before they learn its new address, but not after a second restart.
+    cell.cluster.restart_with(deaf, misadvertise).unwrap();
+    until("the wrong address is known", || {
+        cell.hosts()[..3].iter().all(|&host| {
+            let nodes = ask(|| cell.api_of(host).cluster()).nodes;
+            nodes.iter().flat_map(|node| &node.info.trunk).any(|at| at.starts_with("127.0.0.9"))
+        })
+    });
     cell.cluster.restart_with(deaf, misadvertise).unwrap();
     let is_named = |problem: &String| problem.starts_with(&format!("Host {deaf} can dial out"));
     until("it is named", || ask(|| api.cluster()).problems.iter().any(is_named));

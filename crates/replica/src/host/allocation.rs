@@ -77,7 +77,7 @@ impl Host {
     /// Whether a group that belongs here has yet to come back, as after a restart. A match placed
     /// here meanwhile would found a group that is not needed.
     pub(super) fn awaits_a_group(&self) -> bool {
-        self.home_groups().any(|group| group.leader().is_none() && group.consensus.has_had_leader())
+        self.home_groups().any(|group| group.leader().is_none() && !group.is_being_founded())
     }
 
     /// The host that placed the match here may not have known that this one is still coming back.

@@ -6,6 +6,7 @@
 use super::Host;
 use crate::wire::PeerMessage;
 use ironfield_protocol::GroupId;
+use ironfield_protocol::trunk::ToEdge;
 
 impl Host {
     /// Acts on the `Disband` entries that this host's replicas have just applied.
@@ -29,6 +30,8 @@ impl Host {
         for group in groups {
             if self.replicas.get(group).is_some() {
                 self.drop_replica(group);
+                let cx = &mut self.cx;
+                cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &ToEdge::Disbanded { group }));
             }
         }
     }

@@ -19,6 +19,7 @@ fn can_wait(message: &ToHost) -> bool {
         message,
         ToHost::Ping
             | ToHost::Relay { .. }
+            | ToHost::CheckGroup { .. }
             | ToHost::Act { action: Action::Input { .. } | Action::Report { .. }, .. }
     )
 }
@@ -75,6 +76,11 @@ impl Host {
                 | ToHost::FindSnapshot { feed, .. }
                 | ToHost::FetchSnapshot { feed, .. }),
             ) => self.on_feed(edge, feed, message),
+            Ok(ToHost::CheckGroup { group }) => {
+                if cx.cell.tombstones().contains(group) {
+                    cx.out.edge(edge, &ToEdge::Disbanded { group });
+                }
+            }
             Ok(ToHost::Relay { feed, room, from }) => {
                 if let Some(Replica::Active(group)) = self.replicas.wake(room.group()) {
                     group.relay(Wish { edge, feed, from }, room, cx);

@@ -208,7 +208,11 @@ impl Leading<'_> {
                 let bytes = &rest[..rest.len().min(SNAPSHOT_PART_BYTES)];
                 self.cx.out.edge(edge, &ToEdge::SnapshotPart { feed: id, turn, offset, bytes });
             }
-            ToHost::Act { .. } | ToHost::Open { .. } | ToHost::Ping | ToHost::Relay { .. } => {}
+            ToHost::Act { .. }
+            | ToHost::Open { .. }
+            | ToHost::Ping
+            | ToHost::Relay { .. }
+            | ToHost::CheckGroup { .. } => {}
         }
         self.do_duties(slot);
     }

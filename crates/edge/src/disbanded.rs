@@ -1,0 +1,44 @@
+//! Telling a client that its match is long gone, when the match's whole group is gone too.
+//!
+//! An edge opens feeds only at leaders, and a disbanded group has none. So when a group has been
+//! without a leader for longer than an election takes, the edge asks the hosts whether it still exists.
+
+use crate::Edge;
+use crate::feed::{FeedKey, Supply};
+use ironfield_protocol::client::Farewell;
+use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::{CellId, GroupId, Time};
+use std::time::Duration;
+
+const ASK_AFTER: Duration = Duration::from_millis(500);
+
+impl Edge {
+    pub(crate) fn note_if_leaderless(&mut self, now: Time, key: FeedKey) {
+        let feed = &self.feeds[key];
+        let group = (feed.room.cell(), feed.room.group());
+        let is_unrouted = matches!(feed.supply, Supply::Unrouted { .. });
+        if is_unrouted && now - feed.supply_since >= ASK_AFTER && !self.leaders.contains_key(&group)
+        {
+            self.leaderless.insert(group);
+        }
+    }
+
+    /// Asks once for each group in each sweep, however many of its matches are wanted.
+    pub(crate) fn ask_about_leaderless_groups(&mut self, now: Time) {
+        for (cell, group) in std::mem::take(&mut self.leaderless) {
+            let working = self.trunks.values_mut().filter(|it| it.failing_since(now).is_none());
+            for trunk in working.filter(|trunk| trunk.cell == cell) {
+                trunk.send(&ToHost::CheckGroup { group });
+            }
+        }
+    }
+
+    pub(crate) fn on_disbanded(&mut self, now: Time, cell: CellId, group: GroupId) {
+        self.leaders.remove(&(cell, group));
+        for key in self.feeds.of_group(cell, group) {
+            cov_mark::hit!(feed_of_a_disbanded_group_refused);
+            self.close_feed(now, key);
+            self.feeds.unroute(now, key, Supply::Refused(Farewell::NoSuchMatch));
+        }
+    }
+}
