@@ -157,7 +157,11 @@ impl Repair {
         {
             return verdict;
         }
-        self.blocked = may_lack_a_committed_entry(findings.best, &damaged);
+        let held_elsewhere = findings.answers.iter().filter(|(_, held)| held.is_some());
+        let mut copies: BTreeSet<_> = held_elsewhere.map(|(&host, _)| host).collect();
+        copies.extend(findings.own.map(|_| cx.me()).iter().chain(damaged.keys()));
+        self.blocked = may_lack_a_committed_entry(findings.best, &damaged)
+            || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, best));
         if !self.blocked {
             Verdict::Proceed
         } else if self.loss_accepted {
@@ -242,6 +246,16 @@ fn may_lack_a_committed_entry(
     damaged.values().any(was_committed) || holders.count() >= COPIES_TO_COMMIT
 }
 
+/// Whether the only copy of a log may lack a committed entry. A group that has committed anything had
+/// a second copy, so here the replicas with nothing cannot be taken at their word: one has lost it.
+fn is_last_copy_short(only: &Extent, intact_to: Position) -> bool {
+    let is_short = only.commit > Position::FOUNDING.index && only.may_exceed(intact_to);
+    if is_short {
+        cov_mark::hit!(last_copy_of_a_log_is_damaged);
+    }
+    is_short
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -277,6 +291,13 @@ mod tests {
     #[test]
     fn one_replica_that_knows_of_a_commit_outweighs_two_that_look_sound() {
         assert!(must_wait(&[(1, reached(at(2, 11), 11))]));
+    }
+
+    #[test]
+    fn the_lost_tail_of_the_only_copy_may_have_been_committed_with_a_copy_that_is_gone() {
+        assert!(is_last_copy_short(&reached(at(3, 25), 23), at(2, 24)));
+        assert!(!is_last_copy_short(&reached(at(2, 24), 23), at(2, 24)));
+        assert!(!is_last_copy_short(&reached(at(2, 2), 1), Position::FOUNDING));
     }
 
     #[test]
