@@ -3,6 +3,8 @@
 use crate::harness::{Cell, SEAL_OFTEN, ask, until};
 use ironfield_league::cluster::disk;
 use ironfield_protocol::api::GroupStatus;
+use std::ffi::{OsStr, OsString};
+use std::process::{Command, Stdio};
 
 #[test]
 fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
@@ -22,18 +24,18 @@ fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
 fn a_host_that_cannot_be_dialled_is_named_and_holds_up_no_restart() {
     let cell = Cell::start(4, &[]);
     let (deaf, api) = (cell.hosts()[3], cell.api_of(cell.hosts()[0]));
-    let misadvertise = |command: &mut std::process::Command| {
-        command.args(["--advertise=127.0.0.9", "--advertise-clients=127.0.0.1"]);
+    // It listens for other servers on an address that none of them has been told of.
+    let trunk = cell.cluster.node(deaf).trunk.to_string();
+    let listen_elsewhere = |command: &mut Command| {
+        let moved = |arg: &OsStr| match arg == &*trunk {
+            true => trunk.replace("127.0.0.1", "127.0.0.8").into(),
+            false => arg.to_owned(),
+        };
+        let args: Vec<OsString> = command.get_args().map(moved).collect();
+        *command = Command::new(command.get_program());
+        command.args(args).arg("--advertise=127.0.0.1").stderr(Stdio::null());
     };
-    // The others may reconnect before they learn its new address, but not after a second restart.
-    cell.cluster.restart_with(deaf, misadvertise).unwrap();
-    until("the wrong address is known", || {
-        cell.hosts()[..3].iter().all(|&host| {
-            let nodes = ask(|| cell.api_of(host).cluster()).nodes;
-            nodes.iter().flat_map(|node| &node.info.trunk).any(|at| at.starts_with("127.0.0.9"))
-        })
-    });
-    cell.cluster.restart_with(deaf, misadvertise).unwrap();
+    cell.cluster.restart_with(deaf, listen_elsewhere).unwrap();
     let is_named = |problem: &String| problem.starts_with(&format!("Host {deaf} can dial out"));
     until("it is named", || ask(|| api.cluster()).problems.iter().any(is_named));
 
