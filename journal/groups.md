@@ -19,6 +19,8 @@ claims the key for it, and creates whichever id won. A released match is remembe
 key, so a late retry cannot bring it back. If two directories are ever founded, all hosts settle on the lower.
 We thought that harmless; the simulator found three ways in which it was not ([simulator.md](simulator.md)).
 
+Founding with two hosts of three, and disbanding, came later: see [placement.md](placement.md).
+
 **Segments are cut by the log.** A `Seal` entry makes every replica cut the same turns into the same file, so
 repair is copying a file and a checkpoint holds no turns. A file for each room would have been simpler to
 delete, at about 300 syncs a second on a large host. The price is that a segment stays until the last of its
@@ -26,7 +28,6 @@ matches is archived, so the disk holds more than the live matches need.
 
 ## Left undone
 
-- Empty groups are kept for reuse and never disbanded, so a host's idle traffic follows its peak.
 - Replicas move only when a host is given up. A new host takes new matches, not old ones.
 - If all three replicas of the directory are wiped while other hosts run on, those keep pointing at it, and
   the cell takes no keyed create until all its hosts are stopped together. A botched restart of a test cluster

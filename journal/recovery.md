@@ -28,7 +28,8 @@ candidate, and both are among those who answer after its old life has ended.
 ## What the one rule bought
 
 - **Founding needs no message.** The founder writes a log of one entry and asks for votes. The other two
-  know nothing of the group, so they recover it. Group ids are random, so none is founded twice.
+  know nothing of the group, so they recover it. Group ids are random, so none is founded twice. (An
+  invitation was added later, so that two hosts can found a group: see [placement.md](placement.md).)
 - **Replacement** is the same: a new learner is a replica with an empty disk.
 - **Raft's snapshots are unused.** A follower that has fallen behind the leader's log borrows it. It has
   been running all along, so it skips the survey, and a dead third replica does not hold it up.

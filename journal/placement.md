@@ -1,0 +1,87 @@
+# Placement: a sick host costs only itself
+
+An independent review found three ways in which one host harmed its whole cell. The figures here are from
+its scripts, on real processes, before and after.
+
+## A host that cannot be dialled
+
+A host sends on the connections that it dials. One with a wrong `--advertise` was therefore heard by all and
+heard nobody. Recovery waits for every live host, so it waited for ever.
+
+The review suggested an exception in recovery and another in placement. We changed what "heard" means instead.
+Every status echoes the receiver's last one, and a status without a fresh echo is ignored. A deaf host is then a
+dead host to every decision, including those not yet written, and we already know those to be safe. Only
+`health` tells the two apart.
+
+| With one such host beside four sound ones | Before | After |
+|---|---|---|
+| A restarted host is ready | Not within 70 s | Yes |
+| Creates that succeed | 376 of 536 | 600 of 600 |
+| Groups afterwards | 193 | 9 |
+| Sound hosts that are ready | 0 | 4 |
+
+## Creating matches with two hosts of three
+
+| Option | For | Against |
+|---|---|---|
+| Found with two voters, and add a third later | Needs no new message | If one of the two is lost first, the third host can never help: a majority of two is both. |
+| Overfill the existing groups | Founds nothing | No use in a new cell, and entries grow without bound. |
+| **Found with three voters, one of them absent** | It is then an ordinary group with a replica away | The second host cannot join by recovery. |
+
+Only the last was built, since the others fail on behaviour and not on a figure. Turns need two of three voters
+as always, so they are on two disks before anyone sees them.
+
+Recovery waits for both other voters, in case the joiner has forgotten a vote or an entry (P19, stale nodes
+wait). The founder's *invitation* proves that it cannot have. It carries a stamp that the joiner made in its
+present run, before the group's id was drawn, so no earlier run knew the group. The joiner also checks that it
+has dropped no replica since that stamp. If either check fails, it recovers as before. The absent voter always
+does. A founder that hears nobody gets no votes, and drops its attempt after 10 s.
+
+A full host refuses new replicas until it has room, and is replaced if another host has room first. A host whose
+log takes no write for `replace_after` is replaced like a dead one.
+
+| Creates that succeed, of up to 1,000 | Before | After |
+|---|---|---|
+| New cell, one host down | 0 | 1,000 |
+| 270 matches live, one host down | 9 | 1,000 |
+| One disk refuses writes | 0 | 1,000 |
+| That host stopped 65 s ago | 0 | 1,000 |
+
+**One limit cannot be removed.** Suppose that the third host has never held the cell's directory, the founder is
+down, and the second is wiped. The two that are up look exactly like a new cell, and found a second directory.
+No turn is affected, but a retry of an earlier create may make a second match.
+
+## Groups that leak
+
+A restarted host was given new matches before its groups had come home, and founded another group for them. Now
+such a host is given no match while another can take it. Six rolling restarts took a cell from 4 groups to 22;
+it now stays at 4.
+
+Our first cure ended at 5. A host that has just started hears nobody, and so places matches on itself. The host
+that would found the group now checks too.
+
+## Disbanding
+
+A group that has had no match, and given out no id, for two hours commits `Disband`. Two hours is twice the life
+of an idempotency key, so no retry can still point at the group.
+
+The hard part is that it must stay gone. A host restored from an old disk finds that nobody else holds the
+group. It would take its own copy for the last one, and play on a match that has ended.
+
+| Option | Why not, or why |
+|---|---|
+| Disband only when all three replicas agree | Does nothing about a disk that is rolled back later. |
+| Never go on from a sole copy | That is how a group survives when its second host is wiped and its third never joined. |
+| Tombstones in the directory | Recovery would depend on another group having a leader. |
+| **Tombstones on every host** | Chosen. A replica that is alone asks every host, so one tombstone is enough. |
+
+Hosts compare a digest of their tombstones in each status, so a wiped host gets them back. They are never
+dropped: no age is safe against an old backup. At six bytes each, 300 a day come to 660 KB a year.
+
+With `--disband-after-s 15`, a host that had held 801 groups went back to one, and to 1.5% of a core. Without
+disbanding it stayed at 8.9%. Both are development builds.
+
+We overlooked the edges at first. An edge asks only leaders, so the client of a disbanded group waited for
+ever. The simulator showed it, and an edge now asks whether a group that has long had no leader still exists.
+
+The two hours are counted by one leader, so a group whose leader changes more often than that stays.
