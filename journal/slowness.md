@@ -62,6 +62,8 @@ windows of 30 s, with a development build on a busy machine.
   Counting the wait in turns alone would let a failover use it up and cost a player's hash. So each leader still
   gives 2 s, but a match ends after 5 s of turns whoever leads.
 - **A standby could become home** after a replacement. A group now goes to its first voter that is not a standby.
+- **A host that is far from all the others** could found groups but never finish a create. One whose every
+  round trip is over 400 ms now counts as unwell, like one with a slow disk.
 
 ## Left undone
 
