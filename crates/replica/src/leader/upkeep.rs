@@ -114,7 +114,7 @@ impl Leading<'_> {
     /// keeps the group alive for as long as a match that has gone does.
     fn disband_if_unused(&mut self) {
         let (upkeep, now) = (&mut self.leader.upkeep, self.cx.now);
-        if self.state.len() > 0 || !self.leader.reserved.is_empty() {
+        if self.state.rooms().next().is_some() || !self.leader.reserved.is_empty() {
             (upkeep.last_used, upkeep.disbanding) = (now, false);
         } else if now - upkeep.last_used >= self.cx.config.disband_after
             && !upkeep.disbanding
