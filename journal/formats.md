@@ -77,6 +77,13 @@ The script failed that run all the same, for P10 (late turns), with 72 violation
 gap over 250 ms came after the 120th second, 80 s after the last restart, and the longest was 426 ms. The machine's
 disk filled at about that time, which is the likely cause; that was not proven.
 
+**From 73ad6bb to 3fa40b3**, both of format 1. Each restart was healthy again within 3.4 s, all 221,404 inputs
+arrived, and no client was dropped. This run failed P10 too, with 156 violations and a longest gap of 1,225 ms.
+The first came before any node had been restarted, at a load of about 140.
+
+Both runs held P2 to P9, P13 to P15 and P18. **No run has yet shown P10 through an upgrade on real processes;**
+that needs a quiet machine. The simulator holds it, in simulated time.
+
 ## What went wrong
 
 - A tag on peer messages silently blinded two readers that had been written in the meantime, because each
