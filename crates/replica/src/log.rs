@@ -276,3 +276,6 @@ impl raft::Storage for Log {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }
+
+#[cfg(test)]
+mod tests;

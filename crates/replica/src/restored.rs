@@ -151,3 +151,6 @@ impl Restored {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

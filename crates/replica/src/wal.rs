@@ -297,3 +297,6 @@ pub fn contents(batch: &[u8]) -> Vec<Stored> {
     }
     all
 }
+
+#[cfg(test)]
+mod tests;

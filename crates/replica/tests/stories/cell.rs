@@ -130,6 +130,11 @@ impl Cell {
         (id, status.replicas.try_into().unwrap())
     }
 
+    /// For a story in which the match is meant to go on with other turns than the edge has seen.
+    pub fn stop_watching(&mut self) {
+        self.watched = None;
+    }
+
     pub fn longest_gap_since(&self, turn: usize) -> Duration {
         let times: Vec<_> = self.turns[turn - 1..].iter().map(|t| t.0).chain([self.now]).collect();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()

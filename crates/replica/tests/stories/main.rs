@@ -1,6 +1,7 @@
 //! One story for each thing that a cell must survive. The simulator mixes them at random.
 
 mod cell;
+mod damage;
 mod decisions;
 mod disbanding;
 mod feeds;
