@@ -34,7 +34,7 @@ candidate, and both are among those who answer after its old life has ended.
 - **Raft's snapshots are unused.** A follower that has fallen behind the leader's log borrows it. It has
   been running all along, so it skips the survey, and a dead third replica does not hold it up.
 - **The log on disk needs no cleverness.** Damage makes a group's records stop early, which is an old
-  disk, which is the usual case.
+  disk, which is the usual case. (This was wrong once all three disks were damaged: see [repair.md](repair.md).)
 
 ## What it costs
 

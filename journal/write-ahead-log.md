@@ -26,8 +26,8 @@ Other choices, each for a failure that it rules out:
 | A failed write or sync is repeated in a fresh file | Linux may mark the failed pages clean, and the next sync succeeds without them |
 | Recovery syncs each file that it reads | A killed process's last frame is read from memory, counted as saved, and lost with the power |
 
-**What it cannot see.** The loss of the newest frames looks like a torn tail, and an older copy of
-the disk looks perfect. Replicas cover both by catching up after every start.
+**What it cannot see.** The loss of the newest frames together with their [receipt](repair.md) looks
+like a torn tail, and an older copy of the disk looks perfect. Replicas cover both by catching up after every start.
 
 ## Recycled files
 

@@ -20,6 +20,10 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// That of a replica which cannot tell whether it ever held the group.
+    pub const UNKNOWN: Extent =
+        Extent { term: 0, last: Position { term: 0, index: 0 }, commit: 0, open_ended: true };
+
     pub fn of(log: &Log) -> Extent {
         let Ballot { term, commit, .. } = log.ballot;
         Extent { term, last: log.last(), commit, open_ended: false }

@@ -81,6 +81,7 @@ impl Host {
             restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
             cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
         }
+        cx.wal.set_may_lack_groups(restored.may_lack_groups);
         let mut replicas = Replicas::default();
         for (group, found) in restored.groups {
             let (log, damage) = found.into_parts();

@@ -113,7 +113,7 @@ impl Repair {
     }
 
     pub fn knows_of_damage(&self) -> bool {
-        self.damage.is_some() || !self.extents.is_empty()
+        self.damage.is_some() || self.extents.values().any(|extent| *extent != Extent::UNKNOWN)
     }
 
     /// Whether the last search found that something which may have been committed is on no disk.
@@ -151,9 +151,9 @@ impl Repair {
 
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
         let best = findings.best.map(|(last, _)| last).unwrap_or_default();
-        let damaged = self.damaged(findings, cx.me());
+        let damaged = self.damaged(findings, cx);
         if damaged.values().any(|extent| extent.last > best)
-            && let Some(verdict) = self.gather(findings, best, cx)
+            && let Some(verdict) = self.gather(findings, best, &damaged, cx)
         {
             return verdict;
         }
@@ -177,17 +177,30 @@ impl Repair {
     }
 
     /// The damaged replicas, this one included. Damage from before an accepted loss no longer counts.
-    fn damaged(&self, findings: &Findings, me: NodeId) -> BTreeMap<NodeId, Extent> {
+    fn damaged(&self, findings: &Findings, cx: &Context) -> BTreeMap<NodeId, Extent> {
         let theirs = findings.answers.values().flatten().map(|held| held.term);
         let term = theirs.chain(findings.own.map(|log| log.ballot.term)).max().unwrap_or(0);
         let mut damaged = self.extents.clone();
-        damaged.extend(self.damage.as_ref().map(|damage| (me, damage.extent)));
+        let doubt = cx.wal.doubt_about(findings.group).filter(|_| findings.own.is_none());
+        let own = self.damage.as_ref().map(|damage| damage.extent).or(doubt);
+        damaged.extend(own.map(|extent| (cx.me(), extent)));
+        // Nobody has forgotten a group that a running host has only just founded.
+        let is_founder = |held: &Holding| held.trusted && held.last == Position::FOUNDING;
+        if findings.answers.values().flatten().any(is_founder) {
+            damaged.retain(|_, extent| *extent != Extent::UNKNOWN);
+        }
         damaged.retain(|_, extent| extent.term / TERMS_PER_ERA >= term / TERMS_PER_ERA);
         damaged
     }
 
     /// `None` once every replica's remains are in, and they make no log that goes beyond `best`.
-    fn gather(&mut self, findings: &Findings, best: Position, cx: &mut Context) -> Option<Verdict> {
+    fn gather(
+        &mut self,
+        findings: &Findings,
+        best: Position,
+        damaged: &BTreeMap<NodeId, Extent>,
+        cx: &mut Context,
+    ) -> Option<Verdict> {
         let Some(gathering) = &self.gathering else {
             if cx.may_borrow() {
                 self.begin_gathering(findings, cx);
@@ -206,6 +219,9 @@ impl Repair {
         let log = gathering.assemble().filter(|log| log.last() > best)?;
         cov_mark::hit!(log_assembled_from_pieces);
         tracing::info!(group = %findings.group, from = ?best, to = ?log.last(), "repaired the log from the pieces on several disks");
+        // Having a log now does not make it any surer of what it once held.
+        let own = damaged.get(&cx.me()).map(|&extent| Damage { extent, ..Damage::default() });
+        self.damage = self.damage.take().or(own);
         if let (Some(damage), Some(replaced)) = (&mut self.damage, findings.own) {
             damage.pieces.add_log(replaced);
         }
@@ -214,8 +230,8 @@ impl Repair {
 
     fn begin_gathering(&mut self, findings: &Findings, cx: &mut Context) {
         let intact = findings.answers.iter().filter(|(_, held)| held.is_some());
-        let awaited: BTreeSet<_> =
-            intact.map(|(host, _)| host).chain(self.extents.keys()).copied().collect();
+        let damaged = self.extents.iter().filter(|(_, extent)| **extent != Extent::UNKNOWN);
+        let awaited: BTreeSet<_> = intact.map(|it| *it.0).chain(damaged.map(|it| *it.0)).collect();
         for &host in &awaited {
             cx.out.group(host, findings.group, GroupMessage::Gather { nonce: findings.nonce });
         }
@@ -231,7 +247,7 @@ impl Repair {
 
 /// Whether an entry beyond the best intact log was committed, or may have been.
 ///
-/// A replica with nothing at all is taken at its word, as a rolled-back one has to be: it cannot be
+/// A replica with nothing at all and no sign of damage is taken at its word, as a rolled-back one has to be: it cannot be
 /// told from one that has yet to join. If it did hold more, the commit index of a damaged one shows it.
 fn may_lack_a_committed_entry(
     best: Option<(Position, &Members)>,
@@ -239,10 +255,13 @@ fn may_lack_a_committed_entry(
 ) -> bool {
     // With no checkpoint on any disk, all but the group's founding is lost.
     let last = best.map_or(Position::FOUNDING, |(last, _)| last);
-    let is_member = |host| best.is_none_or(|(_, members)| members.contains(host));
+    let is_member = |host, extent: &Extent| {
+        best.map_or(*extent != Extent::UNKNOWN, |(_, members)| members.contains(host))
+    };
     let was_committed = |extent: &Extent| extent.last > last && extent.commit > last.index;
-    let holders =
-        damaged.iter().filter(|&(&host, extent)| is_member(host) && extent.may_exceed(last));
+    let holders = damaged
+        .iter()
+        .filter(|&(&host, extent)| is_member(host, extent) && extent.may_exceed(last));
     damaged.values().any(was_committed) || holders.count() >= COPIES_TO_COMMIT
 }
 

@@ -51,6 +51,8 @@ pub struct Restored {
     pub(crate) groups: BTreeMap<GroupId, Found>,
     pub(crate) segments: BTreeSet<SegmentId>,
     pub(crate) tombstones: Vec<GroupId>,
+    /// Set if batches were lost without a trace since the last complete list of groups.
+    pub(crate) may_lack_groups: bool,
     notes: FoundNotes,
     /// The newest format that this host had adopted, and the newest that it had used.
     pub(crate) adopted: Format,
@@ -99,6 +101,7 @@ impl Restored {
     /// Something that was saved between the last batch and the next is lost, with its summary.
     pub fn gap(&mut self) {
         self.groups.values_mut().for_each(|found| found.rest.extent.open_ended = true);
+        self.may_lack_groups = true;
         self.notes.gap();
     }
 
@@ -142,7 +145,9 @@ impl Restored {
                 rest.pieces.merge(damage.pieces);
             }
             Record::Reached(group, extent) => self.group(group).rest.extent = extent,
+            Record::MayLackGroups => self.may_lack_groups = true,
             Record::Inventory(extents) => {
+                self.may_lack_groups = false;
                 self.groups.retain(|group, _| extents.contains_key(group));
                 for (group, extent) in extents {
                     self.group(group).rest.extent = extent;

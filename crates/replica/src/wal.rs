@@ -40,6 +40,8 @@ pub enum Record<'a> {
     Inventory(BTreeMap<GroupId, Extent>),
     /// These groups have been disbanded, besides those in earlier records.
     Tombstones(Vec<GroupId>),
+    /// Follows an `Inventory` that may lack some groups, because all of their records were lost.
+    MayLackGroups,
 }
 
 fn put_record(out: &mut Vec<u8>, record: &Record) {
@@ -60,6 +62,7 @@ pub struct Wal {
     open_groups: Vec<GroupId>,
     extents: BTreeMap<GroupId, Extent>,
     changed_since_inventory: bool,
+    may_lack_groups: bool,
     issued: BatchNumber,
     logged: BatchNumber,
     unlogged: VecDeque<Unlogged>,
@@ -139,10 +142,25 @@ impl Wal {
         self.extents.contains_key(&group)
     }
 
+    /// Says whether damage may have taken every record of some group.
+    pub fn set_may_lack_groups(&mut self, may_lack_groups: bool) {
+        self.changed_since_inventory |= self.may_lack_groups != may_lack_groups;
+        self.may_lack_groups = may_lack_groups;
+    }
+
+    /// What this host must say of a group that it has no record of, if it may once have had some.
+    pub fn doubt_about(&self, group: GroupId) -> Option<Extent> {
+        (self.may_lack_groups && !self.holds(group)).then_some(Extent::UNKNOWN)
+    }
+
     /// Lists every group's extent, unless none has changed since the last list.
     pub fn take_inventory(&mut self) {
         if std::mem::take(&mut self.changed_since_inventory) {
             self.put(&Record::Inventory(self.extents.clone()));
+            if self.may_lack_groups {
+                self.put(&Record::MayLackGroups);
+                put_record(&mut self.open_summary, &Record::MayLackGroups);
+            }
         }
     }
 

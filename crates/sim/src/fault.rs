@@ -79,7 +79,7 @@ pub enum Fault {
     PowerCutOfAll,
     /// Every host loses power, and returns with a damaged disk. One copy of each piece is spared.
     Scatter,
-    /// The same, but nothing is spared.
+    /// The same, but every copy of a piece may be lost.
     Ruin,
     ArchiveDown,
     /// Connections all over the cell stall or break.

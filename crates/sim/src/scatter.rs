@@ -81,10 +81,12 @@ fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
         let is_elsewhere =
             |piece| (0..).zip(&copies[piece]).any(|(other, &n)| other != disk && n > 0);
         // Damage to two neighbours takes a summary too. If two disks cannot say how much they have
-        // lost, nobody can tell that it was nothing, so that happens to one disk only.
+        // lost, nobody can tell that it was nothing, so that happens to one disk only. Even in a
+        // ruin it spares the third disk: a group that leaves no trace at all cannot be missed.
         let mut neighbours = [at.wrapping_sub(1), at + 1].into_iter().filter_map(|at| log.get(at));
-        let is_traceable = disk == 0 || neighbours.all(|batch| batch.bytes.is_some());
-        if is_reckless || is_traceable && stored.iter().all(is_elsewhere) {
+        let is_traceable =
+            disk <= usize::from(is_reckless) || neighbours.all(|batch| batch.bytes.is_some());
+        if is_traceable && (is_reckless || stored.iter().all(is_elsewhere)) {
             log[at].bytes = None;
             for piece in stored {
                 copies.entry(piece).and_modify(|counts| counts[disk] -= 1);

@@ -92,6 +92,7 @@ impl Host {
                 let bulletin = self.bulletin();
                 self.cx.out.peer(from, &bulletin);
                 let damaged = self.replicas.get(id).and_then(Replica::damage).map(|it| it.extent);
+                let damaged = damaged.or(self.cx.wal.doubt_about(id).filter(|_| holding.is_none()));
                 self.cx.out.group(from, id, GroupMessage::Holds { nonce, holding, damaged });
                 if member && self.replicas.get(id).is_none() && has_room {
                     self.start_recovery(id);

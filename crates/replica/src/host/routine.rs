@@ -177,6 +177,14 @@ impl Host {
                 cx.wal.remains(cx.now, id, replica.log(), replica.damage());
             }
         }
+        // Once no replica anywhere is recovering, every group that counts on this host has called.
+        if cx
+            .cell
+            .hosts()
+            .all(|(host, _)| cx.cell.is_settled(cx.now, host) || cx.cell.is_lost(host))
+        {
+            cx.wal.set_may_lack_groups(false);
+        }
         cx.wal.take_inventory();
         if cx.wal.has_tombstones_before(cx.now - 3 * cx.config.seal_every) {
             cx.wal.renew_tombstones(cx.now, cx.cell.tombstones().all());

@@ -130,6 +130,22 @@ fn a_loss_with_no_summary_leaves_doubt_until_the_next_record_or_inventory() {
 }
 
 #[test]
+fn a_host_that_may_have_lost_a_whole_group_remembers_that_until_told_otherwise() {
+    let mut disk = Disk::with_entries_to(2);
+    assert!(disk.without(&[1, 2]).may_lack_groups && !disk.without(&[1]).may_lack_groups);
+    let unheard_of = GroupId([3; _]);
+    for (may_lack_groups, newest) in [(true, 3), (false, 4)] {
+        disk.wal.set_may_lack_groups(may_lack_groups);
+        disk.wal.take_inventory();
+        disk.flush();
+        assert_eq!(disk.wal.doubt_about(unheard_of).is_some(), may_lack_groups);
+        assert_eq!(disk.wal.doubt_about(GROUP), None);
+        assert_eq!(disk.without(&[]).may_lack_groups, may_lack_groups);
+        assert!(disk.without(&[newest]).may_lack_groups, "its summary, or the one before, says so");
+    }
+}
+
+#[test]
 fn a_group_stays_forgotten_if_the_record_of_that_is_lost() {
     let mut disk = Disk::with_entries_to(2);
     assert!(disk.wal.holds(IDLE));
@@ -163,7 +179,6 @@ fn three_damaged_disks_make_one_whole_log_as_far_as_each_piece_is_on_one() {
     let of = |losses: [&[usize]; 3]| assemble(losses.map(|lost| disk.read(GROUP, lost)));
     let whole = of([&[1, 3, 8], &[1, 5, 8], &[3, 5, 7]]).unwrap();
     assert_eq!(whole.image().entries, disk.log.image().entries);
-    assert_eq!(whole.ballot.commit, 1, "only the checkpoint is known to be committed");
     assert_eq!(of([&[3, 6], &[6], &[4, 6]]).unwrap().last(), at(2, 5));
     assert!(of([&[1], &[1], &[1]]).is_none(), "no checkpoint is left");
 }
@@ -187,6 +202,7 @@ fn a_later_checkpoint_bridges_a_hole_and_an_earlier_one_is_preferred() {
     assert_eq!((bridged.checkpoint.at, bridged.last()), (at(2, 5), at(2, 8)));
     let whole = assemble([disk.read(GROUP, &[]), later()]).unwrap();
     assert_eq!((whole.checkpoint.at, whole.last()), (Position::FOUNDING, at(2, 8)));
+    assert_eq!(whole.ballot.commit, 1, "a commit index may belong to another branch");
 }
 
 #[test]
