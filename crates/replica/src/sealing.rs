@@ -13,17 +13,22 @@ use std::time::Duration;
 /// Sealed turns and entries stay in memory this long, for resuming players and slow followers.
 const WARM_FOR: Duration = Duration::from_secs(5);
 
+/// They go sooner if the group holds more than this, as it does while a recorded log is loaded.
+const WARM_BYTES_MAX: usize = 24 << 20;
+
 /// Segments waiting for the disk. With this many, the replica stops applying entries.
 const WRITING_MAX: usize = 8;
 
 struct Writing {
     number: SegmentNumber,
+    bytes: usize,
     written: bool,
     checkpoint: Checkpoint,
 }
 
 struct Cooling {
     number: SegmentNumber,
+    bytes: usize,
     index: u64,
     batch: BatchNumber,
     at: Time,
@@ -57,7 +62,8 @@ impl Sealing {
             segments: state.segments(),
             state: wire::encode(state).into(),
         };
-        self.writing.push_back(Writing { number, written: blocks.is_empty(), checkpoint });
+        let bytes = blocks.iter().map(|block| block.turns.len()).sum();
+        self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
         if !blocks.is_empty() {
             cx.out.job(Job::WriteSegment {
                 id: SegmentId { group: consensus.group, number },
@@ -71,16 +77,22 @@ impl Sealing {
     }
 
     pub fn tick(&mut self, consensus: &mut Consensus, state: &mut State, cx: &mut Context) {
-        while let Some(Writing { number, checkpoint, .. }) =
+        while let Some(Writing { number, bytes, checkpoint, .. }) =
             self.writing.pop_front_if(|w| w.written)
         {
             let (index, needed) = (checkpoint.at.index, checkpoint.segments.clone());
             consensus.log_mut().checkpoint = checkpoint;
             let batch = cx.wal.base(cx.now, consensus.group, consensus.log());
-            self.cooling.push_back(Cooling { number, index, batch, at: cx.now + WARM_FOR, needed });
+            self.cooling.push_back(Cooling {
+                number,
+                bytes,
+                index,
+                batch,
+                at: cx.now + WARM_FOR,
+                needed,
+            });
         }
-        let is_cool = |next: &mut Cooling| cx.now >= next.at && cx.wal.is_logged(next.batch);
-        while let Some(cool) = self.cooling.pop_front_if(is_cool) {
+        while let Some(cool) = self.take_cooled(cx) {
             if self.cooling.back().is_some_and(|newest| !cx.wal.is_logged(newest.batch)) {
                 cov_mark::hit!(seal_cooled_while_a_newer_one_was_unsaved);
             }
@@ -90,6 +102,13 @@ impl Sealing {
                 |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
             cx.segments.delete(consensus.group, &mut cx.out, unneeded);
         }
+    }
+
+    fn take_cooled(&mut self, cx: &Context) -> Option<Cooling> {
+        let warm_bytes: usize = self.cooling.iter().map(|cooling| cooling.bytes).sum();
+        self.cooling.pop_front_if(|next| {
+            (cx.now >= next.at || warm_bytes > WARM_BYTES_MAX) && cx.wal.is_logged(next.batch)
+        })
     }
 }
 
@@ -179,6 +198,16 @@ mod tests {
             let after = sealer.tick_after(WARM_FOR / 2);
             assert_eq!((after, sealer.deleted()), ((index, index), vec![0]));
         }
+    }
+
+    #[test]
+    fn a_great_many_sealed_turns_cool_early_but_only_once_their_checkpoint_is_saved() {
+        let mut sealer = Sealer::new();
+        let seals = [sealer.seal(0), sealer.seal(1)];
+        sealer.sealing.writing.iter_mut().for_each(|writing| writing.bytes = WARM_BYTES_MAX);
+        (0..2).for_each(|number| sealer.written(number));
+        assert_eq!(sealer.tick_after(Duration::ZERO), (seals[1], 1));
+        assert_eq!(sealer.tick_after(Duration::ZERO), (seals[1], seals[0]));
     }
 
     #[test]
