@@ -10,10 +10,17 @@ not stop archiving. A read that misses asks the cell, and says 404 only if every
 
 The first version stopped there, and documented that copies were not made up. That was a wrong call:
 P18's own experiment replaces every replica in turn, and three replacements would have lost every
-archived match. Now each folder has a random mark; when the cell's marks change, each host walks its
-folder and brings everything back to three machines. A copy keeps the original's age, or repair and
-retention would keep a replay alive between them for ever. The walk is paced at 2,500 objects a second
-and has been run on small folders only. A file that rots in place is passed over, not replaced.
+archived match. [archive-repair.md](archive-repair.md) tells how copies are made up, and
+[streaming-replays.md](streaming-replays.md) how replays are moved.
+
+**Under the simulator.** The order of the writes, the count of copies and the feed's numbering first
+lived in asynchronous HTTP code, which the simulator could not run. An independent review planted two
+bugs there, "a failed feed write still releases the match" and "a folder accepts a single copy", and no
+test noticed. Those decisions are now the `archiver` core. The simulator's oracle counts the writes that
+reached each machine, and fails a run in which a replica releases a match sooner. Most simulated matches
+end after the faults have healed, so the simulated writes have failures of their own, including writes
+that land and lose their answer. The simulator does not run anti-entropy, the scrub or expiry; tests on
+real processes cover those.
 
 **The feed.** A backend must be able to resume after days and miss nothing.
 
