@@ -125,3 +125,12 @@ fn requests_that_wait_share_a_batch_and_a_divergence_is_announced_once() {
     assert_eq!(outcome.batches, [(Some(1), "R".into())]);
     assert_eq!(outcome.verdicts, [(again, true), (ended, true)]);
 }
+
+#[test]
+fn one_matchs_failure_does_not_touch_another_that_is_in_hand() {
+    let mut archiver = archiver();
+    let [unlucky, lucky] = [1, 2].map(|id| archiver.archive(status(id), Some(())));
+    assert_ne!(unlucky, lucky);
+    let outcome = run(&mut archiver, |name, _| name == Name::Replay(status(1).id));
+    assert_eq!(outcome.verdicts, [(unlucky, false), (lucky, true)]);
+}
