@@ -57,4 +57,4 @@ An idempotency key's home cell is chosen by hashing the key against the list of 
 started with an empty disk while etcd was down had no list, took its own cell for the only one, and
 would have made a second match for a retry. We found it by reading, not by a test. Such a host now
 takes the list from its peers and answers 503 until it has one; the etcd test covers it. Adding a cell
-between two tries can still move a key, which `docs/api.md` says.
+between two tries moves a key; [idempotency.md](idempotency.md) has how it is found again.

@@ -1,22 +1,19 @@
-//! Creates a match, so that a retry at any host gives the same match.
-//!
-//! An id is allocated first and costs nothing if it is never used. The idempotency key is then tied
-//! to it in the key's home cell, which every host computes alike, and whichever id won is created.
+//! Creates a match. [`Creation`] makes the decisions; this module checks the request, carries out
+//! each step over the network, and loads the recorded turns if there are any.
 
-use crate::leader::{AtCore, AtLeader, status_in, unexpected};
+use crate::leader::{AtCore, AtLeader, Verdict, status_in, unexpected};
 use crate::matches::Inspect;
-use crate::question::{PATIENCE, Question, rendezvous};
+use crate::question::Question;
 use crate::recorded::{Piece, Recorded};
 use crate::seed::Seed;
 use crate::{Error, Node, Result, passes};
-use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
-use ironfield_protocol::{CellId, Digest, MatchId, Seat, frame};
-use ironfield_replica::{Call, LABEL_BYTES_MAX, Refusal, Reply};
+use ironfield_net::clock;
+use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
+use ironfield_protocol::{CellId, Digest, Seat, frame};
+use ironfield_replica::{
+    Call, Creation, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply, Step,
+};
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
-
-/// If this many cells are full, so is the cluster, near enough.
-const CELLS_TRIED_MAX: usize = 8;
 
 impl Node {
     pub(crate) async fn create(
@@ -33,30 +30,50 @@ impl Node {
             )));
         }
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
-        let key = key.map(Digest::of);
-        if key.is_some() && request.cell.is_none() {
-            self.ensure_cells_known()?;
-        }
-        let cells = request.cell.map_or_else(|| self.cells_in_order_for(key), |cell| vec![cell]);
-        let mut id = self.allocate(&cells).await?;
-        if let Some(key) = key {
-            let claim =
-                Call::Claim { key, request: fingerprint(&request, seed, &log), candidate: id };
-            let Reply::Id(winner) = self.ask_cell(cells[0], &AtLeader(claim)).await?? else {
-                return Err(unexpected());
-            };
-            id = winner;
+        let key = key.map(|key| (Digest::of(key), fingerprint(&request, seed, &log)));
+        match request.cell {
+            Some(cell) => self.ensure_cell_exists(cell).await?,
+            None if key.is_some() => self.ensure_cells_known()?,
+            None => {}
         }
         request.spec.seed = seed.choose(request.spec.seed);
-        let status = self.found(id, request, log).await?;
+        let CreateMatch { spec, label, cell, .. } = request;
+        let wanted = NewMatch { spec, label, recorded: log.is_some(), key, cell };
+        let status = self.preload(self.run_creation(wanted).await?, log).await?;
         let seats = (0..status.spec.seats).map(Seat);
         let passes = self.seat_passes(&status, seats, lifetime).await?;
         Ok(Created { status, passes })
     }
 
-    /// The first is the key's home.
-    fn cells_in_order_for(&self, key: Option<Digest>) -> Vec<CellId> {
-        let mut cells = self.registry.read(|directory| {
+    async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
+        let (cells, mut rng) = (self.cells_for_matches(), fastrand::Rng::new());
+        let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
+        // The latest failure to reach a core, which says more to a caller than `Unavailable` does.
+        let mut failure = None;
+        loop {
+            step = match step {
+                Step::Ask { after, cell, to, call } => {
+                    if !after.is_zero() {
+                        tokio::time::sleep(after).await;
+                    }
+                    let answer = self.ask_cell(cell, &Deliver { to, call }).await;
+                    failure = answer.as_ref().err().cloned();
+                    creation.on_answer(answer.unwrap_or(Err(Refusal::Unavailable)), clock::now())
+                }
+                Step::ConfirmRetired(cell) => {
+                    creation.on_registry_answer(self.registry.confirm_retired(cell).await)
+                }
+                Step::Created(status) => return Ok(*status),
+                Step::Archived(id) => return self.ask_cell(id.cell(), &Inspect(id)).await,
+                Step::Refused(refusal) => {
+                    return Err(failure.map_or_else(|| refusal.into(), Error::unavailable));
+                }
+            };
+        }
+    }
+
+    fn cells_for_matches(&self) -> Vec<CellId> {
+        self.registry.read(|directory| {
             let (mut cells, own) = (directory.cells(), self.info.cell);
             // A cell that is still too small to be published is no candidate for the others either.
             // Its size tells: the others may have seen it published though this node has yet to.
@@ -64,41 +81,11 @@ impl Node {
                 cells.retain(|&cell| cell != own);
             }
             cells
-        });
-        match key {
-            Some(key) => cells.sort_by_cached_key(|cell| rendezvous(&key.0, &cell.0.to_be_bytes())),
-            None => fastrand::shuffle(&mut cells),
-        }
-        cells.truncate(CELLS_TRIED_MAX);
-        cells
+        })
     }
 
-    async fn allocate(&self, cells: &[CellId]) -> Result<MatchId> {
-        let deadline = Instant::now() + 2 * PATIENCE;
-        let mut result = self.ask_cell(cells[0], &Allocate).await;
-        for &cell in &cells[1..] {
-            if result.is_ok() || Instant::now() > deadline {
-                break;
-            }
-            result = self.ask_cell(cell, &Allocate).await;
-        }
-        result
-    }
-
-    async fn found(
-        &self,
-        id: MatchId,
-        request: CreateMatch,
-        log: Option<Recorded>,
-    ) -> Result<MatchStatus> {
-        let (spec, label, recorded) = (request.spec, request.label, log.is_some());
-        let create = AtLeader(Call::Create { id, spec, label, recorded });
-        let mut status = match self.ask_cell(id.cell(), &create).await? {
-            Err(Refusal::Archived) => return self.ask_cell(id.cell(), &Inspect(id)).await,
-            // Its group was given up before it had a match. Only a keyless retry can get a new id.
-            Err(Refusal::NoSuchMatch) => return Err(Error::unavailable("the group has gone")),
-            verdict => status_in(verdict?)?,
-        };
+    async fn preload(&self, mut status: MatchStatus, log: Option<Recorded>) -> Result<MatchStatus> {
+        let id = status.id;
         let Some(log) = log else { return Ok(status) };
         let mut pieces = log.pieces().await?;
         while status.room.phase == Phase::Loading
@@ -122,42 +109,29 @@ fn fingerprint(request: &CreateMatch, seed: Seed, log: &Option<Recorded>) -> Dig
     Digest::of(&bytes)
 }
 
-/// An unused id, in a group of the host that should lead the cell's next match.
+/// One call of a [`Creation`], for a host of the cell that is asked.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Allocate;
+pub struct Deliver {
+    to: Recipient,
+    call: Call,
+}
 
-impl Question for Allocate {
-    const NAME: &str = "allocate";
-    type Answer = MatchId;
+impl Question for Deliver {
+    const NAME: &str = "deliver";
+    type Answer = Verdict;
 
-    async fn answer(self, node: &Node) -> Result<MatchId> {
-        let deadline = Instant::now() + PATIENCE;
-        let mut attempt = 0;
-        loop {
-            match allocate_once(node, attempt).await {
-                Err(error) if Instant::now() < deadline && is_passing(&error, attempt) => {}
-                result => return result,
-            }
-            attempt += 1;
-            tokio::time::sleep(Duration::from_millis(50)).await;
+    async fn answer(self, node: &Node) -> Result<Verdict> {
+        let host = match self.to {
+            Recipient::Leader => return AtLeader(self.call).answer(node).await,
+            Recipient::Any { attempt } => node.next_to_try(attempt as usize),
+            Recipient::Host(id) => node.own_host(id).ok_or_else(unexpected)?,
+        };
+        // If that host does not answer, the creation works around it with a new placement.
+        let verdict =
+            node.ask(&host, &AtCore(self.call)).await.unwrap_or(Err(Refusal::Unavailable));
+        if let Ok(Reply::Id(id)) = verdict {
+            node.leaders.remember(id.group(), host.id);
         }
+        Ok(verdict)
     }
-}
-
-/// One host may have filled up since it last said how full it was.
-fn is_passing(error: &Error, attempt: usize) -> bool {
-    error.code() == ProblemCode::Unavailable
-        || error.code() == ProblemCode::Overloaded && attempt < 2
-}
-
-async fn allocate_once(node: &Node, attempt: usize) -> Result<MatchId> {
-    let Reply::Host(id) = node.ask(&node.next_to_try(attempt), &AtCore(Call::Place)).await?? else {
-        return Err(unexpected());
-    };
-    let host = node.own_host(id).ok_or_else(unexpected)?;
-    let Reply::Id(id) = node.ask(&host, &AtCore(Call::Allocate)).await?? else {
-        return Err(unexpected());
-    };
-    node.leaders.remember(id.group(), host.id);
-    Ok(id)
 }

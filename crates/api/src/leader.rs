@@ -78,7 +78,7 @@ impl Question for AtLeader {
             let failure = match node.ask(&host, &call).await {
                 Ok(Err(Refusal::NotLeader { hint })) => {
                     target = hint.and_then(|id| node.own_host(id));
-                    Error::unavailable("the match's group has no leader just now")
+                    Error::unavailable("the group's leader cannot be found just now")
                 }
                 Ok(Err(refusal @ Refusal::Unavailable)) => refusal.into(),
                 Err(error) => error,

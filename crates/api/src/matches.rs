@@ -1,5 +1,6 @@
 //! Finding matches: one by its id, wherever it is by now, or many, a page at a time.
 
+use crate::health::Evidence;
 use crate::leader::{AtCore, AtLeader, status_in};
 use crate::question::Question;
 use crate::{Error, Node, Result};
@@ -71,6 +72,9 @@ impl Node {
         if search.len() > LABEL_BYTES_MAX {
             return Err(Error::bad_request("`search` is longer than any label"));
         }
+        if query.cell.is_none() {
+            self.ensure_cells_known()?;
+        }
         let mut cells = query.cell.map_or_else(|| self.registry.read(|d| d.cells()), |c| vec![c]);
         cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
         let (question, started) =
@@ -83,6 +87,7 @@ impl Node {
                 let part = part?;
                 page.matches.extend(part.matches);
                 page.unreachable.extend(part.unreachable);
+                page.leaderless_groups += part.leaderless_groups;
             }
             if page.matches.len() >= limit {
                 page.matches.truncate(limit);
@@ -119,8 +124,11 @@ impl Question for List {
     async fn answer(self, node: &Node) -> Result<MatchPage> {
         let List { after, search, phase, limit } = self;
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
-        let answers =
-            node.ask_each(&hosts, &AtCore(Call::List { after, search, phase, limit })).await;
+        let list = AtCore(Call::List { after, search, phase, limit });
+        let (answers, evidence) =
+            tokio::join!(node.ask_each(&hosts, &list), Evidence::gather(node));
+        // Only leaders list matches, so the caller must be told of the groups that have none.
+        page.leaderless_groups = evidence.groups().iter().filter(|it| it.leader.is_none()).count();
         for (host, answer) in hosts.iter().zip(answers) {
             match answer {
                 Ok(Ok(Reply::Matches(matches))) => page.matches.extend(matches),

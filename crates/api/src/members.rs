@@ -83,6 +83,21 @@ impl Node {
             .ok_or_else(|| Error::unavailable("this node has yet to hear from etcd"))
     }
 
+    /// "No such cell" is final for a caller, so it is said only on the registry's fresh word. The
+    /// cell may have been added while this node was out of touch.
+    pub(crate) async fn ensure_cell_exists(&self, cell: CellId) -> Result<()> {
+        if cell == self.info.cell || self.registry.read(|all| all.contacts(cell).is_some()) {
+            return Ok(());
+        }
+        match self.registry.lists_cell_now(cell).await {
+            Ok(false) => Err(Error::not_found(format_args!("there is no cell {cell}"))),
+            Ok(true) => Err(Error::unavailable(format_args!("cell {cell} is not yet known here"))),
+            Err(error) => {
+                Err(Error::caused_by(format_args!("asking etcd about cell {cell}"), error))
+            }
+        }
+    }
+
     pub(crate) fn own_hosts(&self) -> Vec<NodeInfo> {
         self.hosts_known_in(self.info.cell)
     }

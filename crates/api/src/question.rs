@@ -159,11 +159,9 @@ impl Node {
         cell: CellId,
         call: impl Fn(String) -> F,
     ) -> Result<T> {
-        if cell != self.info.cell {
-            self.ensure_cells_known()?;
-        }
+        self.ensure_cell_exists(cell).await?;
         let deadline = Instant::now() + PATIENCE;
-        let mut last = Error::not_found(format_args!("cell {cell} is not known here"));
+        let mut last = Error::unavailable(format_args!("no host of cell {cell} is known here"));
         for url in self.ways_into(cell) {
             match call(url).await {
                 Err(error) if error.code() == ProblemCode::Unavailable => last = error,

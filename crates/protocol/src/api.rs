@@ -145,6 +145,9 @@ pub struct MatchPage {
     pub next: Option<MatchId>,
     /// Hosts that did not answer. Matches that they led until just now may be missing.
     pub unreachable: Vec<NodeId>,
+    /// Groups that have no leader just now. Their matches are missing, though they still exist.
+    #[serde(default)]
+    pub leaderless_groups: usize,
 }
 
 /// One cell, as its nodes see it: the answer to `GET /v1/cluster`.

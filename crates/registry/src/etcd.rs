@@ -1,4 +1,4 @@
-//! The three calls that we make to etcd, through its JSON gateway.
+//! The few calls that we make to etcd, through its JSON gateway.
 //!
 //! The gRPC client would put `protoc` on every build machine for the sake of these few lines.
 
@@ -85,6 +85,12 @@ impl Etcd {
     pub(crate) async fn put(&self, key: &str, value: &[u8]) -> Result<()> {
         let body = json!({ "key": BASE64.encode(key), "value": BASE64.encode(value) });
         self.post("kv/put", body).await.map(drop)
+    }
+
+    pub(crate) async fn has(&self, key: &str) -> Result<bool> {
+        let response = self.post("kv/range", json!({ "key": BASE64.encode(key) })).await?;
+        let answer: Answer = tokio::time::timeout(ANSWER_TIME, response.json()).await??;
+        Ok(!answer.kvs.is_empty())
     }
 
     /// Everything under `prefix`, and a watch that goes on from exactly there.

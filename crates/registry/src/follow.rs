@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-const CELLS: &str = "/ironfield/cells/";
+pub(crate) const CELLS: &str = "/ironfield/cells/";
 
 /// A cell with fewer hosts can hold no group. As many contacts must be left for a list to stand.
 pub(crate) const HOSTS_MIN: usize = 3;

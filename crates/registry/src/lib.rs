@@ -14,15 +14,16 @@ mod follow;
 pub use directory::{Contacts, Directory, Entry};
 pub use etcd::Etcd;
 
-use ironfield_protocol::NodeInfo;
+use ironfield_protocol::{CellId, NodeInfo};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use tokio::sync::watch;
 
 /// A shared handle on one node's directory.
 #[derive(Clone)]
 pub struct Registry {
     directory: Arc<watch::Sender<Directory>>,
+    etcd: Arc<OnceLock<Etcd>>,
 }
 
 impl Registry {
@@ -37,13 +38,29 @@ impl Registry {
         if let Some(path) = cache {
             tokio::spawn(cache::keep(path, changes));
         }
-        Registry { directory: Arc::new(sender) }
+        Registry { directory: Arc::new(sender), etcd: Arc::default() }
     }
 
     /// Publishes this node in etcd, and follows its cell there, for as long as the runtime lives.
     pub fn follow(&self, etcd: Etcd) {
         self.directory.send_modify(|directory| directory.awaits_etcd = true);
-        tokio::spawn(follow::run(self.clone(), etcd));
+        tokio::spawn(follow::run(self.clone(), self.etcd.get_or_init(|| etcd).clone()));
+    }
+
+    /// Asks etcd, since the directory may be out of date. Without etcd the directory is all there is.
+    pub async fn lists_cell_now(&self, cell: CellId) -> anyhow::Result<bool> {
+        match self.etcd.get() {
+            Some(etcd) => etcd.has(&format!("{}{cell}", follow::CELLS)).await,
+            None => Ok(self.read(|directory| directory.cells().contains(&cell))),
+        }
+    }
+
+    /// Whether etcd says that a cell is gone. If so it is forgotten here too, since a node that was
+    /// down when the cell was retired has missed the news.
+    pub async fn confirm_retired(&self, cell: CellId) -> bool {
+        let is_retired = self.lists_cell_now(cell).await.is_ok_and(|is_listed| !is_listed);
+        self.update(|directory| is_retired && directory.set_contacts(cell, None));
+        is_retired
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&Directory) -> T) -> T {

@@ -1,14 +1,14 @@
 //! What the HTTP API asks of a host. Every call is safe to repeat.
 //!
-//! Creating a match takes four steps, each on the host that the one before points to:
-//! `Place` on any host, `Allocate` on the host it names, `Claim` (only if the request has an
-//! idempotency key) and then `Create`, followed by `Preload`s if there is a recorded log.
+//! Creating a match takes several calls; [`Creation`](crate::Creation) decides which.
 
 use crate::SegmentNumber;
+use crate::idempotency::{KeyRequest, OtherKeys};
 use bytes::Bytes;
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::{Digest, GroupId, MatchId, MatchSpec, NodeId};
+use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,6 +30,11 @@ pub enum Call {
     /// Ties an idempotency key to `candidate`, unless it was tied in the last hour. `Reply::Id` is
     /// the winner, of any cell. `request` tells a retry from another request under the same key.
     Claim { key: Digest, request: Digest, candidate: MatchId },
+    /// The same in the key's home cell, which may instead answer `Reply::AskFirst` or
+    /// `Reply::UnlistedCells`. `asked` has the answers of the cells that it said to ask.
+    ClaimAtHome { asking: KeyRequest, candidate: MatchId, asked: BTreeMap<CellId, OtherKeys> },
+    /// Does this cell have that key? `Reply::Id`, `Reply::NoKey` or `Reply::UnlistedCells`.
+    FindKey(KeyRequest),
     /// `Reply::Status`. With `recorded`, the match is `Loading` until its last `Preload`.
     Create { id: MatchId, spec: MatchSpec, label: String, recorded: bool },
     /// The next framed turns of a recorded log; any that it has already are skipped. `Reply::Status`.
@@ -64,6 +69,11 @@ pub enum Call {
 pub enum Reply {
     Host(NodeId),
     Id(MatchId),
+    /// These cells may have the key from before this one became its home.
+    AskFirst(Vec<CellId>),
+    NoKey(OtherKeys),
+    /// These cells are not in the caller's list. Unless they have retired, it is out of date.
+    UnlistedCells(Vec<CellId>),
     Status(Box<MatchStatus>),
     Recording(Box<Recording>),
     Matches(Vec<MatchStatus>),
@@ -81,7 +91,7 @@ pub enum Refusal {
     Unavailable,
     #[error("there is no room for another match")]
     Full,
-    /// Every host of the cell has been heard from, or the group's leader has answered.
+    /// The group's leader says so, or every host has just said that it knows no such group.
     #[error("there is no such match")]
     NoSuchMatch,
     /// Said for two hours after the replicas let go of a match, and `NoSuchMatch` from then on.

@@ -1,9 +1,11 @@
 //! What a leader puts in its group's log.
 
+use crate::idempotency::{KeyRequest, OtherKeys};
 use ironfield_protocol::format::{Needs, REHEARSAL};
 use ironfield_protocol::frame::Malformed;
-use ironfield_protocol::{Digest, MatchId, MatchSpec, frame};
+use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, frame};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A room's short name within its group. It is reused once the room is released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +42,13 @@ pub enum Command<'a> {
     Barrier,
     /// Ends the group for good, unless it has a room by now.
     Disband,
+    ClaimAtHome {
+        asking: KeyRequest,
+        candidate: MatchId,
+        asked: BTreeMap<CellId, OtherKeys>,
+    },
+    /// It goes through the log because this cell must remember the asker from then on.
+    FindKey(KeyRequest),
     /// Counted in the state, and proposed only in a rehearsal of an upgrade.
     Rehearse(Needs<REHEARSAL>),
 }

@@ -9,6 +9,7 @@ mod edges;
 mod founding;
 mod goodbye;
 mod jobs;
+mod lookup;
 mod losses;
 mod overview;
 mod peers;
@@ -16,6 +17,7 @@ mod replicas;
 mod routine;
 
 pub use founding::Invitation;
+pub use lookup::Location;
 
 use crate::context::Context;
 use crate::inspect::ActiveReplica;
@@ -29,6 +31,7 @@ use founding::Founding;
 use goodbye::Departure;
 use ironfield_protocol::Time;
 use ironfield_protocol::format::{Format, Unreadable};
+use lookup::Lookups;
 use losses::MissingDirectory;
 use overview::RoomCounts;
 use replicas::{Replica, Replicas};
@@ -54,6 +57,7 @@ pub struct Host {
     departure: Option<Departure>,
     unsaved_orders: Vec<UnsavedOrder>,
     missing_directory: MissingDirectory,
+    lookups: Lookups,
     last_tick: Time,
     conversing_until: Time,
 }
@@ -108,6 +112,7 @@ impl Host {
             departure: None,
             unsaved_orders: Vec::new(),
             missing_directory: None,
+            lookups: Lookups::default(),
             last_tick: now,
             conversing_until: now,
         }
@@ -169,6 +174,7 @@ impl Host {
         self.drop_disbanded_groups();
         self.allocate();
         self.tick_decisions();
+        self.tick_lookups();
         self.cx.segments.tick(now, &self.cx.cell, &mut self.cx.out);
         self.cx.wal.flush(now, &mut self.cx.out);
     }

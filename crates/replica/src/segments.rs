@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Repair's budget: segments being fetched, and being read for peers, at once.
-const FETCHES_MAX: usize = 8;
+const FETCHES_MAX: usize = 16;
 const EXPORTS_MAX: usize = 128;
 
 /// As with a lent log, the first answer after a start is often lost. The wait doubles each round.

@@ -2,20 +2,19 @@
 
 use crate::command::{self, Command, Slot};
 use crate::history::History;
-use crate::{Block, Refusal, SegmentNumber};
+use crate::idempotency::{KEY_LIFE_S, Keys};
+use crate::{Block, Refusal, Reply, SegmentNumber};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::format::{REHEARSAL, Since};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{Digest, MatchId, MatchSpec, frame};
+use ironfield_protocol::{MatchId, MatchSpec, frame};
 use ironfield_room::Room;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-const CLAIM_LIFE_S: u32 = 3600;
-
 /// A released match is remembered for longer than its key, so a late retry cannot create it again.
-const RELEASED_LIFE_S: u32 = 2 * CLAIM_LIFE_S;
+const RELEASED_LIFE_S: u32 = 2 * KEY_LIFE_S;
 
 /// A turn that a majority has saved. Only applying a committed entry makes one, and nothing else
 /// can be sent to an edge as a live turn (P1).
@@ -36,13 +35,6 @@ pub struct Hosted {
     pub loading: bool,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Claim {
-    pub request: Digest,
-    pub id: MatchId,
-    made_s: u32,
-}
-
 /// What applying a command did, for those who must act on it.
 pub enum Outcome {
     Nothing,
@@ -54,6 +46,8 @@ pub enum Outcome {
     Grown(Slot),
     Released(Slot),
     Refused(Refusal),
+    /// The answer to a command about an idempotency key.
+    Answered(Reply),
     Sealed {
         number: SegmentNumber,
         blocks: Vec<Block>,
@@ -65,7 +59,7 @@ pub struct State {
     rooms: Vec<Option<Hosted>>,
     slots: BTreeMap<MatchId, Slot>,
     released: BTreeMap<MatchId, u32>,
-    claims: BTreeMap<Digest, Claim>,
+    keys: Keys,
     next_segment: SegmentNumber,
     /// The group's age by its leaders' monotonic clocks, so that no wall clock decides anything.
     age_s: u32,
@@ -81,7 +75,7 @@ impl State {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty() && self.released.is_empty() && self.claims.is_empty()
+        self.slots.is_empty() && self.released.is_empty() && self.keys.is_empty()
     }
 
     pub fn is_disbanded(&self) -> bool {
@@ -102,14 +96,6 @@ impl State {
 
     pub fn rooms(&self) -> impl Iterator<Item = (Slot, &Hosted)> {
         (0..).zip(&self.rooms).filter_map(|(slot, room)| Some((Slot(slot), room.as_ref()?)))
-    }
-
-    pub fn claim(&self, key: Digest) -> Option<Claim> {
-        self.claims.get(&key).copied()
-    }
-
-    pub fn claims(&self) -> usize {
-        self.claims.len()
     }
 
     pub fn segments(&self) -> Vec<SegmentNumber> {
@@ -158,10 +144,12 @@ impl State {
             }
             Command::Release(id) => self.release(id),
             Command::Claim { key, request, candidate } => {
-                let claim = Claim { request, id: candidate, made_s: self.age_s };
-                self.claims.entry(key).or_insert(claim);
-                Outcome::Nothing
+                answered(self.keys.claim(key, request, candidate, self.age_s))
             }
+            Command::ClaimAtHome { asking, candidate, asked } => {
+                answered(self.keys.claim_at_home(&asking, candidate, &asked, self.age_s))
+            }
+            Command::FindKey(asking) => answered(self.keys.find_for_home(&asking, self.age_s)),
             Command::Seal { elapsed_s } => self.seal(elapsed_s),
             Command::Barrier => Outcome::Nothing,
             Command::Disband => {
@@ -228,7 +216,7 @@ impl State {
     fn seal(&mut self, elapsed_s: u32) -> Outcome {
         self.age_s = self.age_s.saturating_add(elapsed_s);
         let age_s = self.age_s;
-        self.claims.retain(|_, claim| age_s - claim.made_s <= CLAIM_LIFE_S + elapsed_s);
+        self.keys.expire(age_s, elapsed_s);
         self.released.retain(|_, at_s| age_s - *at_s <= RELEASED_LIFE_S);
 
         let number = self.next_segment;
@@ -238,4 +226,8 @@ impl State {
         });
         Outcome::Sealed { number, blocks: blocks.collect() }
     }
+}
+
+fn answered(answer: Result<Reply, Refusal>) -> Outcome {
+    answer.map_or_else(Outcome::Refused, Outcome::Answered)
 }

@@ -6,7 +6,7 @@ use crate::contact::Probe;
 use crate::damage::Extent;
 use crate::decisions::Decisions;
 use crate::formats::Support;
-use crate::host::Invitation;
+use crate::host::{Invitation, Location};
 use crate::log::{Entry, Image, Position};
 use crate::members::Members;
 use crate::repair::Remains;
@@ -31,6 +31,15 @@ pub enum PeerMessage<'a> {
     /// These groups have been disbanded.
     Tombstones(Vec<GroupId>),
     Formats(Support),
+    /// Where is this group? The sender has never heard of it.
+    Locate {
+        nonce: u64,
+        group: GroupId,
+    },
+    Located {
+        nonce: u64,
+        location: Location,
+    },
     Bulletin(Bulletin),
     /// You have taken up this incarnation from your disk, but I have heard of another since.
     Superseded(Incarnation),

@@ -1,4 +1,7 @@
 //! Sees one match through its life with the calls that the HTTP API makes, retrying at any host.
+//!
+//! It creates the match by driving the server's own [`Creation`]. Now and then it abandons a try
+//! half-way, or tries again after success, as a caller does whose answer was lost.
 
 use crate::agenda::{Event, ms};
 use crate::edge::{self, UNIX_S};
@@ -13,15 +16,20 @@ use ironfield_protocol::api::Pass;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::turn::{self, Input, TurnWriter};
 use ironfield_protocol::{Digest, Link, MatchId, Seat, SeatSet, Time, frame};
-use ironfield_replica::{Call, Refusal, Reply};
+use ironfield_replica::{Call, Creation, NewMatch, Recipient, Refusal, Reply, Step};
 use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = ms(2000);
+const LEADER_TIMEOUT: Duration = ms(8000);
 const TURNS_PER_PRELOAD: usize = 250;
 
 pub enum Errand {
     /// Make the next call, unless this attempt has been answered meanwhile.
     Call {
+        attempt: u32,
+    },
+    /// This attempt's call has not been answered in time.
+    Timeout {
         attempt: u32,
     },
     Reply {
@@ -32,16 +40,22 @@ pub enum Errand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    Place,
-    Allocate,
-    Claim(MatchId),
-    Create(MatchId),
+    Create,
     Preload(MatchId, usize),
     /// It is inspected now and then.
     Live(MatchId),
     End(MatchId),
     Replay(MatchId),
     Done,
+}
+
+/// A try at creating the match, and the call that it waits to have answered.
+struct Try {
+    creation: Creation,
+    to: Recipient,
+    call: Call,
+    /// When the API would stop looking for a leader to answer that call.
+    until: Time,
 }
 
 pub struct Matchmaker {
@@ -51,6 +65,8 @@ pub struct Matchmaker {
     pub id: Option<MatchId>,
     /// The match that its idempotency key is tied to.
     claimed: Option<MatchId>,
+    /// While there is one, it makes the calls.
+    trying: Option<Try>,
     recorded: Vec<Vec<u8>>,
     attempt: u32,
     host: usize,
@@ -64,15 +80,26 @@ impl Matchmaker {
         world.oracle.open_book(&plan.spec, &recorded);
         world.agenda.after(plan.created_at, Event::Matchmaker(room, Errand::Call { attempt: 0 }));
         let end_at = plan.end_at.map_or(Time::NEVER, |at| Time::ZERO + at);
-        let (stage, id, claimed) = (Stage::Place, None, None);
-        Matchmaker { room, stage, id, claimed, recorded, attempt: 0, host: 0, end_at }
+        Matchmaker {
+            room,
+            stage: Stage::Create,
+            id: None,
+            claimed: None,
+            trying: None,
+            recorded,
+            attempt: 0,
+            host: 0,
+            end_at,
+        }
     }
 
     pub fn on_errand(&mut self, errand: Errand, machines: &[Machine], world: &mut World) {
         match errand {
             Errand::Call { attempt } if attempt == self.attempt => self.call(machines, world),
+            Errand::Timeout { attempt } if attempt == self.attempt => self.on_silence(ms(0), world),
             Errand::Reply { attempt, reply } if attempt == self.attempt => {
                 let wait = match *reply {
+                    answer if self.trying.is_some() => self.on_creation_answer(answer, world),
                     Ok(reply) => self.on_reply(reply, machines, world),
                     Err(refusal) => self.on_refusal(refusal, world),
                 };
@@ -90,32 +117,120 @@ impl Matchmaker {
 
     fn call(&mut self, machines: &[Machine], world: &mut World) {
         if let (Stage::Live(id), true) = (self.stage, world.agenda.now >= self.end_at) {
-            self.stage = Stage::End(id);
+            (self.stage, self.trying) = (Stage::End(id), None);
         }
-        let Some(call) = self.next_call(&world.scenario.matches[self.room]) else { return };
+        if self.stage == Stage::Create && self.trying.is_none() {
+            self.begin_try(world);
+        }
+        let Some(call) = self.next_call() else { return };
         match machines[self.host].host.as_ref().filter(|_| world.net.reaches(OUTSIDE, self.host)) {
             Some(host) => {
-                self.call_after(CALL_TIMEOUT, world);
+                self.attempt += 1;
+                let timeout = Errand::Timeout { attempt: self.attempt };
+                world.agenda.after(CALL_TIMEOUT, Event::Matchmaker(self.room, timeout));
                 let caller = Caller::Matchmaker { room: self.room, attempt: self.attempt };
                 host.later(ms(1), HostChore::Call(caller, call), world);
             }
             None => {
                 self.host = world.agenda.rng.usize(..world.scenario.hosts);
-                self.call_after(ms(100), world);
+                self.on_silence(ms(100), world);
             }
         }
     }
 
-    fn next_call(&self, plan: &MatchPlan) -> Option<Call> {
+    fn on_silence(&mut self, mut wait: Duration, world: &mut World) {
+        if self.trying.is_some() {
+            wait = wait.max(self.on_creation_answer(Err(Refusal::Unavailable), world));
+        }
+        self.call_after(wait, world);
+    }
+
+    fn begin_try(&mut self, world: &mut World) {
         let key = Digest::of(&self.room.to_le_bytes());
-        Some(match self.stage {
-            Stage::Place => Call::Place,
-            Stage::Allocate => Call::Allocate,
-            Stage::Claim(candidate) => Call::Claim { key, request: key, candidate },
-            Stage::Create(id) => {
-                let (spec, recorded) = (plan.spec.clone(), !self.recorded.is_empty());
-                Call::Create { id, spec, label: String::new(), recorded }
+        let wanted = NewMatch {
+            spec: world.scenario.matches[self.room].spec.clone(),
+            label: String::new(),
+            recorded: !self.recorded.is_empty(),
+            key: Some((key, key)),
+            cell: None,
+        };
+        let (cells, now) = (vec![world.scenario.config.cell], world.agenda.now);
+        let (creation, step) = Creation::begin(wanted, cells, now, &mut world.agenda.rng);
+        self.take_step(creation, step, world);
+    }
+
+    /// Returns how long to wait before the next call.
+    fn on_creation_answer(
+        &mut self,
+        answer: Result<Reply, Refusal>,
+        world: &mut World,
+    ) -> Duration {
+        let mut it = self.trying.take().expect("only a try is answered");
+        if let (Recipient::Leader, Ok(Reply::Id(id))) = (it.to, &answer) {
+            self.expect_one_match(*id, world);
+        }
+        match &answer {
+            Err(refusal) => {
+                let wait = self.on_refusal(refusal.clone(), world);
+                let may_pass = matches!(refusal, Refusal::NotLeader { .. } | Refusal::Unavailable);
+                if it.to == Recipient::Leader && may_pass && world.agenda.now < it.until {
+                    self.trying = Some(it);
+                    return wait;
+                }
             }
+            // Now and then the caller never hears of it, and starts again.
+            Ok(_) if it.to == Recipient::Leader && world.agenda.one_in(6) => return Duration::ZERO,
+            Ok(_) => {}
+        }
+        let step = it.creation.on_answer(answer, world.agenda.now);
+        self.take_step(it.creation, step, world)
+    }
+
+    fn take_step(&mut self, creation: Creation, step: Step, world: &mut World) -> Duration {
+        match step {
+            Step::Ask { after, to, call, .. } => {
+                if let Recipient::Host(host) = to {
+                    self.host = machine_of(host);
+                }
+                if let Call::Create { id, .. } = call {
+                    self.expect_one_match(id, world);
+                }
+                let until = world.agenda.now + LEADER_TIMEOUT;
+                self.trying = Some(Try { creation, to, call, until });
+                return after;
+            }
+            Step::Created(status) if self.stage == Stage::Create => {
+                self.stage = match self.recorded.is_empty() {
+                    true => self.go_live(status.id, world),
+                    false => Stage::Preload(status.id, 0),
+                };
+            }
+            Step::Created(_) => world.oracle.tally.add("creates retried after success", 1),
+            Step::Archived(_) => {}
+            Step::Refused(_) => return ms(150),
+            Step::ConfirmRetired(cell) => panic!("cell {cell} is not in the simulation"),
+        }
+        Duration::ZERO
+    }
+
+    /// One key makes one match: every claim and every `Create` must name the same id.
+    fn expect_one_match(&mut self, id: MatchId, world: &mut World) {
+        let first = *self.claimed.get_or_insert(id);
+        world.oracle.expect("idempotency", id == first, || "a key was tied to two matches");
+    }
+
+    fn go_live(&mut self, id: MatchId, world: &mut World) -> Stage {
+        tracing::info!("match {} is {id}, on node {}", self.room, node(self.host));
+        self.id = Some(id);
+        world.oracle.books[self.room].id = Some(id);
+        Stage::Live(id)
+    }
+
+    fn next_call(&self) -> Option<Call> {
+        if let Some(it) = &self.trying {
+            return Some(it.call.clone());
+        }
+        Some(match self.stage {
             Stage::Preload(id, from) => {
                 let (mut turns, rest) = (Vec::new(), &self.recorded[from..]);
                 rest.iter()
@@ -130,7 +245,7 @@ impl Matchmaker {
             Stage::Live(id) => Call::Inspect(id),
             Stage::End(id) => Call::End(id),
             Stage::Replay(id) => Call::Recording(id),
-            Stage::Done => return None,
+            Stage::Create | Stage::Done => return None,
         })
     }
 
@@ -138,29 +253,15 @@ impl Matchmaker {
     fn on_reply(&mut self, reply: Reply, machines: &[Machine], world: &mut World) -> Duration {
         let recorded = self.recorded.len();
         self.stage = match (self.stage, reply) {
-            (Stage::Place, Reply::Host(host)) => {
-                self.host = machine_of(host);
-                Stage::Allocate
-            }
-            (Stage::Allocate, Reply::Id(id)) => Stage::Claim(id),
-            (Stage::Claim(_), Reply::Id(id)) => {
-                let first = *self.claimed.get_or_insert(id);
-                world.oracle.expect("idempotency", id == first, || "a key was tied to two matches");
-                // Now and then the caller never hears of it, and starts again.
-                if world.agenda.one_in(4) { Stage::Place } else { Stage::Create(id) }
-            }
-            (Stage::Create(id), Reply::Status(_)) if recorded > 0 => Stage::Preload(id, 0),
             (Stage::Preload(id, from), Reply::Status(_)) if from + TURNS_PER_PRELOAD < recorded => {
                 Stage::Preload(id, from + TURNS_PER_PRELOAD)
             }
-            (Stage::Create(id) | Stage::Preload(id, _), Reply::Status(_)) => {
-                tracing::info!("match {} is {id}, on node {}", self.room, node(self.host));
-                self.id = Some(id);
-                world.oracle.books[self.room].id = Some(id);
-                Stage::Live(id)
-            }
+            (Stage::Preload(id, _), Reply::Status(_)) => self.go_live(id, world),
             (Stage::Live(_), Reply::Status(_)) => {
                 self.host = world.agenda.rng.usize(..world.scenario.hosts);
+                if world.agenda.one_in(12) {
+                    self.begin_try(world);
+                }
                 return ms(500);
             }
             (Stage::End(id), Reply::Status(_)) => Stage::Replay(id),
@@ -188,11 +289,7 @@ impl Matchmaker {
             Refusal::Full if !world.a_disk_has_filled => {
                 world.oracle.fail("capacity", format!("node {refuser} is full, but no disk was"));
             }
-            Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::Full => {
-                if self.stage == Stage::Allocate {
-                    self.stage = Stage::Place;
-                }
-            }
+            Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::Full => {}
             Refusal::LogLost(_) | Refusal::TurnsLost if world.scenario.may_lose_data() => {}
             Refusal::Archived if world.oracle.books[self.room].archived => self.stage = Stage::Done,
             refusal => {

@@ -249,6 +249,7 @@ fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group(
         cell.sync_time = ms(60);
         destroy_at(cell, 5400 + 25 * step);
     });
+    sweep(4, 40, |cell, step| destroy_at(cell, 5000 + 15 * step));
 }
 
 #[test]

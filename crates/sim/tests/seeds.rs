@@ -6,8 +6,9 @@ const SEEDS: u64 = 300;
 const STALL_SEEDS: u64 = 100;
 
 /// If the seeds stopped reaching one of these, the checks that go with it would pass for nothing.
-const MUST_REACH: [&str; 23] = [
+const MUST_REACH: [&str; 24] = [
     "calls for an operator",
+    "creates retried after success",
     "divergences flagged in time",
     "elections",
     "faults that never heal",

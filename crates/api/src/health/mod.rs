@@ -18,7 +18,7 @@ pub use report::{NodeReport, Report};
 use crate::question::Question;
 use crate::{Node, Result};
 use futures_util::future::join_all;
-use ironfield_protocol::api::Cluster;
+use ironfield_protocol::api::{Cluster, GroupStatus};
 use ironfield_protocol::{NodeId, NodeInfo};
 use ironfield_replica::Overview;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,10 @@ impl Evidence {
         self.cores().filter(|(_, core)| hears(core)).map(|(host, _)| host).collect()
     }
 
+    pub fn groups(&self) -> Vec<GroupStatus> {
+        groups::statuses(self)
+    }
+
     /// Empty only if it is safe to take one more host away.
     fn problems(&self) -> Vec<String> {
         CHECKS.iter().flat_map(|check| check(self)).collect()
@@ -87,7 +91,7 @@ impl Question for Survey {
         Ok(Cluster {
             cell: node.info.cell,
             cells: node.registry.read(|directory| directory.cells()),
-            groups: groups::statuses(&evidence),
+            groups: evidence.groups(),
             problems: evidence.problems(),
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })

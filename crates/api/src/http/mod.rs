@@ -97,7 +97,7 @@ fn questions() -> Vec<Route> {
         route::<admin::Drain>(),
         route::<admin::Order>(),
         route::<cluster::Scrape>(),
-        route::<create::Allocate>(),
+        route::<create::Deliver>(),
         route::<feed::ListBatches>(),
         route::<feed::ReadFeed>(),
         route::<health::Report>(),

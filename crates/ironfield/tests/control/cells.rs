@@ -2,7 +2,7 @@ use crate::lab::{Lab, tool, until};
 use crate::player::play;
 use ironfield_league::cluster::Tethered;
 use ironfield_protocol::api::{Cluster, MatchPage, Passes};
-use ironfield_protocol::{CellId, NodeId};
+use ironfield_protocol::{CellId, MatchId, NodeId};
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -96,4 +96,39 @@ fn cells_find_each_other_through_etcd_and_go_on_without_it() {
     await_cells(&lab, 14, 2);
     let api = lab.api(14);
     ids.iter().for_each(|&id| drop(api.status_once(id, |status| status.leader.is_some())));
+}
+
+#[test]
+fn a_retry_gets_the_same_match_after_a_cell_is_added_and_after_it_is_retired() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let etcd = start_etcd(&lab, "etcd", ports);
+    let create = |lab: &Lab, node, keys: std::ops::Range<u32>| -> Vec<MatchId> {
+        let api = lab.api(node);
+        keys.map(|key| api.create(&key.to_string(), json!({})).status.id).collect()
+    };
+    [11, 12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    let first = create(&lab, 11, 0..20);
+
+    [21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    [11, 21].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    assert_eq!(create(&lab, 11, 0..20), first);
+    assert_eq!(create(&lab, 21, 0..20), first);
+    assert!(create(&lab, 11, 20..40).iter().any(|id| id.cell() == CellId(2)));
+
+    [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
+    // The key is /ironfield/cells/2, in base64.
+    let retire = reqwest::blocking::ClientBuilder::from(ironfield_api::Client::builder(None));
+    let retire = retire.build().unwrap().post(format!("http://{}/v3/kv/deleterange", ports[0]));
+    let retire = retire.body(json!({ "key": "L2lyb25maWVsZC9jZWxscy8y" }).to_string());
+    assert!(retire.send().unwrap().status().is_success());
+    await_cells(&lab, 11, 1);
+    assert_eq!(create(&lab, 11, 0..20), first);
+    assert!(create(&lab, 11, 40..60).iter().all(|id| id.cell() == CellId(1)));
+
+    // Without etcd this node cannot know that a cell has not been added, so it denies nothing.
+    let elsewhere = format!("GET /v1/matches/{}", MatchId::new(CellId(3), first[0].group(), 1));
+    assert_eq!(lab.api(11).call(&elsewhere).status, 404);
+    drop(etcd);
+    assert_eq!(lab.api(11).call(&elsewhere).status, 503);
 }

@@ -2,6 +2,7 @@
 
 use crate::lab::{Lab, text, until};
 use ironfield_league::cluster::disk;
+use ironfield_protocol::api::MatchPage;
 use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
 use serde_json::json;
 use std::fs;
@@ -45,6 +46,8 @@ fn the_heading_counts_stalled_matches_even_when_no_replica_has_recovered() {
         health.contains("2 matches in") && health.contains("2 matches are stalled"),
         "{health}"
     );
+    let page: MatchPage = lab.api(1).call("GET /v1/matches").json();
+    assert!(page.matches.is_empty() && page.leaderless_groups > 0, "{page:?}");
 }
 
 #[test]

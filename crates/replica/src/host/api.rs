@@ -13,10 +13,12 @@ impl Host {
         let reply = match call {
             Call::Place => placement::leader(&mut cx.cell, cx.now, &mut cx.rng).map(Reply::Host),
             Call::Allocate => return self.queue_allocation(id),
-            Call::Claim { .. } => match cx.cell.settled_directory(cx.now) {
-                Some(directory) => return self.call_group(directory, id, call),
-                None => Err(Refusal::Unavailable),
-            },
+            Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_) => {
+                match cx.cell.settled_directory(cx.now) {
+                    Some(directory) => return self.call_group(directory, id, call),
+                    None => Err(Refusal::Unavailable),
+                }
+            }
             Call::Create { id: room, .. }
             | Call::Preload { id: room, .. }
             | Call::Inspect(room)
@@ -68,18 +70,14 @@ impl Host {
         let hint = cx.cell.last_leader(group);
         // The group of an id being created exists, though word of it may still be on its way.
         let may_be_bogus = matches!(call, Call::Inspect(_) | Call::End(_) | Call::Recording(_));
-        if may_be_bogus && !is_held && hint.is_none() && !cx.cell.is_connected(cx.now) {
-            cov_mark::hit!(isolated_host_asked_about_an_unknown_group);
+        if may_be_bogus && !is_held && hint.is_none() {
+            if !cx.cell.is_connected(cx.now) {
+                cov_mark::hit!(isolated_host_asked_about_an_unknown_group);
+            }
+            return self.look_up(group, id);
         }
-        let refusal =
-            if may_be_bogus && !is_held && hint.is_none() && cx.cell.knows_every_group(cx.now) {
-                Refusal::NoSuchMatch
-            } else {
-                Refusal::NotLeader {
-                    hint: hint.filter(|&host| host != cx.me() && !cx.cell.is_silent(cx.now, host)),
-                }
-            };
-        cx.out.reply(id, Err(refusal));
+        let hint = hint.filter(|&host| host != cx.me() && !cx.cell.is_silent(cx.now, host));
+        cx.out.reply(id, Err(Refusal::NotLeader { hint }));
     }
 
     fn list(

@@ -69,7 +69,7 @@ impl Host {
     }
 
     fn on_recalled(&mut self, token: u64, answer: Result<Recalled, SegmentNumber>) {
-        let Some(Purpose::Recall { room, term, segments }) = self.cx.pending.finish(token) else {
+        let Some(Purpose::Recall { room, term }) = self.cx.pending.finish(token) else {
             return;
         };
         match answer {
@@ -82,12 +82,23 @@ impl Host {
                 self.cx.segments.on_read(room, number, false);
                 if self.cx.segments.missing() > was_missing {
                     cov_mark::hit!(recall_probes_for_more_damage);
-                    let unread = &segments[segments.partition_point(|&read| read <= number)..];
-                    self.cx.pending.probe(room, unread, &mut self.cx.out);
+                    let unread = self.segments_after(room, number);
+                    self.cx.pending.probe(room, &unread, &mut self.cx.out);
                 }
                 self.tell_referee(room, Some(term), Referee::recall_failed);
             }
         }
+    }
+
+    /// A room's segments on this disk that come after `number`. Those still in memory are included:
+    /// they may have left it by the time that the recall is repeated, and cost a second repair.
+    fn segments_after(&self, room: MatchId, number: SegmentNumber) -> Vec<SegmentNumber> {
+        let Some(group) = self.replicas.get(room.group()).and_then(Replica::active) else {
+            return Vec::new();
+        };
+        let on_disk = &group.consensus.log().checkpoint.segments;
+        let all = group.state.find(room).into_iter().flat_map(|(_, it)| it.history.segments());
+        all.filter(|later| *later > number && on_disk.contains(later)).collect()
     }
 
     fn on_snapshot_checked(&mut self, token: u64, ok: bool) {

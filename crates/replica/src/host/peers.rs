@@ -50,6 +50,8 @@ impl Host {
             PeerMessage::Leads(groups) => {
                 groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
             }
+            PeerMessage::Locate { nonce, group } => self.on_locate(from, nonce, group),
+            PeerMessage::Located { nonce, location } => self.on_located(from, nonce, location),
             PeerMessage::WantSegment(id) => {
                 let lack = || lack(self.replicas.get(id.group), id.number);
                 cx.segments.on_wanted(id, from, lack, &mut cx.out);

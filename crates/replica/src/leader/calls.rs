@@ -3,22 +3,19 @@
 
 use super::Leading;
 use super::feeds::Feed;
-use crate::command::Command;
+use crate::command::{Command, Slot};
 use crate::context::Context;
 use crate::state::{Hosted, Outcome};
 use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::trunk::{Closure, ToEdge};
-use ironfield_protocol::{Digest, MatchId, NodeId, Time};
+use ironfield_protocol::trunk::{Closure, ToEdge, ToHost};
+use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A match takes a few turns to end, which at one turn a second is this long.
 const PATIENCE: Duration = Duration::from_secs(8);
 const WAITERS_MAX: usize = 16_384;
-
-/// Keys that the cell remembers: an hour of matches in the largest cell, several times over.
-const CLAIMS_MAX: usize = 500_000;
 
 /// How long an id holds its place in the group without being created.
 const RESERVATION: Duration = Duration::from_secs(5);
@@ -27,7 +24,8 @@ enum Question {
     Status(MatchId),
     Ended(MatchId),
     Recording(MatchId),
-    Claimed { key: Digest, request: Digest },
+    /// Applying its command gives the answer.
+    Key,
 }
 
 enum Asker {
@@ -100,11 +98,14 @@ impl Leading<'_> {
             return Err(Refusal::Full);
         }
         let (command, question) = match *call {
-            Call::Claim { .. } if self.state.claims() >= CLAIMS_MAX => return Err(Refusal::Full),
-            Call::Claim { key, request, candidate } => (
-                Some(Command::Claim { key, request, candidate }),
-                Question::Claimed { key, request },
-            ),
+            Call::Claim { key, request, candidate } => {
+                (Some(Command::Claim { key, request, candidate }), Question::Key)
+            }
+            Call::ClaimAtHome { ref asking, candidate, ref asked } => {
+                let (asking, asked) = (asking.clone(), asked.clone());
+                (Some(Command::ClaimAtHome { asking, candidate, asked }), Question::Key)
+            }
+            Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Question::Key),
             Call::Create { id, ref spec, ref label, recorded } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
                 if label.len() > LABEL_BYTES_MAX {
@@ -150,9 +151,12 @@ impl Leading<'_> {
     }
 
     /// A deposed leader would tell a restarted player to reuse input numbers that are long taken.
-    pub(super) fn tell_once_confirmed(&mut self, feed: Feed, message: ToEdge<'static>) {
+    pub(super) fn tell_once_confirmed(&mut self, feed: Feed, slot: Slot, message: ToEdge<'static>) {
         if self.leader.waiters.len() >= WAITERS_MAX {
-            return self.cx.out.edge(feed.edge, &message);
+            // The edge opens the feed again shortly, and attaches its players again.
+            cov_mark::hit!(welcome_refused_for_lack_of_room);
+            self.on_feed(feed.edge, feed.id, slot, ToHost::Close { feed: feed.id });
+            return close(feed, Closure::NotLeader { hint: None }, self.cx);
         }
         cov_mark::hit!(welcome_waits_for_confirmed_leadership);
         let (asker, until) = (Asker::Owed(feed, Box::new(message)), self.cx.now + PATIENCE);
@@ -201,6 +205,7 @@ impl Leading<'_> {
         };
         let reply = match outcome {
             Outcome::Refused(refusal) => Err(refusal.clone()),
+            Outcome::Answered(reply) => Ok(Some(reply.clone())),
             _ => self.reply_to(question),
         };
         match reply.transpose() {
@@ -227,10 +232,7 @@ impl Leading<'_> {
                 hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
                 _ => return Err(Refusal::NotEnded),
             },
-            Question::Claimed { key, request } => match self.state.claim(key) {
-                Some(claim) if claim.request == request => Reply::Id(claim.id),
-                _ => return Err(Refusal::KeyReused),
-            },
+            Question::Key => return Err(Refusal::Unavailable),
         }))
     }
 

@@ -67,8 +67,7 @@ impl Leading<'_> {
         }
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
         let warm = warm.iter().map(|block| block.reports.clone()).collect();
-        let token =
-            self.cx.pending.begin(Purpose::Recall { room, term, segments: segments.clone() });
+        let token = self.cx.pending.begin(Purpose::Recall { room, term });
         self.cx.out.job(Job::Recall { token, job: RecallJob { room, segments, warm, request } });
     }
 

@@ -243,7 +243,7 @@ impl Leading<'_> {
             place.holder.replace(holder).filter(|&old| old != holder)
         };
         if let Some(welcome) = welcome {
-            self.tell_once_confirmed(holder.feed, welcome);
+            self.tell_once_confirmed(holder.feed, slot, welcome);
         }
         let Some(loser @ Holder { feed, conn }) = loser else { return };
         let displaced = ToEdge::Displaced { feed: feed.id, seat, conn };
@@ -252,7 +252,7 @@ impl Leading<'_> {
         } else {
             // A player that is moving gets its turns on the old connection until the new one works.
             cov_mark::hit!(displacement_waits_for_the_welcome);
-            self.tell_once_confirmed(feed, displaced);
+            self.tell_once_confirmed(feed, slot, displaced);
         }
     }
 

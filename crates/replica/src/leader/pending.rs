@@ -28,7 +28,6 @@ pub enum Purpose {
     Recall {
         room: MatchId,
         term: u64,
-        segments: Vec<SegmentNumber>,
     },
     /// Only to find out whether a segment is damaged.
     Probe {

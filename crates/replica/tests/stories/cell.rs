@@ -141,15 +141,22 @@ impl Cell {
     }
 
     pub fn run_ms(&mut self, ms: u32) {
-        for _ in 0..ms {
-            self.now += STEP;
-            let mut effects = Vec::new();
-            for (&id, host) in &mut self.hosts {
-                host.tick(self.now);
-                effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
-            }
-            effects.into_iter().for_each(|(from, effect)| self.perform(from, effect));
+        (0..ms).for_each(|_| self.step(STEP));
+    }
+
+    /// Passes a long time in coarse steps, which is enough for a cell without matches.
+    pub fn idle_s(&mut self, seconds: u32) {
+        (0..seconds * 50).for_each(|_| self.step(Duration::from_millis(20)));
+    }
+
+    fn step(&mut self, time: Duration) {
+        self.now += time;
+        let mut effects = Vec::new();
+        for (&id, host) in &mut self.hosts {
+            host.tick(self.now);
+            effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
         }
+        effects.into_iter().for_each(|(from, effect)| self.perform(from, effect));
     }
 
     pub fn give(&mut self, to: NodeId, input: Input) {

@@ -1,5 +1,6 @@
 //! One story for each thing that a cell must survive. The simulator mixes them at random.
 
+mod answers;
 mod cell;
 mod damage;
 mod decisions;

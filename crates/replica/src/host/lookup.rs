@@ -1,0 +1,96 @@
+//! Finding a group that this host has never heard of, or showing that it does not exist.
+//!
+//! "There is no such match" is final for a caller, so gossip is not enough to say it: the news of a
+//! group may be held up by one broken link. This host asks every other, after the call has arrived.
+//! It denies the match only if they all answer that they know nothing of its group. A silent host is
+//! never passed over, unless an operator has accepted its loss, since it may hold the only copy.
+
+use super::Host;
+use crate::members::REPLICAS;
+use crate::wire::PeerMessage;
+use crate::{CallId, Refusal};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One host's answer to [`PeerMessage::Locate`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Location {
+    /// That host leads the group, or at least holds a replica of it.
+    At(NodeId),
+    /// The sender knows nothing of the group. It lists the hosts that it does know, since the asker
+    /// may have just started and not yet know them all.
+    Unknown { hosts: Vec<NodeId> },
+}
+
+struct Lookup {
+    call: CallId,
+    until: Time,
+    unanswered: BTreeSet<NodeId>,
+    /// Every host that this one, or any that has answered, knows to be in the cell.
+    hosts: BTreeSet<NodeId>,
+}
+
+/// The calls that wait for answers, by the nonce of their question. The driver bounds their number.
+#[derive(Default)]
+pub struct Lookups(BTreeMap<u64, Lookup>);
+
+impl Host {
+    pub(super) fn look_up(&mut self, group: GroupId, call: CallId) {
+        let cx = &mut self.cx;
+        let nonce = cx.rng.u64(..);
+        let unanswered: BTreeSet<_> = cx.cell.others().collect();
+        let hosts = unanswered.iter().copied().chain([cx.me()]).collect();
+        cx.cell.broadcast(&mut cx.out, &PeerMessage::Locate { nonce, group });
+        let until = cx.now + LOOKUP_TIMEOUT;
+        self.lookups.0.insert(nonce, Lookup { call, until, unanswered, hosts });
+    }
+
+    pub(super) fn on_locate(&mut self, from: NodeId, nonce: u64, group: GroupId) {
+        let cx = &mut self.cx;
+        let holder = self.replicas.get(group).map(|_| cx.me());
+        let location = match cx.cell.last_leader(group).or(holder) {
+            Some(host) => Location::At(host),
+            None => Location::Unknown { hosts: cx.cell.hosts().map(|(id, _)| id).collect() },
+        };
+        cx.out.peer(from, &PeerMessage::Located { nonce, location });
+    }
+
+    pub(super) fn on_located(&mut self, from: NodeId, nonce: u64, location: Location) {
+        let Some(lookup) = self.lookups.0.get_mut(&nonce) else { return };
+        match location {
+            Location::At(host) => {
+                cov_mark::hit!(lookup_found_a_group_through_a_peer);
+                let hint = Some(host).filter(|&host| host != self.cx.me());
+                self.cx.out.reply(lookup.call, Err(Refusal::NotLeader { hint }));
+                self.lookups.0.remove(&nonce);
+            }
+            Location::Unknown { hosts } => {
+                lookup.unanswered.extend(hosts.into_iter().filter(|&id| lookup.hosts.insert(id)));
+                lookup.unanswered.remove(&from);
+            }
+        }
+    }
+
+    pub(super) fn tick_lookups(&mut self) {
+        let cx = &mut self.cx;
+        self.lookups.0.retain(|_, lookup| {
+            let mut awaited = lookup.unanswered.iter().copied();
+            // A host that knows fewer hosts than a group needs has yet to learn of its cell.
+            let knows_the_cell = lookup.hosts.len() >= REPLICAS;
+            let refusal = if knows_the_cell && awaited.clone().all(|host| cx.cell.is_lost(host)) {
+                Refusal::NoSuchMatch
+            } else if cx.now >= lookup.until || awaited.all(|host| cx.cell.is_silent(cx.now, host))
+            {
+                Refusal::NotLeader { hint: None }
+            } else {
+                return true;
+            };
+            cx.out.reply(lookup.call, Err(refusal));
+            false
+        });
+    }
+}

@@ -1,0 +1,169 @@
+//! The idempotency keys that one cell remembers. They are part of the state of its directory group.
+//!
+//! A key's *home* is the cell that ranks first for it by rendezvous hashing. When the list of cells
+//! changes, some keys get a new home that has never seen them. So a home accepts a new key only once
+//! every other cell has said that it does not have it. Asking a cell also tells it of the asker, and
+//! from then on it refuses callers that do not list the asker. Once the keys that it accepted earlier have
+//! expired it says so, and the home stops asking. `journal/idempotency.md` has the alternatives.
+
+use crate::{Refusal, Reply};
+use ironfield_protocol::{CellId, Digest, MatchId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A key is remembered for at least this long.
+pub const KEY_LIFE_S: u32 = 3600;
+
+/// A group's age advances only when it seals, so a key may be this much older than it seems.
+const AGE_SLACK_S: u32 = 300;
+
+/// Keys that a cell remembers: an hour of matches in the largest cell, several times over.
+const KEYS_MAX: usize = 500_000;
+
+/// Sorting cells by this gives each key its own order, which survives changes to the list.
+pub fn rank(key: Digest, cell: CellId) -> [u8; 32] {
+    Digest::of(&[&key.0[..], &cell.0.to_be_bytes()].concat()).0
+}
+
+/// One attempt to tie a key to a match.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRequest {
+    pub key: Digest,
+    /// A digest of the request's body, which tells a retry from another request under the same key.
+    pub request: Digest,
+    /// The key's home among `cells`.
+    pub home: CellId,
+    /// Every cell that the caller knows.
+    pub cells: BTreeSet<CellId>,
+    /// Cells that the registry has just confirmed to be no more.
+    pub retired: BTreeSet<CellId>,
+}
+
+/// What a cell that does not have a key says of other keys with the same home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OtherKeys {
+    MayHaveSome,
+    /// It has none, and will accept none.
+    HasNone,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Claim {
+    request: Digest,
+    id: MatchId,
+    made_s: u32,
+}
+
+/// Times are the directory group's age in seconds.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Keys {
+    claims: BTreeMap<Digest, Claim>,
+    /// Every cell that a caller has named, with the time until which keys of that cell may be here.
+    cells: BTreeMap<CellId, u32>,
+    /// The cells that have answered [`OtherKeys::HasNone`] about this cell's keys.
+    cleared: BTreeSet<CellId>,
+    /// The time until which there may be keys that were claimed here whatever their home.
+    guests_until_s: u32,
+}
+
+impl Keys {
+    pub fn is_empty(&self) -> bool {
+        self.claims.is_empty()
+    }
+
+    /// Ties a key to `candidate` whatever its home is, unless it is tied already.
+    pub fn claim(
+        &mut self,
+        key: Digest,
+        request: Digest,
+        candidate: MatchId,
+        now_s: u32,
+    ) -> Result<Reply, Refusal> {
+        self.guests_until_s = expiry(now_s);
+        self.find(key, request).unwrap_or_else(|| self.insert(key, request, candidate, now_s))
+    }
+
+    /// The same in the key's home. `asked` are the cells that have just said that they lack the key.
+    pub fn claim_at_home(
+        &mut self,
+        asking: &KeyRequest,
+        candidate: MatchId,
+        asked: &BTreeMap<CellId, OtherKeys>,
+        now_s: u32,
+    ) -> Result<Reply, Refusal> {
+        if let Some(answer) = self.admit(asking, now_s) {
+            return answer;
+        }
+        let have_none = asked.iter().filter(|(_, others)| **others == OtherKeys::HasNone);
+        self.cleared.extend(have_none.map(|(&cell, _)| cell));
+        let is_settled =
+            |cell| cell == &asking.home || asked.contains_key(cell) || self.cleared.contains(cell);
+        let unsettled: Vec<_> = asking.cells.iter().filter(|c| !is_settled(c)).copied().collect();
+        if !unsettled.is_empty() {
+            return Ok(Reply::AskFirst(unsettled));
+        }
+        self.insert(asking.key, asking.request, candidate, now_s)
+    }
+
+    /// Looks for a key on behalf of its home, which is another cell.
+    pub fn find_for_home(&mut self, asking: &KeyRequest, now_s: u32) -> Result<Reply, Refusal> {
+        if let Some(answer) = self.admit(asking, now_s) {
+            return answer;
+        }
+        let until_s = self.cells.get(&asking.home).copied().unwrap_or(u32::MAX);
+        Ok(Reply::NoKey(if now_s < until_s { OtherKeys::MayHaveSome } else { OtherKeys::HasNone }))
+    }
+
+    /// `elapsed_s` is the step by which the age has just advanced.
+    pub fn expire(&mut self, now_s: u32, elapsed_s: u32) {
+        self.claims.retain(|_, claim| now_s - claim.made_s <= KEY_LIFE_S + elapsed_s);
+    }
+
+    /// Takes note of the caller's list of cells. Returns the answer if the key is here, or if the
+    /// list lacks a cell that this one knows, which may have the key.
+    fn admit(&mut self, asking: &KeyRequest, now_s: u32) -> Option<Result<Reply, Refusal>> {
+        let until_s = if self.claims.is_empty() { 0 } else { expiry(now_s) };
+        for &cell in &asking.cells {
+            self.cells.entry(cell).or_insert(until_s);
+        }
+        if self.cells.extract_if(.., |cell, _| asking.retired.contains(cell)).count() > 0 {
+            // The retired cell's keys have new homes, and their copies may be in any cell.
+            self.cleared.clear();
+            let guests_until_s = self.guests_until_s;
+            self.cells.values_mut().for_each(|until_s| *until_s = guests_until_s.max(*until_s));
+        }
+        self.find(asking.key, asking.request).or_else(|| {
+            let known = self.cells.keys().copied();
+            let unlisted: Vec<_> = known.filter(|cell| !asking.cells.contains(cell)).collect();
+            (!unlisted.is_empty()).then_some(Ok(Reply::UnlistedCells(unlisted)))
+        })
+    }
+
+    fn find(&self, key: Digest, request: Digest) -> Option<Result<Reply, Refusal>> {
+        let claim = self.claims.get(&key)?;
+        Some(if claim.request == request {
+            Ok(Reply::Id(claim.id))
+        } else {
+            Err(Refusal::KeyReused)
+        })
+    }
+
+    fn insert(
+        &mut self,
+        key: Digest,
+        request: Digest,
+        id: MatchId,
+        made_s: u32,
+    ) -> Result<Reply, Refusal> {
+        if self.claims.len() >= KEYS_MAX {
+            return Err(Refusal::Full);
+        }
+        self.claims.insert(key, Claim { request, id, made_s });
+        Ok(Reply::Id(id))
+    }
+}
+
+/// The time by which every key that is here at `now_s` has had its hour.
+fn expiry(now_s: u32) -> u32 {
+    now_s.saturating_add(KEY_LIFE_S + AGE_SLACK_S)
+}
