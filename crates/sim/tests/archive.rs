@@ -29,4 +29,12 @@ fn a_leader_dies_while_it_archives_with_a_follower_down() {
         ];
         scenario.heal_at = ms(8000);
     });
+    // The same, with the follower down for long enough that a second attempt finds it missing too.
+    sweep(3, 8, |scenario, step| {
+        scenario.matches[0].end_at = Some(ms(3000));
+        scenario.faults = vec![
+            fault(2500, Fault::Kill, FOLLOWER, 11_000),
+            fault(9000 + 400 * step, Fault::Kill, LEADER, 1000),
+        ];
+    });
 }

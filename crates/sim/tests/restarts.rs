@@ -78,13 +78,15 @@ fn both_survivors_restart_at_once_and_again_within_their_first_syncs() {
 #[test]
 fn a_founding_that_a_restart_cut_short_does_not_wait_for_the_dead_host() {
     cov_mark::check!(founding_abandoned_after_a_restart);
-    assert_unaided(sweep(3, 4, |cell, _| {
+    // A create looks its key up first, which needs C. The later steps freeze C just after that.
+    assert_unaided(sweep(3, 36, |cell, step| {
+        let frozen_at = if step < 4 { 5990 } else { 6152 + step % 8 };
         cell.config.rooms_per_group = 1;
         cell.matches.extend(vec![MatchPlan { created_at: ms(6000), ..duel(10) }; 6]);
         // B founds groups, and C dies with the invitations unread.
         cell.faults = vec![
             fault(3000, Fault::Destroy, A, 0),
-            fault(5990, Fault::Freeze, C, 300),
+            fault(frozen_at, Fault::Freeze, C, 300),
             fault(6200, Fault::Kill, B, 300),
             fault(6200, Fault::Kill, C, 300),
         ];

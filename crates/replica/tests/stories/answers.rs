@@ -76,26 +76,3 @@ fn an_idempotency_key_lasts_for_an_hour_and_is_then_forgotten() {
     cell.idle_s(600);
     assert_eq!(claim(&mut cell, 3), Ok(Reply::Id(made_up_id(3))));
 }
-
-/// Beside a dead host, a founder stops before its own disk has the founding, and the host that it
-/// invited restarts too. Neither may go on waiting for the dead host over an empty group.
-#[test]
-fn a_founding_cut_short_by_two_restarts_leaves_nothing_waiting() {
-    cov_mark::check!(founding_abandoned_after_a_restart);
-    let (mut cell, [founder, invited]) = (Cell::new(3), [NodeId(1), NodeId(2)]);
-    cell.stop(NodeId(3));
-    cell.run_ms(5000);
-    let before = cell.disks[&founder].clone();
-    cell.give(founder, Input::Call(CallId(0), Call::Allocate));
-    cell.run_ms(1);
-    cell.stop(founder);
-    cell.run_ms(5);
-    cell.stop(invited);
-    cell.disks.insert(founder, before);
-    [founder, invited].into_iter().for_each(|host| cell.start(host));
-    cell.run_ms(30_000);
-    for host in [founder, invited] {
-        let Ok(Reply::Overview(overview)) = cell.call(host, Call::Overview) else { panic!() };
-        assert_eq!(overview.groups.len(), 1, "only the directory is left: {overview:?}");
-    }
-}
