@@ -21,6 +21,10 @@ use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = ms(2000);
 const LEADER_TIMEOUT: Duration = ms(8000);
+
+/// A key is promised for an hour, so a caller stops retrying a little before that.
+const RETRIES_END_AFTER: Duration = Duration::from_secs(55 * 60);
+
 const TURNS_PER_PRELOAD: usize = 250;
 
 pub enum Errand {
@@ -118,6 +122,9 @@ impl Matchmaker {
     fn call(&mut self, machines: &[Machine], world: &mut World) {
         if let (Stage::Live(id), true) = (self.stage, world.agenda.now >= self.end_at) {
             (self.stage, self.trying) = (Stage::End(id), None);
+        }
+        if self.id.is_some() && world.skipped >= RETRIES_END_AFTER {
+            self.trying = None;
         }
         if self.stage == Stage::Create && self.trying.is_none() {
             self.begin_try(world);
@@ -259,7 +266,7 @@ impl Matchmaker {
             (Stage::Preload(id, _), Reply::Status(_)) => self.go_live(id, world),
             (Stage::Live(_), Reply::Status(_)) => {
                 self.host = world.agenda.rng.usize(..world.scenario.hosts);
-                if world.agenda.one_in(12) {
+                if world.agenda.one_in(12) && world.skipped < RETRIES_END_AFTER {
                     self.begin_try(world);
                 }
                 return ms(500);
