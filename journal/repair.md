@@ -98,6 +98,12 @@ These were debug builds with 40 matches, on a 32-core machine that other work ke
 One `--damage` seed, 6001722 when it was run, flagged a divergence late (P17) while its segments were being
 mended. The guarantees admit that limit. The seed was not traced further.
 
+`cargo mutants` was run over `damage.rs`, `log.rs`, `wal.rs` and `restored.rs`, and tests were added for
+what survived. It has **not** been run over `recovery.rs` or `repair.rs`, whose mutants need the simulator:
+
+    cargo mutants -f crates/replica/src/recovery.rs -f crates/replica/src/repair.rs \
+        --test-package ironfield-replica --test-package ironfield-sim
+
 ## Left as it is
 
 - The matches of a group share its entries, so a lost entry stops all of them.

@@ -224,3 +224,34 @@ fn the_contents_of_a_batch_are_its_checkpoints_and_entries() {
     let rewritten = [stored(true, 1, 1), stored(false, 2, 2), stored(false, 2, 4)];
     assert_eq!(contents(&disk.batches[5].0), rewritten);
 }
+
+#[test]
+fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
+    let mut disk = Disk::with_entries_to(3);
+    disk.wal.set_standing(GROUP, crate::restart::Standing::CURRENT);
+    disk.flush();
+    let is_current = |lost: &[usize], batch| {
+        let mut restored = disk.without(lost);
+        restored.marker(Some(Marker { run: 0, batch }));
+        restored.take_notes(1).standing(GROUP).current
+    };
+    assert!(is_current(&[], 5));
+    assert!(!is_current(&[], 6));
+    assert!(!is_current(&[2], 5));
+}
+
+#[test]
+fn a_checkpoint_says_how_far_its_group_had_come() {
+    let (_, damage) = Disk::with_entries_to(3).read(IDLE, &[2, 3]);
+    let founded = Extent::of(&log_from(Position::FOUNDING));
+    assert_eq!(damage.unwrap().extent, Extent { open_ended: true, ..founded });
+}
+
+#[test]
+fn segments_are_noted_and_a_format_that_is_too_new_is_refused() {
+    let (mut restored, id) = (Restored::default(), SegmentId { group: GROUP, number: 3 });
+    restored.segment(id);
+    assert!(restored.segments.contains(&id) && restored.check(Format::FIRST).is_ok());
+    restored.adopted(Format::REHEARSAL);
+    assert!(restored.check(Format::FIRST).is_err());
+}

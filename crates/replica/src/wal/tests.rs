@@ -87,4 +87,23 @@ fn the_log_is_backed_up_while_too_much_waits_for_the_disk() {
     }
     sync(&mut wal, now, 1);
     assert!(!wal.is_backed_up());
+    assert!(wal.unlogged_bytes > 33 << 20, "the second batch still waits");
+}
+
+#[test]
+fn a_note_or_a_new_format_is_saved_with_the_next_batch_and_only_once() {
+    let (mut wal, now) = (Wal::default(), second(0));
+    wal.base(now, A, &log());
+    flush(&mut wal, now);
+    let mut note = HostNote::default();
+    note.incarnation.id = 7;
+    assert_eq!(wal.set_host_note(note.clone()), Some(2));
+    assert_eq!(wal.set_host_note(note), None);
+    assert_eq!(wal.set_standing(A, Standing::CURRENT), 2);
+    assert_eq!(wal.adopt(Format::REHEARSAL), 2);
+    for is_announced in [true, false] {
+        let mut out = Outbox::default();
+        wal.flush(now, &mut out);
+        assert_eq!(matches!(out.pop(), Some(Effect::Adopt(_))), is_announced);
+    }
 }
