@@ -161,6 +161,7 @@ What the new seeds found:
 | A leader 590 ms from the others | Edges took it for dead and no input landed, but it never stepped aside. It also founded a group every 2.5 s for ever. | A host counts as ailing if its every round trip is over 400 ms and another host's is under half of that. |
 | A replaced replica stayed for ever | It asked only the voters that it knew, and the leader had been a learner when it left. | It also asks the last leader heard of. |
 | A drain made a turn 237 ms late | A moving player's old connection was closed before the new one was welcomed, and the welcome waited for the next turn. | Both wait for the same entry, which is proposed at once. |
+| A host that had been cut off said that a match had no replay | It had given its damaged segments up for lost while alone, and led before it next asked. | A segment stops counting as lost as soon as a possible holder is heard. |
 | A founder killed before its first sync, beside a dead host | An empty group waited for the dead host. | See [safe-restart.md](safe-restart.md). |
 
 Other failures were the new scenarios' own, and these are their limits now:
@@ -171,6 +172,7 @@ Other failures were the new scenarios' own, and these are their limits now:
 - **Seals are at least five round trips apart.** A late joiner gets one segment for each round trip, so it
   never caught up when seals, shrunk to 0.7 s, came faster. Nothing moves a client away from a slow edge that still works.
 - **A long run's matches are not abandoned**, since seconds spent reconnecting are minutes there.
+- **A replaced replica may stay** while a member on a slow host has not learnt of its removal.
 - **A full disk with nothing to write** still counts as a copy, and a reboot that the end of the faults cuts short has said no goodbye.
 
 All of this, with the cores' own growth, took a seed from 19 ms of CPU to 40. The second figure is from a

@@ -50,8 +50,13 @@ impl Missing {
         self.rounds_in_vain >= ROUNDS_UNTIL_LOST
     }
 
+    /// Whether a host that may have the segment can be asked.
+    fn has_hope(&self, now: Time, cell: &Cell) -> bool {
+        self.may_have.iter().any(|&host| host != cell.me && cell.may_be_alive(now, host))
+    }
+
     fn begin_next_round(&mut self, now: Time, cell: &Cell) {
-        let has_hope = self.may_have.iter().any(|&it| it != cell.me && cell.may_be_alive(now, it));
+        let has_hope = self.has_hope(now, cell);
         self.rounds_in_vain = if has_hope { 0 } else { self.rounds_in_vain.saturating_add(1) };
         self.untried.clone_from(&self.holders);
         self.retry_at = Some(now + if self.is_lost() { RETRY_LOST_AFTER } else { RETRY_AFTER });
@@ -210,6 +215,13 @@ impl Segments {
             Fetch::Asked { from, .. } => !cell.is_silent(now, from),
             Fetch::Installing => true,
         });
+        // A segment must stop counting as lost the moment that a host which may have it is back.
+        for missing in self.missing.values_mut().filter(|it| it.is_lost() && it.has_hope(now, cell))
+        {
+            cov_mark::hit!(holder_of_a_lost_segment_returned);
+            missing.begin_next_round(now, cell);
+            missing.retry_at = None;
+        }
         for (&id, missing) in &mut self.missing {
             if self.fetches.len() >= FETCHES_MAX {
                 return;
@@ -293,5 +305,29 @@ impl Segments {
         if self.fetches.remove(&id).is_some() && ok {
             self.on_stored(id);
         }
+    }
+}
+
+#[cfg(test)]
+mod loss_tests {
+    use super::*;
+    use crate::consensus::rig::{GROUP, context};
+    use ironfield_protocol::CellId;
+
+    #[test]
+    fn a_segment_stops_counting_as_lost_when_a_host_that_may_have_it_is_heard_again() {
+        cov_mark::check!(holder_of_a_lost_segment_returned);
+        let (mut cx, room) = (context(1), MatchId::new(CellId(0), GROUP, 1));
+        cx.segments.require(GROUP, &[0], &[1, 2, 3].map(NodeId));
+        for _ in 0..5 {
+            cx.now += Duration::from_secs(1);
+            cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+        }
+        cx.segments.missing.values_mut().for_each(|missing| missing.unreadable.extend([room]));
+        assert!(cx.segments.loss(room).is_some());
+
+        cx.cell.on_status(cx.now, NodeId(2), Default::default());
+        cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+        assert!(cx.segments.loss(room).is_none());
     }
 }

@@ -77,6 +77,17 @@ impl Operator {
         Some(replicas.into_iter().map(machine_of).collect())
     }
 
+    /// A replaced replica is dismissed only once every member knows that it is out, and a member on
+    /// a slow host may never catch up that far.
+    fn awaits_dismissal(&self, machine: usize, group: GroupId, hosts: &[Machine]) -> bool {
+        let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);
+        let is_slow = |host: &Machine| !host.is_healthy() && !host.is_lost();
+        leaders.max_by_key(|view| view.term).is_some_and(|view| {
+            !view.replicas.contains(&node(machine))
+                && view.waiting_for.iter().any(|&member| is_slow(&hosts[machine_of(member)]))
+        })
+    }
+
     /// Why the cell is not whole: whole means that every group has a leader and three replicas
     /// that keep up, or as many as there are hosts left, and that no segment is damaged. A sick
     /// host may lead or lag, and nothing is asked of it, but one that is lost must be replaced.
@@ -97,7 +108,8 @@ impl Operator {
             if host.stats().segments_missing > 0 || machine.disk.damaged_segments().any(is_held) {
                 return Some(format!("machine {index} lacks a segment"));
             }
-            groups.extend(&overview.groups);
+            let is_kept = |view: &&GroupView| self.awaits_dismissal(index, view.id, hosts);
+            groups.extend(overview.groups.iter().filter(|view| !is_kept(view)));
         }
         let machine = |node: &NodeId| &hosts[machine_of(*node)];
         // A full disk is as good as any other until there is something to write to it.

@@ -17,23 +17,6 @@ fn a_leader_behind_a_slow_network_hands_its_matches_over() {
 }
 
 #[test]
-fn a_replaced_replica_is_dismissed_by_a_leader_that_it_never_knew_as_a_voter() {
-    cov_mark::check!(replica_asks_a_leader_that_it_knows_as_no_voter);
-    sweep(4, 10, |cell, _| {
-        cell.config.replace_after = ms(2000);
-        // The home host is replaced while it is cut off. The two replicas that it knew then have
-        // slow disks for good, so they leave the lead to its successor.
-        cell.faults = vec![
-            fault(3000, Fault::IsolateFromServers, LEADER, 11_000),
-            lasting(8000, Fault::SlowSync(ms(150)), LEADER),
-            lasting(8000, Fault::SlowSync(ms(150)), FOLLOWER),
-            fault(9000, Fault::Kill, LEADER, 300),
-            fault(11_000, Fault::Kill, LEADER, 300),
-        ];
-    });
-}
-
-#[test]
 fn segments_of_a_group_that_a_host_has_lost_track_of_are_swept_up_in_time() {
     cov_mark::check!(orphaned_segments_swept);
     sweep(4, 12, |cell, _| {

@@ -2,11 +2,10 @@
 
 use super::Consensus;
 use crate::context::Context;
-use crate::inspect::raft_message;
 use crate::log::{Ballot, Body, Checkpoint, Entry, Image, Log, Position};
 use crate::members::Members;
 use crate::state::State;
-use crate::wire::{self, Kind, RaftMessage};
+use crate::wire::{self, GroupMessage, Kind, PeerMessage, RaftMessage};
 use crate::{Config, Effect, Job, Member};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time, frame};
 use std::time::Duration;
@@ -59,6 +58,8 @@ pub struct Rig {
     /// While it is, nothing more is saved.
     pub disk_is_stalled: bool,
     pub jobs: Vec<Job>,
+    /// The hosts that it has asked whether it is still a member.
+    pub strays: Vec<u32>,
     sent: Vec<(u32, RaftMessage)>,
     written: u64,
 }
@@ -68,8 +69,8 @@ impl Rig {
     pub fn follower(me: u32, terms: &[u64]) -> Rig {
         let mut cx = context(me);
         let consensus = Consensus::new(GROUP, log(Position::FOUNDING, terms), &mut cx);
-        let (jobs, sent) = Default::default();
-        let mut rig = Rig { consensus, cx, disk_is_stalled: false, jobs, sent, written: 0 };
+        let (jobs, strays, sent) = Default::default();
+        let mut rig = Rig { consensus, cx, disk_is_stalled: false, jobs, strays, sent, written: 0 };
         rig.settle();
         rig
     }
@@ -115,6 +116,14 @@ impl Rig {
         self.sent.extract_if(.., |(_, message)| message.kind == kind).collect()
     }
 
+    fn record(&mut self, to: u32, frame: &[u8]) {
+        match wire::decode(frame).unwrap() {
+            PeerMessage::Group(_, GroupMessage::Raft(message)) => self.sent.push((to, message)),
+            PeerMessage::Group(_, GroupMessage::Stray) => self.strays.push(to),
+            _ => {}
+        }
+    }
+
     /// Carries out effects, and saves what it can, until nothing is left to do.
     pub fn settle(&mut self) {
         loop {
@@ -125,8 +134,7 @@ impl Rig {
                     Effect::Log { batch, .. } => self.written = batch,
                     Effect::Job(job) => self.jobs.push(job),
                     Effect::ToPeer { to, frames, .. } => {
-                        let messages = frame::each(&frames).flatten().filter_map(raft_message);
-                        self.sent.extend(messages.map(|(_, message)| (to.0, message)));
+                        frame::each(&frames).flatten().for_each(|frame| self.record(to.0, frame));
                     }
                     _ => {}
                 }

@@ -1,7 +1,7 @@
 //! The rules that we add to Raft, one at a time. Many are a second line of defence, which a whole
 //! cell would not miss until the first had failed too.
 
-use super::rig::{Rig, at, entries, log, message};
+use super::rig::{GROUP, Rig, at, entries, log, message};
 use crate::cell::Status;
 use crate::command::Command;
 use crate::log::NUMBER_MAX;
@@ -288,6 +288,17 @@ fn each_acknowledgement_waits_for_its_own_batch_and_no_longer() {
         rig.settle();
         let acknowledged = rig.take(Kind::Appended).into_iter().map(|(_, answer)| answer.at.index);
         assert_eq!(acknowledged.collect::<Vec<_>>(), [index]);
+    }
+}
+
+#[test]
+fn a_replica_that_may_have_been_replaced_asks_a_leader_that_it_never_knew_as_a_voter() {
+    cov_mark::check!(replica_asks_a_leader_that_it_knows_as_no_voter);
+    for (leader, asked) in [(2, vec![]), (4, vec![4])] {
+        let mut rig = Rig::follower(1, &[]);
+        rig.cx.cell.note_leader(GROUP, 5, NodeId(leader));
+        rig.ms_until(Kind::AskPreVote);
+        assert_eq!(rig.strays, asked);
     }
 }
 
