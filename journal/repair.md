@@ -98,8 +98,10 @@ These were debug builds with 40 matches, on a 32-core machine that other work ke
 One `--damage` seed, 6001722 when it was run, flagged a divergence late (P17) while its segments were being
 mended. The guarantees admit that limit. The seed was not traced further.
 
-`cargo mutants` was run over `damage.rs`, `log.rs`, `wal.rs` and `restored.rs`, and tests were added for
-what survived. It has **not** been run over `recovery.rs` or `repair.rs`, whose mutants need the simulator:
+`cargo mutants` was run over `damage.rs`, `log.rs`, `wal.rs` and `restored.rs`. Tests were added for what
+survived, and two harmless changes of a comparison remain. In `repair.rs`, 14 of 61 survived its unit tests
+and stories. A test was added for nine of them. The other five change a comparison or the pace of asking,
+and were not tried against the simulator. It has **not** been run over `recovery.rs`. This runs both in full:
 
     cargo mutants -f crates/replica/src/recovery.rs -f crates/replica/src/repair.rs \
         --test-package ironfield-replica --test-package ironfield-sim

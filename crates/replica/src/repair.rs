@@ -308,6 +308,22 @@ mod tests {
     }
 
     #[test]
+    fn a_peers_damage_counts_until_the_next_survey_and_ones_own_for_longer() {
+        let mut repair = Repair::new(None);
+        repair.on_answer(NodeId(2), Some(Extent::UNKNOWN));
+        assert!(!repair.knows_of_damage() && !repair.is_blocked());
+        repair.on_answer(NodeId(3), Some(reached(at(7, 9), 9)));
+        assert_eq!((repair.knows_of_damage(), repair.term()), (true, 7));
+        repair.forget_answers();
+        assert_eq!((repair.knows_of_damage(), repair.term()), (false, 0));
+
+        let own = Damage { extent: reached(at(5, 9), 9), ..Damage::default() };
+        let mut repair = Repair::new(Some(own));
+        repair.forget_answers();
+        assert_eq!((repair.knows_of_damage(), repair.term()), (true, 5));
+    }
+
+    #[test]
     fn one_replica_that_knows_of_a_commit_outweighs_two_that_look_sound() {
         assert!(must_wait(&[(1, reached(at(2, 11), 11))]));
     }
