@@ -95,6 +95,8 @@ file's frames from another's, the limit on spare files, padding, or an error oth
 `crates/store/tests/files.rs` does. Those of consensus led to tests of probing, of a leader that has
 stood still, of slow peers, and of acknowledgements in separate batches.
 
+A second run over those functions of consensus caught 33 of 34. The store has not been run again.
+
 These were left on purpose:
 
 - Mutants of a condition that only guards a coverage mark, such as all eight of `is_in_overtime`.
