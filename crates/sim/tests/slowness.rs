@@ -2,7 +2,7 @@
 
 mod script;
 
-use ironfield_sim::{Fault, Planned, Scenario, Tally, Target, run};
+use ironfield_sim::{Damage, Fault, Planned, Scenario, Tally, Target, run};
 use script::*;
 use std::time::Duration;
 
@@ -104,4 +104,18 @@ fn a_disk_that_stalls_again_and_again_gets_its_group_back_ever_more_rarely() {
         (cell.faults, cell.heal_at) = ((0..30).map(stall).collect(), ms(185_000));
     });
     assert!(tally.get("highest term") < 25, "{tally}");
+}
+
+/// Each turn closes as the last is saved, so exactly one is always waiting.
+#[test]
+fn a_leader_on_a_link_slower_than_its_period_still_finds_a_moment_to_hand_over() {
+    cov_mark::check!(host_found_its_links_slow);
+    sweep(3, 24, |cell, step| {
+        (cell.matches, cell.edges) = (vec![duel(1)], vec![3]);
+        // Only the leader has the newest turns, so it is elected again though it is slow.
+        cell.faults = vec![
+            fault(SLOW_FROM_MS, Fault::Ambush(Damage::Wipe), LEADER, 3000),
+            lasting(SLOW_FROM_MS, Fault::SlowLink(ms(505 + 5 * step)), LEADER),
+        ];
+    });
 }

@@ -70,7 +70,8 @@ impl Leading<'_> {
         }
         // Handing over just after a turn is saved leaves the rest of the period to do it in.
         // But if saving takes longer than a period, turns overlap and that moment never comes.
-        let is_good_moment = self.leader.unsaved.len() != 1;
+        // Nor does it if each turn is held back until the last is saved.
+        let is_good_moment = self.leader.unsaved.len() != 1 || self.leader.is_stuck(now);
         if !is_good_moment || now < self.cx.next_handover || self.leader.handover_until.is_some() {
             return;
         }
