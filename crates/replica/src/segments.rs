@@ -50,9 +50,11 @@ impl Missing {
         self.rounds_in_vain >= ROUNDS_UNTIL_LOST
     }
 
-    /// Whether a host that may have the segment can be asked.
+    /// Whether a host that may have the segment can be asked. If this host hears nobody, it is
+    /// likelier to be cut off than the last one running, so the others' silence proves nothing.
     fn has_hope(&self, now: Time, cell: &Cell) -> bool {
-        self.may_have.iter().any(|&host| host != cell.me && cell.may_be_alive(now, host))
+        let may_run = |host| cell.may_be_alive(now, host) || !cell.is_connected(now);
+        self.may_have.iter().any(|&host| host != cell.me && may_run(host))
     }
 
     fn begin_next_round(&mut self, now: Time, cell: &Cell) {
@@ -319,8 +321,11 @@ mod loss_tests {
         cov_mark::check!(holder_of_a_lost_segment_returned);
         let (mut cx, room) = (context(1), MatchId::new(CellId(0), GROUP, 1));
         cx.segments.require(GROUP, &[0], &[1, 2, 3].map(NodeId));
-        for _ in 0..5 {
+        for _ in 0..10 {
             cx.now += Duration::from_secs(1);
+            // Host 3 is running and lacks it too, so this host knows that it is not cut off.
+            cx.cell.on_status(cx.now, NodeId(3), Default::default());
+            cx.segments.on_lacking(SegmentId { group: GROUP, number: 0 }, NodeId(3), Lack::Missing);
             cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
         }
         cx.segments.missing.values_mut().for_each(|missing| missing.unreadable.extend([room]));
@@ -329,5 +334,16 @@ mod loss_tests {
         cx.cell.on_status(cx.now, NodeId(2), Default::default());
         cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
         assert!(cx.segments.loss(room).is_none());
+    }
+
+    #[test]
+    fn a_host_that_is_cut_off_calls_no_segment_lost_that_another_may_have() {
+        let cell = Cell::new(&crate::Config::new(NodeId(1), CellId(0), 0));
+        for (may_have, is_lost) in [(NodeId(2), false), (NodeId(1), true)] {
+            let (holders, may_have) = (vec![NodeId(1), NodeId(2)], vec![may_have]);
+            let mut missing = Missing { holders, may_have, ..Missing::default() };
+            (0..ROUNDS_UNTIL_LOST).for_each(|_| missing.begin_next_round(Time::ZERO, &cell));
+            assert_eq!(missing.is_lost(), is_lost);
+        }
     }
 }
