@@ -5,7 +5,6 @@
 
 use crate::outlet::{ConnId, Outlet};
 use crate::{Notice, SendError, Trace};
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::turn::Input;
@@ -262,12 +261,5 @@ impl Outbox {
                 out.act(now, conn, Action::Leave);
             }
         }
-    }
-}
-
-impl Prefetch for Outbox {
-    fn prefetch(&self, hint: Hint) {
-        hint.ends_of(&self.inputs);
-        hint.ends_of(&self.reports);
     }
 }

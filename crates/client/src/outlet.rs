@@ -1,7 +1,6 @@
 //! Everything that leaves a session waits here until its owner takes it.
 
 use crate::{Notice, Trace};
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::client::{Action, ClientMessage};
 use ironfield_protocol::{EdgeAddress, StateHash, Time, frame};
 use std::collections::VecDeque;
@@ -100,12 +99,5 @@ impl Outlet {
             *before = before.checked_sub(1)?;
         }
         self.traces.pop_front()
-    }
-}
-
-impl Prefetch for Outlet {
-    fn prefetch(&self, hint: Hint) {
-        hint.ends_of(&self.effects);
-        hint.ends_of(&self.notices);
     }
 }

@@ -2,7 +2,6 @@
 
 use crate::duty::{Duty, SavedTurn};
 use crate::vault::useful_turns;
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber};
@@ -187,11 +186,5 @@ impl Playback {
                 self.desync = Some(Desync { turn, is_outvoted });
             }
         }
-    }
-}
-
-impl Prefetch for Playback {
-    fn prefetch(&self, hint: Hint) {
-        hint.ends_of(&self.turns);
     }
 }

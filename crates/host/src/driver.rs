@@ -1,6 +1,5 @@
 //! The replica thread: sockets and letters in, the core in the middle, effects out.
 
-use crate::edge_links::EdgeLinks;
 use crate::jobs::Jobs;
 use crate::log_thread::Order;
 use crate::mailbox::{Caller, Letter, Trouble};
@@ -22,8 +21,7 @@ use std::time::Duration;
 
 pub const WAKER: Token = Token(0);
 const TIMER: Token = Token(1);
-const EDGE_LINKS: Token = Token(2);
-const FIRST_TRUNK_TOKEN: usize = 3;
+const FIRST_TRUNK_TOKEN: usize = 2;
 
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 
@@ -52,7 +50,6 @@ pub struct Driver {
     poll: Poll,
     timer: Timer,
     trunks: Trunks,
-    edge_links: EdgeLinks,
     faults: Faults,
     roster: Roster,
     roster_version: u64,
@@ -78,11 +75,10 @@ impl Driver {
             listener: Some(listener),
             first_token: FIRST_TRUNK_TOKEN,
         };
-        let mut trunks = Trunks::new(poll.registry(), trunks)?;
+        let trunks = Trunks::new(poll.registry(), trunks)?;
         Ok(Driver {
             core,
             timer: Timer::new(poll.registry(), TIMER)?,
-            edge_links: EdgeLinks::new(&mut trunks, EDGE_LINKS)?,
             trunks,
             poll,
             faults,
@@ -130,17 +126,14 @@ impl Driver {
     }
 
     fn wait(&mut self, events: &mut Events) {
-        let edges_wait = self.core.is_conversing() || self.trunks.is_behind_with_edges();
-        let edges_due = self.edge_links.watch(self.poll.registry(), edges_wait);
         let deadline = match self.helpers.inbox.is_empty() {
-            true => self.core.next_deadline().min(self.trunks.deadline()).min(edges_due),
+            true => self.core.next_deadline().min(self.trunks.deadline()),
             false => Time::ZERO,
         };
         wait_for_events(&mut self.poll, events, self.timer.timeout_for(deadline));
         for event in events.iter() {
             self.trunks.ready(event);
         }
-        self.edge_links.look(&mut self.trunks);
     }
 
     fn follow_roster(&mut self, now: Time) {

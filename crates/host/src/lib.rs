@@ -10,7 +10,6 @@
 
 mod archive;
 mod driver;
-mod edge_links;
 mod handle;
 mod housekeeping;
 mod jobs;

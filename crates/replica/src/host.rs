@@ -59,7 +59,6 @@ pub struct Host {
     missing_directory: MissingDirectory,
     lookups: Lookups,
     last_tick: Time,
-    conversing_until: Time,
 }
 
 impl Host {
@@ -114,7 +113,6 @@ impl Host {
             missing_directory: None,
             lookups: Lookups::default(),
             last_tick: now,
-            conversing_until: now,
         }
     }
 
@@ -198,12 +196,6 @@ impl Host {
             return departure.next_deadline();
         }
         self.replicas.next_deadline(self.cx.now).min(self.routine.next_deadline())
-    }
-
-    /// Whether an edge has lately said something that should not wait. While none has, it is enough
-    /// to hand in edges' frames before each `tick`, and every few tens of milliseconds.
-    pub fn is_conversing(&self) -> bool {
-        self.cx.now < self.conversing_until
     }
 
     /// For checking invariants: see [`crate::inspect`].

@@ -16,7 +16,6 @@ use crate::route::Route;
 use crate::upload::Uploads;
 use crate::vault::Vault;
 use crate::{Failure, Notice, Stats, Trace};
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{ClientMessage, Start};
 use ironfield_protocol::{Link, MatchSpec, NodeId, Seat, Time, TurnNumber};
@@ -297,13 +296,5 @@ impl Session {
             inputs_waiting: self.outbox.inputs_waiting(),
             lagging: self.playback.lagging,
         }
-    }
-}
-
-impl Prefetch for Session {
-    fn prefetch(&self, hint: Hint) {
-        self.playback.prefetch(hint);
-        self.outbox.prefetch(hint);
-        self.out.prefetch(hint);
     }
 }

@@ -4,7 +4,6 @@
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
 use super::udp::{Endpoint, Udp};
-use ironfield_prefetch::Prefetch;
 use ironfield_protocol::Time;
 use ironfield_trust::Trust;
 use mio::Interest;
@@ -125,8 +124,6 @@ impl Stream for Fallback {
         self.udp.as_ref().map_or(Time::NEVER, Udp::deadline).min(self.tls_at)
     }
 }
-
-impl Prefetch for Fallback {}
 
 impl Read for Fallback {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

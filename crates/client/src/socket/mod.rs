@@ -12,7 +12,6 @@ pub use dialer::{Dialer, Transport};
 
 use crate::{ConnId, Effect, Session};
 use dialer::{Caller, Target};
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::{EdgeAddress, Time};
 use mio::Token;
 use mio::event::Event;
@@ -252,17 +251,5 @@ impl Socket {
         if !self.connected {
             dialer.unanswered(&self.target);
         }
-    }
-}
-
-impl Prefetch for Sockets {
-    fn prefetch(&self, hint: Hint) {
-        self.open.iter().for_each(|socket| hint.follow(socket));
-    }
-}
-
-impl Prefetch for Socket {
-    fn prefetch(&self, hint: Hint) {
-        self.stream.iter().for_each(|stream| hint.follow(&**stream));
     }
 }

@@ -1,12 +1,11 @@
 //! What every transport is to a session: a reliable stream of bytes that never blocks.
 
-use ironfield_prefetch::Prefetch;
 use ironfield_protocol::Time;
 use mio::net::TcpStream;
 use std::io::{self, ErrorKind, Read, Write};
 
 /// `read`, `write` and `flush` give `WouldBlock` when they must wait for an event.
-pub(super) trait Stream: Read + Write + Prefetch + Send {
+pub(super) trait Stream: Read + Write + Send {
     /// There has been an event, perhaps for this stream. `ending`: a hang-up or an error.
     fn wake(&mut self, ending: bool);
 
@@ -60,8 +59,6 @@ impl Stream for Tcp {
         }
     }
 }
-
-impl Prefetch for Tcp {}
 
 impl Read for Tcp {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -1,7 +1,6 @@
 //! TLS over a stream. Only `read` reads, so no bytes can hide here without an event to tell of them.
 
 use super::stream::{Stream, Tcp};
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_trust::Trust;
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -38,12 +37,6 @@ impl Stream for Tls {
 
     fn is_answered(&self) -> bool {
         self.tls.is_answered()
-    }
-}
-
-impl Prefetch for Tls {
-    fn prefetch(&self, hint: Hint) {
-        self.tls.prefetch(hint);
     }
 }
 

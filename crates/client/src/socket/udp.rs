@@ -2,7 +2,6 @@
 
 use super::stream::Stream;
 use ironfield_datagram::{Client, Closed, PACKET_MAX};
-use ironfield_prefetch::Prefetch;
 use ironfield_protocol::Time;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
@@ -136,8 +135,6 @@ impl Stream for Udp {
         self.client.deadline()
     }
 }
-
-impl Prefetch for Udp {}
 
 impl Read for Udp {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

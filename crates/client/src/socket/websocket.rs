@@ -1,7 +1,6 @@
 //! A WebSocket as a stream of bytes: its binary messages are that stream, cut anywhere.
 
 use super::stream::Stream;
-use ironfield_prefetch::Prefetch;
 use ironfield_protocol::limits::CLIENT_FRAME_MAX;
 use std::io::{self, ErrorKind, Read, Write};
 use tungstenite::client::IntoClientRequest;
@@ -84,8 +83,6 @@ impl Stream for WebSocket {
         self.inner()?.is_connected()
     }
 }
-
-impl Prefetch for WebSocket {}
 
 impl Read for WebSocket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -315,8 +315,6 @@ impl Bot {
 impl Prefetch for Bot {
     fn prefetch(&self, hint: Hint) {
         hint.fetch(&*self.game);
-        self.sockets.prefetch(hint);
-        self.session.prefetch(hint);
         self.hands.iter().for_each(|hands| hands.prefetch(hint));
     }
 }

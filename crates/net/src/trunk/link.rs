@@ -7,7 +7,6 @@ use crate::Stream;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::TRUNK_FRAME_MAX;
 use ironfield_protocol::{NodeId, NodeInfo, Time, frame};
-use mio::{Registry, Token};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
 
@@ -73,8 +72,6 @@ pub(super) struct Link {
     pub format: Format,
     /// It joins two cells, which are to learn nothing of each other's nodes from it.
     pub is_foreign: bool,
-    /// It has been moved to the poller for links from edges.
-    pub is_aside: bool,
     pub opened: Time,
     pub heard: Time,
     pub spoke: Time,
@@ -94,7 +91,6 @@ impl Link {
             remote: None,
             format: Format::FIRST,
             is_foreign: false,
-            is_aside: false,
             opened: now,
             heard: now,
             spoke: now,
@@ -103,16 +99,6 @@ impl Link {
             sent: 0,
             inbox: Inbox::default(),
         }
-    }
-
-    /// Moves it from one poller to the other, if it is from an edge.
-    pub fn set_aside(&mut self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
-        if self.dialed.is_none() && self.remote.is_some_and(|it| it.purpose == Purpose::Edge) {
-            self.stream.deregister(from)?;
-            self.is_aside = true;
-            self.stream.register(to, token)?;
-        }
-        Ok(())
     }
 
     /// Whether it has called us, and has yet to say who it is.

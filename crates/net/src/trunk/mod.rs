@@ -97,7 +97,6 @@ pub enum TrunkEvent<'a> {
 pub struct Trunks {
     config: TrunkConfig,
     registry: Registry,
-    aside: Option<Registry>,
     listener: Option<TcpListener>,
     called: bool,
     doorway: doorway::Doorway,
@@ -126,7 +125,6 @@ impl Trunks {
         });
         Ok(Trunks {
             registry: registry.try_clone()?,
-            aside: None,
             listener: listener.transpose()?,
             config,
             called: true,
@@ -141,17 +139,6 @@ impl Trunks {
             deadline: Time::ZERO,
             scratch: vec![0; 64 << 10].into(),
         })
-    }
-
-    /// Links from edges will be moved to `registry` once they have said hello. Their tokens stay.
-    pub fn set_edges_aside(&mut self, registry: Registry) {
-        self.aside = Some(registry);
-    }
-
-    /// Whether one of those links is waiting for room to write.
-    pub fn is_behind_with_edges(&self) -> bool {
-        let mut links = self.links.iter().map(|(_, link)| link);
-        links.any(|link| link.is_aside && (link.backlog() > 0 || link.stream.has_unsent()))
     }
 
     /// Takes note of `event`, or returns false if its token is somebody else's.
@@ -185,12 +172,6 @@ impl Trunks {
                 if !was_up && link.remote.is_some() {
                     let dialer = link.dialed.and_then(|remote| self.dialers.get_mut(&remote));
                     dialer.map(Dialer::succeeded);
-                    let token = Token(self.config.first_token + slot);
-                    if let Some(aside) = &self.aside
-                        && let Err(error) = link.set_aside(&self.registry, aside, token)
-                    {
-                        link.failure = Some(error);
-                    }
                 }
             }
             if link.failure.is_some() {
@@ -346,8 +327,7 @@ impl Trunks {
             // It may have a refusal to deliver.
             link.flush(now).ok();
         }
-        let aside = self.aside.as_ref().filter(|_| link.is_aside);
-        link.stream.close(aside.unwrap_or(&self.registry));
+        link.stream.close(&self.registry);
     }
 
     fn follow_roster(&mut self, now: Time) {

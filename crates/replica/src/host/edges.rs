@@ -4,25 +4,8 @@ use super::Host;
 use super::replicas::Replica;
 use crate::relays::Wish;
 use crate::{EdgeId, Effect};
-use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::trunk::{Closure, FeedId, ToEdge, ToHost};
-use std::time::Duration;
-
-/// One question leads to the next within a round trip and an edge's tick.
-const CONVERSATION_PAUSE_MAX: Duration = Duration::from_millis(100);
-
-/// Whether nothing comes of this message before the next turn closes, or nobody is in a hurry.
-/// A `Relay` is most often a false alarm from a busy cell, which must not make this host busier.
-fn can_wait(message: &ToHost) -> bool {
-    matches!(
-        message,
-        ToHost::Ping
-            | ToHost::Relay { .. }
-            | ToHost::CheckGroup { .. }
-            | ToHost::Act { action: Action::Input { .. } | Action::Report { .. }, .. }
-    )
-}
 
 impl Host {
     pub(super) fn on_edge_opened(&mut self, edge: EdgeId, format: Format, foreign: bool) {
@@ -46,11 +29,7 @@ impl Host {
 
     pub(super) fn on_edge(&mut self, edge: EdgeId, body: &[u8]) {
         let cx = &mut self.cx;
-        let message = cx.out.edge_format(edge).decode(body);
-        if !message.as_ref().is_ok_and(can_wait) {
-            self.conversing_until = cx.now + CONVERSATION_PAUSE_MAX;
-        }
-        match message {
+        match cx.out.edge_format(edge).decode(body) {
             Ok(ToHost::Ping) => {
                 cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
             }
