@@ -4,7 +4,6 @@ use crate::allowance::Allowance;
 use crate::feed::FeedKey;
 use crate::unsaved::Unsaved;
 use crate::{ConnId, Lane};
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::client::{ServerMessage, Start};
 use ironfield_protocol::trunk::{Epoch, Urgency};
 use ironfield_protocol::{Seat, Time, TurnNumber, frame};
@@ -158,19 +157,5 @@ impl Conns {
 
     pub fn remove(&mut self, id: ConnId) -> Option<Conn> {
         self.0.get_mut(id.0)?.take()
-    }
-}
-
-impl Prefetch for Conn {
-    fn prefetch(&self, hint: Hint) {
-        if let Stage::Admitted(Guest { role: Role::Player(player), .. }) = &self.stage {
-            hint.follow(&**player);
-        }
-    }
-}
-
-impl Prefetch for Player {
-    fn prefetch(&self, hint: Hint) {
-        self.unsaved.prefetch(hint);
     }
 }

@@ -29,10 +29,6 @@ impl Lanes {
         Some(conn)
     }
 
-    pub fn upcoming(&self, lane: Lane) -> impl Iterator<Item = ConnId> + Clone {
-        self.queues[lane as usize].iter().copied()
-    }
-
     pub fn is_empty(&self) -> bool {
         self.queues.iter().all(VecDeque::is_empty)
     }

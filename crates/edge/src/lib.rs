@@ -28,7 +28,6 @@ mod to_client;
 mod trunk;
 mod unsaved;
 mod upkeep;
-mod warming;
 
 pub use interface::{ConnId, Delivery, Lane, Settings, Stats, TrunkEffect};
 

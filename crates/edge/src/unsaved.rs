@@ -1,7 +1,6 @@
 //! What one player has done that a failing leader might take with it. All of it is sent again to
 //! the next leader, which is why the player notices nothing.
 
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
@@ -146,13 +145,5 @@ impl Unsaved {
         let last =
             [pause, self.finish.then_some(Action::Finish), self.leave.then_some(Action::Leave)];
         last.into_iter().flatten().for_each(send);
-    }
-}
-
-impl Prefetch for Unsaved {
-    fn prefetch(&self, hint: Hint) {
-        hint.ends_of(&self.inputs);
-        hint.end_of(&self.payloads);
-        hint.ends_of(&self.reports);
     }
 }

@@ -10,7 +10,6 @@ use crate::usher::Usher;
 use crate::wire::{Scratch, Wire};
 use ironfield_datagram::Event as DatagramEvent;
 use ironfield_edge::{ConnId, Delivery, Edge};
-use ironfield_prefetch::{self as prefetch, Hint, Prefetch};
 use ironfield_protocol::{MatchId, Time};
 use mio::event::Event;
 use mio::{Registry, Token};
@@ -253,19 +252,9 @@ impl Clients {
         }
     }
 
-    /// These clients are about to be read from or written to.
-    pub fn expect(&self, batch: impl Iterator<Item = ConnId> + Clone) {
-        prefetch::together(batch.filter_map(|id| self.clients.get(id.0)));
-    }
-
     /// Reads from every client that has a ticket and has said something.
     pub fn read_admitted(&mut self, now: Time, edge: &mut Edge) {
-        for done in 0..self.to_read.len() {
-            if done % prefetch::BATCH == 0 {
-                let batch = self.to_read.iter().copied().take(prefetch::BATCH);
-                edge.expect_to_receive(batch.clone());
-                self.expect(batch);
-            }
+        for _ in 0..self.to_read.len() {
             let Some(id) = self.to_read.pop_front() else { break };
             self.read(now, id, edge);
         }
@@ -377,13 +366,5 @@ impl Clients {
         self.ungreeted -= usize::from(!client.greeted);
         edge.closed(id);
         client.wire
-    }
-}
-
-impl Prefetch for Client {
-    fn prefetch(&self, hint: Hint) {
-        if let Carrier::Stream(stream) = &self.wire.carrier {
-            stream.prefetch(hint);
-        }
     }
 }

@@ -14,7 +14,6 @@ use crate::listeners::Listener;
 use crate::usher::Usher;
 use ironfield_edge::{Edge, Lane, TrunkEffect};
 use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock, wait_for_events};
-use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -238,11 +237,6 @@ impl Worker {
         let (budget, mut delivered, mut spent) =
             (self.budgets.start(Work::Writing(lane)), 0, false);
         while !spent {
-            if delivered % prefetch::BATCH == 0 {
-                let batch = self.edge.upcoming(lane).take(prefetch::BATCH);
-                self.edge.expect_to_write(batch.clone());
-                self.clients.expect(batch);
-            }
             let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) else { break };
             self.clients.deliver(now, delivery, &self.out, &mut self.edge);
             delivered += 1;

@@ -2,7 +2,6 @@
 //! plain one costs one `read` per readiness and one `write` per flush, and none to learn "not now".
 
 use crate::{Faults, Traffic};
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_tls::Tls;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -126,12 +125,6 @@ impl Stream {
 
 fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
     result.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
-}
-
-impl Prefetch for Stream {
-    fn prefetch(&self, hint: Hint) {
-        self.tls.iter().for_each(|tls| hint.follow(&**tls));
-    }
 }
 
 impl Read for Stream {

@@ -1,6 +1,5 @@
-//! What rustls does not tell of a connection's keys: where they lie, and how often they change.
+//! What rustls does not tell of a connection's keys: how often they change.
 
-use ironfield_prefetch::Span;
 use rustls::crypto::CipherSuiteCommon;
 use rustls::crypto::cipher::{AeadKey, Iv, MessageDecrypter, MessageEncrypter};
 use rustls::crypto::cipher::{Tls13AeadAlgorithm, UnsupportedOperationError};
@@ -9,9 +8,6 @@ use std::cell::Cell;
 
 #[derive(Clone, Copy, Default)]
 pub struct Keys {
-    /// Each is nine lines of memory.
-    pub sealing: Span,
-    pub opening: Span,
     /// How many the other end has had us make for opening.
     pub count: u64,
 }
@@ -43,14 +39,12 @@ struct Reporting(&'static dyn Tls13AeadAlgorithm);
 
 impl Tls13AeadAlgorithm for Reporting {
     fn encrypter(&self, key: AeadKey, iv: Iv) -> Box<dyn MessageEncrypter> {
-        let encrypter = self.0.encrypter(key, iv);
-        WATCHED.set(Keys { sealing: Span::of(&*encrypter), ..WATCHED.get() });
-        encrypter
+        self.0.encrypter(key, iv)
     }
 
     fn decrypter(&self, key: AeadKey, iv: Iv) -> Box<dyn MessageDecrypter> {
         let (decrypter, keys) = (self.0.decrypter(key, iv), WATCHED.get());
-        WATCHED.set(Keys { opening: Span::of(&*decrypter), count: keys.count + 1, ..keys });
+        WATCHED.set(Keys { count: keys.count + 1 });
         decrypter
     }
 

@@ -9,7 +9,6 @@ mod side;
 
 pub use provider::PROVIDER;
 
-use ironfield_prefetch::{Hint, Prefetch};
 use keys::Keys;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
@@ -261,11 +260,4 @@ fn write_what_fits(socket: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()>
         }
     }
     Ok(())
-}
-
-impl Prefetch for Tls {
-    fn prefetch(&self, hint: Hint) {
-        hint.span(self.keys.opening);
-        hint.span(self.keys.sealing);
-    }
 }

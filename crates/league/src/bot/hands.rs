@@ -7,7 +7,6 @@ use crate::shard::Stage;
 use fastrand::Rng;
 use ironfield_client::Session;
 use ironfield_game::Script;
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, Seat, Time, TurnNumber};
 use std::collections::VecDeque;
@@ -157,12 +156,6 @@ impl Hands {
             self.draw_next(game, stage);
         }
         lost.into_iter()
-    }
-}
-
-impl Prefetch for Hands {
-    fn prefetch(&self, hint: Hint) {
-        hint.ends_of(&self.waiting);
     }
 }
 

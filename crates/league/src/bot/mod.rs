@@ -19,7 +19,6 @@ use chain::Chain;
 use hands::Hands;
 use ironfield_client::{Config, Dialer, Failure, Notice, Session, Sockets};
 use ironfield_game::World;
-use ironfield_prefetch::{Hint, Prefetch};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::Farewell;
 use ironfield_protocol::{MatchId, Seat, Time};
@@ -309,12 +308,5 @@ impl Bot {
         });
         let log = self.meter.finish(now, exit == Exit::Dropped, self.chain.into_marks(), around);
         (log, reborn)
-    }
-}
-
-impl Prefetch for Bot {
-    fn prefetch(&self, hint: Hint) {
-        hint.fetch(&*self.game);
-        self.hands.iter().for_each(|hands| hands.prefetch(hint));
     }
 }

@@ -4,7 +4,7 @@
 //! cost more than the bots do. Those who are reconnecting, and then those who are replaying a log,
 //! wait in a queue each, for a limited time in every pass.
 
-use super::{Stage, Status};
+use super::{Stage, Status, prefetch};
 use crate::bot::{Bot, Entry, Next, Surroundings};
 use crate::clock;
 use crate::tally::Tally;
@@ -12,7 +12,6 @@ use crate::workload::Transport;
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use ironfield_client as sdk;
-use ironfield_prefetch::{self as prefetch, Hint, Prefetch};
 use ironfield_protocol::Time;
 use mio::{Events, Poll, Token};
 use slab::Slab;
@@ -158,8 +157,8 @@ impl<'a> Crowd<'a> {
         Ok(events.len() == EVENTS_MAX)
     }
 
-    fn fetch(&self, keys: impl Iterator<Item = usize> + Clone) {
-        prefetch::together(keys.filter_map(|key| self.places.get(key)));
+    fn fetch(&self, keys: impl Iterator<Item = usize>) {
+        keys.filter_map(|key| self.places.get(key)).for_each(prefetch::request);
     }
 
     /// Returns whether there is more.
@@ -225,11 +224,5 @@ impl<'a> Crowd<'a> {
             status.violations += counts.violations.count;
         }
         status
-    }
-}
-
-impl Prefetch for Place {
-    fn prefetch(&self, hint: Hint) {
-        self.bot.prefetch(hint);
     }
 }

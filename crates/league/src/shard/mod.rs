@@ -3,6 +3,7 @@
 mod agenda;
 mod crowd;
 mod matchmaker;
+mod prefetch;
 mod progress;
 mod replays;
 mod stage;
