@@ -68,16 +68,6 @@ impl Edge {
         self.conns.get(conn).is_some_and(|conn| matches!(conn.stage, Stage::Unticketed { .. }))
     }
 
-    /// The match in which `bytes` would seat `conn`, if they are the first from it and hold a whole
-    /// `Hello`. Nothing is done with them.
-    pub fn seat_claimed(&self, conn: ConnId, mut bytes: &[u8]) -> Option<MatchId> {
-        self.conns.get(conn).filter(|it| it.partial.is_empty() && self.is_unticketed(conn))?;
-        let body = frame::take(&mut bytes, HELLO_FRAME_MAX).ok()??;
-        let ClientMessage::Hello { ticket, .. } = frame::decode(body).ok()? else { return None };
-        let ticket = self.keys.verify(ticket, self.unix_s).ok()?;
-        matches!(ticket.grant, Grant::Seat(_)).then_some(ticket.room)
-    }
-
     /// Takes the next bytes of a client's stream, cut anywhere.
     pub fn receive(&mut self, now: Time, id: ConnId, bytes: &[u8]) {
         let Some(conn) = self.conns.get_mut(id) else { return };

@@ -6,11 +6,10 @@ use crate::carrier::Carrier;
 use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
-use crate::usher::Usher;
 use crate::wire::{Scratch, Wire};
 use ironfield_datagram::Event as DatagramEvent;
 use ironfield_edge::{ConnId, Delivery, Edge};
-use ironfield_protocol::{MatchId, Time};
+use ironfield_protocol::Time;
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
@@ -64,11 +63,10 @@ pub struct Clients {
     unsent_bytes: usize,
     share: Share,
     scratch: Scratch,
-    usher: Usher,
 }
 
 impl Clients {
-    pub fn new(registry: Registry, share: Share, udp: Option<Datagrams>, usher: Usher) -> Clients {
+    pub fn new(registry: Registry, share: Share, udp: Option<Datagrams>) -> Clients {
         Clients {
             registry,
             // Growing would hold turns up just as a crowd arrives.
@@ -80,7 +78,6 @@ impl Clients {
             unsent_bytes: 0,
             share,
             scratch: Scratch::new(udp),
-            usher,
         }
     }
 
@@ -126,33 +123,10 @@ impl Clients {
         false
     }
 
-    /// Takes in the players that other threads have passed on. Each is greeted after its socket's
-    /// first event, which says whether it has hung up meanwhile.
-    pub fn take_arrivals(&mut self, now: Time, edge: &mut Edge) {
-        while self.usher.has_arrivals()
-            && (self.clients.len() < self.share.sockets_max || self.make_room(now, edge))
-            && let Some(wire) = self.usher.next_arrival()
-        {
-            self.take_in(now, Ok(wire), edge);
-        }
-        self.usher.note_places(self.share.edge.clients_max.saturating_sub(self.clients.len()));
-    }
-
     fn take_in(&mut self, now: Time, wire: io::Result<Wire>, edge: &mut Edge) {
         match wire.and_then(|wire| self.add(wire)) {
             Ok(id) => edge.accept(now, id),
             Err(error) => tracing::debug!(%error, "could not take a client"),
-        }
-    }
-
-    /// Passes a player on to its match's thread.
-    fn pass_on(&mut self, now: Time, id: ConnId, room: MatchId, edge: &mut Edge) {
-        let mut wire = self.remove(id, edge);
-        if let Carrier::Stream(stream) = &mut wire.carrier {
-            stream.deregister(&self.registry).ok();
-        }
-        if let Some(wire) = self.usher.pass(room, wire) {
-            self.take_in(now, Ok(wire), edge);
         }
     }
 
@@ -297,14 +271,6 @@ impl Clients {
                 }
                 (Ok(Some(_)), Phase::Lingering { reads, .. }) => *reads += 1,
                 (Ok(Some(bytes)), phase) => {
-                    if matches!(phase, Phase::Unticketed)
-                        && matches!(client.wire.carrier, Carrier::Stream(_))
-                        && let Some(room) = edge.seat_claimed(id, bytes)
-                        && self.usher.would_pass(room)
-                    {
-                        client.wire.put_back(bytes);
-                        return self.pass_on(now, id, room, edge);
-                    }
                     edge.receive(now, id, bytes);
                     if matches!(phase, Phase::Unticketed) && !edge.is_unticketed(id) {
                         *phase = Phase::Admitted;

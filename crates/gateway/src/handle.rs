@@ -1,6 +1,5 @@
 //! Starts the edge threads, and is the rest of the process's only hold on them.
 
-use crate::usher::Usher;
 use crate::worker::Worker;
 use crate::{Addresses, Config, datagrams, listeners, telemetry};
 use ironfield_edge::Stats;
@@ -71,17 +70,10 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
         threads: Mutex::default(),
         draining: AtomicBool::new(false),
     };
-    let ushers = Usher::for_each_of(config.threads);
-    for (index, (listeners, usher)) in listeners.into_iter().zip(ushers).enumerate() {
+    for (index, listeners) in listeners.into_iter().enumerate() {
         let shared = Arc::new(Shared::default());
-        let worker = Worker::new(
-            config.clone(),
-            share.clone(),
-            listeners,
-            udp.next(),
-            usher,
-            shared.clone(),
-        )?;
+        let worker =
+            Worker::new(config.clone(), share.clone(), listeners, udp.next(), shared.clone())?;
         let thread = std::thread::Builder::new().name(format!("edge-{index}"));
         lock(&handle.threads).push(thread.spawn(|| worker.run())?);
         handle.shared.push(shared);

@@ -12,7 +12,6 @@ mod datagrams;
 mod handle;
 mod listeners;
 mod telemetry;
-mod usher;
 mod websocket;
 mod wire;
 mod worker;

@@ -26,8 +26,6 @@ pub struct Wire {
     pub carrier: Carrier,
     websocket: Option<Box<WebSocket>>,
     unsent: Vec<u8>,
-    /// What another thread read before it passed this wire on.
-    unread: Option<Box<[u8]>>,
     /// Why reading must end, once the bytes that came before it have been given.
     failure: Option<io::Error>,
 }
@@ -35,17 +33,12 @@ pub struct Wire {
 impl Wire {
     pub fn new(carrier: Carrier, is_websocket: bool) -> Wire {
         let websocket = is_websocket.then(|| Box::new(WebSocket::new()));
-        Wire { carrier, websocket, unsent: Vec::new(), unread: None, failure: None }
+        Wire { carrier, websocket, unsent: Vec::new(), failure: None }
     }
 
     /// The client's next bytes, which may be none. `None` means that it must be waited for, and an
     /// error that it is gone.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Option<&'a [u8]>> {
-        if let Some(unread) = self.unread.take() {
-            scratch.filtered.clear();
-            scratch.filtered.extend_from_slice(&unread);
-            return Ok(Some(&scratch.filtered));
-        }
         self.failure.take().map_or(Ok(()), Err)?;
         let read = self.carrier.read(&mut scratch.raw, &mut scratch.udp);
         let Some(len) = or_wait(read)? else { return Ok(None) };
@@ -65,11 +58,6 @@ impl Wire {
             datagram => datagram.read(&mut scratch.raw, &mut scratch.udp),
         };
         Ok(or_wait(read)?.map(|_| &[][..]))
-    }
-
-    /// The next `read` gives these bytes again.
-    pub fn put_back(&mut self, bytes: &[u8]) {
-        self.unread = Some(bytes.into());
     }
 
     pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) -> io::Result<()> {

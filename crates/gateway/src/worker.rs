@@ -11,7 +11,6 @@ use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::handle::{Order, Shared};
 use crate::listeners::Listener;
-use crate::usher::Usher;
 use ironfield_edge::{Edge, Lane, TrunkEffect};
 use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock, wait_for_events};
 use ironfield_protocol::Time;
@@ -66,7 +65,6 @@ impl Worker {
         share: Share,
         mut listeners: Vec<Listener>,
         udp: Option<Datagrams>,
-        usher: Usher,
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
         let (poll, trunk_poll) = (Poll::new()?, Poll::new()?);
@@ -88,7 +86,7 @@ impl Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
             edge: Edge::new(share.edge.clone(), config.keys.tickets()),
-            clients: Clients::new(poll.registry().try_clone()?, share, udp, usher),
+            clients: Clients::new(poll.registry().try_clone()?, share, udp),
             trunks: Trunks::new(trunk_poll.registry(), trunks)?,
             trunk_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
@@ -177,7 +175,6 @@ impl Worker {
     /// Says whether any had to be left waiting.
     fn serve_newcomers(&mut self, now: Time) -> bool {
         let mut left = self.write_clients(now, Lane::Resuming);
-        self.clients.take_arrivals(now, &mut self.edge);
         let budget = self.budgets.start(Work::Accepting);
         for listener in &mut self.listeners {
             left |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);

@@ -73,10 +73,6 @@ impl Stream {
         registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.socket.tcp)
-    }
-
     /// Must be told of every event for this stream's token.
     pub fn ready(&mut self, event: &Event) {
         let socket = &mut self.socket;

@@ -162,21 +162,6 @@ fn an_edge_cut_off_from_its_hosts_sends_its_clients_elsewhere() {
 }
 
 #[test]
-fn a_matchs_players_share_one_feed_whichever_threads_they_call() {
-    let site = site(|config| config.threads = 4);
-    let _players: Vec<Peer> = (0..8).map(|seat| site.player(site.tcp(), seat, OLD_TURNS)).collect();
-    until("all are counted", || site.gateway.stats().players == 8);
-    assert_eq!(site.gateway.stats().feeds_opened, 1);
-}
-
-#[test]
-fn players_stay_where_they_called_when_their_matchs_thread_is_short_of_places() {
-    let site = site(|config| (config.threads, config.tuning.connections_max) = (8, 8 * 7));
-    let _players: Vec<Peer> = (0..8).map(|seat| site.player(site.tcp(), seat, OLD_TURNS)).collect();
-    until("all are counted", || site.gateway.stats().players == 8);
-}
-
-#[test]
 fn more_callers_than_are_greeted_at_once_all_get_an_answer() {
     let site = site(|config| config.threads = 1);
     // Some hang up before they are greeted, and must give their places back too.
