@@ -5,7 +5,6 @@
 // secret years later, and ring builds anywhere with a C compiler alone.
 #![allow(deprecated)]
 
-use crate::keys;
 use rustls::crypto::CryptoProvider;
 #[cfg(feature = "aws-lc")]
 use rustls::crypto::aws_lc_rs::kx_group::X25519;
@@ -21,6 +20,5 @@ pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut provider = CryptoProvider { kx_groups, ..default_provider() };
     // As strong as the key exchange, and processors have instructions for its SHA-256.
     provider.cipher_suites.sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
-    provider.cipher_suites.iter_mut().for_each(keys::watch_suite);
     Arc::new(provider)
 });

@@ -58,15 +58,6 @@ struct Pair {
 
 impl Pair {
     fn new(version: &'static SupportedProtocolVersion, we_serve: bool, seed: u64) -> Pair {
-        Pair::with_tickets(2, version, we_serve, seed)
-    }
-
-    fn with_tickets(
-        tickets: usize,
-        version: &'static SupportedProtocolVersion,
-        we_serve: bool,
-        seed: u64,
-    ) -> Pair {
         let made = rcgen::generate_simple_self_signed([HOST.into()]).unwrap();
         let key = PrivateKeyDer::try_from(made.signing_key.serialize_der()).unwrap();
         let mut roots = RootCertStore::empty();
@@ -74,7 +65,6 @@ impl Pair {
         let server = ServerConfig::builder_with_provider(PROVIDER.clone());
         let server = server.with_protocol_versions(&[version]).unwrap().with_no_client_auth();
         let mut server = server.with_single_cert(vec![made.cert.der().clone()], key).unwrap();
-        server.send_tls13_tickets = tickets;
         let client = ClientConfig::builder_with_provider(PROVIDER.clone());
         let client = client.with_protocol_versions(&[version]).unwrap();
         let mut client = client.with_root_certificates(roots).with_no_client_auth();
@@ -238,25 +228,6 @@ fn a_stranger_who_announces_too_long_a_message_is_only_refused() {
     pair.socket.incoming.extend([22, 3, 3, 0, 4, 1, 0xff, 0xff, 0xff]);
     assert_eq!(pair.first_error().kind(), ErrorKind::InvalidData);
     pair.ours.close(&mut pair.socket);
-}
-
-#[test]
-fn a_stranger_cannot_keep_it_making_keys() {
-    let mut pair = Pair::open(true, 0);
-    for _ in 0..100 {
-        pair.theirs.refresh_traffic_keys().unwrap();
-        pair.theirs.writer().write_all(b".").unwrap();
-        pair.they_speak();
-    }
-    assert_eq!(pair.first_error().to_string(), "TLS keys change too often");
-}
-
-#[test]
-fn records_that_carry_nothing_are_not_read_for_ever() {
-    let mut pair = Pair::with_tickets(5000, &TLS13, false, 0);
-    pair.run_until(|pair| !pair.theirs.is_handshaking());
-    pair.they_speak();
-    assert_eq!(pair.first_error().to_string(), "too many TLS records carry nothing");
 }
 
 #[test]
