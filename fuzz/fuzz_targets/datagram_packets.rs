@@ -71,7 +71,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 credit += if up && from_stranger { packet.len() } else { 0 };
             }
         }
-        while server.greet(now) {}
+        while let Some(caller) = server.next_caller() {
+            server.answer(now, caller);
+        }
         while let Some(Event::Opened(opened) | Event::Ready(opened)) = server.next_event() {
             assert_eq!(*handle.get_or_insert(opened), opened);
         }

@@ -4,7 +4,7 @@
 use crate::player::Player;
 use crate::tamper::{Hop, Tamperer};
 use ironfield_client::Effect as ClientEffect;
-use ironfield_edge::{ConnId, Edge, TrunkEffect};
+use ironfield_edge::{ConnId, Edge, Source, Task, TrunkEffect};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::{Grant, Ticket, TicketKeys};
@@ -170,7 +170,9 @@ impl Cell {
                 let find = |conn| self.conns.iter().position(|open| *open == Some((index, conn)));
                 match effect {
                     ClientEffect::Dial { conn, .. } => {
-                        self.edge.accept(self.now, ConnId(self.conns.len()));
+                        let source = Source { ip: [127, 0, 0, 1].into(), is_verified: true };
+                        let victim = self.edge.accept(self.now, ConnId(self.conns.len()), source);
+                        assert_eq!(victim, None, "a few players cannot fill an edge");
                         self.conns.push(Some((index, conn)));
                     }
                     ClientEffect::Send { conn, mut bytes } => {
@@ -180,12 +182,12 @@ impl Cell {
                         }
                         bytes
                             .chunks(97)
-                            .for_each(|part| self.edge.receive(self.now, ConnId(id), part));
+                            .for_each(|part| self.edge.receive(self.now, ConnId(id), part.len(), part));
                     }
                     ClientEffect::Close { conn } => {
                         let Some(id) = find(conn) else { continue };
                         self.conns[id] = None;
-                        self.edge.closed(ConnId(id));
+                        self.edge.closed(self.now, ConnId(id));
                     }
                 }
             }
@@ -195,16 +197,16 @@ impl Cell {
     fn step_edge(&mut self) {
         let (now, mut out) = (self.now, Vec::new());
         self.edge.tick(now);
-        for lane in ironfield_edge::Lane::ALL {
-            while let Some(delivery) = self.edge.poll_client(now, lane, &mut out) {
-                let (index, conn) = self.conns[delivery.conn.0].expect("a delivery to nobody");
-                let bytes = framed(self.tamperer.pass(Hop::EdgeToClient, &out));
-                let session = &mut self.players[index].session;
-                bytes.chunks(97).for_each(|part| session.received(now, conn, part));
-                if delivery.last {
-                    self.conns[delivery.conn.0] = None;
-                    session.closed(now, conn);
-                }
+        while let Some(task) = self.edge.next_task(now, &mut out) {
+            let Task::Write { conn: id, is_last } = task else { continue };
+            let (index, conn) = self.conns[id.0].expect("a delivery to nobody");
+            let bytes = framed(self.tamperer.pass(Hop::EdgeToClient, &out));
+            let session = &mut self.players[index].session;
+            bytes.chunks(97).for_each(|part| session.received(now, conn, part));
+            if is_last {
+                self.conns[id.0] = None;
+                self.edge.closed(now, id);
+                session.closed(now, conn);
             }
         }
         while let Some((id, effect)) = self.edge.poll_trunk(now, &mut out) {

@@ -18,7 +18,7 @@ mod wire;
 
 pub use cipher::public_key;
 pub use client::Client;
-pub use server::{Event, Handle, Server, ServerConfig};
+pub use server::{Caller, Event, Handle, Server, ServerConfig};
 pub use wire::{LANE_OFFSET, PACKET_MAX, ROUTED_KIND};
 
 /// Why a connection is over. Bytes that had arrived in order can still be read.

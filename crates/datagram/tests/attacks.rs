@@ -24,7 +24,7 @@ fn ask(
     packet: &[u8],
 ) -> Vec<(SocketAddr, Vec<u8>)> {
     server.receive(now, from, packet);
-    while server.greet(now) {}
+    support::answer_callers(server, now);
     std::iter::from_fn(|| {
         let mut packet = Vec::new();
         server.transmit(now, &mut packet).map(|to| (to, packet))
@@ -114,13 +114,22 @@ fn a_flood_of_forged_calls_buys_few_handshakes_and_keeps_nobody_out() {
     let mut handshakes = 0;
     for port in 0..20_000 {
         server.receive(NOW, address(7, port), &call);
-        handshakes += usize::from(server.greet(NOW));
+        handshakes += support::answer_callers(&mut server, NOW);
         while server.transmit(NOW, &mut Vec::new()).is_some() {}
     }
     assert_eq!((handshakes, server.connections()), (128, 0));
     let mut honest = client(NOW);
     converse(&mut honest, &mut server, address(1, 1));
     assert!(honest.is_connected() && server.connections() == 1);
+}
+
+#[test]
+fn a_socket_that_floods_waits_as_one_caller() {
+    let mut server = server(1);
+    for _ in 0..50 {
+        server.receive(NOW, address(7, 7), &from_client(&mut client(NOW))[0]);
+    }
+    assert_eq!(support::answer_callers(&mut server, NOW), 1);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! One client connection: who it is, and how far it has got.
 
-use crate::allowance::Allowance;
+use crate::ConnId;
 use crate::feed::FeedKey;
+use crate::meter::{Meter, Rates};
+use crate::scheduler::{Class, Scheduler, Work};
 use crate::unsaved::Unsaved;
-use crate::{ConnId, Lane};
 use ironfield_protocol::client::{ServerMessage, Start};
 use ironfield_protocol::trunk::{Epoch, Urgency};
 use ironfield_protocol::{Seat, Time, TurnNumber, frame};
@@ -14,19 +15,26 @@ pub struct Conn {
     pub partial: Vec<u8>,
     /// Framed messages other than turns and snapshots, to go out first.
     pub notices: Vec<u8>,
-    pub allowance: Allowance,
+    pub meter: Meter,
+    /// Whether the driver has said that there may be bytes which have not been read yet.
+    pub is_readable: bool,
     pub heard_at: Time,
     pub wrote_at: Time,
     pub blocked_since: Option<Time>,
 }
 
 pub enum Stage {
-    Unticketed {
+    Unauthenticated {
         since: Time,
     },
     Admitted(Guest),
     /// Its notices end in `Bye`.
     Dismissed,
+    /// It has been sent `Bye`. Closing a socket that is still being sent to resets it, and the client
+    /// loses what it has not read, so the edge waits a while for the client to close first.
+    Lingering {
+        since: Time,
+    },
 }
 
 /// A client with a valid ticket.
@@ -37,6 +45,8 @@ pub struct Guest {
     pub since: Time,
     pub role: Role,
     pub cursor: Cursor,
+    /// Since when it has been behind its match, if it is. Its bulk writes' deadline counts from here.
+    pub catching_up_since: Option<Time>,
 }
 
 pub enum Role {
@@ -52,7 +62,7 @@ pub struct Player {
     pub seat: Seat,
     /// `None` until a leader has given it the seat.
     pub epoch: Option<Epoch>,
-    /// How much more of a snapshot it may upload free of its allowance.
+    /// How much more of a snapshot it may upload without being charged for the bytes.
     pub upload_bytes: usize,
     pub unsaved: Unsaved,
 }
@@ -69,10 +79,11 @@ pub enum Cursor {
 impl Conn {
     pub fn new(now: Time) -> Conn {
         Conn {
-            stage: Stage::Unticketed { since: now },
+            stage: Stage::Unauthenticated { since: now },
             partial: Vec::new(),
             notices: Vec::new(),
-            allowance: Allowance::default(),
+            meter: Meter::default(),
+            is_readable: false,
             heard_at: now,
             wrote_at: now,
             blocked_since: None,
@@ -86,8 +97,27 @@ impl Conn {
     pub fn guest(&mut self) -> Option<&mut Guest> {
         match &mut self.stage {
             Stage::Admitted(guest) => Some(guest),
-            Stage::Unticketed { .. } | Stage::Dismissed => None,
+            _ => None,
         }
+    }
+
+    pub fn rates(&self) -> Rates {
+        match self.stage {
+            Stage::Admitted(Guest { role: Role::Player(_), .. }) => Rates::PLAYER,
+            _ => Rates::OTHER,
+        }
+    }
+}
+
+impl Guest {
+    /// Queues a bulk write, for a guest that is owed more than the newest turns.
+    pub fn queue_catch_up(&mut self, now: Time, id: ConnId, scheduler: &mut Scheduler) {
+        let class = match (&self.role, self.cursor) {
+            (Role::Player(_), _) => Class::Resume,
+            (Role::Spectator { .. }, Cursor::Turn(_)) => Class::Replay,
+            (Role::Spectator { .. }, _) => Class::Snapshot,
+        };
+        scheduler.push(class, Work::Write(id), *self.catching_up_since.get_or_insert(now));
     }
 }
 
@@ -106,42 +136,48 @@ impl Role {
         }
     }
 
-    /// The lane for its short writes.
-    pub fn prompt_lane(&self) -> Lane {
+    pub fn read_class(&self) -> Class {
         match self {
-            Role::Player(_) => Lane::Live,
-            Role::Spectator { .. } => Lane::Watching,
+            Role::Player(_) => Class::Input,
+            Role::Spectator { .. } => Class::Spectator,
         }
     }
 
-    /// The lane for its catching up.
-    pub fn bulk_lane(&self) -> Lane {
+    /// The class of its new turns and notices.
+    pub fn write_class(&self) -> Class {
         match self {
-            Role::Player(_) => Lane::Resuming,
-            Role::Spectator { .. } => Lane::Joining,
+            Role::Player(_) => Class::Turn,
+            Role::Spectator { .. } => Class::Spectator,
         }
     }
 }
 
-pub struct Conns(Vec<Option<Conn>>);
+pub struct Conns {
+    by_id: Vec<Option<Conn>>,
+    len: usize,
+}
 
 impl Conns {
     /// Room that is not used takes no memory, and growing would hold turns up just as a crowd arrives.
     pub fn with_room_for(count: usize) -> Conns {
-        Conns(Vec::with_capacity(count))
+        Conns { by_id: Vec::with_capacity(count), len: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     /// One more than the highest id that has been used.
     pub fn span(&self) -> usize {
-        self.0.len()
+        self.by_id.len()
     }
 
     pub fn get(&self, id: ConnId) -> Option<&Conn> {
-        self.0.get(id.0)?.as_ref()
+        self.by_id.get(id.0)?.as_ref()
     }
 
     pub fn get_mut(&mut self, id: ConnId) -> Option<&mut Conn> {
-        self.0.get_mut(id.0)?.as_mut()
+        self.by_id.get_mut(id.0)?.as_mut()
     }
 
     pub fn guest(&mut self, id: ConnId) -> Option<&mut Guest> {
@@ -149,13 +185,14 @@ impl Conns {
     }
 
     pub fn insert(&mut self, id: ConnId, conn: Conn) {
-        if self.0.len() <= id.0 {
-            self.0.resize_with(id.0 + 1, || None);
+        if self.by_id.len() <= id.0 {
+            self.by_id.resize_with(id.0 + 1, || None);
         }
-        assert!(self.0[id.0].replace(conn).is_none(), "the driver accepted {id:?} twice");
+        assert!(self.by_id[id.0].replace(conn).is_none(), "the driver accepted {id:?} twice");
+        self.len += 1;
     }
 
     pub fn remove(&mut self, id: ConnId) -> Option<Conn> {
-        self.0.get_mut(id.0)?.take()
+        self.by_id.get_mut(id.0)?.take().inspect(|_| self.len -= 1)
     }
 }

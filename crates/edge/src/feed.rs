@@ -1,9 +1,10 @@
 //! All that an edge knows of one room. It outlives the trunks and leaders that it is fed by.
 
+use crate::ConnId;
 use crate::ring::Ring;
+use crate::scheduler::TURN_WAIT_MAX;
 use crate::searches::Searches;
 use crate::unsaved::Seen;
-use crate::{ConnId, Lane};
 use ironfield_protocol::client::Farewell;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::trunk::{FeedId, Urgency};
@@ -12,7 +13,7 @@ use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId};
 use ironfield_protocol::{Seat, Time, TurnNumber};
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const SEATS: usize = SEATS_MAX as usize;
@@ -42,9 +43,6 @@ const RELAY_JITTER_MAX: Duration = Duration::from_millis(150);
 
 const UNBATCHED_VIEWS_MAX: usize = 32;
 
-/// Two fifths of what P10 allows a turn to be late by.
-const PAIRING_WAIT_MAX: Duration = Duration::from_millis(100);
-
 /// Where a feed's turns come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
@@ -62,9 +60,6 @@ pub enum Supply {
     Open(Route),
     Refused(Farewell),
 }
-
-/// Enough to undo a spectator's whole batching, and worn off in 20 turns at the usual rate.
-const LATENESS_MAX: Duration = Duration::from_millis(100);
 
 pub struct Feed {
     pub room: MatchId,
@@ -87,18 +82,17 @@ pub struct Feed {
     relayed_at: Option<Time>,
     flowing_since: Time,
     pause_changes: u32,
-    /// The newest turn paused or resumed the match, so the next may be long in coming.
-    off_beat: bool,
     /// A turn has come live, and no pause since. Old turns prove nothing: a match that was made from
     /// a recorded log has them while it waits for its players.
     running: bool,
-    /// How far behind their beat the newest turns came. It wears off, as a client's would.
+    /// How late the newest turns were when they reached this edge. That much of their allowance for
+    /// waiting here is gone. It wears off by the 5% of a period that P10 (keeps the rate) allows.
     pub lateness: Duration,
 
     pub players: [Option<ConnId>; SEATS],
     pub views: FxHashMap<u64, ConnId>,
     /// Clients that can go no further until the host answers.
-    pub waiters: BTreeMap<ConnId, Lane>,
+    pub waiters: BTreeSet<ConnId>,
     pub searches: Searches,
     pub last_wanted_at: Time,
 }
@@ -120,12 +114,11 @@ impl Feed {
             relayed_at: None,
             flowing_since: Time::ZERO,
             pause_changes: 0,
-            off_beat: false,
             running: false,
             lateness: Duration::ZERO,
             players: [None; SEATS],
             views: FxHashMap::default(),
-            waiters: BTreeMap::new(),
+            waiters: BTreeSet::new(),
             searches: Searches::default(),
             last_wanted_at: now,
         }
@@ -144,17 +137,6 @@ impl Feed {
 
     pub fn has_clients(&self) -> bool {
         self.has_players() || !self.views.is_empty()
-    }
-
-    /// Whether the newest turn may wait for the next, to share its packet. Feeds take turns at that.
-    /// If the next is late, a sweep sends this one.
-    pub fn may_pair(&self, now: Time, key: FeedKey) -> bool {
-        let together = 1 + (PAIRING_WAIT_MAX.as_micros() / self.period().as_micros()) as usize;
-        let is_fresh = self.last_turn_at.is_some_and(|at| now - at <= self.period() * 11 / 10);
-        let expects_more = is_fresh && !self.ended && !self.off_beat;
-        // A relayed turn has used up its allowance of lateness.
-        let may_wait = expects_more && !self.is_relayed(now);
-        may_wait && !(self.head as usize + key.0).is_multiple_of(together)
     }
 
     /// When the next turn should come, if the match is running.
@@ -224,7 +206,6 @@ impl Feed {
 
     /// `turn` must be the ring's next.
     pub fn push(&mut self, now: Time, turn: Turn) {
-        let pause_changes = self.pause_changes;
         self.running |= turn.number() >= self.head;
         for item in turn.items() {
             match item {
@@ -241,11 +222,10 @@ impl Feed {
                 Item::Event(_) => {}
             }
         }
-        self.off_beat = self.pause_changes != pause_changes;
         let gap = self.last_turn_at.replace(now).map(|before| now - before);
         if let Some(gap) = gap {
             let waited = self.lateness + gap;
-            self.lateness = waited.saturating_sub(self.period() * 21 / 20).min(LATENESS_MAX);
+            self.lateness = waited.saturating_sub(self.period() * 21 / 20).min(TURN_WAIT_MAX);
         }
         self.ring.push(turn.bytes());
         self.head = self.head.max(self.ring.next());

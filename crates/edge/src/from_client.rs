@@ -1,10 +1,12 @@
 //! What an edge does with a client's bytes, from its first to its last.
 
-use crate::conn::{Conn, Cursor, Guest, Player, Role, Stage};
+use crate::conn::{Cursor, Guest, Player, Role, Stage};
 use crate::feed::{Feed, FeedKey, Supply};
+use crate::meter::Meter;
+use crate::scheduler::{Class, Work};
 use crate::unsaved::Unsaved;
 use crate::upkeep::alive_after;
-use crate::{ConnId, Edge, Lane};
+use crate::{ConnId, Edge};
 use ironfield_protocol::client::{Action, ClientMessage, Farewell, ServerMessage, Start, VERSION};
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, SEATS_MAX};
 use ironfield_protocol::ticket::{Grant, Ticket};
@@ -12,15 +14,10 @@ use ironfield_protocol::trunk::ToHost;
 use ironfield_protocol::{EdgeAddress, MatchId, Time, frame};
 use std::time::Duration;
 
-/// All the memory that a stranger can claim. A `Hello` is about 100 bytes.
+/// The most that is buffered for a connection that has shown no ticket. A `Hello` is about 100 bytes.
 const HELLO_FRAME_MAX: usize = 512;
 
-const HELLO_EXPECTED_WITHIN: Duration = Duration::from_millis(500);
-
 const FIRST_ALIVE_AFTER: Duration = Duration::from_millis(40);
-
-/// A client that leaves this many bytes of answers unread is not listened to until it reads them.
-const NOTICES_BYTES_MAX: usize = 4096;
 
 /// Spectators stop at this share of `clients_max`, which leaves room for players who fail over.
 const SPECTATORS_STOP_AT_PERCENT: usize = 85;
@@ -36,41 +33,14 @@ const RESUME_MARGIN_TURNS: u32 = 8;
 type Dismissal = (Farewell, &'static str);
 
 impl Edge {
-    pub fn accept(&mut self, now: Time, conn: ConnId) {
-        if self.unticketed.len() >= self.settings.unticketed_max
-            && let Some(&(_, oldest)) = self.unticketed.first()
-        {
-            self.dismiss(oldest, Farewell::Overloaded, "too many connections have no ticket");
-        }
-        self.conns.insert(conn, Conn::new(now));
-        self.unticketed.insert((now, conn));
-    }
-
-    /// The driver is out of sockets: the connection longest without a ticket makes way, unless it
-    /// has hardly had time to show one.
-    pub fn shed_unticketed(&mut self, now: Time) {
-        if let Some(&(since, oldest)) = self.unticketed.first()
-            && now - since >= HELLO_EXPECTED_WITHIN
-        {
-            self.dismiss(oldest, Farewell::Overloaded, "this edge is out of connections");
-        }
-    }
-
-    /// Whether the driver should read from `conn`. If not, it should ask again after a while.
-    pub fn may_read(&self, now: Time, conn: ConnId) -> bool {
-        self.conns.get(conn).is_some_and(|conn| {
-            !conn.allowance.is_spent(now) && conn.notices.len() < NOTICES_BYTES_MAX
-        })
-    }
-
-    /// Whether `conn` has yet to show a ticket.
-    pub fn is_unticketed(&self, conn: ConnId) -> bool {
-        self.conns.get(conn).is_some_and(|conn| matches!(conn.stage, Stage::Unticketed { .. }))
-    }
-
-    /// Takes the next bytes of a client's stream, cut anywhere.
-    pub fn receive(&mut self, now: Time, id: ConnId, bytes: &[u8]) {
+    /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
+    /// bytes were read from the socket to get them, before TLS and WebSocket were taken off.
+    pub fn receive(&mut self, now: Time, id: ConnId, raw_len: usize, bytes: &[u8]) {
         let Some(conn) = self.conns.get_mut(id) else { return };
+        conn.meter.charge_bytes(now, conn.rates(), raw_len);
+        if bytes.is_empty() {
+            return;
+        }
         conn.heard_at = now;
         let mut joined = std::mem::take(&mut conn.partial);
         let mut stream = bytes;
@@ -80,9 +50,9 @@ impl Edge {
         }
         while let Some(conn) = self.conns.get_mut(id) {
             let frame_max = match conn.stage {
-                Stage::Unticketed { .. } => HELLO_FRAME_MAX,
+                Stage::Unauthenticated { .. } => HELLO_FRAME_MAX,
                 Stage::Admitted(_) => CLIENT_FRAME_MAX,
-                Stage::Dismissed => return,
+                Stage::Dismissed | Stage::Lingering { .. } => return,
             };
             let outcome = match frame::take(&mut stream, frame_max) {
                 Ok(Some(body)) => self.on_frame(now, id, body),
@@ -90,32 +60,27 @@ impl Edge {
                 Err(_) => Err((Farewell::Malformed, "a frame's length is invalid or too great")),
             };
             if let Err((why, detail)) = outcome {
-                return self.dismiss(id, why, detail);
+                return self.dismiss(now, id, why, detail);
             }
         }
     }
 
-    /// The connection is gone. Harmless if the edge has forgotten it already.
-    pub fn closed(&mut self, conn: ConnId) {
-        self.release(conn);
-        self.conns.remove(conn);
-    }
-
     /// Asks every client to move to one of `edges`, and admits no more.
-    pub fn drain(&mut self, edges: Vec<EdgeAddress>) {
+    pub fn drain(&mut self, now: Time, edges: Vec<EdgeAddress>) {
         self.draining = true;
         let message = ServerMessage::Move { edges };
         for id in (0..self.conns.span()).map(ConnId) {
             let Some(conn) = self.conns.get_mut(id) else { continue };
             if conn.guest().is_some() {
                 conn.notify(&message);
-                self.lanes.push(Lane::Watching, id);
+                self.scheduler.push(Class::Spectator, Work::Write(id), now);
             }
         }
     }
 
     fn on_frame(&mut self, now: Time, id: ConnId, body: &[u8]) -> Result<(), Dismissal> {
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        conn.meter.charge_message(now, conn.rates());
         let message = frame::decode(body);
         let Stage::Admitted(guest) = &mut conn.stage else {
             return match (message, body) {
@@ -131,16 +96,13 @@ impl Edge {
             (Ok(ClientMessage::Act(action)), Some(player)) => {
                 if matches!(action, Action::Upload { .. }) && player.upload_bytes >= body.len() {
                     player.upload_bytes -= body.len();
-                    conn.allowance.charge(now, true, 0);
-                } else {
-                    conn.allowance.charge(now, true, body.len());
+                    conn.meter.refund_bytes(body.len());
                 }
                 self.on_action(now, id, action);
                 Ok(())
             }
-            (Ok(ClientMessage::Ping { token }), player) => {
-                conn.allowance.charge(now, player.is_some(), body.len());
-                self.lanes.push(guest.role.prompt_lane(), id);
+            (Ok(ClientMessage::Ping { token }), _) => {
+                self.scheduler.push(guest.role.write_class(), Work::Write(id), now);
                 conn.notify(&ServerMessage::Pong { token });
                 Ok(())
             }
@@ -166,7 +128,7 @@ impl Edge {
             (Err(why), Action::Input { seq, .. }) => {
                 self.counts.inputs_refused += 1;
                 conn.notify(&ServerMessage::Refused { seq, why });
-                self.lanes.push(Lane::Live, id);
+                self.scheduler.push(Class::Turn, Work::Write(id), now);
             }
             _ => {}
         }
@@ -180,9 +142,10 @@ impl Edge {
         start: Start,
     ) -> Result<(), Dismissal> {
         let ticket = self.keys.verify(ticket, self.unix_s).map_err(|why| (why, ""))?;
+        self.gate.authenticated(id);
         self.make_room(now, ticket)?;
-        self.release(id);
-        self.drop_refused_feed(ticket.room);
+        self.gate.leave(now, id, &mut self.scheduler);
+        self.drop_refused_feed(now, ticket.room);
         let is_new_feed = self.feeds.of_room(ticket.room).is_none();
         let key = self.feed_for(now, ticket, start);
         let feed = &mut self.feeds[key];
@@ -201,15 +164,21 @@ impl Edge {
                 Role::Spectator { view, batching_since: None }
             }
         };
-        let guest = Guest { serial, feed: key, since: now, role, cursor: Cursor::Welcome(start) };
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        let Stage::Unauthenticated { since: arrived } = conn.stage else {
+            unreachable!("only the first message may be a Hello")
+        };
+        let (cursor, catching_up_since) = (Cursor::Welcome(start), Some(arrived));
+        let guest = Guest { serial, feed: key, since: now, role, cursor, catching_up_since };
         conn.stage = Stage::Admitted(guest);
+        // A player may send a burst at once, whatever its handshakes cost.
+        conn.meter = Meter::default();
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);
         match (ticket.grant, feed.supply) {
             (Grant::Seat(_), _) => self.attach(now, id),
             (Grant::View { .. }, Supply::Open(_)) => self.welcome(now, id, 0),
-            (Grant::View { .. }, _) => _ = feed.waiters.insert(id, Lane::Joining),
+            (Grant::View { .. }, _) => _ = feed.waiters.insert(id),
         }
         // A feed is opened only now, so that the leader hears whether a player is waiting for it.
         if is_new_feed {
@@ -239,7 +208,7 @@ impl Edge {
             Grant::View { serial } => feed.views.get(&serial).copied(),
         });
         if let Some(holder) = holder {
-            self.dismiss(holder, Farewell::Displaced, "");
+            self.dismiss(now, holder, Farewell::Displaced, "");
             return Ok(());
         }
         let clients = self.players + self.spectators.len();
@@ -251,7 +220,7 @@ impl Edge {
             Grant::Seat(_) if clients >= self.settings.clients_max => {
                 let newest = self.spectators.last_key_value().map(|(_, &conn)| conn);
                 let shed = newest.ok_or((Farewell::Overloaded, "this edge is full of players"))?;
-                self.dismiss(shed, Farewell::Overloaded, "a player needed this place");
+                self.dismiss(now, shed, Farewell::Overloaded, "a player needed this place");
                 Ok(())
             }
             Grant::Seat(_) | Grant::View { .. } => Ok(()),
@@ -284,24 +253,24 @@ impl Edge {
 
     /// A newcomer gets an answer of its own. If it joined a refused feed, a crowd that kept trying
     /// would never let that feed be swept away, and nobody could come in here again.
-    fn drop_refused_feed(&mut self, room: MatchId) {
+    fn drop_refused_feed(&mut self, now: Time, room: MatchId) {
         let Some(key) = self.feeds.of_room(room) else { return };
         let feed = &self.feeds[key];
         let Supply::Refused(why) = feed.supply else { return };
         let guests: Vec<_> =
             feed.players.iter().flatten().chain(feed.views.values()).copied().collect();
         for guest in guests {
-            self.dismiss(guest, why, "the match's leader refused this edge");
+            self.dismiss(now, guest, why, "the match's leader refused this edge");
         }
         self.feeds.remove(key);
     }
 
     /// Says `Bye`, after whatever the client has been sent already.
-    pub(crate) fn dismiss(&mut self, id: ConnId, why: Farewell, detail: &str) {
-        self.release(id);
+    pub(crate) fn dismiss(&mut self, now: Time, id: ConnId, why: Farewell, detail: &str) {
+        self.release(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         conn.notify(&ServerMessage::Bye { why, detail });
-        self.lanes.push(Lane::Live, id);
+        self.scheduler.push(Class::Turn, Work::Write(id), now);
         match why {
             Farewell::Ended | Farewell::Displaced => {}
             Farewell::Unreachable => self.counts.unreachable += 1,
@@ -311,15 +280,12 @@ impl Edge {
     }
 
     /// Gives up whatever place the connection holds.
-    fn release(&mut self, id: ConnId) {
+    pub(crate) fn release(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
         let guest = match std::mem::replace(&mut conn.stage, Stage::Dismissed) {
             Stage::Admitted(guest) => guest,
-            Stage::Unticketed { since } => {
-                self.unticketed.remove(&(since, id));
-                return;
-            }
-            Stage::Dismissed => return,
+            Stage::Unauthenticated { .. } => return self.gate.leave(now, id, &mut self.scheduler),
+            closing @ (Stage::Dismissed | Stage::Lingering { .. }) => return conn.stage = closing,
         };
         let feed = &mut self.feeds[guest.feed];
         feed.waiters.remove(&id);

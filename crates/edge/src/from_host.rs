@@ -3,7 +3,8 @@
 use crate::asks::Ask;
 use crate::conn::{Cursor, Guest};
 use crate::feed::{FeedKey, Route, Supply};
-use crate::{ConnId, Edge, Lane};
+use crate::scheduler::{Class, Work};
+use crate::{ConnId, Edge};
 use ironfield_protocol::client::{Farewell, ServerMessage};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::trunk::{Closure, FeedId, ToEdge};
@@ -89,25 +90,25 @@ impl Edge {
             }
             ToEdge::Displaced { seat, conn, .. } => {
                 if let Some((id, _)) = self.seated(key, seat, conn) {
-                    self.dismiss(id, Farewell::Displaced, "");
+                    self.dismiss(now, id, Farewell::Displaced, "");
                 }
             }
-            ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(key, seat, turn),
+            ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.trunk(route).asks.answered(Ask::Page { feed, from });
                 // After an empty page, its waiters ask again at their next sweep.
                 if !turns.is_empty() {
                     self.pages.insert(now, self.feeds[key].room, from, turns)?;
                     self.counts.pages_received += 1;
-                    self.wake_waiters(key);
+                    self.wake_waiters(now, key);
                 }
             }
             ToEdge::Snapshot { before, header, .. } => {
                 self.feeds[key].searches.answer(now, before, header);
-                self.wake_waiters(key);
+                self.wake_waiters(now, key);
             }
             ToEdge::SnapshotPart { turn, offset, bytes, .. } => {
-                self.on_snapshot_part(key, route, turn, offset, bytes);
+                self.on_snapshot_part(now, key, route, turn, offset, bytes);
             }
             ToEdge::Leads { .. }
             | ToEdge::Disbanded { .. }
@@ -134,8 +135,8 @@ impl Edge {
         if backlog.start > feed.ring.next() {
             feed.ring.restart_at(backlog.start);
         }
-        let newcomers: Vec<ConnId> = feed.waiters.keys().copied().collect();
-        self.wake_waiters(key);
+        let newcomers: Vec<ConnId> = feed.waiters.iter().copied().collect();
+        self.wake_waiters(now, key);
         for conn in newcomers {
             if self.conns.guest(conn).is_some_and(|guest| guest.role.player().is_none()) {
                 self.welcome(now, conn, 0);
@@ -172,19 +173,19 @@ impl Edge {
 
     pub(crate) fn pass_on_newest_turn(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
-        if self.short_of_time && feed.may_pair(now, key) {
-            return;
-        }
+        let since = now - feed.lateness;
         for conn in feed.players.into_iter().flatten() {
-            self.lanes.push(Lane::Live, conn);
+            self.scheduler.push(Class::Turn, Work::Write(conn), since);
         }
         // A crowd is left to the sweep, which spreads it out in time.
         if feed.has_few_views() {
-            feed.views.values().for_each(|&conn| self.lanes.push(Lane::Watching, conn));
+            for &conn in feed.views.values() {
+                self.scheduler.push(Class::Spectator, Work::Write(conn), since);
+            }
         }
     }
 
-    fn on_upload_wanted(&mut self, key: FeedKey, seat: Seat, turn: TurnNumber) {
+    fn on_upload_wanted(&mut self, now: Time, key: FeedKey, seat: Seat, turn: TurnNumber) {
         let feed = &self.feeds[key];
         let Some(id) = feed.player(seat) else { return };
         let Some(conn) = self.conns.get_mut(id) else { return };
@@ -194,11 +195,12 @@ impl Edge {
         // LZ4 may make a state a little longer.
         player.upload_bytes = feed.spec.as_ref().map_or(0, |s| s.snapshot_bytes_max as usize * 2);
         conn.notify(&ServerMessage::UploadWanted { turn });
-        self.lanes.push(Lane::Live, id);
+        self.scheduler.push(Class::Turn, Work::Write(id), now);
     }
 
     fn on_snapshot_part(
         &mut self,
+        now: Time,
         key: FeedKey,
         route: Route,
         turn: TurnNumber,
@@ -216,7 +218,7 @@ impl Edge {
             self.feeds[key].searches.withdraw(turn);
         } else {
             self.counts.snapshots_received += 1;
-            self.wake_waiters(key);
+            self.wake_waiters(now, key);
         }
     }
 
@@ -226,9 +228,11 @@ impl Edge {
         Some((id, self.conns.guest(id).filter(|guest| guest.serial == serial)?))
     }
 
-    fn wake_waiters(&mut self, key: FeedKey) {
-        for (conn, lane) in std::mem::take(&mut self.feeds[key].waiters) {
-            self.lanes.push(lane, conn);
+    fn wake_waiters(&mut self, now: Time, key: FeedKey) {
+        for conn in std::mem::take(&mut self.feeds[key].waiters) {
+            if let Some(guest) = self.conns.guest(conn) {
+                guest.queue_catch_up(now, conn, &mut self.scheduler);
+            }
         }
     }
 }

@@ -1,6 +1,8 @@
 //! The types that pass between an [`Edge`](crate::Edge) and its driver.
 
-use ironfield_protocol::CellId;
+use ironfield_protocol::client::{Farewell, ServerMessage};
+use ironfield_protocol::{CellId, frame};
+use std::net::IpAddr;
 use std::time::Duration;
 
 /// The driver's name for a client connection: a small index, which it may use again once the
@@ -8,30 +10,50 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub usize);
 
-/// Who has something to be sent, most urgent first. A driver gives each lane a budget, so that no
-/// crowd can keep a live turn waiting for long.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// A player's newest turn, and short notices.
-    Live,
-    /// Old turns and snapshots, for players.
-    Resuming,
-    /// Small batches of turns for spectators who are level with their match.
-    Watching,
-    /// Old turns and snapshots, for spectators.
-    Joining,
+/// Where a connection comes from, as far as the admission gate needs to know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Source {
+    pub ip: IpAddr,
+    /// Whether the caller has shown that it receives at this address. A first UDP packet has not,
+    /// so a forger uses up only the unverified share of the address that it borrows.
+    pub is_verified: bool,
 }
 
-impl Lane {
-    pub const ALL: [Lane; 4] = [Lane::Live, Lane::Resuming, Lane::Watching, Lane::Joining];
+/// One piece of work for the driver, from [`Edge::next_task`](crate::Edge::next_task).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Task {
+    /// Read a few kilobytes, or take one step of a handshake. If there may be more, say so with
+    /// [`Edge::readable`](crate::Edge::readable).
+    Read(ConnId),
+    /// Send the bytes in the caller's buffer. If the socket does not take them all, keep the rest
+    /// and call [`Edge::blocked`](crate::Edge::blocked).
+    Write {
+        conn: ConnId,
+        /// The bytes end in `Bye`. Deliver them, and then shut the sending half of the socket.
+        is_last: bool,
+    },
+    /// Close the connection at once. The edge has forgotten it.
+    Close(ConnId),
+    Job(Job),
 }
 
-/// The bytes in the caller's buffer are for `conn`.
+/// Work that belongs to the driver, but competes for the thread and so is scheduled by the edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Delivery {
-    pub conn: ConnId,
-    /// They end in `Bye`, and the edge has forgotten the connection. Deliver them, then close it.
-    pub last: bool,
+pub enum Job {
+    /// Forward the inputs that have been read so far to their leaders.
+    FlushTrunks,
+    /// Accept one batch of the connections that wait at the listening sockets.
+    Accept,
+    /// Send one batch of the packets that a transport still holds.
+    Transmit,
+}
+
+/// The message for a connection that [`Edge::accept`](crate::Edge::accept) has no room for.
+pub fn refusal() -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let detail = "too many connections have shown no ticket";
+    frame::put(&mut bytes, &ServerMessage::Bye { why: Farewell::Overloaded, detail });
+    bytes
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,17 +67,17 @@ pub enum TrunkEffect {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub cell: CellId,
+    /// Connections of every kind, including those that are opening or closing.
+    pub connections_max: usize,
     /// Players and spectators together.
     pub clients_max: usize,
-    /// Connections that have shown no ticket yet. At the limit the oldest makes way.
-    pub unticketed_max: usize,
+    /// Connections that have shown no ticket yet.
+    pub unauthenticated_max: usize,
     /// The least time between two writes of players' actions to one trunk.
     pub trunk_batch: Duration,
-    /// How long a crowd's turn waits for others to share its packet.
-    pub spectator_batch: Duration,
     pub page_cache_bytes: usize,
     pub snapshot_cache_bytes: usize,
-    /// Whether to limit how many pages and snapshot parts a host is asked for at once.
+    /// Whether live turns go before other work. Turning this off is only of use to measure it.
     pub budgets: bool,
 }
 
@@ -63,10 +85,10 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             cell: CellId(0),
+            connections_max: 20_000,
             clients_max: 16_384,
-            unticketed_max: 4096,
+            unauthenticated_max: 4096,
             trunk_batch: Duration::from_millis(7),
-            spectator_batch: Duration::from_millis(90),
             page_cache_bytes: 16 << 20,
             snapshot_cache_bytes: 64 << 20,
             budgets: true,
@@ -78,17 +100,21 @@ impl Default for Settings {
 pub struct Stats {
     pub players: usize,
     pub spectators: usize,
-    pub unticketed: usize,
+    pub unauthenticated: usize,
     pub feeds: usize,
     pub trunks: usize,
     pub cache_bytes: usize,
-    /// 1 while turns go out in pairs.
-    pub threads_short_of_time: usize,
     /// Whether some host of this edge's own cell answers, and hears from the others.
     pub in_touch: bool,
 
     // The rest are totals since the edge was made.
     pub turns_received: u64,
+    /// Writes of turns to players that began after their deadline, because the thread was behind.
+    pub turns_overdue: u64,
+    /// Connections without a ticket that were closed to make room for others.
+    pub evicted: u64,
+    /// Times that a connection was left unread because it had sent too much.
+    pub reads_throttled: u64,
     /// Times that a group's turn was overdue from a silent leader, and other hosts were asked.
     pub relays_sought: u64,
     /// Turns that came from a follower before they came from the leader.

@@ -5,31 +5,34 @@
 //! costs no memory. What a player has sent and not seen saved is held here, and sent again to the
 //! next leader.
 //!
-//! There is no I/O, clock or randomness in this crate. A driver reports bytes and connections, calls
-//! [`Edge::tick`] every few milliseconds, and then drains [`Edge::poll_client`], one [`Lane`] at a
-//! time, and [`Edge::poll_trunk`].
+//! There is no I/O, clock or randomness in this crate. A driver reports what its sockets have ready,
+//! calls [`Edge::tick`] every few milliseconds, and then performs each [`Edge::next_task`] and
+//! drains [`Edge::poll_trunk`]. Three modules control load: `scheduler` orders the work, `meter`
+//! limits each connection, and `gate` limits callers that have shown no ticket.
 
-mod allowance;
 mod asks;
 mod conn;
 mod disbanded;
 mod feed;
 mod from_client;
 mod from_host;
+mod gate;
 mod interface;
-mod lanes;
+mod meter;
 mod pages;
 mod ring;
 mod routing;
+mod scheduler;
 mod searches;
 mod second_path;
 mod snapshots;
+mod tasks;
 mod to_client;
 mod trunk;
 mod unsaved;
 mod upkeep;
 
-pub use interface::{ConnId, Delivery, Lane, Settings, Stats, TrunkEffect};
+pub use interface::{ConnId, Job, Settings, Source, Stats, Task, TrunkEffect, refusal};
 
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
@@ -41,9 +44,12 @@ pub struct Edge {
     unix_s: u64,
 
     conns: conn::Conns,
-    lanes: lanes::Lanes,
-    /// Connections that have shown no ticket yet, oldest first.
-    unticketed: BTreeSet<(Time, ConnId)>,
+    scheduler: scheduler::Scheduler,
+    gate: gate::Gate,
+    /// The connection that the driver is reading, and since when.
+    reading: Option<(ConnId, Time)>,
+    /// Connections that have been sent `Bye` and have not closed yet, oldest first.
+    lingering: BTreeSet<(Time, ConnId)>,
     /// Spectators, by the order in which they came. The newest is the first to be shed.
     spectators: BTreeMap<u64, ConnId>,
     players: usize,
@@ -66,7 +72,6 @@ pub struct Edge {
     in_touch: bool,
     draining: bool,
     short_of_memory: bool,
-    short_of_time: bool,
     counts: Stats,
 }
 
@@ -75,9 +80,11 @@ impl Edge {
         Edge {
             keys,
             unix_s: 0,
-            conns: conn::Conns::with_room_for(settings.clients_max),
-            lanes: lanes::Lanes::default(),
-            unticketed: BTreeSet::new(),
+            conns: conn::Conns::with_room_for(settings.connections_max),
+            scheduler: scheduler::Scheduler::new(settings.budgets),
+            gate: gate::Gate::default(),
+            reading: None,
+            lingering: BTreeSet::new(),
             spectators: BTreeMap::new(),
             players: 0,
             next_serial: 0,
@@ -93,7 +100,6 @@ impl Edge {
             in_touch: false,
             draining: false,
             short_of_memory: false,
-            short_of_time: false,
             counts: Stats::default(),
             settings,
         }
@@ -114,12 +120,6 @@ impl Edge {
         self.short_of_memory = short;
     }
 
-    /// While the driver cannot keep up with live turns, they go out in pairs or more. Every other one
-    /// is then up to 100 ms late, where a queue would make them all later without limit.
-    pub fn set_short_of_time(&mut self, short: bool) {
-        self.short_of_time = short;
-    }
-
     /// The cells whose hosts the driver should keep trunks to.
     pub fn cells(&self) -> impl Iterator<Item = CellId> {
         std::iter::once(self.settings.cell).chain(self.foreign_cells.keys().copied())
@@ -129,11 +129,11 @@ impl Edge {
         Stats {
             players: self.players,
             spectators: self.spectators.len(),
-            unticketed: self.unticketed.len(),
+            unauthenticated: self.gate.len(),
             feeds: self.feeds.len(),
             trunks: self.trunks.len(),
             cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
-            threads_short_of_time: self.short_of_time.into(),
+            turns_overdue: self.scheduler.turns_overdue,
             in_touch: self.in_touch,
             ..self.counts
         }

@@ -5,11 +5,12 @@ use crate::asks::Ask;
 use crate::conn::{Cursor, Guest, Role, Stage};
 use crate::feed::{Feed, Supply};
 use crate::pages::Pages;
+use crate::scheduler::{Class, Work};
 use crate::searches::Search;
 use crate::snapshots::{Holding, Snapshots};
 use crate::trunk::Trunk;
 use crate::upkeep::{alive_after, silence_max};
-use crate::{ConnId, Delivery, Edge, Lane};
+use crate::{ConnId, Edge, Task};
 use ironfield_protocol::client::{Farewell, ServerMessage, Start, Welcome};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::trunk::{FeedId, ToHost};
@@ -26,7 +27,7 @@ const BULK_WRITE_BYTES: usize = 48 * 1024;
 enum Stop {
     /// The client has all there is.
     Level,
-    /// The write is long enough, or what comes next is no work for a prompt lane.
+    /// The write is long enough, or what comes next needs a bulk write.
     More,
     /// The host has been asked for what comes next.
     Waiting,
@@ -34,24 +35,6 @@ enum Stop {
 }
 
 impl Edge {
-    /// Replaces `out` with the next bytes for a client in `lane`. The driver must take them all; if
-    /// the socket does not, it keeps the rest and calls [`Edge::blocked`].
-    pub fn poll_client(&mut self, now: Time, lane: Lane, out: &mut Vec<u8>) -> Option<Delivery> {
-        loop {
-            let conn = self.lanes.pop(lane)?;
-            out.clear();
-            let last = self.write(now, conn, lane, out);
-            if !out.is_empty() {
-                return Some(Delivery { conn, last });
-            }
-        }
-    }
-
-    /// Whether some lane may have more for [`Edge::poll_client`].
-    pub fn has_backlog(&self) -> bool {
-        !self.lanes.is_empty()
-    }
-
     /// Nothing more is written to `conn`, but for a `Bye`, until [`Edge::unblocked`].
     pub fn blocked(&mut self, now: Time, conn: ConnId) {
         if let Some(conn) = self.conns.get_mut(conn) {
@@ -59,10 +42,10 @@ impl Edge {
         }
     }
 
-    pub fn unblocked(&mut self, id: ConnId) {
+    pub fn unblocked(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
         if let (Some(_), Some(guest)) = (conn.blocked_since.take(), conn.guest()) {
-            self.lanes.push(guest.role.bulk_lane(), id);
+            guest.queue_catch_up(now, id, &mut self.scheduler);
         }
     }
 
@@ -80,7 +63,11 @@ impl Edge {
                 Cursor::SnapshotHeader { before: before.min(head), since: now }
             }
         };
-        self.lanes.push(guest.role.bulk_lane(), id);
+        match guest.role {
+            Role::Player(_) => guest.queue_catch_up(now, id, &mut self.scheduler),
+            // Its `Welcome` does not wait behind other spectators' snapshots.
+            Role::Spectator { .. } => self.scheduler.push(Class::Spectator, Work::Write(id), now),
+        }
         let welcome = Welcome {
             spec: feed.spec.clone().expect("an open feed knows its match"),
             seat: guest.role.player().map(|player| player.seat),
@@ -92,25 +79,36 @@ impl Edge {
         self.counts.welcomed += 1;
     }
 
-    /// Fills `out` for one client, and says whether that was the last of it.
-    fn write(&mut self, now: Time, id: ConnId, lane: Lane, out: &mut Vec<u8>) -> bool {
-        let Some(conn) = self.conns.get_mut(id) else { return false };
-        let guest = match &mut conn.stage {
-            Stage::Admitted(guest) if conn.blocked_since.is_none() => guest,
-            Stage::Admitted(_) | Stage::Unticketed { .. } => return false,
-            Stage::Dismissed => {
-                out.append(&mut conn.notices);
-                self.conns.remove(id);
-                return true;
-            }
-        };
+    /// Replaces `out` with what one connection is owed, and returns the task that delivers it.
+    pub(crate) fn write(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        class: Class,
+        out: &mut Vec<u8>,
+    ) -> Option<Task> {
+        out.clear();
+        self.fill(now, id, class, out);
+        let conn = self.conns.get_mut(id)?;
+        let is_last = matches!(conn.stage, Stage::Dismissed);
+        if is_last {
+            out.append(&mut conn.notices);
+            conn.stage = Stage::Lingering { since: now };
+            self.lingering.insert((now, id));
+        }
+        (!out.is_empty()).then_some(Task::Write { conn: id, is_last })
+    }
+
+    /// Appends a guest's notices, and as much of its turns or its snapshot as `class` allows.
+    fn fill(&mut self, now: Time, id: ConnId, class: Class, out: &mut Vec<u8>) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        let (Stage::Admitted(guest), None) = (&mut conn.stage, conn.blocked_since) else { return };
         if !conn.notices.is_empty() {
             out.extend(std::mem::take(&mut conn.notices));
         }
         let feed = &mut self.feeds[guest.feed];
-        let bulk_lane = guest.role.bulk_lane();
         let (pages, snapshots, trunks) = (&self.pages, &mut self.snapshots, &mut self.trunks);
-        let is_bulk = lane == bulk_lane;
+        let is_bulk = class.is_bulk();
         let stop = Writer { now, is_bulk, guest, feed, pages, snapshots, trunks, out }.run();
         if out.is_empty() && now - conn.wrote_at >= alive_after(feed.period()) {
             frame::put(out, &ServerMessage::Alive);
@@ -119,15 +117,12 @@ impl Edge {
             conn.wrote_at = now;
         }
         match stop {
-            Stop::Level => {}
-            Stop::More => self.lanes.push(bulk_lane, id),
-            Stop::Waiting => _ = feed.waiters.insert(id, bulk_lane),
-            Stop::Over(why, detail) => {
-                self.dismiss(id, why, detail);
-                return self.write(now, id, lane, out);
-            }
+            Stop::Level if matches!(guest.cursor, Cursor::Welcome(_)) => {}
+            Stop::Level => guest.catching_up_since = None,
+            Stop::More => guest.queue_catch_up(now, id, &mut self.scheduler),
+            Stop::Waiting => _ = feed.waiters.insert(id),
+            Stop::Over(why, detail) => self.dismiss(now, id, why, detail),
         }
-        false
     }
 }
 

@@ -6,6 +6,7 @@
 
 use crate::conn::{Cursor, Role, Stage};
 use crate::feed::{FeedKey, Supply};
+use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
 use ironfield_protocol::client::Farewell;
@@ -13,10 +14,13 @@ use std::time::Duration;
 
 const SWEEP: Duration = Duration::from_millis(50);
 
-/// Time enough for TLS and a `Hello` on a bad connection.
-const UNTICKETED_FOR_MAX: Duration = Duration::from_secs(5);
+/// How long a connection may take to show a ticket. It is enough for TLS on a bad path.
+const UNAUTHENTICATED_FOR_MAX: Duration = Duration::from_secs(5);
 
-/// Three missed pings.
+/// How long a client has to read its `Bye` and close the connection.
+const LINGER: Duration = Duration::from_secs(15);
+
+/// A player that has missed three pings is taken to be gone.
 const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
@@ -66,7 +70,7 @@ impl Edge {
         while self.sweep.next_conn < share(self.conns.span()) {
             let id = ConnId(self.sweep.next_conn);
             if let Err((why, detail)) = self.visit_conn(now, id) {
-                self.dismiss(id, why, detail);
+                self.dismiss(now, id, why, detail);
             }
             self.sweep.next_conn += 1;
         }
@@ -78,6 +82,7 @@ impl Edge {
     }
 
     fn expire(&mut self, now: Time) {
+        self.gate.sweep();
         self.pages.expire(now);
         self.snapshots.expire(now);
         self.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);
@@ -112,13 +117,20 @@ impl Edge {
     }
 
     fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), (Farewell, &'static str)> {
+        if self.conns.get(id).is_some_and(|conn| conn.is_readable) {
+            self.readable(now, id);
+        }
         let Some(conn) = self.conns.get(id) else { return Ok(()) };
         let guest = match &conn.stage {
             Stage::Admitted(guest) => guest,
-            Stage::Unticketed { since } if now - *since >= UNTICKETED_FOR_MAX => {
+            Stage::Unauthenticated { since } if now - *since >= UNAUTHENTICATED_FOR_MAX => {
                 return Err((Farewell::TimedOut, "no Hello came"));
             }
-            Stage::Unticketed { .. } | Stage::Dismissed => return Ok(()),
+            Stage::Lingering { since } if now - *since >= LINGER => {
+                self.scheduler.push(Class::Replay, Work::Close(id), now);
+                return Ok(());
+            }
+            _ => return Ok(()),
         };
         let feed = &self.feeds[guest.feed];
         let needs_host = !matches!(guest.cursor, Cursor::Turn(next) if feed.holds_the_rest(next));
@@ -148,32 +160,33 @@ impl Edge {
         Ok(())
     }
 
-    /// Puts a guest in a lane, if it is owed anything.
+    /// Queues a write for a guest, if it is owed anything or must be told that the edge is alive.
     fn schedule(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
         let Stage::Admitted(guest) = &mut conn.stage else { return };
-        let feed = &self.feeds[guest.feed];
-        // A crowd's turns are batched already.
-        let is_prompt = matches!(guest.role, Role::Player(_)) || feed.has_few_views();
-        let pairs = self.short_of_time && is_prompt && feed.may_pair(now, guest.feed);
+        let (feed, class) = (&self.feeds[guest.feed], guest.role.write_class());
+        if now - conn.wrote_at >= alive_after(feed.period()) {
+            self.scheduler.push(class, Work::Write(id), now);
+        }
         let is_owed = match guest.cursor {
             Cursor::Welcome(_) => false,
-            Cursor::Turn(_) if pairs => false,
             Cursor::Turn(next) => feed.ended || next < feed.visible(guest.role.urgency()),
             Cursor::SnapshotHeader { .. } | Cursor::Chunk { .. } => true,
         };
-        let is_due = is_owed
-            && match &mut guest.role {
-                Role::Player(_) => true,
-                Role::Spectator { batching_since, .. } => {
-                    // Turns that came late have used up some of the time that they may be held.
-                    now - *batching_since.get_or_insert(now) + feed.lateness
-                        >= self.settings.spectator_batch
+        match &mut guest.role {
+            _ if !is_owed => {}
+            _ if guest.catching_up_since.is_some() => {
+                guest.queue_catch_up(now, id, &mut self.scheduler)
+            }
+            Role::Player(_) => self.scheduler.push(class, Work::Write(id), now),
+            Role::Spectator { batching_since, .. } => {
+                // A crowd's turn waits for the next one, to share its packet, until the last sweep
+                // before its deadline.
+                let since = *batching_since.get_or_insert(now) - feed.lateness;
+                if now + SWEEP > since + TURN_WAIT_MAX {
+                    self.scheduler.push(class, Work::Write(id), since);
                 }
-            };
-        let is_quiet = now - conn.wrote_at >= alive_after(feed.period());
-        if is_due || is_quiet {
-            self.lanes.push(guest.role.prompt_lane(), id);
+            }
         }
     }
 }

@@ -16,19 +16,32 @@ fn server(datagrams: &mut Option<Datagrams>) -> &mut Server {
     &mut datagrams.as_mut().expect("only a thread with a UDP socket has datagram clients").server
 }
 
-impl Carrier {
-    pub fn read(&mut self, buffer: &mut [u8], udp: &mut Option<Datagrams>) -> io::Result<usize> {
-        let (server, handle) = match self {
-            Carrier::Stream(stream) => return stream.read(buffer),
-            Carrier::Datagram(handle) => (server(udp), *handle),
-        };
-        match server.readable(handle).read(buffer)? {
-            0 if server.closed(handle).is_none() => Err(ErrorKind::WouldBlock.into()),
-            len => {
-                server.consume(handle, len);
-                Ok(len)
-            }
+fn read_datagrams(server: &mut Server, handle: Handle, buffer: &mut [u8]) -> io::Result<usize> {
+    match server.readable(handle).read(buffer)? {
+        0 if server.closed(handle).is_none() => Err(ErrorKind::WouldBlock.into()),
+        len => {
+            server.consume(handle, len);
+            Ok(len)
         }
+    }
+}
+
+impl Carrier {
+    /// Reads into `buffer`, and also returns how many raw bytes that took from the socket. With
+    /// `discards`, TLS records are left as they came.
+    pub fn read(
+        &mut self,
+        discards: bool,
+        buffer: &mut [u8],
+        udp: &mut Option<Datagrams>,
+    ) -> (io::Result<usize>, usize) {
+        let read = match self {
+            Carrier::Stream(stream) if discards => stream.read_raw(buffer),
+            Carrier::Stream(stream) => return stream.read_counted(buffer),
+            Carrier::Datagram(handle) => read_datagrams(server(udp), *handle, buffer),
+        };
+        let raw_len = read.as_ref().copied().unwrap_or(0);
+        (read, raw_len)
     }
 
     pub fn send(&mut self, bytes: &[u8], udp: &mut Option<Datagrams>) -> io::Result<usize> {

@@ -48,7 +48,6 @@ impl Default for Tuning {
 #[derive(Clone)]
 pub struct Share {
     pub edge: Settings,
-    pub sockets_max: usize,
     pub unsent_bytes_max: usize,
 }
 
@@ -59,6 +58,7 @@ impl Config {
         let memory_bytes = self.tuning.memory_bytes / self.threads;
         let edge = Settings {
             cell: self.roster.me().cell,
+            connections_max: sockets_max,
             // The rest are for those who have yet to say who they are, or are being turned away.
             clients_max: sockets_max - sockets_max.div_ceil(32),
             trunk_batch: self.tuning.trunk_batch,
@@ -67,6 +67,6 @@ impl Config {
             budgets: self.tuning.budgets,
             ..Settings::default()
         };
-        Share { edge, sockets_max, unsent_bytes_max: memory_bytes / 2 }
+        Share { edge, unsent_bytes_max: memory_bytes / 2 }
     }
 }

@@ -1,15 +1,14 @@
 //! One thread's UDP socket, and the datagram server that makes byte streams of its packets.
 
 use crate::Config;
-use crate::budget::Budget;
 use ironfield_datagram::{Handle, LANE_OFFSET, ROUTED_KIND, Server, ServerConfig};
 use ironfield_edge::ConnId;
-use ironfield_net::{Steering, UdpSocket, clock};
+use ironfield_net::{Steering, UDP_BATCH, UdpSocket};
 use ironfield_protocol::Time;
 use mio::{Interest, Registry, Token};
 use std::io;
 
-/// Batches of 64 packets that one pass reads. A flood then leaves time for turns to go out.
+/// How many batches of packets are read between two passes, so that a flood leaves time for turns.
 const BATCHES_PER_PASS: usize = 64;
 
 pub struct Datagrams {
@@ -74,23 +73,17 @@ impl Datagrams {
             .all(|_| socket.receive(|from, packet| server.receive(now, from, packet)))
     }
 
-    /// Does handshakes, and says whether the budget ran out first.
-    pub fn greet(&mut self, budget: &Budget) -> bool {
-        while self.server.greet(clock::now()) && !budget.is_spent() {}
-        self.server.has_callers()
-    }
-
     /// Sends one packet for each client that has any to be sent.
     pub fn send_prompt(&mut self, now: Time) {
         note_refused(self.socket.send(|out| self.server.transmit_prompt(now, out)));
     }
 
-    /// Sends the rest, and says whether the budget ran out first.
-    pub fn send_bulk(&mut self, now: Time, budget: &Budget) -> bool {
-        let next =
-            |out: &mut _| if budget.is_spent() { None } else { self.server.transmit(now, out) };
-        note_refused(self.socket.send(next));
-        budget.is_spent()
+    /// Sends one batch of the packets that follow the first of each client.
+    pub fn send_bulk(&mut self, now: Time) {
+        let mut batch = 0..UDP_BATCH;
+        note_refused(
+            self.socket.send(|out| batch.next().and_then(|_| self.server.transmit(now, out))),
+        );
     }
 }
 

@@ -61,9 +61,9 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     }
     let share = config.share();
     let listeners = listeners::bind(&mut config.listen, config.threads)?;
-    // The surplus lets a full edge take a caller in, if only to send it elsewhere.
-    let mut udp =
-        datagrams::bind(&mut config, share.sockets_max + share.sockets_max / 32)?.into_iter();
+    // The surplus is for connections that the edge has closed, and that still have bytes to deliver.
+    let connections_max = share.edge.connections_max + share.edge.connections_max / 32;
+    let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,
         shared: Vec::new(),

@@ -4,7 +4,6 @@
 //! Each thread is a whole edge with its own listeners, clients and trunks. The kernel deals new
 //! connections out among them, and they share nothing on a turn's path.
 
-mod budget;
 mod carrier;
 mod clients;
 mod config;

@@ -4,6 +4,7 @@ use crate::Config;
 use crate::carrier::Carrier;
 use crate::wire::Wire;
 use ironfield_net::{Stream, Traffic};
+use ironfield_protocol::Time;
 use mio::net::{TcpListener, TcpStream};
 use socket2::SockRef;
 use std::io;
@@ -31,8 +32,8 @@ enum Transport {
 pub struct Listener {
     pub socket: TcpListener,
     transport: Transport,
-    /// Whether callers may be waiting.
-    pub called: bool,
+    /// Since when callers have been waiting, if any may be.
+    pub called_at: Option<Time>,
 }
 
 impl Listener {
@@ -59,7 +60,11 @@ pub fn bind(addresses: &mut Addresses, threads: usize) -> io::Result<Vec<Vec<Lis
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
         for (own, socket) in listeners.iter_mut().zip(sockets) {
-            own.push(Listener { socket: TcpListener::from_std(socket), transport, called: true });
+            own.push(Listener {
+                socket: TcpListener::from_std(socket),
+                transport,
+                called_at: None,
+            });
         }
     }
     Ok(listeners)

@@ -24,9 +24,10 @@ macro_rules! figures {
 }
 
 figures! {
-    gauges: players, spectators, unticketed, feeds, trunks, cache_bytes, threads_short_of_time;
+    gauges: players, spectators, unauthenticated, feeds, trunks, cache_bytes;
     counters: turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
-        feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed;
+        feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed,
+        turns_overdue, evicted, reads_throttled;
 }
 
 pub fn publish(before: Stats, after: Stats, longest_pass: Duration) {

@@ -13,17 +13,12 @@ const REQUEST_BYTES_MAX: usize = 8 * 1024;
 /// A few chunks of a snapshot, or a full window of inputs.
 const MESSAGE_BYTES_MAX: usize = 128 * 1024;
 
-/// Frames that carry nothing cost time that a client's allowance does not see. A message on its way
-/// fits in this many bytes, and each byte that is carried then pays for some more.
-const OVERHEAD_BYTES_MAX: usize = MESSAGE_BYTES_MAX + 16 * 1024;
-const OVERHEAD_PER_CARRIED_BYTE: usize = 16;
-
 /// A frame that closes the connection with code 1000, "normal".
 const CLOSE: [u8; 4] = [0x88, 2, 0x03, 0xe8];
 
 pub enum WebSocket {
     Upgrading { request: Vec<u8> },
-    Open { context: Box<WebSocketContext>, overhead_bytes: usize },
+    Open(Box<WebSocketContext>),
 }
 
 impl WebSocket {
@@ -39,27 +34,17 @@ impl WebSocket {
         carried: &mut Vec<u8>,
         answers: &mut Vec<u8>,
     ) -> io::Result<()> {
-        let (context, overhead_bytes) = match self {
-            WebSocket::Open { context, overhead_bytes } => (context, overhead_bytes),
-            WebSocket::Upgrading { .. } => return self.upgrade(bytes, answers),
-        };
-        if *overhead_bytes > OVERHEAD_BYTES_MAX {
-            return Err(io::Error::other("too many frames carry nothing"));
-        }
+        let WebSocket::Open(context) = self else { return self.upgrade(bytes, answers) };
         let mut pipe = Pipe { input: bytes, output: answers };
-        let before = carried.len();
         loop {
             match context.read(&mut pipe) {
                 Ok(Message::Binary(bytes)) => carried.extend_from_slice(&bytes),
                 Ok(Message::Text(_)) => return Err(io::Error::other("messages must be binary")),
                 Ok(_) => {}
-                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(io::Error::other(error)),
             }
         }
-        let paid_for = (carried.len() - before) * OVERHEAD_PER_CARRIED_BYTE;
-        *overhead_bytes = (*overhead_bytes + bytes.len()).saturating_sub(paid_for);
-        Ok(())
     }
 
     fn upgrade(&mut self, bytes: &[u8], answers: &mut Vec<u8>) -> io::Result<()> {
@@ -83,15 +68,13 @@ impl WebSocket {
             return Err(io::Error::other("not a WebSocket request"));
         }
         let context = Box::new(WebSocketContext::new(Role::Server, Some(config)));
-        *self = WebSocket::Open { context, overhead_bytes: 0 };
+        *self = WebSocket::Open(context);
         Ok(())
     }
 
     /// Appends `bytes` as one message. Before the upgrade there is no way to say anything.
     pub fn wrap(&mut self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
-        if let WebSocket::Open { overhead_bytes, .. } = self {
-            // This pays for the pings of a spectator, which may send nothing else.
-            *overhead_bytes = overhead_bytes.saturating_sub(bytes.len());
+        if let WebSocket::Open(_) = self {
             let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
             header.format(bytes.len() as u64, out).expect("a Vec takes any write");
             out.extend_from_slice(bytes);
@@ -125,24 +108,5 @@ impl Write for Pipe<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether it takes 700 KB of this frame, 7 KB at a time.
-    fn takes_many(frame: &[u8]) -> bool {
-        let context = Box::new(WebSocketContext::new(Role::Server, None));
-        let mut socket = WebSocket::Open { context, overhead_bytes: 0 };
-        let bytes = frame.repeat(7000 / frame.len());
-        (0..100).all(|_| socket.unwrap(&bytes, &mut Vec::new(), &mut Vec::new()).is_ok())
-    }
-
-    #[test]
-    fn the_smallest_messages_may_go_on_for_ever_but_not_empty_ones() {
-        assert!(takes_many(&[0x82, 0x81, 0, 0, 0, 0, 7]));
-        assert!(!takes_many(&[0x82, 0x80, 0, 0, 0, 0]));
     }
 }

@@ -3,11 +3,22 @@
 use crate::carrier::Carrier;
 use crate::datagrams::Datagrams;
 use crate::websocket::WebSocket;
-use ironfield_protocol::limits::{CLIENT_FRAME_MAX, SERVER_FRAME_MAX};
+use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use std::io::{self, ErrorKind};
 
 /// The edge stops writing to a full socket, so only unread WebSocket pongs can add up to this.
 const UNSENT_BYTES_MAX: usize = 2 * SERVER_FRAME_MAX;
+
+/// What one task reads from one client. Even if it is all TLS key updates, that takes a millisecond.
+pub const READ_BYTES: usize = 4096;
+
+/// What one read brought.
+pub struct Received<'a> {
+    /// How many bytes were taken from the socket, before TLS and WebSocket were taken off.
+    pub raw_len: usize,
+    /// What they carried, which may be nothing.
+    pub bytes: &'a [u8],
+}
 
 /// One thread's buffers and UDP socket, which all its wires use in turn.
 pub struct Scratch {
@@ -18,7 +29,7 @@ pub struct Scratch {
 
 impl Scratch {
     pub fn new(udp: Option<Datagrams>) -> Scratch {
-        Scratch { raw: vec![0; CLIENT_FRAME_MAX].into(), filtered: Vec::new(), udp }
+        Scratch { raw: vec![0; READ_BYTES].into(), filtered: Vec::new(), udp }
     }
 }
 
@@ -36,28 +47,28 @@ impl Wire {
         Wire { carrier, websocket, unsent: Vec::new(), failure: None }
     }
 
-    /// The client's next bytes, which may be none. `None` means that it must be waited for, and an
-    /// error that it is gone.
-    pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Option<&'a [u8]>> {
-        self.failure.take().map_or(Ok(()), Err)?;
-        let read = self.carrier.read(&mut scratch.raw, &mut scratch.udp);
-        let Some(len) = or_wait(read)? else { return Ok(None) };
-        let raw = &scratch.raw[..len];
-        let Some(websocket) = &mut self.websocket else { return Ok(Some(raw)) };
+    /// Reads the client's next bytes. `None` means that there are none yet, and an error that the
+    /// client is gone. With `discards`, no time is spent on making sense of them.
+    pub fn read<'a>(
+        &mut self,
+        discards: bool,
+        scratch: &'a mut Scratch,
+    ) -> io::Result<Option<Received<'a>>> {
+        self.failure.take().filter(|_| !discards).map_or(Ok(()), Err)?;
+        let (read, raw_len) = self.carrier.read(discards, &mut scratch.raw, &mut scratch.udp);
+        let bytes = match or_wait(read)? {
+            None if raw_len == 0 => return Ok(None),
+            Some(len) if !discards => &scratch.raw[..len],
+            _ => &[],
+        };
+        let Some(websocket) = self.websocket.as_mut().filter(|_| !bytes.is_empty()) else {
+            return Ok(Some(Received { raw_len, bytes }));
+        };
         scratch.filtered.clear();
-        let unwrapped = websocket.unwrap(raw, &mut scratch.filtered, &mut self.unsent);
+        let unwrapped = websocket.unwrap(bytes, &mut scratch.filtered, &mut self.unsent);
         self.flush(&mut scratch.udp)?;
         self.failure = unwrapped.err();
-        Ok(Some(&scratch.filtered))
-    }
-
-    /// Like `read`, but gives no bytes, and spends no time on making sense of them.
-    pub fn discard<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<Option<&'a [u8]>> {
-        let read = match &mut self.carrier {
-            Carrier::Stream(stream) => stream.read_raw(&mut scratch.raw),
-            datagram => datagram.read(&mut scratch.raw, &mut scratch.udp),
-        };
-        Ok(or_wait(read)?.map(|_| &[][..]))
+        Ok(Some(Received { raw_len, bytes: &scratch.filtered }))
     }
 
     pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) -> io::Result<()> {

@@ -1,44 +1,35 @@
-//! One edge thread's loop.
+//! One edge thread's loop: it polls the sockets, and then performs the tasks that the edge gives it.
 //!
-//! No client's packet wakes it. A wake-up costs about as much as a packet, so taking a few
-//! milliseconds' packets at a time is most of what makes the edge cheap. While hosts have much to say
-//! it runs on a tick. Otherwise it waits for them, or until the next batch of inputs is due.
+//! A thread with clients is not woken by their packets. A wake-up costs about as much as a packet,
+//! so it takes a few milliseconds' packets at a time, which is most of what makes the edge cheap.
+//! Only hosts may wake it early, because what they send is turns.
 
-use crate::Config;
-use crate::budget::{Budgets, Work};
 use crate::clients::Clients;
 use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::handle::{Order, Shared};
 use crate::listeners::Listener;
-use ironfield_edge::{Edge, Lane, TrunkEffect};
-use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, clock, wait_for_events};
+use crate::{Config, Tuning};
+use ironfield_edge::{Edge, Job, Task, TrunkEffect};
+use ironfield_net::{Purpose, TrunkConfig, TrunkEvent, Trunks, UDP_BATCH, clock, wait_for_events};
 use ironfield_protocol::Time;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
-use std::io::{self, ErrorKind};
+use std::io;
+use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// A client's token is its id. These are far above any.
+// A client's token is its id. These tokens are far above any id.
 const UDP_TOKEN: usize = 1 << 27;
 const FIRST_LISTENER_TOKEN: usize = 1 << 28;
 const TRUNKS_TOKEN: usize = 1 << 29;
 
 const EVENTS_MAX: usize = 8192;
 
-/// Datagrams go out after this many deliveries, so that a lane's budget counts their cost too.
-const DELIVERIES_PER_SEND: usize = 64;
-
-/// How long a thread that has no clients waits for one at a time.
-const IDLE_POLL: Duration = Duration::from_millis(25);
-
-/// Keeps a thread from spinning if inputs are not batched at all.
-const REST_MIN: Duration = Duration::from_millis(1);
-
-/// How often keys, orders and figures are looked at.
-const CHORES_EVERY: Duration = Duration::from_millis(50);
+/// How often keys, orders and metrics are looked at. A thread without clients also wakes this often.
+const MAINTAIN_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Worker {
     config: Config,
@@ -52,9 +43,7 @@ pub struct Worker {
     clients: Clients,
     trunks: Trunks,
     out: Vec<u8>,
-    budgets: Budgets,
-    batch_due: Time,
-    chores_due: Time,
+    maintenance_due: Time,
     keys_version: u64,
     faults_version: u64,
 }
@@ -68,8 +57,8 @@ impl Worker {
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
         let (poll, trunk_poll) = (Poll::new()?, Poll::new()?);
-        let within = &mut SourceFd(&trunk_poll.as_raw_fd());
-        poll.registry().register(within, Token(TRUNKS_TOKEN), Interest::READABLE)?;
+        let nested = &mut SourceFd(&trunk_poll.as_raw_fd());
+        poll.registry().register(nested, Token(TRUNKS_TOKEN), Interest::READABLE)?;
         for (index, listener) in listeners.iter_mut().enumerate() {
             let token = Token(FIRST_LISTENER_TOKEN + index);
             poll.registry().register(&mut listener.socket, token, Interest::READABLE)?;
@@ -85,14 +74,12 @@ impl Worker {
         Ok(Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
-            edge: Edge::new(share.edge.clone(), config.keys.tickets()),
-            clients: Clients::new(poll.registry().try_clone()?, share, udp),
+            clients: Clients::new(poll.registry().try_clone()?, &share, udp),
+            edge: Edge::new(share.edge, config.keys.tickets()),
             trunks: Trunks::new(trunk_poll.registry(), trunks)?,
             trunk_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
-            budgets: Budgets::new(config.tuning.budgets),
-            batch_due: Time::ZERO,
-            chores_due: Time::ZERO,
+            maintenance_due: Time::ZERO,
             config,
             shared,
             poll,
@@ -101,45 +88,40 @@ impl Worker {
         })
     }
 
+    /// Returns when the thread is told to stop.
     pub fn run(mut self) {
         let mut events = Events::with_capacity(EVENTS_MAX);
         loop {
-            let timeout = if self.clients.is_empty() { IDLE_POLL } else { Duration::ZERO };
+            let is_idle = self.clients.is_empty() && !self.edge.has_backlog();
             if let Some(udp) = self.clients.udp() {
-                udp.watch(self.poll.registry(), Token(UDP_TOKEN), !timeout.is_zero());
+                udp.watch(self.poll.registry(), Token(UDP_TOKEN), is_idle);
             }
-            match self.poll.poll(&mut events, Some(timeout)) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                outcome => outcome.expect("a poller fails only if it is misused"),
-            }
+            let timeout = if is_idle { clock::until(self.maintenance_due) } else { Duration::ZERO };
+            wait_for_events(&mut self.poll, &mut events, Some(timeout));
             self.config.faults.freeze_if_powered_off();
-            let now = clock::now();
-            if now >= self.chores_due && !self.chores(now) {
+            let began = clock::now();
+            if began >= self.maintenance_due && self.maintain(began).is_break() {
                 return;
             }
-            if now >= self.batch_due {
-                self.batch_due = now + self.config.tuning.trunk_batch;
-            }
-            self.note_events(now, &events);
-            let heard = self.read_trunks(now);
-            let unfinished = self.pass(now);
-            self.shared.note_pass(clock::now() - now);
-            if !unfinished {
-                self.rest(now, heard);
+            let turns_before = self.edge.stats().turns_received;
+            let has_unread = self.report_what_is_ready(began, &events);
+            self.perform_tasks(began);
+            self.shared.note_pass(clock::now() - began);
+            if !has_unread && !self.edge.has_backlog() && self.trunks.deadline() > began {
+                self.sleep(began, self.edge.stats().turns_received > turns_before);
             }
         }
     }
 
-    /// After a pass that began at `began`, in which a host was `heard` or not.
-    fn rest(&mut self, began: Time, heard: bool) {
-        let tick_due = began + self.config.tuning.tick;
-        let batch_due = self.batch_due.min(began + IDLE_POLL);
-        if self.clients.is_empty() {
-            std::thread::sleep(clock::until(tick_due));
-        } else if heard {
-            std::thread::sleep(clock::until(tick_due.min(batch_due.max(began + REST_MIN))));
+    /// Sleeps after a pass that began at `began`. If it brought turns, more are probably coming, and
+    /// they are taken a tick's worth at a time. Otherwise the next turn wakes the thread at once,
+    /// and until then it need only wake to forward inputs.
+    fn sleep(&mut self, began: Time, had_turns: bool) {
+        let Tuning { tick, trunk_batch, .. } = self.config.tuning;
+        if had_turns {
+            std::thread::sleep(clock::until(began + tick));
         } else {
-            self.poll_trunks(clock::until(batch_due.max(began + REST_MIN)));
+            self.poll_trunks(clock::until(began + trunk_batch.max(tick)));
         }
     }
 
@@ -150,72 +132,91 @@ impl Worker {
         }
     }
 
-    /// Does what there is to do, most urgent first, and says whether some had to be left.
-    fn pass(&mut self, now: Time) -> bool {
-        let mut unfinished = self.clients.receive_datagrams(now, &mut self.edge);
-        self.clients.read_admitted(now, &mut self.edge);
-        self.edge.tick(now);
-        self.write_trunks(now);
-        let behind = self.write_clients(now, Lane::Live);
-        self.budgets.note_live(now, behind);
-        self.edge.set_short_of_time(self.budgets.is_short_of_time(now));
-        let crowded = self.serve_newcomers(now);
-        self.budgets.note_newcomers(now, crowded);
-        self.write_clients(now, Lane::Watching);
-        self.write_clients(now, Lane::Joining);
-        self.write_trunks(now);
-        if let Some(udp) = self.clients.udp() {
-            unfinished |= udp.greet(&self.budgets.start(Work::Datagrams));
-            unfinished |= udp.send_bulk(clock::now(), &self.budgets.start(Work::Datagrams));
-        }
-
-        unfinished || crowded || self.edge.has_backlog() || self.trunks.deadline() <= now
-    }
-
-    /// Says whether any had to be left waiting.
-    fn serve_newcomers(&mut self, now: Time) -> bool {
-        let mut left = self.write_clients(now, Lane::Resuming);
-        let budget = self.budgets.start(Work::Accepting);
-        for listener in &mut self.listeners {
-            left |= self.clients.accept(now, listener, &self.config, &budget, &mut self.edge);
-        }
-        left | self.clients.greet(now, &self.budgets.start(Work::Greeting), &mut self.edge)
-    }
-
-    fn note_events(&mut self, now: Time, events: &Events) {
+    /// Tells the edge what has arrived. Returns whether some packets had to be left unread.
+    fn report_what_is_ready(&mut self, now: Time, events: &Events) -> bool {
         for event in events {
             match event.token().0 {
                 TRUNKS_TOKEN => self.poll_trunks(Duration::ZERO),
                 token @ FIRST_LISTENER_TOKEN.. => {
-                    self.listeners[token - FIRST_LISTENER_TOKEN].called = true;
+                    self.listeners[token - FIRST_LISTENER_TOKEN].called_at.get_or_insert(now);
                 }
                 UDP_TOKEN => {}
                 _ => self.clients.ready(now, event, &mut self.edge),
             }
         }
-        let version = self.config.faults.version();
-        if std::mem::replace(&mut self.faults_version, version) != version {
+        if self.faults_version != self.config.faults.version() {
+            self.faults_version = self.config.faults.version();
             self.clients.retry_all(now, &mut self.edge);
+        }
+        let has_unread = self.clients.receive_datagrams(now, &mut self.edge);
+        self.read_trunks(now);
+        self.edge.tick(now);
+        self.edge.request(Job::FlushTrunks, now);
+        if let Some(called_at) = self.listeners.iter().filter_map(|it| it.called_at).min() {
+            self.edge.request(Job::Accept, called_at);
+        }
+        has_unread
+    }
+
+    /// Performs the tasks of one pass, which began at `began`.
+    fn perform_tasks(&mut self, began: Time) {
+        let mut writes = 0;
+        loop {
+            let now = clock::now();
+            match self.edge.next_task(now, &mut self.out) {
+                Some(Task::Read(conn)) => self.clients.read(now, conn, &mut self.edge),
+                Some(Task::Write { conn, is_last }) => {
+                    self.clients.write(now, conn, &self.out, is_last, &mut self.edge);
+                    writes += 1;
+                    // Datagrams leave during the pass, so that the scheduler sees their cost too.
+                    if writes % UDP_BATCH == 0 {
+                        self.send_datagrams(now);
+                    }
+                }
+                Some(Task::Close(conn)) => self.clients.close(conn),
+                Some(Task::Job(Job::FlushTrunks)) => self.write_trunks(began),
+                Some(Task::Job(Job::Accept)) => {
+                    for listener in &mut self.listeners {
+                        self.clients.accept(listener, &self.config, &mut self.edge);
+                    }
+                }
+                Some(Task::Job(Job::Transmit)) => {
+                    if let Some(udp) = self.clients.udp() {
+                        udp.send_bulk(now);
+                    }
+                    self.send_datagrams(now);
+                }
+                None => break self.send_datagrams(now),
+            }
+        }
+        // Trunks go by the time at which they were last read. Otherwise a stall of this thread
+        // would be taken for the silence of every host.
+        self.write_trunks(began);
+    }
+
+    /// Sends each client's first packet, and asks for a task to send the rest.
+    fn send_datagrams(&mut self, now: Time) {
+        let Some(udp) = self.clients.udp() else { return };
+        udp.send_prompt(now);
+        if udp.server.has_bulk() {
+            self.edge.request(Job::Transmit, now);
         }
     }
 
-    /// Says whether any host said anything.
-    fn read_trunks(&mut self, now: Time) -> bool {
-        let (mut heard, mut garbled) = (false, None);
+    fn read_trunks(&mut self, now: Time) {
+        let mut malformed = Vec::new();
         self.trunks.poll(now, |event| match event {
             TrunkEvent::Up { node, format, .. } => self.edge.trunk_opened(now, node.id, node.cell, format),
             TrunkEvent::Down { node, .. } => self.edge.trunk_closed(now, node),
             TrunkEvent::Frame { link, node, body, .. } => {
-                heard = true;
                 if let Err(error) = self.edge.trunk_frame(now, node, body) {
-                    tracing::warn!(%node, %error, "closing the trunk to a host that makes no sense");
+                    tracing::warn!(%node, %error, "closing the connection to a host that sent a malformed message");
                     self.edge.trunk_closed(now, node);
-                    garbled.get_or_insert_with(Vec::new).push(link);
+                    malformed.push(link);
                 }
             }
         });
-        garbled.into_iter().flatten().for_each(|link| self.trunks.close(link));
-        heard
+        malformed.into_iter().for_each(|link| self.trunks.close(link));
     }
 
     fn write_trunks(&mut self, now: Time) {
@@ -229,50 +230,28 @@ impl Worker {
         self.trunks.flush(now);
     }
 
-    /// Says whether the lane's budget ran out.
-    fn write_clients(&mut self, now: Time, lane: Lane) -> bool {
-        let (budget, mut delivered, mut spent) =
-            (self.budgets.start(Work::Writing(lane)), 0, false);
-        while !spent {
-            let Some(delivery) = self.edge.poll_client(now, lane, &mut self.out) else { break };
-            self.clients.deliver(now, delivery, &self.out, &mut self.edge);
-            delivered += 1;
-            if delivered % DELIVERIES_PER_SEND == 0 {
-                self.send_datagrams(now);
-            }
-            spent = budget.is_spent();
-        }
-        self.send_datagrams(now);
-        spent
-    }
-
-    fn send_datagrams(&mut self, now: Time) {
-        if let Some(udp) = self.clients.udp() {
-            udp.send_prompt(now);
-        }
-    }
-
-    /// Returns whether to go on.
-    fn chores(&mut self, now: Time) -> bool {
-        self.chores_due = now + CHORES_EVERY;
-        let version = self.config.keys.version();
-        if std::mem::replace(&mut self.keys_version, version) != version {
+    /// Picks up new keys and orders, and publishes metrics.
+    fn maintain(&mut self, now: Time) -> ControlFlow<()> {
+        self.maintenance_due = now + MAINTAIN_EVERY;
+        if self.keys_version != self.config.keys.version() {
+            self.keys_version = self.config.keys.version();
             self.edge.set_keys(self.config.keys.tickets());
             if let Some(udp) = self.clients.udp() {
                 udp.server.set_secrets(self.config.keys.datagram_secrets());
             }
         }
-        self.clients.udp().into_iter().for_each(Datagrams::publish);
+        if let Some(udp) = self.clients.udp() {
+            udp.publish();
+        }
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
-        self.clients.end_lingering(now, &mut self.edge);
         self.trunks.dial_cells(self.edge.cells().skip(1));
         self.shared.report(self.edge.stats(), self.edge.cells().skip(1).collect());
         match self.shared.take_order() {
-            Some(Order::Drain(edges)) => self.edge.drain(edges),
-            Some(Order::Stop) => return false,
+            Some(Order::Drain(edges)) => self.edge.drain(now, edges),
+            Some(Order::Stop) => return ControlFlow::Break(()),
             None => {}
         }
-        true
+        ControlFlow::Continue(())
     }
 }

@@ -23,7 +23,7 @@ pub use polling::wait_for_events;
 pub use roster::{Roster, Seed};
 pub use stream::{Stream, listen};
 pub use trunk::{LinkId, PEER_FRAME_MAX, Purpose, TrunkConfig, TrunkEvent, Trunks};
-pub use udp::{Steering, UdpSocket};
+pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
 pub use versions::Versions;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -7,7 +7,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustls::{ClientConfig, ServerConfig};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -95,6 +95,23 @@ impl Stream {
         }
     }
 
+    /// Like `read`, but takes no more from the socket than `buffer` could hold, and also returns how
+    /// many raw bytes it took. A peer that sends TLS records with nothing in them thus cannot hold
+    /// the thread, and can be charged for them. `WouldBlock` is final only if none were taken.
+    pub fn read_counted(&mut self, buffer: &mut [u8]) -> (io::Result<usize>, usize) {
+        let mut socket = Limited { socket: &mut self.socket, bytes_left: buffer.len() };
+        let read = match &mut self.tls {
+            Some(tls) => tls.read(&mut socket, buffer),
+            None => socket.read(buffer),
+        };
+        (read, buffer.len() - socket.bytes_left)
+    }
+
+    /// Whether the poller has reported bytes, or the end of the stream, since it was last emptied.
+    pub fn is_readable(&self) -> bool {
+        self.socket.readable
+    }
+
     /// Like `read`, but decrypts nothing. What it gives is only fit to be thrown away.
     pub fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.socket.read(buffer)
@@ -147,6 +164,36 @@ impl Write for Stream {
     }
 }
 
+/// A socket that seems empty once a number of bytes have been read from it.
+struct Limited<'a> {
+    socket: &'a mut Socket,
+    bytes_left: usize,
+}
+
+impl Read for Limited<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let room = buffer.len().min(self.bytes_left);
+        if room == 0 {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        self.socket.read(&mut buffer[..room]).inspect(|len| self.bytes_left -= len)
+    }
+}
+
+impl Write for Limited<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.write(bytes)
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        self.socket.write_vectored(parts)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// On Linux a short read or write proves that the socket is spent, and the next change brings a new
 /// event. Elsewhere mio promises that only after `WouldBlock`.
 const SHORT_MEANS_SPENT: bool = cfg!(target_os = "linux");
@@ -180,15 +227,26 @@ impl Read for Socket {
 
 impl Write for Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    /// rustls hands over each record as a part of its own, and they should share a packet.
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
         if !self.writable || self.faults.as_ref().is_some_and(|(f, to)| !f.can_send(*to)) {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let result = self.tcp.write(bytes).map_err(|error| match error.kind() {
+        let written = match parts {
+            // `send` skips the file layer that `writev` goes through.
+            [only] => self.tcp.write(only),
+            _ => self.tcp.write_vectored(parts),
+        };
+        let result = written.map_err(|error| match error.kind() {
             // What the BSDs and Windows say of a socket that is still connecting.
             ErrorKind::NotConnected if !self.ending => ErrorKind::WouldBlock.into(),
             _ => error,
         });
-        self.writable = !is_spent(&result, bytes.len()) || self.ending;
+        self.writable =
+            !is_spent(&result, parts.iter().map(|part| part.len()).sum()) || self.ending;
         result
     }
 

@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
 /// Packets to a system call. Past this the call's own cost no longer shows.
-const BATCH: usize = 64;
+pub const BATCH: usize = 64;
 
 /// Longer than any packet of ours, so one that was cut to this length is never taken for whole.
 const SLOT: usize = 1280;

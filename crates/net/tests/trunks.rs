@@ -190,3 +190,27 @@ fn servers_one_stage_apart_in_a_rotation_still_link_and_the_retired_authority_do
     let mut nodes = pair(host(1, Some(&original)), host(2, Some(&ahead)));
     assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].roster.nodes().len() > 1));
 }
+
+#[test]
+fn callers_that_have_not_said_who_they_are_are_read_one_in_each_pass() {
+    let mut node = host(1, None);
+    let address = node.roster.me().trunk.unwrap();
+    let mut callers: Vec<_> =
+        (0..8).map(|_| std::net::TcpStream::connect(&address).unwrap()).collect();
+    for caller in &mut callers {
+        // This announces a frame that is too long, so a caller is closed as soon as it is read.
+        caller.write_all(&[0xff, 0xff, 0x7f]).unwrap();
+        caller.set_nonblocking(true).unwrap();
+    }
+    let is_open = |mut caller: &std::net::TcpStream| {
+        caller.read(&mut [0; 99]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    for passes in 1.. {
+        node.step();
+        let open = callers.iter().filter(|caller| is_open(caller)).count();
+        assert!(callers.len() - open <= passes, "{open} are left after {passes} passes");
+        if open == 0 {
+            break;
+        }
+    }
+}

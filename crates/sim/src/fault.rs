@@ -340,7 +340,7 @@ impl Sim<'_> {
             Fault::Drain | Fault::Reboot => {
                 let others = world.scenario.edges.iter().filter(|&&other| other != at);
                 let others: Vec<_> = others.copied().map(edge::address).collect();
-                machine.edge.iter_mut().for_each(|edge| edge.core.drain(others.clone()));
+                machine.edge.iter_mut().for_each(|edge| edge.drain(others.clone()));
                 self.tell(at, Call::Drain(true));
                 self.undo_after(DRAIN_TIME - GOODBYE_TIME, Undo::Goodbye(at));
                 self.undo_after(DRAIN_TIME, Undo::Stop { at, reboot: fault == Fault::Reboot });

@@ -14,6 +14,8 @@ pub enum Chore {
     Host(Box<HostChore>),
     WakeHost,
     TickEdge,
+    /// The edge has finished a pass, and has more to do.
+    WakeEdge,
 }
 
 pub fn node(machine: usize) -> NodeId {
@@ -161,6 +163,7 @@ impl Machine {
             (Chore::Host(chore), Some(host), _) => host.on_chore(*chore, &mut self.disk, world),
             (Chore::WakeHost, Some(host), _) => host.wake(&mut self.disk, world),
             (Chore::TickEdge, _, Some(edge)) => edge.tick(world),
+            (Chore::WakeEdge, _, Some(edge)) => edge.wake(world),
             _ => {}
         }
     }

@@ -5,6 +5,7 @@
 
 mod archive;
 mod book;
+mod bystander;
 mod disks;
 mod flags;
 mod pace;
@@ -56,6 +57,8 @@ pub struct Oracle {
     pub books: Vec<Book>,
     pub disks: Disks,
     pub pace: Pace,
+    /// See [`Load::failing_gateway`](crate::Load::failing_gateway).
+    pub failing_gateway: Option<NodeId>,
     raft: Raft,
     archived: Archived,
     pub tally: Tally,
@@ -70,6 +73,7 @@ impl Oracle {
             books: Vec::new(),
             disks: Disks::default(),
             pace: Pace::new(weather),
+            failing_gateway: None,
             raft: Raft::default(),
             archived: Archived::default(),
             tally: Tally::default(),
@@ -85,7 +89,8 @@ impl Oracle {
     /// Follows one session, from its start.
     pub fn witness(&mut self, room: usize, seat: Option<Seat>, conduct: Conduct) -> Witness {
         self.witnesses += 1;
-        Witness::new(self.witnesses, room, seat, conduct, self.now)
+        let bystander = self.failing_gateway.map(bystander::Bystander::new);
+        Witness::new(self.witnesses, room, seat, conduct, self.now, bystander)
     }
 
     pub fn has_failed(&self) -> bool {

@@ -8,6 +8,7 @@ use crate::agenda::ms;
 use crate::bot::Conduct;
 use crate::disk::Damage;
 use crate::fault::{Fault, Planned, Target};
+use crate::load::{Costs, Load};
 use fastrand::Rng;
 use ironfield_protocol::{CellId, MatchSpec, NodeId};
 use ironfield_replica::Config;
@@ -99,6 +100,7 @@ pub struct Scenario {
     pub config: Config,
     pub trunk_delay: Duration,
     pub sync_time: Duration,
+    pub load: Load,
     pub matches: Vec<MatchPlan>,
     pub faults: Vec<Planned>,
     /// Whatever is still broken is mended now, unless it was planned to last for ever.
@@ -159,6 +161,7 @@ impl Scenario {
             },
             trunk_delay: Duration::from_micros(pick(rng, &[100, 500, 2000, 8000])),
             sync_time: Duration::from_micros(pick(rng, &[200, 2000, 15_000])),
+            load: Load { costs: Costs::REAL, ..Load::default() },
             matches: (0..crowd + rng.usize(1..=3))
                 .map(|at| MatchPlan::draw(at, heal_at, rng))
                 .collect(),

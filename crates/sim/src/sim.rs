@@ -90,6 +90,7 @@ impl<'a> Sim<'a> {
             skipped: Duration::ZERO,
             trap: None,
         };
+        world.oracle.failing_gateway = scenario.load.failing_gateway.map(node);
         let heal_at = Time::ZERO + scenario.heal_at;
         let mut machines: Vec<_> = (0..scenario.machines()).map(Machine::new).collect();
         machines.iter_mut().for_each(|machine| machine.start(&mut world));
@@ -131,6 +132,8 @@ impl<'a> Sim<'a> {
         {
             oracle.tally.add("relays sought", stats.relays_sought);
             oracle.tally.add("turns relayed", stats.turns_relayed);
+            oracle.tally.add("turns overdue at an edge", stats.turns_overdue);
+            oracle.tally.add("callers evicted", stats.evicted);
         }
         oracle.tally.add("seeds", 1);
         oracle.tally.add("events", agenda.planned.into());

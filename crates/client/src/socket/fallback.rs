@@ -16,6 +16,10 @@ use std::time::Duration;
 /// Two tries on any path under 100 ms, so that one lost packet does not cost a match its UDP.
 const HEAD_START: Duration = Duration::from_millis(300);
 
+/// The head start once the edge has answered with a cookie. It is then busy, and a second handshake
+/// would add to that. But its UDP port may be flooded, so TLS must still be tried in the end.
+const HEAD_START_IF_BUSY: Duration = Duration::from_millis(900);
+
 /// How to reach the same edge over TLS.
 pub(super) struct Detour {
     pub endpoint: Endpoint,
@@ -39,6 +43,7 @@ pub(super) struct Fallback {
     udp: Option<Udp>,
     tls: Option<Box<Tls>>,
     detour: Detour,
+    began: Time,
     /// When TLS is to start. `NEVER` once it has, or UDP has won.
     tls_at: Time,
     decided: bool,
@@ -48,7 +53,7 @@ impl Fallback {
     pub fn new(now: Time, udp: Option<Udp>, detour: Detour) -> Fallback {
         let doubted = udp.is_none() || detour.won_last.load(Relaxed);
         let tls_at = if doubted { now } else { now + HEAD_START };
-        Fallback { udp, tls: None, detour, tls_at, decided: false }
+        Fallback { udp, tls: None, detour, began: now, tls_at, decided: false }
     }
 
     /// The winner, once there is one.
@@ -71,9 +76,8 @@ impl Fallback {
             }
             Some(Err(_)) if self.tls.is_none() => (self.udp, self.tls_at) = (None, now),
             Some(Err(_)) => self.udp = None,
-            // The edge is busy, not out of reach, and a second handshake would only add to that.
             Some(Ok(false)) if self.udp.as_ref().is_some_and(Udp::is_answered) => {
-                self.tls_at = Time::NEVER
+                self.tls_at = self.tls_at.max(self.began + HEAD_START_IF_BUSY);
             }
             Some(Ok(false)) | None => {}
         }

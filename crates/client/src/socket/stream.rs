@@ -2,7 +2,7 @@
 
 use ironfield_protocol::Time;
 use mio::net::TcpStream;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
 /// `read`, `write` and `flush` give `WouldBlock` when they must wait for an event.
 pub(super) trait Stream: Read + Write + Send {
@@ -75,6 +75,14 @@ impl Read for Tcp {
 impl Write for Tcp {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.socket.write(bytes)
+    }
+
+    /// rustls hands over each record as a part of its own, and they should share a packet.
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        match parts {
+            [only] => self.socket.write(only),
+            _ => self.socket.write_vectored(parts),
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -1,15 +1,15 @@
-//! What a server does with a packet, from a stranger's first to a known client's at a new address.
+//! What a server does with a packet, once it has keys for it. `callers` has the packets before that.
 
-use super::lobby::Call;
+use super::callers::Request;
 use super::{Connection, Server};
 use crate::Closed;
 use crate::channel::{Channel, Side};
-use crate::cipher::{self, Cipher};
-use crate::wire::{self, Answer, Body, ConnectionId, KeyHint, Opening, Packet, Token};
+use crate::wire::{Body, ConnectionId, Packet};
 use ironfield_protocol::{Time, frame};
 use std::net::SocketAddr;
 
-/// Answers to strangers that wait to be sent. Any more are dropped, as the network might have.
+/// The most handshake answers, resets and challenges that wait to be sent.
+/// Any more are dropped, as the network might have.
 const REPLIES_MAX: usize = 4096;
 
 impl Server {
@@ -17,67 +17,21 @@ impl Server {
         match Packet::parse(datagram) {
             Some(Packet::Up { id, number, sealed }) => self.sealed(now, from, id, number, sealed),
             Some(Packet::Init { hint, cookie, opening }) if self.hints.contains(&hint) => {
-                self.called(now, from, hint, cookie, opening);
+                let has_cookie = cookie != [0; 16];
+                let is_verified = has_cookie && self.tokens.is_cookie(now, from, opening, cookie);
+                self.callers
+                    .note(from, Request::Handshake { hint, opening: *opening, is_verified });
             }
             _ => {}
         }
     }
 
-    fn reply(&mut self, to: SocketAddr, packet: Packet) {
+    pub(super) fn reply(&mut self, to: SocketAddr, packet: Packet) {
         if self.replies.len() < REPLIES_MAX {
             let mut bytes = Vec::new();
             packet.put(&mut bytes);
             self.replies.push_back((to, bytes));
         }
-    }
-
-    fn called(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        hint: KeyHint,
-        cookie: Token,
-        opening: &Opening,
-    ) {
-        let caller = (from, *opening);
-        if let Some(answer) = self.lobby.known(&caller) {
-            return answer.iter().for_each(|answer| self.reply(from, Packet::Accept(answer)));
-        }
-        let proven = cookie != [0; 16] && self.tokens.is_cookie(now, from, opening, cookie);
-        if proven || !self.lobby.wants_proof() {
-            self.lobby.enter(Call { caller, hint, proven });
-        } else {
-            let cookie = self.tokens.cookie(now, from, opening);
-            self.reply(from, Packet::Retry { echo: wire::prefix(opening), cookie });
-        }
-    }
-
-    /// Whether [`greet`](Self::greet) has work to do.
-    pub fn has_callers(&self) -> bool {
-        self.lobby.has_waiting()
-    }
-
-    /// Does one waiting handshake, if there is one. It costs as much as a thousand packets, which
-    /// is why the driver chooses when.
-    pub fn greet(&mut self, now: Time) -> bool {
-        let Some(call) = self.lobby.next() else { return false };
-        let outcome = self.handshake(&call);
-        if let Some((_, _, answer)) = &outcome {
-            self.reply(call.caller.0, Packet::Accept(answer));
-        }
-        self.lobby.record(now, call, outcome);
-        true
-    }
-
-    fn handshake(&mut self, call: &Call) -> Option<(ConnectionId, Cipher, Answer)> {
-        let secret = &self.config.secrets[self.hints.iter().position(|&hint| hint == call.hint)?];
-        let mut id = [self.config.lane; 8];
-        getrandom::fill(&mut id[1..]).ok()?;
-        if self.slots.contains_key(&id) || self.lobby.offer(id).is_some() {
-            return None;
-        }
-        let (cipher, answer) = cipher::respond(secret, &call.caller.1, id, self.tokens.reset(id))?;
-        Some((id, cipher, answer))
     }
 
     fn sealed(
@@ -92,7 +46,7 @@ impl Server {
             let cipher = &mut self.connections[slot].cipher;
             let Some(plain) = cipher.open(number, sealed, &mut self.opened) else { return };
             (slot, plain.len())
-        } else if let Some(offer) = self.lobby.offer(id) {
+        } else if let Some(offer) = self.offers.get_mut(id) {
             let Some(plain) = offer.cipher.open(number, sealed, &mut self.opened) else { return };
             let len = plain.len();
             let Some(slot) = self.admit(now, id) else { return };
@@ -100,7 +54,7 @@ impl Server {
         } else {
             // Another lane's connection may well be alive.
             if id[0] == self.config.lane || id[0] >= self.config.lanes {
-                self.reply(from, Packet::Reset(self.tokens.reset(id)));
+                self.callers.note(from, Request::UnknownConnection(id));
             }
             return;
         };
@@ -109,7 +63,7 @@ impl Server {
 
     /// The caller has used the keys, so it did receive the answer at the address that it gave.
     fn admit(&mut self, now: Time, id: ConnectionId) -> Option<usize> {
-        let offer = self.lobby.take(id)?;
+        let offer = self.offers.take(id)?;
         if self.connections.len() >= self.config.connections_max {
             self.reply(offer.address, Packet::Reset(self.tokens.reset(id)));
             return None;

@@ -1,8 +1,9 @@
 //! The answering end of every connection on one socket.
 
 mod alarms;
+mod callers;
 mod incoming;
-mod lobby;
+mod offers;
 mod tokens;
 
 use crate::Closed;
@@ -10,13 +11,16 @@ use crate::channel::Channel;
 use crate::cipher::{self, Cipher, Scratch};
 use crate::wire::{self, ConnectionId, KeyHint, PACKET_MAX};
 use alarms::Alarms;
+use callers::Callers;
 use ironfield_protocol::Time;
-use lobby::Lobby;
+use offers::Offers;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use tokens::Tokens;
+
+pub use callers::Caller;
 
 pub struct ServerConfig {
     /// The private keys that clients may address. There must be one.
@@ -57,13 +61,14 @@ struct Connection {
     released: bool,
 }
 
-/// After anything is handed to it, drain [`next_event`](Server::next_event), give
-/// [`greet`](Server::greet) what time can be spared, and drain [`transmit`](Server::transmit).
+/// After anything is handed to it, drain [`next_event`](Server::next_event),
+/// [`next_caller`](Server::next_caller) and [`transmit`](Server::transmit).
 pub struct Server {
     config: ServerConfig,
     hints: Vec<KeyHint>,
     tokens: Tokens,
-    lobby: Lobby,
+    callers: Callers,
+    offers: Offers,
     connections: Slab<Connection>,
     /// The keys are ours and random, so a fast hash is safe.
     slots: FxHashMap<ConnectionId, usize>,
@@ -85,7 +90,8 @@ impl Server {
             tokens: Tokens::new(secret, config.node)?,
             hints: hints(&config.secrets),
             config,
-            lobby: Lobby::default(),
+            callers: Callers::default(),
+            offers: Offers::default(),
             connections: Slab::new(),
             slots: FxHashMap::default(),
             events: VecDeque::new(),
@@ -198,10 +204,15 @@ impl Server {
                 return Some(to);
             }
         }
-        self.lobby.expire(now);
+        self.offers.expire(now);
         let (to, packet) = self.replies.pop_front()?;
         out.extend_from_slice(&packet);
         Some(to)
+    }
+
+    /// Whether some connection has packets left that [`transmit_prompt`](Self::transmit_prompt) held back.
+    pub fn has_bulk(&self) -> bool {
+        !self.bulk.is_empty()
     }
 
     fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<SocketAddr> {
@@ -232,7 +243,7 @@ impl Server {
     /// When [`transmit`](Self::transmit) is next needed, if it has just returned `None`.
     pub fn deadline(&self) -> Time {
         let timer = self.alarms.earliest();
-        if self.events.is_empty() { timer.min(self.lobby.deadline()) } else { Time::ZERO }
+        if self.events.is_empty() { timer.min(self.offers.deadline()) } else { Time::ZERO }
     }
 }
 

@@ -26,6 +26,15 @@ pub fn server(node: u64) -> Server {
         .unwrap()
 }
 
+/// Answers everybody who waits, and returns how many handshakes that took.
+pub fn answer_callers(server: &mut Server, now: Time) -> usize {
+    let mut handshakes = 0;
+    while let Some(caller) = server.next_caller() {
+        handshakes += usize::from(server.answer(now, caller));
+    }
+    handshakes
+}
+
 pub fn client(now: Time) -> Client {
     Client::new(now, &public_key(&SECRET)).unwrap()
 }
@@ -70,7 +79,7 @@ impl ClientEnd for Client {
 impl ServerEnd for Server {
     fn receive(&mut self, now: Time, from: SocketAddr, packet: &[u8]) {
         self.receive(now, from, packet);
-        while self.greet(now) {}
+        answer_callers(self, now);
     }
     fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
         let start = out.len();

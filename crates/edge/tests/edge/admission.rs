@@ -13,7 +13,7 @@ fn each_bad_hello_is_told_why() {
     rig.says(forged, &hello(VERSION));
     rig.says(future, &hello(VERSION + 1));
     rig.acts(rude, input(1));
-    rig.edge.receive(rig.now, ConnId(huge), &[0xff, 0x10]);
+    rig.edge.receive(rig.now, ConnId(huge), 2, &[0xff, 0x10]);
     let lost = rig.hello(MatchId::new(CellId(0), GROUP, 2), Grant::Seat(Seat(0)), Start::Turn(0));
     let ninth = rig.player(8, 0);
     rig.edge.set_unix_s(1000);
@@ -49,7 +49,7 @@ fn a_ticket_is_good_for_one_connection_at_a_time() {
 
 #[test]
 fn strangers_are_limited_in_number_and_time() {
-    let mut rig = Rig::with(Settings { unticketed_max: 2, ..Settings::default() });
+    let mut rig = Rig::with(Settings { unauthenticated_max: 2, ..Settings::default() });
     let strangers = [(); 3].map(|()| rig.connect());
     assert_eq!(byes(&mut rig, strangers), [Some(Farewell::Overloaded), None, None]);
     rig.wait_ms(5000);
@@ -84,7 +84,7 @@ fn a_draining_edge_asks_clients_to_move_and_serves_them_meanwhile() {
     let mut rig = Rig::new();
     let player = rig.player(0, 0);
     rig.wait_ms(20);
-    rig.edge.drain(Vec::new());
+    rig.edge.drain(rig.now, Vec::new());
     rig.play(2);
     let late = rig.player(1, 0);
     assert_eq!(byes(&mut rig, [player, late]), [None, Some(Farewell::Unreachable)]);

@@ -18,7 +18,7 @@ fn a_players_garbage_costs_only_that_player() {
         let mut bytes = Vec::new();
         frame::put_bytes(&mut bytes, &[&[1], &noise(&mut random)[..]].concat());
         bytes.extend(noise(&mut random));
-        rig.edge.receive(rig.now, ConnId(vandal), &bytes);
+        rig.edge.receive(rig.now, ConnId(vandal), bytes.len(), &bytes);
         rig.wait_ms(5);
         rig.save_empty(1);
     }

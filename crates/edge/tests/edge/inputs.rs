@@ -63,10 +63,10 @@ fn a_flood_is_left_unread_for_a_while() {
     let (flooder, honest) = (rig.player(0, 0), rig.player(1, 0));
     (0..6000).for_each(|_| rig.acts(flooder, Action::Ready));
     (1..=WINDOW).for_each(|seq| rig.acts(honest, input(seq)));
-    assert!(!rig.edge.may_read(rig.now, ConnId(flooder)));
-    assert!(rig.edge.may_read(rig.now, ConnId(honest)));
+    assert!(!rig.is_read(flooder));
+    assert!(rig.is_read(honest));
     rig.wait_ms(1000);
-    assert!(rig.edge.may_read(rig.now, ConnId(flooder)));
+    assert!(rig.is_read(flooder));
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn an_upload_is_free_of_the_allowance_only_if_it_was_asked_for() {
     let chunk = Action::Upload { turn: 5, packed_len: 1 << 20, offset: 0, bytes: &[0; 16_384] };
     for player in [asked, unasked] {
         (0..64).for_each(|_| rig.acts(player, chunk));
-        assert_eq!(rig.edge.may_read(rig.now, ConnId(player)), player == asked);
+        assert_eq!(rig.is_read(player), player == asked);
     }
 }
 

@@ -4,6 +4,7 @@ mod admission;
 mod failover;
 mod garbage;
 mod inputs;
+mod load;
 mod rig;
 mod second_path;
 mod spectators;

@@ -7,6 +7,7 @@ pub use ironfield_protocol::ticket::*;
 pub use ironfield_protocol::trunk::*;
 pub use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 pub use ironfield_protocol::*;
+use std::net::IpAddr;
 use std::time::Duration;
 
 pub const GROUP: GroupId = GroupId([7; 6]);
@@ -57,6 +58,9 @@ impl Host {
 pub struct Client {
     pub received: Vec<u8>,
     pub writes: Vec<Time>,
+    /// When the edge asked for it to be read.
+    pub reads: Vec<Time>,
+    pub is_closed: bool,
 }
 
 impl Client {
@@ -151,9 +155,25 @@ impl Rig {
     }
 
     pub fn connect(&mut self) -> usize {
-        self.edge.accept(self.now, ConnId(self.clients.len()));
+        self.connect_from([192, 0, 2, 1].into())
+    }
+
+    pub fn connect_from(&mut self, ip: IpAddr) -> usize {
+        let client = self.clients.len();
         self.clients.push(Client::default());
-        self.clients.len() - 1
+        let source = Source { ip, is_verified: true };
+        if let Some(victim) = self.edge.accept(self.now, ConnId(client), source) {
+            self.clients[victim.0].received.extend(refusal());
+            self.clients[victim.0].is_closed = true;
+        }
+        client
+    }
+
+    /// Tells the edge that a client has sent more, and returns whether it is then read at once.
+    pub fn is_read(&mut self, client: usize) -> bool {
+        self.edge.readable(self.now, ConnId(client));
+        self.wait_ms(5);
+        self.clients[client].reads.last() == Some(&self.now)
     }
 
     pub fn says(&mut self, client: usize, message: &ClientMessage) {
@@ -161,7 +181,7 @@ impl Rig {
         frame::put(&mut bytes, message);
         // A byte at a time where that is cheap, since a stream may be cut anywhere.
         for piece in bytes.chunks(1 + bytes.len() / 16) {
-            self.edge.receive(self.now, ConnId(client), piece);
+            self.edge.receive(self.now, ConnId(client), piece.len(), piece);
         }
     }
 
@@ -216,11 +236,15 @@ impl Rig {
         for _ in 0..ms / 5 {
             self.now += Duration::from_millis(5);
             self.edge.tick(self.now);
-            for lane in Lane::ALL {
-                while let Some(delivery) = self.edge.poll_client(self.now, lane, &mut out) {
-                    let client = &mut self.clients[delivery.conn.0];
-                    client.received.extend_from_slice(&out);
-                    client.writes.push(self.now);
+            while let Some(task) = self.edge.next_task(self.now, &mut out) {
+                match task {
+                    Task::Read(conn) => self.clients[conn.0].reads.push(self.now),
+                    Task::Write { conn, .. } => {
+                        self.clients[conn.0].received.extend_from_slice(&out);
+                        self.clients[conn.0].writes.push(self.now);
+                    }
+                    Task::Close(conn) => self.clients[conn.0].is_closed = true,
+                    Task::Job(_) => {}
                 }
             }
             while let Some((node, effect)) = self.edge.poll_trunk(self.now, &mut out) {

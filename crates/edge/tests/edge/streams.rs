@@ -21,7 +21,7 @@ fn a_reader_that_stops_is_sent_nothing_and_later_gets_it_all() {
     rig.play(120);
     assert_eq!((rig.clients[deaf].turns(), rig.clients[other].turns()), (vec![], run(0..120)));
 
-    rig.edge.unblocked(ConnId(deaf));
+    rig.edge.unblocked(rig.now, ConnId(deaf));
     rig.wait_ms(50);
     assert_eq!(rig.clients[deaf].turns(), run(0..120));
     assert!(rig.hosts[0].count(|m| matches!(m, ToHost::Fetch { .. })) > 0, "the ring never forgot");
@@ -51,39 +51,4 @@ fn the_page_cache_keeps_to_its_budget_and_still_serves() {
     rig.wait_ms(1000);
     assert!(rig.edge.stats().cache_bytes <= 8000);
     assert_eq!(players.map(|player| rig.clients[player].turns()), [run(0..5000), run(2500..5000)]);
-}
-
-#[test]
-fn an_edge_that_is_short_of_time_sends_turns_in_pairs_and_holds_none_longer() {
-    let mut rig = Rig::new();
-    let player = rig.player(0, 0);
-    rig.wait_ms(50);
-    rig.edge.set_short_of_time(true);
-    let before = rig.clients[player].writes.len();
-    for saved in 1..=20 {
-        rig.play(1);
-        assert!(rig.clients[player].turns().len() + 1 >= saved);
-    }
-    let writes = &rig.clients[player].writes[before..];
-    assert!(writes.len() <= 10, "{writes:?}");
-
-    // The second of a pair never comes, whichever of the two this is.
-    for saved in 21..=22 {
-        rig.save_empty(1);
-        rig.wait_ms(170);
-        assert_eq!(rig.clients[player].turns(), run(0..saved));
-    }
-}
-
-#[test]
-fn a_turn_that_pauses_waits_for_no_other() {
-    for before in [0, 1] {
-        let mut rig = Rig::new();
-        let player = rig.player(0, 0);
-        rig.edge.set_short_of_time(true);
-        rig.play(2 + before);
-        rig.save(|turn| turn.event(Event::Paused));
-        rig.wait_ms(5);
-        assert_eq!(rig.clients[player].turns().len(), 3 + before);
-    }
 }

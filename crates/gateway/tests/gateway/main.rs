@@ -170,3 +170,34 @@ fn more_callers_than_are_greeted_at_once_all_get_an_answer() {
     let viewers: Vec<Peer> = (0..300).map(view).collect();
     viewers.into_iter().for_each(|mut viewer| assert_eq!(viewer.get(), Got::Welcome));
 }
+
+#[test]
+fn empty_websocket_messages_are_metered() {
+    let site = site(|config| config.threads = 1);
+    let peer = Peer::connect(site.gateway.addresses().websocket.unwrap(), None, true);
+    site.player(peer, 2, OLD_TURNS).flood_with_empty_messages();
+    until("it is left unread", || site.gateway.stats().reads_throttled > 0);
+    site.player(site.tcp(), 0, OLD_TURNS);
+}
+
+#[test]
+fn tls_key_updates_are_metered() {
+    let site = site(|config| (config.threads, config.plaintext) = (1, false));
+    let mut tcp = TcpStream::connect(site.gateway.addresses().tls.unwrap()).unwrap();
+    let name = "localhost".try_into().unwrap();
+    let mut tls = rustls::ClientConnection::new(site.config.keys.trust().tls(), name).unwrap();
+    tls.complete_io(&mut tcp).unwrap();
+    tls.set_buffer_limit(None);
+    // rustls itself allows only a few updates in a row, so each run of them carries one byte of a
+    // `Hello` that is 500 bytes long. That is 200 KB of records for 400 bytes of data.
+    for byte in [0xf4, 0x03].into_iter().chain([0; 400]) {
+        (0..20).for_each(|_| tls.refresh_traffic_keys().unwrap());
+        tls.writer().write_all(&[byte]).unwrap();
+    }
+    std::thread::spawn(move || {
+        while tls.write_tls(&mut tcp).is_ok_and(|len| len > 0) {}
+        tcp.read_to_end(&mut Vec::new())
+    });
+    until("it is left unread", || site.gateway.stats().reads_throttled > 0);
+    site.player(site.tcp(), 0, OLD_TURNS);
+}

@@ -8,8 +8,8 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-trait Duplex: Read + Write {}
-impl<T: Read + Write> Duplex for T {}
+trait Duplex: Read + Write + Send {}
+impl<T: Read + Write + Send> Duplex for T {}
 
 enum Carrier {
     Stream(Box<dyn Duplex>),
@@ -49,7 +49,7 @@ impl Peer {
         Peer { carrier, received: Vec::new() }
     }
 
-    pub fn over(stream: impl Read + Write + 'static) -> Peer {
+    pub fn over(stream: impl Read + Write + Send + 'static) -> Peer {
         Peer { carrier: Carrier::Stream(Box::new(stream)), received: Vec::new() }
     }
 
@@ -60,6 +60,12 @@ impl Peer {
             Carrier::Stream(stream) => stream.write_all(&bytes).unwrap(),
             Carrier::WebSocket(socket) => socket.send(bytes.into()).unwrap(),
         }
+    }
+
+    /// Sends WebSocket messages that carry nothing, from another thread, until the edge closes.
+    pub fn flood_with_empty_messages(self) {
+        let Carrier::WebSocket(mut socket) = self.carrier else { panic!("not a WebSocket") };
+        std::thread::spawn(move || while socket.write(Vec::new().into()).is_ok() {});
     }
 
     /// The next message that is more than a sign of life.

@@ -76,13 +76,26 @@ fn udp_carries_a_match_to_a_client_whose_address_keeps_changing() {
     site.slow_reader_gets_the_whole_match(Peer::over(Wanderer { client, socket, packets: 0 }));
 }
 
+/// A UDP port that asks every caller for a cookie and then ignores it, as a flooded edge might.
+fn only_retries() -> SocketAddr {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (address, mut init) = (socket.local_addr().unwrap(), [0; 96]);
+    std::thread::spawn(move || {
+        while let Ok((_, from)) = socket.recv_from(&mut init) {
+            socket.send_to(&[&[2], &init[21..37], &[7; 16]].concat(), from).ok();
+        }
+    });
+    address
+}
+
 #[test]
-fn the_sdk_joins_over_udp_and_over_tls_where_udp_is_dropped_or_refused() {
+fn the_sdk_joins_over_udp_and_over_tls_where_udp_is_dropped_refused_or_flooded() {
     let site = udp_site();
     let Addresses { udp, tls, .. } = site.gateway.addresses();
     let black_hole = UdpSocket::bind("127.0.0.1:0").unwrap();
     let (dropped, refused) = (black_hole.local_addr().ok(), Some(([127, 0, 0, 1], 9).into()));
-    for (seat, (udp, tls)) in (0..).map(Seat).zip([(udp, None), (dropped, tls), (refused, tls)]) {
+    let paths = [(udp, None), (dropped, tls), (refused, tls), (Some(only_retries()), tls)];
+    for (seat, (udp, tls)) in (0..).map(Seat).zip(paths) {
         let [udp, tls] = [udp, tls].map(|address| address.map(|address| address.to_string()));
         let room = site.host.room();
         let ticket = Ticket { room, grant: Grant::Seat(seat), expires_unix_s: !0 };

@@ -74,6 +74,8 @@ pub(super) struct Link {
     pub is_foreign: bool,
     pub opened: Time,
     pub heard: Time,
+    /// When it was last read from, whether or not that gave anything.
+    pub read_at: Time,
     pub spoke: Time,
     /// Why the link is to be closed at the next poll.
     pub failure: Option<io::Error>,
@@ -93,6 +95,7 @@ impl Link {
             is_foreign: false,
             opened: now,
             heard: now,
+            read_at: now,
             spoke: now,
             failure: None,
             outbox: Vec::new(),
@@ -125,6 +128,7 @@ impl Link {
 
     /// Reads what has come, and says whether it had to leave some for later.
     pub fn fill(&mut self, now: Time, scratch: &mut [u8]) -> io::Result<bool> {
+        self.read_at = now;
         self.inbox.compact();
         let mut budget = self.frame_max().min(READ_BUDGET);
         while budget > 0 {

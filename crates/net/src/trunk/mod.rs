@@ -2,7 +2,6 @@
 //! the cell and admits those who call, so that a driver deals only in frames.
 
 mod dialer;
-mod doorway;
 mod greeting;
 mod link;
 mod resending;
@@ -99,7 +98,6 @@ pub struct Trunks {
     registry: Registry,
     listener: Option<TcpListener>,
     called: bool,
-    doorway: doorway::Doorway,
     links: Slab<Link>,
     links_made: u64,
     dialers: BTreeMap<Remote, Dialer>,
@@ -128,7 +126,6 @@ impl Trunks {
             listener: listener.transpose()?,
             config,
             called: true,
-            doorway: Default::default(),
             links: Slab::new(),
             links_made: 0,
             dialers: BTreeMap::new(),
@@ -157,14 +154,14 @@ impl Trunks {
             self.accept(now);
         }
         let (mut unfinished, mut failed) = (false, Vec::new());
-        let mut strangers = self.doorway.open();
+        let next_caller = self.next_unauthenticated_caller();
         for (slot, link) in &mut self.links {
-            let is_stranger = link.is_stranger();
-            if link.failure.is_none() && (!is_stranger || strangers.has_turn(slot)) {
+            let must_wait = link.is_stranger() && Some(slot) != next_caller;
+            unfinished |= must_wait && link.stream.is_readable();
+            if link.failure.is_none() && !must_wait {
                 let was_up = link.remote.is_some();
-                let mut fill = || link.fill(now, &mut self.scratch);
                 // What came before an error is still good.
-                let filled = if is_stranger { strangers.charge(fill) } else { fill() };
+                let filled = link.fill(now, &mut self.scratch);
                 match greeting::deliver(link, &self.config.roster, &mut handle).and(filled) {
                     Ok(more) => unfinished |= more,
                     Err(error) => link.failure = Some(error),
@@ -178,7 +175,6 @@ impl Trunks {
                 failed.push(slot);
             }
         }
-        unfinished |= strangers.close();
         failed.into_iter().for_each(|slot| self.remove(now, slot, &mut handle));
         if now >= self.deadline || self.config.roster.version() != self.roster_version {
             self.deadline = Time::NEVER;
@@ -190,6 +186,14 @@ impl Trunks {
         if unfinished {
             self.deadline = now;
         }
+    }
+
+    /// The one caller that has not said who it is and may be read in this pass. Each may cost a TLS
+    /// handshake, and this thread also closes turns, so they take turns.
+    fn next_unauthenticated_caller(&self) -> Option<usize> {
+        let links = self.links.iter();
+        let waiting = links.filter(|(_, link)| link.is_stranger() && link.stream.is_readable());
+        waiting.min_by_key(|(_, link)| link.read_at).map(|(slot, _)| slot)
     }
 
     /// Writes what was put out since the last call: one system call for each link that has any.

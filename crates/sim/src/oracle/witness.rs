@@ -1,6 +1,7 @@
 //! Follows one session: all that it sends, receives and computes goes past the oracle here.
 
 use super::book::{Report, Sent};
+use super::bystander::Bystander;
 use super::{Oracle, Verdict, require, snapshots};
 use crate::bot::Conduct;
 use ironfield_client::{Failure, Notice, SavedTurn, Trace};
@@ -28,6 +29,7 @@ pub struct Witness {
     level: bool,
     /// It started from a forged snapshot. Whether that should have been served is P16's question.
     misled: bool,
+    bystander: Option<Bystander>,
 }
 
 impl fmt::Display for Witness {
@@ -47,6 +49,7 @@ impl Witness {
         seat: Option<Seat>,
         conduct: Conduct,
         joined: Time,
+        bystander: Option<Bystander>,
     ) -> Witness {
         Witness {
             session,
@@ -62,6 +65,7 @@ impl Witness {
             joined,
             level: false,
             misled: false,
+            bystander,
         }
     }
 
@@ -105,6 +109,9 @@ impl Witness {
                 self.misled = book.hash(turn) != hash;
                 self.next_to_arrive = turn + 1;
             }
+            (Trace::Dialed { node }, _) => {
+                self.bystander.take_if(|bystander| bystander.failing_gateway == node);
+            }
             (Trace::Restarted, _) => {
                 (self.next_to_arrive, self.misled) = (0, false);
                 (self.level, self.last_arrival) = (false, None);
@@ -128,6 +135,9 @@ impl Witness {
         }
         require("P3", n == self.next_to_arrive, || format!("turn {n} arrived"))?;
         self.next_to_arrive += 1;
+        if let Some(bystander) = self.bystander.as_mut().filter(|_| self.level) {
+            bystander.turn_arrived(at, book.spec.period(), &mut oracle.tally)?;
+        }
         if self.seat.is_none() {
             book.watched.push((at, n));
             return Ok(());
@@ -166,6 +176,10 @@ impl Witness {
                 self.level = true;
                 let steady = self.conduct == Conduct::Honest && self.joined != Time::NEVER;
                 let joined = std::mem::replace(&mut self.joined, Time::NEVER);
+                if steady && self.seat.is_none() {
+                    let took = (oracle.now - joined).as_millis() as u64;
+                    oracle.tally.peak("ms for a spectator to join at most", took);
+                }
                 if steady {
                     oracle.pace.check_join(joined, oracle.now, &mut oracle.tally)
                 } else {

@@ -55,6 +55,7 @@ pub fn small_cell(hosts: usize, seed: u64) -> Scenario {
         config: Config::new(NodeId(1), CellId(0), 0),
         trunk_delay: ms(1),
         sync_time: ms(2),
+        load: Default::default(),
         matches: vec![duel(10)],
         faults: Vec::new(),
         heal_at: ms(14_000),

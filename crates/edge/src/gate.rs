@@ -1,0 +1,173 @@
+//! The admission gate holds every connection that has not shown a ticket yet, on every transport.
+//!
+//! Anybody can make an edge do a handshake, so the gate shares both time and places by address:
+//!
+//! - Addresses take turns. Each has one read in the scheduler at a time, however many it has waiting.
+//! - An address may have only so many connections waiting. Its further ones are refused.
+//! - When the gate is full, the address that holds the most places loses one.
+//! - An address that uses many turns without showing a ticket gets only spare time until it does.
+//!
+//! There is no fixed rate for an address, because one carrier's NAT can hide thousands of honest
+//! players who all reconnect at once.
+
+use crate::scheduler::{Class, Scheduler, Work};
+use crate::{ConnId, Source};
+use ironfield_protocol::Time;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv6Addr};
+
+/// The most connections that one address may have waiting: a third of a second of handshakes.
+const WAITING_PER_ADDRESS_MAX: usize = 1024;
+
+/// An honest crowd shows its first ticket well within this many reads, even if all of its first
+/// messages are served before any of its second.
+const READS_WITHOUT_TICKET_MAX: usize = 3 * WAITING_PER_ADDRESS_MAX;
+
+struct Place {
+    source: Source,
+    arrived: Time,
+    /// Its key in its address's `waiting` or `idle`.
+    order: u64,
+}
+
+#[derive(Default)]
+struct Address {
+    /// Connections that wait for the edge to read them. The first is in the scheduler.
+    waiting: BTreeMap<u64, ConnId>,
+    /// Connections for which the edge is waiting, the longest idle first.
+    idle: BTreeMap<u64, ConnId>,
+    reads_without_ticket: usize,
+    /// Whether it has held a place since the last sweep.
+    is_recent: bool,
+}
+
+impl Address {
+    fn len(&self) -> usize {
+        self.waiting.len() + self.idle.len()
+    }
+}
+
+#[derive(Default)]
+pub struct Gate {
+    places: BTreeMap<ConnId, Place>,
+    addresses: BTreeMap<Source, Address>,
+    /// The addresses that hold places, by how many.
+    by_size: BTreeSet<(usize, Source)>,
+    next_order: u64,
+}
+
+impl Gate {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    /// Gives a place to a connection that called at `arrived`. Returns false, and gives none, if
+    /// its address is at its limit.
+    pub fn enter(&mut self, arrived: Time, conn: ConnId, source: Source) -> bool {
+        let (source, order) = (subscriber(source), self.take_order());
+        let address = self.addresses.entry(source).or_default();
+        if address.waiting.len() >= WAITING_PER_ADDRESS_MAX {
+            return false;
+        }
+        self.by_size.remove(&(address.len(), source));
+        address.idle.insert(order, conn);
+        address.is_recent = true;
+        self.by_size.insert((address.len(), source));
+        self.places.insert(conn, Place { source, arrived, order });
+        true
+    }
+
+    /// The connection that should make way for another. A handshake that has begun is given up
+    /// only if the client has been silent for longer than any other of its address.
+    pub fn victim(&self) -> Option<ConnId> {
+        let address = &self.addresses[&self.by_size.last()?.1];
+        address.idle.values().next().or(address.waiting.values().next_back()).copied()
+    }
+
+    /// The connection has bytes to be read, and joins its address's queue.
+    pub fn queue_read(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
+        let order = self.take_order();
+        let Some((place, address)) = self.find(conn) else { return };
+        if address.idle.remove(&place.order).is_some() {
+            place.order = order;
+            address.waiting.insert(order, conn);
+            let source = place.source;
+            self.schedule_first(now, source, scheduler);
+        }
+    }
+
+    /// The connection is being read, so the next of its address takes its turn in the scheduler.
+    pub fn begin_read(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
+        let order = self.take_order();
+        let Some((place, address)) = self.find(conn) else { return };
+        if address.waiting.remove(&place.order).is_some() {
+            place.order = order;
+            address.idle.insert(order, conn);
+            address.reads_without_ticket += 1;
+            let source = place.source;
+            self.schedule_first(now, source, scheduler);
+        }
+    }
+
+    /// The connection has shown a valid ticket, which clears its address of suspicion.
+    pub fn authenticated(&mut self, conn: ConnId) {
+        let Some(Place { source, .. }) = self.places.get(&conn) else { return };
+        for is_verified in [false, true] {
+            if let Some(address) = self.addresses.get_mut(&Source { is_verified, ..*source }) {
+                address.reads_without_ticket = 0;
+            }
+        }
+    }
+
+    /// Frees the connection's place, if it has one.
+    pub fn leave(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
+        let Some(Place { source, order, .. }) = self.places.remove(&conn) else { return };
+        let address = self.addresses.get_mut(&source).expect("an address outlives its places");
+        self.by_size.remove(&(address.len(), source));
+        address.waiting.remove(&order);
+        address.idle.remove(&order);
+        if address.len() > 0 {
+            self.by_size.insert((address.len(), source));
+        }
+        self.schedule_first(now, source, scheduler);
+    }
+
+    /// Forgets the addresses that have held no place since the last call.
+    pub fn sweep(&mut self) {
+        self.addresses.retain(|_, address| {
+            let was_recent = address.is_recent;
+            address.is_recent = address.len() > 0;
+            was_recent
+        });
+    }
+
+    fn schedule_first(&self, now: Time, source: Source, scheduler: &mut Scheduler) {
+        let address = &self.addresses[&source];
+        let Some(&first) = address.waiting.values().next() else { return };
+        if address.reads_without_ticket < READS_WITHOUT_TICKET_MAX {
+            scheduler.push(Class::Resume, Work::Read(first), self.places[&first].arrived);
+        } else {
+            scheduler.push(Class::Replay, Work::Read(first), now);
+        }
+    }
+
+    fn find(&mut self, conn: ConnId) -> Option<(&mut Place, &mut Address)> {
+        let place = self.places.get_mut(&conn)?;
+        let address = self.addresses.get_mut(&place.source)?;
+        Some((place, address))
+    }
+
+    fn take_order(&mut self) -> u64 {
+        self.next_order += 1;
+        self.next_order
+    }
+}
+
+/// One subscriber has a whole /64 of IPv6 addresses, so all of those count as one address.
+fn subscriber(source: Source) -> Source {
+    let ip = match source.ip.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    };
+    Source { ip, ..source }
+}

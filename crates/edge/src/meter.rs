@@ -1,0 +1,70 @@
+//! The meter limits how much of an edge one connection can use by sending to it.
+//!
+//! It is a leaky bucket of time. A connection is charged for the raw bytes that it sends, below TLS
+//! and WebSocket, so padding and empty frames cost as much as data. It is also charged for each
+//! message, and for the processor time that its reads took, which covers whatever else is dear.
+//!
+//! A connection that is over its limit is left unread for a while, and is never closed for it.
+//! Honest players send their hardest bursts just after a failover, the worst moment to be wrong.
+
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// How far ahead of its rate a connection may get.
+const BURST: Duration = Duration::from_secs(1);
+
+/// Processor time is charged this many times over, so a connection gets at most 2% of a thread.
+const TIME_MULTIPLIER: u32 = 50;
+
+/// A read that seems longer than this was probably interrupted, which is not the client's doing.
+const READ_TIME_MAX: Duration = Duration::from_millis(2);
+
+/// What a connection is charged, which depends on who it has shown itself to be.
+#[derive(Clone, Copy)]
+pub struct Rates {
+    per_byte: Duration,
+    per_message: Duration,
+}
+
+impl Rates {
+    /// 500 KB a second is twice the most that a match lets into its turns. The 5,000 messages a
+    /// second are for a player that reports hashes while it catches up.
+    pub const PLAYER: Rates =
+        Rates { per_byte: Duration::from_micros(2), per_message: Duration::from_micros(200) };
+
+    /// Anybody else needs 16 KB for its handshakes, and then has nothing to say but `Ping`.
+    pub const OTHER: Rates =
+        Rates { per_byte: Duration::from_micros(60), per_message: Duration::from_millis(50) };
+}
+
+#[derive(Default)]
+pub struct Meter {
+    paid_until: Time,
+}
+
+impl Meter {
+    pub fn charge_bytes(&mut self, now: Time, rates: Rates, raw_bytes: usize) {
+        self.charge(now, rates.per_byte * raw_bytes as u32);
+    }
+
+    pub fn charge_message(&mut self, now: Time, rates: Rates) {
+        self.charge(now, rates.per_message);
+    }
+
+    pub fn charge_time(&mut self, now: Time, read_time: Duration) {
+        self.charge(now, read_time.min(READ_TIME_MAX) * TIME_MULTIPLIER);
+    }
+
+    /// Takes back the charge for bytes that the edge had asked a player for.
+    pub fn refund_bytes(&mut self, bytes: usize) {
+        self.paid_until = self.paid_until - Rates::PLAYER.per_byte * bytes as u32;
+    }
+
+    pub fn is_over_limit(&self, now: Time) -> bool {
+        self.paid_until > now + BURST
+    }
+
+    fn charge(&mut self, now: Time, cost: Duration) {
+        self.paid_until = self.paid_until.max(now) + cost;
+    }
+}

@@ -1,0 +1,226 @@
+//! The scheduler decides what an edge thread does next when it has more to do than time to do it.
+//!
+//! Every piece of work has a [`Class`] and a deadline. The thread works in short passes, between
+//! which its driver polls the sockets. The first half of a pass goes strictly by class. The second
+//! half goes first to any class that has work past its deadline, so that no class starves.
+//!
+//! An overloaded thread needs no separate mechanism to coalesce writes. A queued write names only a
+//! connection, and carries all that the client is owed when its time comes. A turn may wait a little
+//! longer than the usual period, so under pressure two turns share a packet and cost half as much.
+
+use crate::{ConnId, Job};
+use ironfield_protocol::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The longest that a thread works before it polls again. A turn that arrives meanwhile waits.
+const PASS: Duration = Duration::from_millis(6);
+
+/// How long a turn may wait at an edge, counted from when it should have arrived there. Everything
+/// that delays a turn draws on this one allowance: a slow leader, a relay, batching and queueing.
+/// With a sweep on top, it leaves 90 of the 250 ms of P10 (keeps the rate) for the client's path.
+pub const TURN_WAIT_MAX: Duration = Duration::from_millis(110);
+
+/// How long a client that is connecting may wait before it takes time from live turns. It must be
+/// well under the 250 ms after which a client dials another edge too. Otherwise every reconnect to
+/// a full edge makes two, which displace each other and keep the edges full.
+const RESUME_WAIT_MAX: Duration = Duration::from_millis(150);
+
+/// The same for a spectator that is catching up, to which P13 (late joiners) gives 10 s.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// The kinds of work, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Reading players' inputs, and forwarding them to the leaders.
+    Input,
+    /// Writing new turns and short notices to players.
+    Turn,
+    /// Accepting connections, handshakes, and bringing players up to date.
+    Resume,
+    /// Writing new turns and short notices to spectators.
+    Spectator,
+    /// Writing snapshots to spectators.
+    Snapshot,
+    /// Writing old turns to spectators, and work for connections that have earned nothing better.
+    Replay,
+}
+
+impl Class {
+    const ALL: [Class; 6] = {
+        use Class::*;
+        [Input, Turn, Resume, Spectator, Snapshot, Replay]
+    };
+
+    fn wait_max(self) -> Duration {
+        match self {
+            Class::Input | Class::Turn | Class::Spectator => TURN_WAIT_MAX,
+            Class::Resume => RESUME_WAIT_MAX,
+            Class::Snapshot | Class::Replay => CATCH_UP_WAIT_MAX,
+        }
+    }
+
+    /// Whether a write of this class may be long, and may carry a snapshot.
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Class::Resume | Class::Snapshot | Class::Replay)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    Read(ConnId),
+    Write(ConnId),
+    Close(ConnId),
+    Job(Job),
+}
+
+/// Work in the order in which it was queued. Taking it in that order, and not by deadline, keeps
+/// one client with an old deadline and much to do from holding up the rest of its class.
+#[derive(Default)]
+struct Queue {
+    entries: VecDeque<(Class, Work, Time)>,
+    /// The deadlines of the entries that have no earlier one behind them, so the first is the
+    /// earliest of all. This is the usual way to keep the minimum of a sliding window.
+    earliest: VecDeque<Time>,
+}
+
+impl Queue {
+    fn push(&mut self, class: Class, work: Work, deadline: Time) {
+        while self.earliest.pop_back_if(|&mut later| later > deadline).is_some() {}
+        self.earliest.push_back(deadline);
+        self.entries.push_back((class, work, deadline));
+    }
+
+    fn pop(&mut self) -> Option<(Class, Work, Time)> {
+        let entry = self.entries.pop_front()?;
+        self.earliest.pop_front_if(|&mut earliest| earliest == entry.2);
+        Some(entry)
+    }
+}
+
+#[derive(Default)]
+pub struct Scheduler {
+    /// Without priorities all work shares one queue. That is only of use to measure what they gain.
+    ignores_classes: bool,
+    queues: [Queue; Class::ALL.len()],
+    /// For each connection, one bit for each kind of work that it has queued in each class.
+    queued_by_conn: Vec<u16>,
+    queued_jobs: u16,
+    pass_began: Option<Time>,
+    /// How many writes of live turns have begun after their deadline.
+    pub turns_overdue: u64,
+}
+
+impl Scheduler {
+    pub fn new(has_priorities: bool) -> Scheduler {
+        Scheduler { ignores_classes: !has_priorities, ..Scheduler::default() }
+    }
+
+    /// Queues work that has been waiting since `since`, unless it is in that class already.
+    /// Work that turns out to be needless is harmless.
+    pub fn push(&mut self, class: Class, work: Work, since: Time) {
+        let (queued, bit) = self.flag(class, work);
+        if *queued & bit == 0 {
+            *queued |= bit;
+            let queue = if self.ignores_classes { 0 } else { class as usize };
+            self.queues[queue].push(class, work, since + class.wait_max());
+        }
+    }
+
+    /// Returns the work to do now. `None` ends the pass, and the next call begins another.
+    pub fn pop(&mut self, now: Time) -> Option<(Class, Work)> {
+        let began = *self.pass_began.get_or_insert(now);
+        let chosen = self.choose(now, now - began);
+        let Some((class, work, deadline)) = chosen.and_then(|it| self.queues[it as usize].pop())
+        else {
+            self.pass_began = None;
+            return None;
+        };
+        let (queued, bit) = self.flag(class, work);
+        *queued &= !bit;
+        self.turns_overdue += u64::from(class == Class::Turn && now > deadline);
+        Some((class, work))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.entries.is_empty())
+    }
+
+    fn choose(&self, now: Time, into_pass: Duration) -> Option<Class> {
+        if into_pass >= PASS {
+            return None;
+        }
+        let deadline = |class: Class| self.queues[class as usize].earliest.front().copied();
+        let mut waiting = Class::ALL.into_iter().filter_map(|it| Some((it, deadline(it)?)));
+        if into_pass >= PASS / 2 {
+            // Among the overdue, the class with the tightest promise has the most to lose.
+            let overdue = waiting.clone().filter(|&(_, deadline)| deadline <= now);
+            if let Some((class, _)) = overdue.min_by_key(|&(it, due)| (it.wait_max(), due)) {
+                return Some(class);
+            }
+        }
+        waiting.next().map(|(class, _)| class)
+    }
+
+    /// Where it is noted whether this work is queued in this class.
+    fn flag(&mut self, class: Class, work: Work) -> (&mut u16, u16) {
+        let (conn, bit) = match work {
+            Work::Job(job) => return (&mut self.queued_jobs, 1 << job as u8),
+            Work::Read(conn) => (conn, class as usize),
+            Work::Write(conn) => (conn, Class::ALL.len() + class as usize),
+            Work::Close(conn) => (conn, 2 * Class::ALL.len()),
+        };
+        if self.queued_by_conn.len() <= conn.0 {
+            self.queued_by_conn.resize(conn.0 + 1, 0);
+        }
+        (&mut self.queued_by_conn[conn.0], 1 << bit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    /// The classes that are served in a pass that begins at `ms`, if each task takes 1 ms.
+    fn pass(scheduler: &mut Scheduler, ms: u64) -> Vec<Class> {
+        (ms..).map_while(|ms| scheduler.pop(at(ms))).map(|(class, _)| class).collect()
+    }
+
+    fn with_backlog(classes: &[(Class, u64)]) -> Scheduler {
+        let mut scheduler = Scheduler::new(true);
+        for &(class, since) in classes {
+            (0..20).for_each(|conn| scheduler.push(class, Work::Write(ConnId(conn)), at(since)));
+        }
+        scheduler
+    }
+
+    #[test]
+    fn work_goes_by_class_until_some_is_overdue_and_then_that_gets_half() {
+        use Class::*;
+        let mut scheduler = with_backlog(&[(Replay, 0), (Resume, 0), (Turn, 130)]);
+        assert_eq!(pass(&mut scheduler, 140), [Turn; 6]);
+        assert_eq!(pass(&mut scheduler, 150), [Turn, Turn, Turn, Resume, Resume, Resume]);
+    }
+
+    #[test]
+    fn overdue_turns_go_before_other_work_that_has_been_overdue_for_longer() {
+        use Class::*;
+        let mut scheduler = with_backlog(&[(Snapshot, 0), (Resume, 0), (Spectator, 5000)]);
+        let expected = [Resume, Resume, Resume, Spectator, Spectator, Spectator];
+        assert_eq!(pass(&mut scheduler, 5110), expected);
+    }
+
+    #[test]
+    fn a_class_is_overdue_as_long_as_any_work_in_it_is() {
+        use Class::*;
+        let mut scheduler = with_backlog(&[(Turn, 1000)]);
+        for (conn, since) in [(0, 1000), (1, 0), (1, 0), (2, 1000)] {
+            scheduler.push(Resume, Work::Read(ConnId(conn)), at(since));
+        }
+        assert_eq!(pass(&mut scheduler, 1000), [Turn, Turn, Turn, Resume, Resume, Turn]);
+    }
+}

@@ -1,0 +1,139 @@
+//! The loop between an edge and its driver: the driver says what is ready, and the edge says what
+//! to do next. Every decision about load is made here, so the simulator runs them all.
+
+use crate::conn::{Conn, Stage};
+use crate::scheduler::{Class, Work};
+use crate::{ConnId, Edge, Job, Source, Task};
+use ironfield_protocol::Time;
+
+/// A client that leaves this many bytes of answers unread is not listened to until it reads them.
+const NOTICES_BYTES_MAX: usize = 4096;
+
+impl Edge {
+    /// Takes in a connection that has been waiting since `arrived`.
+    ///
+    /// If there is no room, it returns a connection that the edge has forgotten, which may be this
+    /// one. The driver sends it [`refusal`](crate::refusal) if it can, and closes it at once.
+    #[must_use]
+    pub fn accept(&mut self, arrived: Time, conn: ConnId, source: Source) -> Option<ConnId> {
+        self.conns.insert(conn, Conn::new(arrived));
+        let is_out_of_sockets = self.conns.len() > self.settings.connections_max;
+        let victim = if !self.gate.enter(arrived, conn, source) {
+            conn
+        } else if is_out_of_sockets && let Some(&(_, lingering)) = self.lingering.first() {
+            lingering
+        } else if is_out_of_sockets || self.gate.len() > self.settings.unauthenticated_max {
+            self.gate.victim()?
+        } else {
+            return None;
+        };
+        self.counts.evicted += 1;
+        self.closed(arrived, victim);
+        Some(victim)
+    }
+
+    /// The connection is gone. This is harmless if the edge has forgotten it already.
+    pub fn closed(&mut self, now: Time, conn: ConnId) {
+        self.release(now, conn);
+        if let Some(Conn { stage: Stage::Lingering { since }, .. }) = self.conns.remove(conn) {
+            self.lingering.remove(&(since, conn));
+        }
+    }
+
+    /// The client has closed its end, though what it sent before may still be unread. If it returns
+    /// true, the edge has forgotten the connection, and the driver closes it without reading.
+    ///
+    /// A caller that hangs up has given up waiting, and probably has its seat at another edge by
+    /// now. Its handshake would be wasted, and its `Hello` would take that seat away.
+    #[must_use]
+    pub fn hung_up(&mut self, now: Time, id: ConnId) -> bool {
+        let stage = self.conns.get(id).map(|conn| &conn.stage);
+        let is_abandoned = matches!(stage, Some(Stage::Unauthenticated { .. }));
+        if is_abandoned {
+            self.closed(now, id);
+        }
+        is_abandoned
+    }
+
+    /// The connection may have bytes to be read. A [`Task::Read`] follows when it is its turn.
+    pub fn readable(&mut self, now: Time, id: ConnId) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        conn.is_readable = true;
+        if !may_read(now, conn) {
+            // The sweep tries again.
+            self.counts.reads_throttled += 1;
+            return;
+        }
+        let class = match &conn.stage {
+            Stage::Unauthenticated { .. } => {
+                return self.gate.queue_read(now, id, &mut self.scheduler);
+            }
+            Stage::Admitted(guest) => guest.role.read_class(),
+            Stage::Dismissed | Stage::Lingering { .. } => Class::Replay,
+        };
+        self.scheduler.push(class, Work::Read(id), now);
+    }
+
+    /// Asks for a [`Task::Job`] for work of the driver's own that has been waiting since `since`.
+    pub fn request(&mut self, job: Job, since: Time) {
+        let class = match job {
+            Job::FlushTrunks => Class::Input,
+            Job::Accept => Class::Resume,
+            // What is left to send may be the rest of a long turn, so it cannot wait for snapshots.
+            Job::Transmit => Class::Spectator,
+        };
+        self.scheduler.push(class, Work::Job(job), since);
+    }
+
+    /// Returns what the driver must do next, or `None` when it is time to poll the sockets again.
+    /// For a [`Task::Write`], `out` is replaced with the bytes.
+    ///
+    /// `now` must be read afresh for each call, since that is how the edge learns what work costs.
+    pub fn next_task(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Task> {
+        if let Some((id, began)) = self.reading.take()
+            && let Some(conn) = self.conns.get_mut(id)
+        {
+            conn.meter.charge_time(now, now - began);
+        }
+        loop {
+            let task = match self.scheduler.pop(now)? {
+                (_, Work::Job(job)) => Some(Task::Job(job)),
+                (_, Work::Read(conn)) => self.begin_read(now, conn),
+                (class, Work::Write(conn)) => self.write(now, conn, class, out),
+                (_, Work::Close(conn)) => self.end_lingering(now, conn),
+            };
+            if task.is_some() {
+                return task;
+            }
+        }
+    }
+
+    /// Whether work was left over from the last pass, in which case the driver should not sleep.
+    pub fn has_backlog(&self) -> bool {
+        !self.scheduler.is_empty()
+    }
+
+    fn end_lingering(&mut self, now: Time, id: ConnId) -> Option<Task> {
+        // The client may have closed meanwhile, and its id may have gone to another.
+        self.conns.get(id).filter(|conn| matches!(conn.stage, Stage::Lingering { .. }))?;
+        self.closed(now, id);
+        Some(Task::Close(id))
+    }
+
+    fn begin_read(&mut self, now: Time, id: ConnId) -> Option<Task> {
+        let conn = self.conns.get_mut(id).filter(|conn| conn.is_readable)?;
+        if matches!(conn.stage, Stage::Unauthenticated { .. }) {
+            self.gate.begin_read(now, id, &mut self.scheduler);
+        }
+        if !may_read(now, conn) {
+            return None;
+        }
+        conn.is_readable = false;
+        self.reading = Some((id, now));
+        Some(Task::Read(id))
+    }
+}
+
+fn may_read(now: Time, conn: &Conn) -> bool {
+    !conn.meter.is_over_limit(now) && conn.notices.len() < NOTICES_BYTES_MAX
+}

@@ -1,0 +1,118 @@
+//! The gate and the meter, as a driver sees them. The simulator's `load` tests show their effect.
+
+use crate::rig::*;
+use std::net::IpAddr;
+use std::time::Duration;
+
+const FLOODER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(198, 51, 100, 7));
+
+/// Connects from `ip`, and has a handshake waiting to be read.
+fn call(rig: &mut Rig, ip: IpAddr) -> usize {
+    let client = rig.connect_from(ip);
+    rig.edge.readable(rig.now, ConnId(client));
+    client
+}
+
+/// Takes tasks without letting time pass, and returns the clients that they were for.
+fn served(rig: &mut Rig, count: usize) -> Vec<usize> {
+    let client = |task| match task {
+        Task::Read(conn) | Task::Write { conn, .. } | Task::Close(conn) => conn.0,
+        Task::Job(job) => panic!("nobody asked for {job:?}"),
+    };
+    (0..count).map_while(|_| rig.edge.next_task(rig.now, &mut Vec::new())).map(client).collect()
+}
+
+#[test]
+fn addresses_take_turns_however_many_callers_each_has() {
+    let mut rig = Rig::new();
+    (0..500).for_each(|_| _ = call(&mut rig, FLOODER));
+    let honest = call(&mut rig, [192, 0, 2, 1].into());
+    assert_eq!(served(&mut rig, 3), [0, honest, 1]);
+}
+
+#[test]
+fn a_subscribers_ipv6_addresses_count_as_one() {
+    let mut rig = Rig::new();
+    (0..500).for_each(|host| _ = call(&mut rig, [0x2001, 0xdb8, 0, 1, 0, 0, 0, host].into()));
+    let honest = call(&mut rig, [0x2001, 0xdb8, 0, 2, 0, 0, 0, 1].into());
+    assert_eq!(served(&mut rig, 2), [0, honest]);
+}
+
+#[test]
+fn an_address_with_too_many_waiting_is_refused_and_others_are_not() {
+    let mut rig = Rig::new();
+    let flood: Vec<_> = (0..1100).map(|_| call(&mut rig, FLOODER)).collect();
+    let honest = call(&mut rig, [192, 0, 2, 1].into());
+    let refused: Vec<_> = flood.into_iter().filter(|&it| rig.clients[it].is_closed).collect();
+    assert_eq!(refused, Vec::from_iter(1024..1100));
+    assert!(!rig.clients[honest].is_closed);
+}
+
+#[test]
+fn a_full_gate_takes_its_room_from_the_address_that_holds_the_most() {
+    let mut rig = Rig::with(Settings { unauthenticated_max: 10, ..Settings::default() });
+    let slow = rig.connect();
+    let flood: Vec<_> = (0..100).map(|_| rig.connect_from(FLOODER)).collect();
+    assert!(!rig.clients[slow].is_closed);
+    assert_eq!(flood.iter().filter(|&&it| !rig.clients[it].is_closed).count(), 9);
+}
+
+#[test]
+fn an_address_that_never_shows_a_ticket_waits_behind_spectators_until_it_does() {
+    let mut rig = Rig::new();
+    let viewer = rig.spectator(Start::Turn(0));
+    rig.wait_ms(50);
+    let goes_first = |rig: &mut Rig| {
+        let caller = call(rig, [192, 0, 2, 1].into());
+        rig.save_empty(1);
+        let order = served(rig, 3);
+        rig.edge.closed(rig.now, ConnId(caller));
+        assert!(order.contains(&viewer));
+        order[0] == caller
+    };
+    assert!((0..3000).all(|_| goes_first(&mut rig)));
+    assert!((0..100).map(|_| goes_first(&mut rig)).last() == Some(false));
+    rig.player(0, 0);
+    assert!(goes_first(&mut rig));
+}
+
+#[test]
+fn raw_bytes_are_charged_even_if_they_carry_nothing() {
+    let mut rig = Rig::new();
+    let (caller, player) = (rig.connect(), rig.player(0, 0));
+    for (client, raw_len) in [(caller, 20_000), (player, 600_000)] {
+        assert!(rig.is_read(client));
+        rig.edge.receive(rig.now, ConnId(client), raw_len, &[]);
+        assert!(!rig.is_read(client));
+        // It is read again once it has paid, without another word from the driver.
+        rig.wait_ms(300);
+        assert_eq!(rig.clients[client].reads.len(), 2);
+    }
+}
+
+#[test]
+fn a_client_whose_reads_are_dear_gets_a_fiftieth_of_the_thread() {
+    let mut rig = Rig::new();
+    let player = ConnId(rig.player(0, 0));
+    let mut spent_ms = 0;
+    for _ in 0..10_000 {
+        rig.edge.readable(rig.now, player);
+        let task = rig.edge.next_task(rig.now, &mut Vec::new());
+        spent_ms += u32::from(task == Some(Task::Read(player)));
+        rig.now += Duration::from_millis(1);
+    }
+    assert!((200..=225).contains(&spent_ms), "{spent_ms} ms of 10 s");
+}
+
+#[test]
+fn a_client_that_does_not_close_after_its_bye_is_closed_in_time_or_when_its_socket_is_needed() {
+    let mut rig = Rig::with(Settings { connections_max: 3, ..Settings::default() });
+    let displaced = [rig.player(0, 0), rig.player(0, 0)];
+    rig.player(0, 0);
+    rig.wait_ms(100);
+    assert_eq!(displaced.map(|it| rig.clients[it].is_closed), [false, false]);
+    rig.player(1, 0);
+    assert_eq!(displaced.map(|it| rig.clients[it].is_closed), [true, false]);
+    rig.wait_ms(15_100);
+    assert!(rig.clients[displaced[1]].is_closed);
+}

@@ -1,0 +1,40 @@
+//! What work costs an edge, and the load that a scenario puts on the edges besides its matches.
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// The processor time that an edge is charged for each task. A scenario can stand for a far larger
+/// crowd than it has by raising these.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs {
+    pub read: Duration,
+    pub write: Duration,
+    /// Charged for the first read of each connection.
+    pub handshake: Duration,
+}
+
+impl Costs {
+    /// About what a real edge pays over TLS.
+    pub const REAL: Costs = Costs {
+        read: Duration::from_micros(5),
+        write: Duration::from_micros(10),
+        handshake: Duration::from_micros(200),
+    };
+}
+
+/// One address begins handshakes at every edge, and never shows a ticket.
+#[derive(Clone, Debug)]
+pub struct Flood {
+    pub during: Range<Duration>,
+    pub handshakes_per_s: u32,
+}
+
+/// By default, work takes no time.
+#[derive(Clone, Debug, Default)]
+pub struct Load {
+    pub costs: Costs,
+    pub flood: Option<Flood>,
+    /// If set, the only faults are of this gateway. Every client that never dialled it is then a
+    /// bystander, and is held to P12 (no missed deadlines elsewhere) from start to end.
+    pub failing_gateway: Option<usize>,
+}

@@ -1,0 +1,66 @@
+//! Edges that are short of processor time. The costs are raised, so that a few hundred clients fill
+//! an edge as several thousand would.
+
+mod script;
+
+use ironfield_protocol::MatchSpec;
+use ironfield_sim::{
+    Conduct, Costs, Fault, Flood, MatchPlan, Scenario, Tally, Target, Weather, run,
+};
+use script::*;
+use std::time::Duration;
+
+const GATEWAYS: [usize; 3] = [3, 4, 5];
+
+/// Three hosts, and three gateways that are each about 70% busy with 100 players and some viewers.
+fn busy_cell(seed: u64) -> Scenario {
+    let ladder = |index: u64| MatchPlan {
+        spec: MatchSpec { seats: 6, snapshot_every_turns: 0, ..MatchSpec::default() },
+        created_at: ms(index * 60),
+        players: vec![Conduct::Honest; 6],
+        spectators_at: vec![ms(4000 + index * 20)],
+        ..duel(10)
+    };
+    let mut scenario = small_cell(3, seed);
+    scenario.weather = Weather::Calm;
+    scenario.edges = GATEWAYS.to_vec();
+    scenario.matches = (0..50).map(ladder).collect();
+    scenario.load.costs.write = Duration::from_micros(520);
+    scenario.load.costs.read = Duration::from_micros(250);
+    scenario.load.failing_gateway = Some(GATEWAYS[0]);
+    scenario.heal_at = ms(12_000);
+    scenario
+}
+
+fn play(scenario: &Scenario) -> Tally {
+    let tally =
+        run(scenario).unwrap_or_else(|violation| panic!("seed {}: {violation}", scenario.seed));
+    println!("{tally}");
+    assert!(tally.get("turns of bystanders") > 15_000);
+    tally
+}
+
+/// The survivors get more turns than they can send one by one, and half a second of handshakes
+/// besides. The oracle holds those who move to P8 (failover), and the others to P10 and P12.
+#[test]
+fn a_crowd_reconnects_to_full_edges_in_time_and_delays_nobody_else() {
+    for seed in 0..2 {
+        let mut scenario = busy_cell(seed);
+        scenario.load.costs.handshake = ms(7);
+        scenario.faults = vec![fault(7000, Fault::PowerLoss, Target::Machine(GATEWAYS[0]), 4000)];
+        let tally = play(&scenario);
+        assert!(tally.get("ms late at most, in a failover") > 400);
+        assert!(tally.get("turns overdue at an edge") > 0, "the edges were never short of time");
+    }
+}
+
+/// The flood would take each edge's processor four times over.
+#[test]
+fn a_flood_of_handshakes_delays_no_turn_and_no_join() {
+    let mut scenario = busy_cell(0);
+    scenario.load.costs.handshake = Costs::REAL.handshake;
+    scenario.load.flood = Some(Flood { during: ms(2000)..ms(9000), handshakes_per_s: 20_000 });
+    let tally = play(&scenario);
+    assert!(tally.get("callers evicted") > 100_000, "the flood never met its limit");
+    assert!(tally.get("ms for a spectator to join at most") < 400);
+}
