@@ -22,7 +22,7 @@ end after the faults have healed, so the simulated writes have failures of their
 that land and lose their answer. The simulator does not run anti-entropy, the scrub or expiry; tests on
 real processes cover those.
 
-`cargo mutants -p ironfield-archiver` made 49 mutants that compile, and the crate's own tests missed four.
+`cargo mutants -p ironfield-core-archive` made 49 mutants that compile, and the crate's own tests missed four.
 Three gave every request the same id, and now have a test. The fourth only moves a coverage mark.
 
 **The feed.** A backend must be able to resume after days and miss nothing.

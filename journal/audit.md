@@ -59,7 +59,7 @@ for a leader cut off from its peers alone, and 1,761 ms for a power cut of all t
 
 ## Does the audit bite?
 
-Two builds had bugs planted, all but one from [`crates/sim/planted`](../crates/sim/planted).
+Two builds had bugs planted, all but one from [`crates/testing/sim/planted`](../crates/testing/sim/planted).
 
 | Planted | Caught by |
 |---|---|

@@ -4,7 +4,7 @@
 the edge was also the leader. A machine that loses power sends no reset, and a frozen one even completes
 TCP handshakes, so neither an open socket nor a successful `connect` says anything.
 
-**What the SDK does** (`crates/client/src/route.rs`). After `silence_ms` + 50 ms + the round trip + four
+**What the SDK does** (`crates/sdk/rust/src/route.rs`). After `silence_ms` + 50 ms + the round trip + four
 times the jitter, it dials the next edge, and another every 250 ms until one says anything. It keeps the
 old connection until a new one is welcomed, so a false alarm costs a handshake and no turn. That is what
 lets the limit be tight.
@@ -50,5 +50,5 @@ real slow uplink was measured.
 
 ## Cost
 
-`session_figures`, an example in `crates/client`, puts 36,000 turns through a session: 450 to 520 ns each on
+`session_figures`, an example in `crates/sdk/rust`, puts 36,000 turns through a session: 450 to 520 ns each on
 a busy machine, chain check included, and 1 KB a session before its buffers.

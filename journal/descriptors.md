@@ -4,7 +4,7 @@
 the trunk port each had a limit of their own. Each looked sound alone, but the two limits came to
 2,560 and the reserve was at most 768.
 
-**How we knew.** A test with real processes (`crates/ironfield/tests/cluster/limits.rs`) gives each
+**How we knew.** A test with real processes (`crates/server/cli/tests/cluster/limits.rs`) gives each
 host 400 descriptors, fills the leader's edge with spectators, and then opens connections to every
 port that never say a word. The host reported its disk as failing: it could not open a file. Callers
 with no key could have done the same to every host of a cell.

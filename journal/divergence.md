@@ -47,7 +47,7 @@ alone.
 
 ## What a turn costs
 
-`cargo run --release -p ironfield-room --example turn_cost`: five seats, 2.5 inputs a second each, closed
+`cargo run --release -p ironfield-core-room --example turn_cost`: five seats, 2.5 inputs a second each, closed
 once and applied three times. Medians of five runs on one core of a very busy machine (load over 200), in
 nanoseconds:
 

@@ -53,7 +53,7 @@ every cell. One in the archive fails the request that needs it.
 
 ## The tests
 
-Golden samples written by hand miss the variant that someone forgets to add. So `crates/layout` derives them,
+Golden samples written by hand miss the variant that someone forgets to add. So `crates/testing/layout` derives them,
 with a deserializer that makes up whatever a type asks for and tries every variant. `serde-reflection` does much
 the same, but needs each nested enum listed by hand and each type's name to be unique, and we have two `Ballot`s.
 

@@ -60,7 +60,7 @@ candidate, and both are among those who answer after its old life has ended.
 
 ## Found by reading, not by the simulator
 
-Each was shown by a story in `crates/replica/tests/stories` that failed first.
+Each was shown by a story in `crates/core/host/tests/stories` that failed first.
 
 - **A host that came back after `accept-loss`** copied the others' log but kept its own segments. The
   group had meanwhile cut other turns under the same numbers, so this host would have served those.

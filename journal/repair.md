@@ -103,8 +103,8 @@ survived, and two harmless changes of a comparison remain. In `repair.rs`, 14 of
 and stories. A test was added for nine of them. The other five change a comparison or the pace of asking,
 and were not tried against the simulator. It has **not** been run over `recovery.rs`. This runs both in full:
 
-    cargo mutants -f crates/replica/src/recovery.rs -f crates/replica/src/repair.rs \
-        --test-package ironfield-replica --test-package ironfield-sim
+    cargo mutants -f crates/core/host/src/recovery.rs -f crates/core/host/src/repair.rs \
+        --test-package ironfield-core-host --test-package ironfield-sim
 
 ## Left as it is
 

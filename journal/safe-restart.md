@@ -115,7 +115,7 @@ directory for 5 s, its idempotency keys exist nowhere. The cell records that and
 - `ironfield league workloads/restarts.toml`: 300 matches and 1,456 players, one host dead, two kills and
   two SIGTERMs of the others. All 232,576 inputs were delivered, and the history broke no promise.
 - Eight planted bugs, each of which removes one step of the argument or of the saving of decisions, are
-  each caught by a test (`crates/sim/planted/bugs.toml`).
+  each caught by a test (`crates/testing/sim/planted/bugs.toml`).
 - The simulator now calls `accept-loss` only where the guarantees allow, judged from the faults alone.
   That found a bug at once, in 3 of the first 8,000 seeds of `--restarts`. A group was founded with a dead
   host as its third voter, the second missed its invitation, and the founder restarted. The founder then

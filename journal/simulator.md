@@ -1,6 +1,6 @@
 # The simulator, and what its seeds found
 
-`crates/sim` runs the real host, edge, SDK and game in one thread, on simulated connections, disks and
+`crates/testing/sim` runs the real host, edge, SDK and game in one thread, on simulated connections, disks and
 clocks. A seed picks 3 to 5 hosts, 2 or 3 edges, 1 to 3 matches at 1 to 60 turns a second (ten more in one
 seed of 50), their cheats, and a mix of faults. After 11 to 27 simulated seconds everything is mended, but
 for [a fault that lasts](#faults-that-never-heal). Then turns must flow and the cell must be whole within 30 s, and every match must end and reach the archive.
@@ -87,7 +87,7 @@ No seed made the unplanted code fork a match or acknowledge an input that it the
 | 21 | replica | Made by the fix for 18. Two replicas waited for a segment that the third would have cut, had there been a leader to tell it of the commit. They now tell it themselves. |
 | 22 | replica | Two half-founded directories were finished within 100 ms of each other, and both took a key. No key is now taken while a lower directory is in sight. |
 
-Seeds drift as the code changes, so each is a script in `crates/sim/tests/regressions.rs`, but for 12,
+Seeds drift as the code changes, so each is a script in `crates/testing/sim/tests/regressions.rs`, but for 12,
 which is among the room's tests, and 22, which has none. Each of those scripts was seen to fail with its fix taken out.
 
 ## What was wrong with the simulator
@@ -104,7 +104,7 @@ which is among the room's tests, and 22, which has none. Each of those scripts w
 
 ## Planted bugs
 
-`crates/sim/planted/run` plants each bug of [a list](tests-that-can-fail.md#the-planted-bugs) in a copy of the source.
+`crates/testing/sim/planted/run` plants each bug of [a list](tests-that-can-fail.md#the-planted-bugs) in a copy of the source.
 At `5ba0479`:
 
 | Planted | Seeds that fail, of 300 | Caught by | The first of them |

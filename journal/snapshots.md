@@ -45,7 +45,7 @@ the delay was never made up, so turns were closing late and not just arriving la
 on the replica thread, and nothing limited how many pieces could wait there at once.
 
 It would have been easy to create the matches more slowly, but an organiser who resumes a round of games does
-just the same. A leader now takes recorded turns at 8 MB/s, one piece at a time (`crates/api/src/leader.rs`).
+just the same. A leader now takes recorded turns at 8 MB/s, one piece at a time (`crates/server/api/src/leader.rs`).
 The same start on a busy machine, one run each, with other commits between the two:
 
 | | Before | After |

@@ -41,7 +41,7 @@ these took 2,000 seeds from 37 to 44 CPU-seconds, in one pair of runs on a busy 
 ## Real syncs
 
 The imitated power cut keeps a list of what the store *says* that it synced, so it cannot notice a sync
-that is never made. `crates/store/tests/syncs.rs` defines `fsync` and `fdatasync` itself, which the
+that is never made. `crates/server/storage/tests/syncs.rs` defines `fsync` and `fdatasync` itself, which the
 linker then gives to the standard library. Each call records what the file or directory holds, and the
 test reopens a copy made of those records alone. It also makes each sync in turn fail. `strace` would show
 the calls too, but needs a tool and the right to trace, and says nothing of what each sync covered.
@@ -55,8 +55,8 @@ a test there of a few lines.
 
 ## The planted bugs
 
-    crates/sim/planted/run             # all of them
-    crates/sim/planted/run fdatasync   # by a part of the name
+    crates/testing/sim/planted/run             # all of them
+    crates/testing/sim/planted/run fdatasync   # by a part of the name
 
 They were patches, which break whenever a line near them changes. Each is now five lines of `bugs.toml`: a
 piece of text, what replaces it, and the tests that must then fail. `scripts/test` checks that every piece is
@@ -74,14 +74,14 @@ anyway would seem to catch everything.
 | 7. Answers to an old survey count | `an_answer_to_an_earlier_survey_does_not_count` |
 | 8. A failed archive job counts as done | `a_match_stays_on_its_hosts_for_as_long_as_the_archive_is_down` |
 | 10. The log thread reports a batch early | `nothing_is_reported_saved_until_a_full_disk_has_room_again` |
-| 11. `fdatasync` is never called | `crates/store/tests/syncs.rs` |
+| 11. `fdatasync` is never called | `crates/server/storage/tests/syncs.rs` |
 
 `bugs.toml` names the tests for the others.
 
 ## `cargo mutants`
 
-    cargo mutants -p ironfield-store
-    cargo mutants -p ironfield-replica -f consensus.rs -f election.rs -f sealing.rs
+    cargo mutants -p ironfield-server-storage
+    cargo mutants -p ironfield-core-host -f consensus.rs -f election.rs -f sealing.rs
 
 Each ran against its own crate's tests alone, without the simulator. A mutant that hangs counts as caught.
 
@@ -92,7 +92,7 @@ Each ran against its own crate's tests alone, without the simulator. A mutant th
 
 The store's survivors showed that nothing tested batches of more than a page, the salt that tells one
 file's frames from another's, the limit on spare files, padding, or an error other than "not found".
-`crates/store/tests/files.rs` does. Those of consensus led to tests of probing, of a leader that has
+`crates/server/storage/tests/files.rs` does. Those of consensus led to tests of probing, of a leader that has
 stood still, of slow peers, and of acknowledgements in separate batches.
 
 A second run over those functions of consensus caught 33 of 34. The store has not been run again.

@@ -13,14 +13,14 @@ The second aim was a server cheaper than a bare TCP relay, which spends 95% of i
 
 Both behind one interface, a reliable stream of bytes, so that the edge and the SDK would not change:
 
-- **Ours** (`crates/datagram`, [docs/datagram.md](../docs/datagram.md)): a Noise handshake, packets
+- **Ours** (`crates/transport/udp`, [docs/datagram.md](../docs/datagram.md)): a Noise handshake, packets
   that repeat what is unacknowledged, and rare acknowledgements.
 - **QUIC** (`quinn-proto` 0.11.19), one stream for each client, driven by the same loop and the same
   batched socket. Once with default acknowledgements, once with the ACK frequency extension asking for
   delays as long as ours. It went only as far as the benchmark, never into the edge.
 
 Commit `495e503` has both, and `b644dc0` removed QUIC. To repeat the comparison, check the first out and run
-`cargo run --release -p ironfield-datagram --example transports -- loss` and `-- cpu 4000`.
+`cargo run --release -p ironfield-transport-udp --example transports -- loss` and `-- cpu 4000`.
 
 ## Latency
 

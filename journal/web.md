@@ -5,7 +5,7 @@ average 46 on 32 cores), so read the times as upper bounds.
 
 ## A second SDK, not the Rust one compiled
 
-Compiling `crates/client` to WebAssembly would have left one implementation. It was not tried: the
+Compiling `crates/sdk/rust` to WebAssembly would have left one implementation. It was not tried: the
 toolchain here has no wasm target. The TypeScript SDK is a port instead, with the same constants, held
 to the Rust one by `docs/vectors.json` and by matches in which both play. The cost is that a change to
 the client's rules has to be made twice. It is 47 KB minified, 17 KB gzipped, libraries included.

@@ -2,7 +2,7 @@
 //! out must be those that went in, and a stranger's address is never sent more than it sent.
 #![no_main]
 
-use ironfield_datagram::*;
+use ironfield_transport_udp::*;
 use ironfield_fuzz::Edit;
 use ironfield_protocol::Time;
 use std::net::SocketAddr;

@@ -2,8 +2,8 @@
 //! more than a window, or keep it sending or waking without end.
 #![no_main]
 
-use ironfield_datagram::PACKET_MAX;
-use ironfield_datagram::fuzzing::{Body, Channel, Side};
+use ironfield_transport_udp::PACKET_MAX;
+use ironfield_transport_udp::fuzzing::{Body, Channel, Side};
 use ironfield_fuzz::Edit;
 use ironfield_protocol::Time;
 use std::time::Duration;

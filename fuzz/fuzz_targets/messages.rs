@@ -6,7 +6,7 @@ use ironfield_protocol::client::{ClientMessage, ServerMessage};
 use ironfield_protocol::trunk::{ToEdge, ToHost};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchSpec, NodeInfo, frame};
-use ironfield_replica::{Call, Refusal, Reply};
+use ironfield_core_host::{Call, Refusal, Reply};
 
 macro_rules! round_trip {
     ($bytes:expr, $($message:ty),*) => {$(
@@ -25,7 +25,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     round_trip!(bytes, Result<Reply, Refusal>);
     if let Ok(turn) = Turn::parse(bytes) {
         assert_eq!(turn.items().count(), turn.inputs().count() + turn.events().count());
-        ironfield_game::World::new(&MatchSpec::default()).step(&turn);
+        ironfield_demo_game::World::new(&MatchSpec::default()).step(&turn);
     }
     serde_json::from_slice::<Pass>(bytes).ok();
     serde_json::from_slice::<MatchStatus>(bytes).ok();

@@ -6,7 +6,7 @@ use ironfield_fuzz::Edit;
 use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::TurnWriter;
 use ironfield_protocol::{MatchSpec, Seat, Time, client::Action, frame};
-use ironfield_room::{Referee, Room, UploadPolicy};
+use ironfield_core_room::{Referee, Room, UploadPolicy};
 use std::time::Duration;
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Vec<u8>>, Vec<Edit>)| {

@@ -4,8 +4,8 @@
 
 use ironfield_fuzz::Edit;
 use ironfield_protocol::{GroupId, MatchId, NodeId};
-use ironfield_store::segment::{Block, SegmentId};
-use ironfield_store::{DataDir, Disk};
+use ironfield_server_storage::segment::{Block, SegmentId};
+use ironfield_server_storage::{DataDir, Disk};
 use std::sync::LazyLock;
 
 const ID: SegmentId = SegmentId { group: GroupId([1; 6]), number: 7 };

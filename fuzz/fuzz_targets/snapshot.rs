@@ -3,7 +3,7 @@
 #![no_main]
 
 use ironfield_fuzz::Edit;
-use ironfield_game::World;
+use ironfield_demo_game::World;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::{Link, MatchSpec};
 
@@ -25,5 +25,5 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Edit>, Vec<Edit>, Option<u32>)| {
     let header = SnapshotHeader { claim, link: Link::default(), packed_len: packed.len() as u32 };
     let unpacked = lz4_flex::block::decompress(&packed, state.len());
     let honest = claim.len as usize == state.len() && unpacked.is_ok_and(|bytes| bytes == state);
-    assert_eq!(ironfield_room::check_snapshot(&header, &packed), honest);
+    assert_eq!(ironfield_core_room::check_snapshot(&header, &packed), honest);
 });

@@ -4,7 +4,7 @@
 
 use arbitrary::Arbitrary;
 use ironfield_fuzz::Edit;
-use ironfield_tls::{PROVIDER, Tls};
+use ironfield_transport_tls::{PROVIDER, Tls};
 use rustls::pki_types::PrivateKeyDer;
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore};

@@ -2,7 +2,7 @@
 #![no_main]
 
 use ironfield_fuzz::Edit;
-use ironfield_net::{Faults, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock};
+use ironfield_server_net::{Faults, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock};
 use ironfield_protocol::{NodeId, NodeInfo, frame};
 use std::io::Write;
 use std::time::Duration;
@@ -17,7 +17,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     frame::put_bytes(&mut bytes, b"message");
     edits.iter().for_each(|edit| edit.apply(&mut bytes));
 
-    let listener = ironfield_net::listen(([127, 0, 0, 1], 0).into(), false).unwrap();
+    let listener = ironfield_server_net::listen(([127, 0, 0, 1], 0).into(), false).unwrap();
     let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     // A reset leaves no port waiting to be used again.
     socket2::SockRef::from(&caller).set_linger(Some(Duration::ZERO)).unwrap();

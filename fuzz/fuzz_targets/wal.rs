@@ -4,8 +4,8 @@
 
 use ironfield_fuzz::Edit;
 use ironfield_protocol::NodeId;
-use ironfield_store::wal::{FIRST_BATCH, Found};
-use ironfield_store::{DataDir, Disk};
+use ironfield_server_storage::wal::{FIRST_BATCH, Found};
+use ironfield_server_storage::{DataDir, Disk};
 
 const PAGE: usize = 4096;
 

@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/gateway/src/websocket.rs"]
+#[path = "../../crates/server/edge/src/websocket.rs"]
 mod websocket;
 
 use ironfield_fuzz::Edit;

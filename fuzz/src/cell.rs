@@ -4,12 +4,12 @@
 use crate::player::Player;
 use crate::tamper::{Hop, Tamperer};
 use ironfield_client::Effect as ClientEffect;
-use ironfield_edge::{ConnId, Edge, Source, Task, TrunkEffect};
+use ironfield_core_edge::{ConnId, Edge, Source, Task, TrunkEffect};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::{Grant, Ticket, TicketKeys};
 use ironfield_protocol::{CellId, EdgeAddress, MatchId, MatchSpec, NodeId, Seat, Time, frame};
-use ironfield_replica::*;
+use ironfield_core_host::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -267,7 +267,7 @@ impl Cell {
             Effect::Reply(CallId(0), Ok(Reply::Id(id))) => {
                 let spec = MatchSpec {
                     seats: 3,
-                    setup: ironfield_game::setup(2000),
+                    setup: ironfield_demo_game::setup(2000),
                     hash_every_turns: 2,
                     snapshot_every_turns: 6,
                     start_timeout_s: 1,
@@ -309,7 +309,7 @@ impl Cell {
                 Done::Recalled { token, answer: job.run(read) }
             }
             Job::ExportSegment { id, to } => {
-                let file = segments.contains_key(&id).then(|| ironfield_replica::SegmentFile { bytes: vec![host.0 as u8], is_damaged: false });
+                let file = segments.contains_key(&id).then(|| ironfield_core_host::SegmentFile { bytes: vec![host.0 as u8], is_damaged: false });
                 Done::SegmentExported { id, to, file }
             }
             Job::InstallSegment { id, file } => {
@@ -322,7 +322,7 @@ impl Cell {
             Job::DeleteSegment(id) => return segments.remove(&id).and(None),
             Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
                 token,
-                ok: ironfield_room::check_snapshot(&header, &packed),
+                ok: ironfield_core_room::check_snapshot(&header, &packed),
             },
             Job::Archive(recording) => Done::Archived { room: recording.status.id, ok: true },
         })

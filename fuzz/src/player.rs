@@ -1,7 +1,7 @@
 //! The SDK and the reference game, doing what an honest game does.
 
 use ironfield_client::{Config, Duty, Notice, Session};
-use ironfield_game::World;
+use ironfield_demo_game::World;
 use ironfield_protocol::Time;
 use ironfield_protocol::api::Pass;
 

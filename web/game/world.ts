@@ -1,4 +1,4 @@
-// The rules of the reference game: a port of crates/game that must reach the same hashes.
+// The rules of the reference game: a port of crates/testing/demo-game that must reach the same hashes.
 // A turn's items apply in order, then one unit looks for a foe, then every unit acts.
 
 import type { Input, MatchEvent, MatchSpec, Turn } from "ironfield";

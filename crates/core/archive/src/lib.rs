@@ -1,0 +1,18 @@
+//! Decides when an ended match is safe in the archive. Its replicas release it only after that.
+//!
+//! A match is safe once three objects are each on two machines: its replay, its last status, and a
+//! batch of the results feed that holds its result. They are stored in that order, so whoever reads
+//! a result can fetch the replay.
+//!
+//! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the simulator both
+//! drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write went.
+
+mod archiver;
+mod copies;
+mod feed;
+mod name;
+
+pub use archiver::{Archiver, Content, Effect, RequestId, WriteId};
+pub use copies::{COPIES_WANTED, Keeper, Storage, with_failure_domains};
+pub use feed::Batch;
+pub use name::Name;

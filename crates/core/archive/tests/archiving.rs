@@ -1,0 +1,136 @@
+//! The order of a match's writes, and what follows when some of them fail.
+
+use ironfield_core_archive::{Archiver, Batch, Content, Effect, Keeper, Name, RequestId, Storage};
+use ironfield_protocol::api::{FeedEvent, MatchStatus, Phase, RoomStatus};
+use ironfield_protocol::turn::Divergence;
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, SeatSet};
+
+const STREAM: u64 = 7;
+
+/// Host 1's archiver, in a cell of five machines.
+fn archiver() -> Archiver<()> {
+    let mut archiver = Archiver::new(NodeId(1), Storage::Folders, STREAM);
+    let keeper = |id| Keeper { id: NodeId(id), machine: format!("m{id}"), is_suspect: false };
+    archiver.set_keepers((1..=5).map(keeper).collect());
+    archiver
+}
+
+/// An ended match on hosts 1, 4 and 5, which diverged once.
+fn status(id: u8) -> MatchStatus {
+    let room = RoomStatus {
+        phase: Phase::Ended,
+        turns: 10,
+        seats: vec![],
+        snapshots: vec![],
+        divergences: vec![Divergence { turn: 3, minority: SeatSet::EMPTY, hashes: vec![] }],
+        end_reason: None,
+        final_hashes: vec![],
+    };
+    MatchStatus {
+        id: MatchId([id; 16]),
+        label: String::new(),
+        spec: MatchSpec::default(),
+        leader: Some(NodeId(1)),
+        replicas: [1, 4, 5].map(NodeId).into(),
+        turns_lost: false,
+        room,
+    }
+}
+
+fn batch(number: u64) -> Name {
+    Name::Batch { stream: STREAM, number }
+}
+
+#[derive(Default)]
+struct Outcome {
+    writes: Vec<(Name, u32)>,
+    /// Each batch's `previous`, and its events as letters: D for a divergence and R for a result.
+    batches: Vec<(Option<u64>, String)>,
+    verdicts: Vec<(RequestId, bool)>,
+}
+
+/// Carries out every write, of which those that `fails` picks are not durable.
+fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcome {
+    let mut outcome = Outcome::default();
+    while let Some(effect) = archiver.poll() {
+        match effect {
+            Effect::Write { write, name, content } => {
+                outcome.writes.push((name, write.host.0));
+                if let (Name::Batch { .. }, Content::Json(json), 1) = (name, content, write.host.0)
+                {
+                    let Batch { previous, events } = serde_json::from_slice(&json).unwrap();
+                    let letter = |event: &FeedEvent| match event {
+                        FeedEvent::Divergence { .. } => 'D',
+                        FeedEvent::Result { .. } => 'R',
+                    };
+                    outcome.batches.push((previous, events.iter().map(letter).collect()));
+                }
+                archiver.on_written(write, !fails(name, write.host.0));
+            }
+            Effect::Stored { .. } => {}
+            Effect::Finished { request, is_safe } => outcome.verdicts.push((request, is_safe)),
+        }
+    }
+    outcome
+}
+
+#[test]
+fn the_replay_and_the_status_go_to_the_replicas_hosts_before_the_result_is_announced() {
+    let (mut archiver, id) = (archiver(), status(1).id);
+    let request = archiver.archive(status(1), Some(()));
+    let outcome = run(&mut archiver, |_, _| false);
+    let to = |name, hosts: [u32; 3]| hosts.map(|host| (name, host));
+    let expected =
+        [to(Name::Replay(id), [1, 4, 5]), to(Name::Status(id), [1, 4, 5]), to(batch(0), [1, 2, 3])];
+    assert_eq!(outcome.writes, expected.concat());
+    assert_eq!(outcome.verdicts, [(request, true)]);
+}
+
+#[test]
+fn a_match_is_not_safe_if_any_of_its_objects_has_only_one_copy() {
+    let id = status(1).id;
+    for unlucky in [Name::Replay(id), Name::Status(id), batch(0)] {
+        let mut archiver = archiver();
+        let request = archiver.archive(status(1), Some(()));
+        let outcome = run(&mut archiver, |name, host| name == unlucky && host != 1);
+        assert_eq!(outcome.verdicts, [(request, false)]);
+        assert_eq!(outcome.writes.last().unwrap().0, unlucky, "a later object was begun");
+    }
+}
+
+#[test]
+fn a_failed_batch_leaves_a_hole_that_the_next_one_names() {
+    let (mut archiver, mut batches) = (archiver(), Vec::new());
+    for (number, id) in (0..).zip([1, 2, 2, 3]) {
+        archiver.archive(status(id), None);
+        let outcome = run(&mut archiver, |name, _| name == batch(1));
+        assert_eq!(outcome.writes.last().unwrap().0, batch(number));
+        batches.extend(outcome.batches);
+    }
+    let expected = [None, Some(0), Some(0), Some(2)].map(|previous| (previous, "DR".into()));
+    assert_eq!(batches, expected);
+}
+
+#[test]
+fn requests_that_wait_share_a_batch_and_a_divergence_is_announced_once() {
+    let mut archiver = archiver();
+    let requests = [1, 2, 3].map(|id| archiver.announce_divergences(&[status(id)]));
+    let outcome = run(&mut archiver, |_, _| false);
+    assert_eq!(outcome.batches, [(None, "D".into()), (Some(0), "DD".into())]);
+    assert_eq!(outcome.verdicts, requests.map(|request| (request, true)));
+
+    let again = archiver.announce_divergences(&[status(1)]);
+    let ended = archiver.archive(status(1), None);
+    let outcome = run(&mut archiver, |_, _| false);
+    assert_eq!(outcome.batches, [(Some(1), "R".into())]);
+    assert_eq!(outcome.verdicts, [(again, true), (ended, true)]);
+}
+
+#[test]
+fn one_matchs_failure_does_not_touch_another_that_is_in_hand() {
+    let mut archiver = archiver();
+    let [unlucky, lucky] = [1, 2].map(|id| archiver.archive(status(id), Some(())));
+    assert_ne!(unlucky, lucky);
+    let outcome = run(&mut archiver, |name, _| name == Name::Replay(status(1).id));
+    assert_eq!(outcome.verdicts, [(unlucky, false), (lucky, true)]);
+}

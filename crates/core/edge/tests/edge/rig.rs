@@ -1,0 +1,322 @@
+//! An edge with two hosts that hold one match between them, and clients that note what they get.
+
+pub use ironfield_core_edge::*;
+pub use ironfield_protocol::client::*;
+use ironfield_protocol::format::Format;
+pub use ironfield_protocol::ticket::*;
+pub use ironfield_protocol::trunk::*;
+pub use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
+pub use ironfield_protocol::*;
+use std::net::IpAddr;
+use std::time::Duration;
+
+pub const GROUP: GroupId = GroupId([7; 6]);
+const PAGE_TURNS: usize = 100;
+const PART_BYTES: usize = 40_000;
+
+pub fn room() -> MatchId {
+    MatchId::new(CellId(0), GROUP, 1)
+}
+
+pub fn keys() -> TicketKeys {
+    TicketKeys::new([1; 32], Vec::new())
+}
+
+#[derive(Default)]
+pub struct Host {
+    pub silent: bool,
+    pub cut_off: bool,
+    pub out_of_numbers: bool,
+    /// The room has all the feeds that it may.
+    pub full: bool,
+    pub feed: Option<FeedId>,
+    pub snapshot: Option<(TurnNumber, Vec<u8>)>,
+    /// It falls silent after sending this many more parts of the snapshot.
+    pub parts_left: Option<usize>,
+    received: Vec<u8>,
+}
+
+impl Host {
+    pub fn received(&self) -> Vec<ToHost<'_>> {
+        frame::each(&self.received).map(|body| frame::decode(body.unwrap()).unwrap()).collect()
+    }
+
+    pub fn actions(&self) -> Vec<Action<'_>> {
+        let action = |message| match message {
+            ToHost::Act { action, .. } => Some(action),
+            _ => None,
+        };
+        self.received().into_iter().filter_map(action).collect()
+    }
+
+    pub fn count(&self, is: impl Fn(&ToHost) -> bool) -> usize {
+        self.received().into_iter().filter(is).count()
+    }
+}
+
+#[derive(Default)]
+pub struct Client {
+    pub received: Vec<u8>,
+    pub writes: Vec<Time>,
+    /// When the edge asked for it to be read.
+    pub reads: Vec<Time>,
+    pub is_closed: bool,
+}
+
+impl Client {
+    pub fn messages(&self) -> Vec<ServerMessage<'_>> {
+        frame::each(&self.received).map(|body| frame::decode(body.unwrap()).unwrap()).collect()
+    }
+
+    pub fn pick<'a, T>(&'a self, f: impl Fn(ServerMessage<'a>) -> Option<T>) -> Vec<T> {
+        self.messages().into_iter().filter_map(f).collect()
+    }
+
+    pub fn turns(&self) -> Vec<TurnNumber> {
+        self.pick(|message| match message {
+            ServerMessage::Turn(bytes) => Some(Turn::parse(bytes).unwrap().number()),
+            _ => None,
+        })
+    }
+
+    pub fn refusals(&self) -> Vec<(InputSeq, Refusal)> {
+        self.pick(|message| match message {
+            ServerMessage::Refused { seq, why } => Some((seq, why)),
+            _ => None,
+        })
+    }
+
+    pub fn snapshot(&self) -> Vec<u8> {
+        let chunks = self.pick(|message| match message {
+            ServerMessage::Chunk(bytes) => Some(bytes),
+            _ => None,
+        });
+        chunks.concat()
+    }
+
+    pub fn bye(&self) -> Option<Farewell> {
+        match self.messages().last() {
+            Some(ServerMessage::Bye { why, .. }) => Some(*why),
+            _ => None,
+        }
+    }
+}
+
+pub struct Rig {
+    pub edge: Edge,
+    pub now: Time,
+    pub spec: MatchSpec,
+    pub hosts: [Host; 2],
+    pub clients: Vec<Client>,
+    pub log: Vec<Vec<u8>>,
+    leader: usize,
+    term: u64,
+}
+
+pub fn node(host: usize) -> NodeId {
+    NodeId(host as u32 + 1)
+}
+
+pub fn input(seq: InputSeq) -> Action<'static> {
+    Action::Input { seq, payload: b"move" }
+}
+
+impl Rig {
+    pub fn new() -> Rig {
+        Rig::with(Settings::default())
+    }
+
+    pub fn with(settings: Settings) -> Rig {
+        let mut rig = Rig {
+            edge: Edge::new(settings, keys()),
+            now: Time::ZERO + Duration::from_secs(100),
+            spec: MatchSpec { seats: 8, ..MatchSpec::default() },
+            hosts: Default::default(),
+            clients: Vec::new(),
+            log: Vec::new(),
+            leader: 0,
+            term: 0,
+        };
+        (0..2)
+            .for_each(|host| rig.edge.trunk_opened(rig.now, node(host), CellId(0), Format::NEWEST));
+        rig.elect(0);
+        rig
+    }
+
+    pub fn elect(&mut self, host: usize) {
+        (self.leader, self.term) = (host, self.term + 1);
+        self.host_says(host, &ToEdge::Leads { group: GROUP, term: self.term });
+    }
+
+    pub fn host_says(&mut self, host: usize, message: &ToEdge) {
+        let mut body = Vec::new();
+        frame::put_value(&mut body, message);
+        self.edge.trunk_frame(self.now, node(host), &body).unwrap();
+    }
+
+    pub fn connect(&mut self) -> usize {
+        self.connect_from([192, 0, 2, 1].into())
+    }
+
+    pub fn connect_from(&mut self, ip: IpAddr) -> usize {
+        let client = self.clients.len();
+        self.clients.push(Client::default());
+        let source = Source { ip, is_verified: true };
+        if let Some(victim) = self.edge.accept(self.now, ConnId(client), source) {
+            self.clients[victim.0].received.extend(refusal());
+            self.clients[victim.0].is_closed = true;
+        }
+        client
+    }
+
+    /// Tells the edge that a client has sent more, and returns whether it is then read at once.
+    pub fn is_read(&mut self, client: usize) -> bool {
+        self.edge.readable(self.now, ConnId(client));
+        self.wait_ms(5);
+        self.clients[client].reads.last() == Some(&self.now)
+    }
+
+    pub fn says(&mut self, client: usize, message: &ClientMessage) {
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, message);
+        // A byte at a time where that is cheap, since a stream may be cut anywhere.
+        for piece in bytes.chunks(1 + bytes.len() / 16) {
+            self.edge.receive(self.now, ConnId(client), piece.len(), piece);
+        }
+    }
+
+    pub fn acts(&mut self, client: usize, action: Action) {
+        self.says(client, &ClientMessage::Act(action));
+    }
+
+    pub fn hello(&mut self, room: MatchId, grant: Grant, start: Start) -> usize {
+        let ticket = keys().sign(&Ticket { room, grant, expires_unix_s: 1000 });
+        let client = self.connect();
+        self.says(client, &ClientMessage::Hello { version: VERSION, ticket: &ticket, start });
+        client
+    }
+
+    pub fn player(&mut self, seat: u8, from: TurnNumber) -> usize {
+        self.hello(room(), Grant::Seat(Seat(seat)), Start::Turn(from))
+    }
+
+    pub fn spectator(&mut self, start: Start) -> usize {
+        self.hello(room(), Grant::View { serial: self.clients.len() as u64 }, start)
+    }
+
+    /// Saves a turn, and lets no time pass.
+    pub fn save(&mut self, write: impl FnOnce(&mut TurnWriter)) {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, self.log.len() as u32);
+        write(&mut turn);
+        turn.finish(Link::default());
+        if let Host { feed: Some(feed), silent: false, .. } = self.hosts[self.leader] {
+            self.host_says(self.leader, &ToEdge::Turn { feed, bytes: &bytes });
+        }
+        self.log.push(bytes);
+    }
+
+    pub fn save_input(&mut self, seat: u8, seq: InputSeq) {
+        self.save(|turn| turn.input(Input { seat: Seat(seat), seq, payload: b"move" }));
+    }
+
+    pub fn save_empty(&mut self, turns: usize) {
+        (0..turns).for_each(|_| self.save(|_| {}));
+    }
+
+    pub fn play(&mut self, turns: usize) {
+        for _ in 0..turns {
+            self.save_empty(1);
+            self.wait_ms(100);
+        }
+    }
+
+    pub fn wait_ms(&mut self, ms: u64) {
+        let mut out = Vec::new();
+        for _ in 0..ms / 5 {
+            self.now += Duration::from_millis(5);
+            self.edge.tick(self.now);
+            while let Some(task) = self.edge.next_task(self.now, &mut out) {
+                match task {
+                    Task::Read(conn) => self.clients[conn.0].reads.push(self.now),
+                    Task::Write { conn, .. } => {
+                        self.clients[conn.0].received.extend_from_slice(&out);
+                        self.clients[conn.0].writes.push(self.now);
+                    }
+                    Task::Close(conn) => self.clients[conn.0].is_closed = true,
+                    Task::Job(_) => {}
+                }
+            }
+            while let Some((node, effect)) = self.edge.poll_trunk(self.now, &mut out) {
+                let host = node.0 as usize - 1;
+                for body in frame::each(&out).filter(|_| effect == TrunkEffect::Send) {
+                    if !self.hosts[host].silent {
+                        frame::put_bytes(&mut self.hosts[host].received, body.unwrap());
+                        self.answer(host, frame::decode(body.unwrap()).unwrap());
+                    }
+                }
+            }
+        }
+    }
+
+    fn answer(&mut self, host: usize, message: ToHost) {
+        let snapshot = self.hosts[host].snapshot.clone();
+        let mut bytes = Vec::new();
+        let answer = match message {
+            ToHost::Ping => ToEdge::Pong { connected: !self.hosts[host].cut_off },
+            ToHost::Open { feed, room: asked, .. } if asked != room() => {
+                ToEdge::Closed { feed, why: Closure::NoSuchMatch }
+            }
+            ToHost::Open { feed, urgency: Urgency::Spectator, .. } if self.hosts[host].full => {
+                ToEdge::Closed { feed, why: Closure::Overloaded }
+            }
+            ToHost::Open { feed, .. } => {
+                self.hosts[host].feed = Some(feed);
+                let head = self.log.len() as u32;
+                let ended =
+                    self.log.last().is_some_and(|turn| Turn::parse(turn).unwrap().is_last());
+                ToEdge::Opened { feed, spec: self.spec.clone(), head, from: head, ended }
+            }
+            ToHost::Attach { feed, seat, conn, epoch } => {
+                let epoch = epoch.unwrap_or(Epoch { term: self.term, count: conn });
+                ToEdge::Attached {
+                    feed,
+                    seat,
+                    conn,
+                    epoch,
+                    first_seq: 1,
+                    out_of_numbers: self.hosts[host].out_of_numbers,
+                }
+            }
+            ToHost::Fetch { feed, from, .. } => {
+                let page = self.log.iter().skip(from as usize).take(PAGE_TURNS);
+                page.for_each(|turn| frame::put_bytes(&mut bytes, turn));
+                ToEdge::Page { feed, from, turns: &bytes }
+            }
+            ToHost::FindSnapshot { feed, before } => {
+                let header = snapshot.filter(|(turn, _)| *turn < before).map(header);
+                ToEdge::Snapshot { feed, before, header }
+            }
+            ToHost::FetchSnapshot { feed, turn, offset } => {
+                let host = &mut self.hosts[host];
+                host.parts_left = host.parts_left.map(|left| left - 1);
+                host.silent = host.parts_left == Some(0);
+                let packed = snapshot.map_or(Vec::new(), |(_, packed)| packed);
+                bytes.extend(packed.iter().skip(offset as usize).take(PART_BYTES));
+                ToEdge::SnapshotPart { feed, turn, offset, bytes: &bytes }
+            }
+            ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
+            ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
+        };
+        self.host_says(host, &answer);
+    }
+}
+
+fn header((turn, packed): (TurnNumber, Vec<u8>)) -> SnapshotHeader {
+    let claim = SnapshotClaim { turn, hash: 0.into(), digest: Digest::default(), len: 1 };
+    SnapshotHeader { claim, link: Link::default(), packed_len: packed.len() as u32 }
+}
+
+pub fn run(turns: std::ops::Range<TurnNumber>) -> Vec<TurnNumber> {
+    turns.collect()
+}

@@ -1,0 +1,138 @@
+//! The results of slow work.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::leader::{self, Purpose};
+use crate::{Block, Done, SegmentId, SegmentNumber};
+use ironfield_core_room::{Recalled, Referee};
+use ironfield_protocol::{MatchId, Time};
+
+impl Host {
+    pub(super) fn on_done(&mut self, done: Done) {
+        let cx = &mut self.cx;
+        match done {
+            Done::SegmentWritten(id) => {
+                cx.segments.on_stored(id);
+                if let Some(Replica::Active(group)) = self.replicas.wake(id.group) {
+                    group.sealing.on_written(id.number);
+                }
+            }
+            Done::SegmentExported { id, to, file } => {
+                cx.segments.on_exported(id, to, file.as_ref(), &mut cx.out);
+                if file.is_none_or(|file| file.is_damaged) {
+                    self.on_segment_damaged(id);
+                }
+            }
+            Done::SegmentInstalled { id, ok } => {
+                cx.segments.on_installed(id, ok);
+                cx.stats.segments_repaired += u64::from(ok);
+                self.replicas.wake(id.group);
+            }
+            Done::Read { token, blocks } => self.on_read(token, blocks),
+            Done::Recalled { token, answer } => self.on_recalled(token, answer),
+            Done::SnapshotChecked { token, ok } => self.on_snapshot_checked(token, ok),
+            Done::Archived { room, ok } => {
+                cx.pending.finish_archiving(room);
+                if let Some(mut leading) = self.replicas.leading(room.group(), cx).filter(|_| ok) {
+                    leading.on_archived(room);
+                }
+            }
+        }
+    }
+
+    pub(super) fn on_segment_damaged(&mut self, id: SegmentId) {
+        self.cx.segments.on_damaged(id);
+        if let Some(log) = self.replicas.get(id.group).and_then(Replica::log)
+            && log.checkpoint.segments.contains(&id.number)
+        {
+            let holders: Vec<_> = log.possible_members().all().collect();
+            self.cx.segments.require(id.group, &[id.number], &holders);
+        }
+    }
+
+    fn on_read(&mut self, token: u64, blocks: Result<Vec<Block>, SegmentNumber>) {
+        let Some(purpose) = self.cx.pending.finish(token) else { return };
+        if let Err(number) = blocks {
+            self.on_segment_damaged(SegmentId { group: purpose.room().group(), number });
+            self.cx.segments.on_read(purpose.room(), number, false);
+        }
+        match (purpose, blocks) {
+            (Purpose::Page { room, number }, blocks) => {
+                let block = blocks.ok().and_then(|mut read| read.pop());
+                leader::page_read(room, number, block, &mut self.cx);
+            }
+            (Purpose::Probe { room, number }, Ok(_)) => {
+                self.cx.segments.on_read(room, number, true)
+            }
+            _ => {}
+        }
+    }
+
+    fn on_recalled(&mut self, token: u64, answer: Result<Recalled, SegmentNumber>) {
+        let Some(Purpose::Recall { room, term }) = self.cx.pending.finish(token) else {
+            return;
+        };
+        match answer {
+            Ok(answer) => {
+                self.tell_referee(room, Some(term), |referee, now| referee.recalled(now, answer));
+            }
+            Err(number) => {
+                let was_missing = self.cx.segments.missing();
+                self.on_segment_damaged(SegmentId { group: room.group(), number });
+                self.cx.segments.on_read(room, number, false);
+                if self.cx.segments.missing() > was_missing {
+                    cov_mark::hit!(recall_probes_for_more_damage);
+                    let unread = self.segments_after(room, number);
+                    self.cx.pending.probe(room, &unread, &mut self.cx.out);
+                }
+                self.tell_referee(room, Some(term), Referee::recall_failed);
+            }
+        }
+    }
+
+    /// A room's segments on this disk that come after `number`. Those still in memory are included:
+    /// they may have left it by the time that the recall is repeated, and cost a second repair.
+    fn segments_after(&self, room: MatchId, number: SegmentNumber) -> Vec<SegmentNumber> {
+        let Some(group) = self.replicas.get(room.group()).and_then(Replica::active) else {
+            return Vec::new();
+        };
+        let on_disk = &group.consensus.log().checkpoint.segments;
+        let all = group.state.find(room).into_iter().flat_map(|(_, it)| it.history.segments());
+        all.filter(|later| *later > number && on_disk.contains(later)).collect()
+    }
+
+    fn on_snapshot_checked(&mut self, token: u64, ok: bool) {
+        let Some(Purpose::Check { room, term, seat, header, packed }) =
+            self.cx.pending.finish(token)
+        else {
+            return;
+        };
+        let turn = header.claim.turn;
+        if ok {
+            self.cx.stats.snapshots_accepted += 1;
+            let bytes = packed.len() + size_of_val(&header);
+            for (room, turn) in self.cx.snapshots.insert((room, turn), (header, packed), bytes) {
+                self.tell_referee(room, None, |referee, _| referee.snapshot_evicted(turn));
+            }
+        } else {
+            self.cx.stats.snapshots_rejected += 1;
+        }
+        self.tell_referee(room, Some(term), |referee, now| {
+            referee.snapshot_checked(now, turn, seat, ok)
+        });
+    }
+
+    /// If the room is led from here, and in `term` where one is given.
+    fn tell_referee(
+        &mut self,
+        room: MatchId,
+        term: Option<u64>,
+        tell: impl FnOnce(&mut Referee, Time),
+    ) {
+        if let Some(mut leading) = self.replicas.leading(room.group(), &mut self.cx)
+            && term.is_none_or(|term| term == leading.leader.term)
+        {
+            leading.tell_referee(room, tell);
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! What a replica does while it leads. Nothing here is replicated: it all ends with the term, and the
+//! next leader rebuilds it from the group's state and from what edges send again.
+
+mod calls;
+mod duties;
+mod feeds;
+mod handover;
+mod pending;
+mod upkeep;
+
+pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
+pub use handover::HandoverBackoff;
+pub use pending::{Pending, Purpose, page_read};
+
+use crate::command::{self, Command, Slot};
+use crate::consensus::Consensus;
+use crate::context::Context;
+use crate::pace::{Closings, Pace};
+use crate::spacer::Load;
+use crate::state::{Hosted, Outcome, SavedTurn, State};
+use crate::wire::PeerMessage;
+use calls::Waiters;
+use feeds::Audience;
+use ironfield_core_room::{Referee, UploadPolicy};
+use ironfield_protocol::trunk::{Closure, ToEdge};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{MatchId, NodeId, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use upkeep::{Retirement, Upkeep};
+
+/// No turn closes while one has waited this long to be saved.
+const UNSAVED_MAX: Duration = Duration::from_millis(500);
+
+/// How often a leader that cannot close turns looks again.
+const RETRY_EVERY: Duration = Duration::from_millis(10);
+
+pub struct Leader {
+    pub term: u64,
+    /// By slot.
+    rooms: Vec<Option<Led>>,
+    /// By turns a second.
+    paces: BTreeMap<u8, Pace>,
+    /// The entries with turns that are not yet saved, and when each was closed.
+    unsaved: VecDeque<(u64, Time)>,
+    waiters: Waiters,
+    /// Ids given out for matches not yet created, and until when they hold a place.
+    reserved: BTreeMap<MatchId, Time>,
+    upkeep: Upkeep,
+    /// When the handover that is under way will be abandoned.
+    handover_until: Option<Time>,
+    /// Numbers this term's attachments and feeds.
+    serial: u64,
+    /// The rooms that have not ended, and their turns a second, as of the last upkeep.
+    live_rooms: usize,
+    turns_per_s: u32,
+    /// The bytes of the snapshots being uploaded at the last upkeep, and of those asked for since.
+    pub uploading: u32,
+}
+
+/// One room, as its leader sees it.
+struct Led {
+    /// `None` while its recorded log is loading.
+    referee: Option<Referee>,
+    audience: Audience,
+    retirement: Retirement,
+}
+
+/// A leader together with all that it may touch.
+pub struct Leading<'a> {
+    pub leader: &'a mut Leader,
+    pub consensus: &'a mut Consensus,
+    pub state: &'a State,
+    pub cx: &'a mut Context,
+}
+
+impl Leader {
+    pub fn new(
+        consensus: &Consensus,
+        state: &State,
+        closings: &Closings,
+        cx: &mut Context,
+    ) -> Leader {
+        let (group, term) = (consensus.group, consensus.term());
+        let mut leader = Leader {
+            term,
+            rooms: Vec::new(),
+            paces: BTreeMap::new(),
+            unsaved: VecDeque::new(),
+            waiters: Waiters::default(),
+            reserved: BTreeMap::new(),
+            upkeep: Upkeep::new(cx),
+            handover_until: None,
+            serial: 0,
+            live_rooms: 0,
+            turns_per_s: 0,
+            uploading: 0,
+        };
+        for (slot, hosted) in state.rooms() {
+            // Whoever closed the log's last turn did so before this replica received it. So after a
+            // silent failure the next turn is due at once, and after a handover on the old beat.
+            leader.take_on(slot, hosted, closings.last(hosted.room.spec().turn_hz), cx);
+        }
+
+        if consensus.handed_over {
+            cov_mark::hit!(leadership_handed_over);
+            cx.stats.handovers += 1;
+        } else if consensus.has_had_leader() {
+            tracing::info!(%group, term, "elected");
+            cx.stats.elections += 1;
+        }
+        cx.cell.note_leader(group, term, cx.me());
+        cx.cell.broadcast(&mut cx.out, &PeerMessage::Leads(vec![(group, term)]));
+        cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &ToEdge::Leads { group, term }));
+        leader
+    }
+
+    fn take_on(&mut self, slot: Slot, hosted: &Hosted, last_close: Time, cx: &mut Context) {
+        let index = slot.0 as usize;
+        self.rooms.resize_with(self.rooms.len().max(index + 1), || None);
+        let led = self.rooms[index].get_or_insert_with(|| {
+            self.live_rooms += usize::from(!hosted.room.is_ended());
+            Led {
+                referee: None,
+                audience: Audience::default(),
+                retirement: Retirement::Loading(cx.now),
+            }
+        });
+        if hosted.loading {
+            led.retirement = Retirement::Loading(cx.now);
+        } else if led.referee.is_none() {
+            let periodic = cx.config.periodic_uploads;
+            let policy = if periodic { UploadPolicy::Periodic } else { UploadPolicy::OnDemand };
+            led.referee = Some(Referee::new(&hosted.room, cx.now, policy));
+            led.retirement = Retirement::Live;
+            let spec = hosted.room.spec();
+            self.paces.entry(spec.turn_hz).or_insert(Pace::after(
+                last_close,
+                cx.now,
+                spec.period(),
+            ));
+        }
+        self.reserved.remove(&hosted.id);
+    }
+
+    pub fn resign(mut self, successor: Option<NodeId>, cx: &mut Context) {
+        self.waiters.refuse_all(successor, cx);
+        for led in self.rooms.into_iter().flatten() {
+            led.audience.dismiss(Closure::NotLeader { hint: successor }, cx);
+        }
+    }
+
+    fn led(&mut self, slot: Slot) -> Option<&mut Led> {
+        self.rooms.get_mut(slot.0 as usize)?.as_mut()
+    }
+
+    /// The places taken in this group, by live rooms or by ids given out.
+    pub fn load(&self) -> usize {
+        self.live_rooms + self.reserved.len()
+    }
+
+    pub fn turns_per_s(&self) -> u32 {
+        self.turns_per_s
+    }
+
+    pub fn publish(&self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
+        if let Some(Some(led)) = self.rooms.get(slot.0 as usize) {
+            led.audience.send(turn, cx);
+        }
+        cx.stats.turns_saved += 1;
+        let events = Turn::parse(turn.bytes()).into_iter().flat_map(|turn| turn.events());
+        cx.stats.divergences += events.filter(|e| matches!(e, Event::Diverged(_))).count() as u64;
+    }
+
+    /// Whether a turn has waited so long to be saved that no more are closed.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.unsaved.front().is_some_and(|&(_, closed)| now - closed > UNSAVED_MAX)
+    }
+
+    fn can_close(&self, consensus: &Consensus, now: Time) -> bool {
+        consensus.can_propose() && !self.is_stuck(now)
+    }
+
+    pub fn deadline(&self, consensus: &Consensus, cx: &Context) -> Time {
+        let Some(due) = self.paces.values().map(Pace::due).min() else { return Time::NEVER };
+        if self.can_close(consensus, cx.now) { due } else { due.max(cx.now + RETRY_EVERY) }
+    }
+}
+
+impl Leading<'_> {
+    pub fn tick(&mut self, unsealed_bytes: usize) {
+        self.close_turns();
+        self.tick_calls();
+        self.tick_upkeep(unsealed_bytes);
+    }
+
+    /// Closes the next turn of every room whose time has come, all in one entry.
+    fn close_turns(&mut self) {
+        let now = self.cx.now;
+        if self.leader.deadline(self.consensus, self.cx) > now {
+            return;
+        }
+        let mut due_rates = 0u64;
+        for (hz, pace) in self.leader.paces.iter_mut().filter(|(_, pace)| pace.due() <= now) {
+            self.cx.stats.time_lost_us += pace.closed(now).as_micros() as u64;
+            due_rates |= 1 << hz;
+        }
+
+        let mut records = Vec::with_capacity(64 * self.state.len());
+        let mut rooms_by_rate = [0; u64::BITS as usize];
+        for (slot, hosted) in self.state.rooms() {
+            let turn_hz = hosted.room.spec().turn_hz;
+            if due_rates & 1 << turn_hz != 0
+                && !hosted.room.is_ended()
+                && let Some(referee) = self.leader.led(slot).and_then(|led| led.referee.as_mut())
+            {
+                command::put_record(&mut records, slot, |out| referee.close(now, out));
+                self.do_duties(slot);
+                rooms_by_rate[usize::from(turn_hz)] += 1;
+            }
+        }
+        if !records.is_empty() {
+            // The referees have moved on, so these records must not be dropped.
+            let index = self.consensus.propose(&Command::Records(&records), now);
+            self.leader.unsaved.push_back((index.expect("a leader that may propose"), now));
+        }
+        for (&turn_hz, pace) in &mut self.leader.paces {
+            if let rooms @ 1.. = rooms_by_rate[usize::from(turn_hz)] {
+                let load = Load { turn_hz, rooms, host_turns_per_s: self.cx.turns_per_s };
+                self.cx.spacer.book(now, pace, load);
+            }
+        }
+    }
+
+    pub fn on_applied(&mut self, index: u64, outcome: &Outcome) {
+        if let Some((_, closed)) = self.leader.unsaved.pop_front_if(|unsaved| unsaved.0 == index) {
+            self.cx.stats.commits += 1;
+            self.cx.stats.commit_us += (self.cx.now - closed).as_micros() as u64;
+        }
+        match *outcome {
+            Outcome::Grown(slot) => {
+                if let Some(hosted) = self.state.get(slot) {
+                    // A new grid starts at a random phase, so that groups do not tick together.
+                    let phase = hosted.room.spec().period() * self.cx.rng.u32(..1000) / 1000;
+                    self.leader.take_on(slot, hosted, self.cx.now + phase, self.cx);
+                }
+            }
+            Outcome::Released(slot) => {
+                if let Some(led) = self.leader.rooms[slot.0 as usize].take() {
+                    led.audience.dismiss(Closure::NoSuchMatch, self.cx);
+                }
+            }
+            _ => {}
+        }
+        self.answer_waiters(index, outcome);
+    }
+}

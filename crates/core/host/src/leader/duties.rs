@@ -1,0 +1,82 @@
+//! What a room's referee cannot do for itself: ask for uploads, check them, read old reports.
+
+use super::pending::Purpose;
+use super::{Leading, Led};
+use crate::command::Slot;
+use crate::state::Hosted;
+use crate::{Job, RecallJob};
+use ironfield_core_room::{Duty, RecallRequest, Referee};
+use ironfield_protocol::trunk::{ToEdge, Urgency};
+use ironfield_protocol::{MatchId, Time};
+use std::sync::Arc;
+
+/// The snapshots that may be on their way to one host at once: sixteen of the largest usual size.
+const UPLOADING_BYTES_MAX: u32 = 256 << 20;
+
+/// One this small is asked for regardless, so that slow uploads of large ones cannot hold it up.
+const SMALL_SNAPSHOT_BYTES: u32 = 256 << 10;
+
+fn upload_len_max(uploading: u32) -> u32 {
+    UPLOADING_BYTES_MAX.saturating_sub(uploading).max(SMALL_SNAPSHOT_BYTES)
+}
+
+impl Leading<'_> {
+    pub(super) fn do_duties(&mut self, slot: Slot) {
+        let Some(hosted) = self.state.get(slot) else { return };
+        let (room, term) = (hosted.id, self.leader.term);
+        while let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot)
+            && let Some(duty) =
+                referee.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
+        {
+            match duty {
+                Duty::AskUpload { seat, turn, len } => {
+                    if let Some(feed) = audience.holder(seat) {
+                        self.cx
+                            .out
+                            .edge(feed.edge, &ToEdge::UploadWanted { feed: feed.id, seat, turn });
+                    }
+                    self.leader.uploading = self.leader.uploading.saturating_add(len);
+                    self.cx.uploading = self.cx.uploading.saturating_add(len);
+                }
+                Duty::Check { seat, header, packed } => {
+                    let packed = bytes::Bytes::from(packed);
+                    let purpose =
+                        Purpose::Check { room, term, seat, header, packed: packed.clone() };
+                    let token = self.cx.pending.begin(purpose);
+                    self.cx.out.job(Job::CheckSnapshot { token, header, packed });
+                }
+                Duty::Found { asker, before, turn } => {
+                    let header = turn.and_then(|turn| Some(self.cx.snapshots.get((room, turn))?.0));
+                    if let Some(feed) = audience.named(asker) {
+                        self.cx
+                            .out
+                            .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
+                    }
+                }
+                Duty::Recall(request) => self.recall(hosted, request),
+            }
+        }
+    }
+
+    /// Has late reports judged on another thread. If the disk is too busy, or the room's last job is
+    /// still out, this does nothing and the referee asks again.
+    fn recall(&mut self, hosted: &Hosted, request: Arc<RecallRequest>) {
+        let (room, term) = (hosted.id, self.leader.term);
+        if !self.cx.pending.has_room(Urgency::Player) || self.cx.pending.is_recalling(room, term) {
+            return;
+        }
+        let (segments, warm) = hosted.history.blocks_from(request.first_turn());
+        let warm = warm.iter().map(|block| block.reports.clone()).collect();
+        let token = self.cx.pending.begin(Purpose::Recall { room, term });
+        self.cx.out.job(Job::Recall { token, job: RecallJob { room, segments, warm, request } });
+    }
+
+    /// Tells a room's referee something, and then does whatever that leads to.
+    pub fn tell_referee(&mut self, room: MatchId, tell: impl FnOnce(&mut Referee, Time)) {
+        let Ok((slot, _)) = self.state.find(room) else { return };
+        if let Some(referee) = self.leader.led(slot).and_then(|led| led.referee.as_mut()) {
+            tell(referee, self.cx.now);
+            self.do_duties(slot);
+        }
+    }
+}

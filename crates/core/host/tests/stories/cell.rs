@@ -1,0 +1,275 @@
+//! A few host cores on a perfect network and perfect disks, with one edge. Each story breaks one thing.
+
+use ironfield_core_host::*;
+use ironfield_protocol::format::Format;
+use ironfield_protocol::trunk::{FeedId, ToEdge, ToHost, Urgency};
+use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId, Time, frame};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(1);
+const EDGE: EdgeId = EdgeId(1);
+
+/// Over twenty minutes of empty turns.
+pub const MATCH_BYTES_MAX: usize = 150_000;
+
+pub const DISBAND_AFTER_MS: u32 = 100_000;
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    /// Each batch with its number in the current run, or 0 if it is from an earlier one.
+    pub batches: Vec<(BatchNumber, Vec<u8>)>,
+    pub segments: BTreeMap<SegmentId, Vec<Block>>,
+}
+
+#[derive(Default)]
+pub struct Cell {
+    pub now: Time,
+    pub disks: BTreeMap<NodeId, Disk>,
+    pub cut_off: BTreeSet<NodeId>,
+    /// These hosts are standbys from their next start.
+    pub standbys: BTreeSet<NodeId>,
+    /// What is sent to these hosts waits in `held` until it is released.
+    pub stalled: BTreeSet<NodeId>,
+    held: Vec<(NodeId, Effect)>,
+    pub archive_is_down: bool,
+    /// Each turn that reached the edge, and when it first did.
+    pub turns: Vec<(Time, Vec<u8>)>,
+    /// Each relayed turn, and when it came.
+    pub relayed: Vec<(Time, Vec<u8>)>,
+    /// The feeds that hosts have closed or refused.
+    pub closed: Vec<FeedId>,
+    /// For each seat that was taken, whether it had input numbers left.
+    pub attached: Vec<bool>,
+    hosts: BTreeMap<NodeId, Host>,
+    /// Stands in for a segment file's bytes, which only the store understands.
+    exported: Vec<Vec<Block>>,
+    replies: VecDeque<Result<Reply, Refusal>>,
+    watched: Option<MatchId>,
+    feeds: u64,
+}
+
+impl Cell {
+    pub fn new(hosts: u32) -> Cell {
+        let mut cell = Cell::default();
+        cell.disks.extend((1..=hosts).map(|id| (NodeId(id), Disk::default())));
+        (1..=hosts).for_each(|id| cell.start(NodeId(id)));
+        cell.run_ms(1000);
+        cell
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        let (disk, mut restored) = (self.disks.get_mut(&id).unwrap(), Restored::default());
+        for (number, bytes) in &mut disk.batches {
+            restored.batch(bytes);
+            *number = 0;
+        }
+        disk.segments.keys().for_each(|&segment| restored.segment(segment));
+        let config = Config {
+            seal_every: Duration::from_secs(2),
+            match_bytes_max: MATCH_BYTES_MAX as u64,
+            replace_after: Duration::from_secs(30),
+            disband_after: Duration::from_millis(DISBAND_AFTER_MS.into()),
+            standby: self.standbys.contains(&id),
+            ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
+        };
+        let mut host = Host::new(config, restored, self.now);
+        let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
+        host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
+        host.handle(
+            self.now,
+            Input::EdgeOpened { edge: EDGE, format: Format::NEWEST, foreign: false },
+        );
+        self.hosts.insert(id, host);
+    }
+
+    pub fn stop(&mut self, id: NodeId) {
+        self.hosts.remove(&id);
+    }
+
+    /// Delivers all that was held back for the `stalled` hosts.
+    pub fn release(&mut self) {
+        self.stalled.clear();
+        std::mem::take(&mut self.held)
+            .into_iter()
+            .for_each(|(from, sent)| self.perform(from, sent));
+    }
+
+    pub fn overview(&mut self, host: NodeId) -> Overview {
+        let Ok(Reply::Overview(overview)) = self.call(host, Call::Overview) else { panic!() };
+        overview
+    }
+
+    pub fn stats(&self, id: NodeId) -> Stats {
+        self.hosts[&id].stats()
+    }
+
+    pub fn call(&mut self, host: NodeId, call: Call) -> Result<Reply, Refusal> {
+        self.give(host, Input::Call(CallId(0), call));
+        self.next_reply()
+    }
+
+    pub fn next_reply(&mut self) -> Result<Reply, Refusal> {
+        loop {
+            self.run_ms(1);
+            if let Some(reply) = self.replies.pop_front() {
+                return reply;
+            }
+        }
+    }
+
+    /// Starts a match led by host 1, watches it, and returns its replicas in order of succession.
+    pub fn play(&mut self) -> (MatchId, [NodeId; 3]) {
+        let Ok(Reply::Id(id)) = self.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+        let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
+        let create = Call::Create { id, spec, label: String::new(), recorded: false };
+        let Ok(Reply::Status(status)) = self.call(NodeId(1), create) else { panic!("no match") };
+        self.watched = Some(id);
+        self.open(NodeId(1));
+        self.run_ms(1000);
+        (id, status.replicas.try_into().unwrap())
+    }
+
+    /// For a story in which the match is meant to go on with other turns than the edge has seen.
+    pub fn stop_watching(&mut self) {
+        self.watched = None;
+    }
+
+    pub fn longest_gap_since(&self, turn: usize) -> Duration {
+        let times: Vec<_> = self.turns[turn - 1..].iter().map(|t| t.0).chain([self.now]).collect();
+        times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    }
+
+    pub fn run_ms(&mut self, ms: u32) {
+        (0..ms).for_each(|_| self.step(STEP));
+    }
+
+    /// Passes a long time in coarse steps, which is enough for a cell without matches.
+    pub fn idle_s(&mut self, seconds: u32) {
+        (0..seconds * 50).for_each(|_| self.step(Duration::from_millis(20)));
+    }
+
+    fn step(&mut self, time: Duration) {
+        self.now += time;
+        let mut effects = Vec::new();
+        for (&id, host) in &mut self.hosts {
+            host.tick(self.now);
+            effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
+        }
+        effects.into_iter().for_each(|(from, effect)| self.perform(from, effect));
+    }
+
+    pub fn give(&mut self, to: NodeId, input: Input) {
+        if let Some(host) = self.hosts.get_mut(&to) {
+            host.handle(self.now, input);
+        }
+    }
+
+    /// Asks from one turn back, so that each new leader is checked against the last.
+    fn open(&mut self, leader: NodeId) {
+        let (Some(room), mut body) = (self.watched, Vec::new()) else { return };
+        self.feeds += 1;
+        let from = Some(self.turns.len().saturating_sub(1) as u32);
+        frame::put_value(
+            &mut body,
+            &ToHost::Open { feed: FeedId(self.feeds), room, from, urgency: Urgency::Player },
+        );
+        self.give(leader, Input::Edge { from: EDGE, frame: &body });
+    }
+
+    pub fn tell(&mut self, host: NodeId, message: &ToHost) {
+        let mut body = Vec::new();
+        frame::put_value(&mut body, message);
+        self.give(host, Input::Edge { from: EDGE, frame: &body });
+    }
+
+    pub fn ask_for_relay(&mut self, host: NodeId, room: MatchId, from: usize) {
+        let (mut body, from) = (Vec::new(), from as u32);
+        frame::put_value(&mut body, &ToHost::Relay { feed: FeedId(0), room, from });
+        self.give(host, Input::Edge { from: EDGE, frame: &body });
+    }
+
+    fn perform(&mut self, from: NodeId, effect: Effect) {
+        let disk = self.disks.get_mut(&from).unwrap();
+        match effect {
+            Effect::ToPeer { to, .. }
+                if self.cut_off.contains(&from) || self.cut_off.contains(&to) => {}
+            Effect::ToPeer { to, .. } if self.stalled.contains(&to) => {
+                self.held.push((from, effect))
+            }
+            Effect::ToPeer { to, frames, .. } => {
+                frame::each(&frames)
+                    .flatten()
+                    .for_each(|frame| self.give(to, Input::Peer { from, frame }));
+            }
+            Effect::ToEdge { frames, .. } => {
+                frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
+            }
+            Effect::Log { batch, bytes, .. } => {
+                disk.batches.push((batch, bytes));
+                self.give(from, Input::Logged(batch));
+            }
+            Effect::Trim { before } => disk.batches.retain(|batch| batch.0 >= before),
+            Effect::Job(job) => self.work(from, job),
+            Effect::Reply(_, reply) => self.replies.push_back(reply),
+            Effect::Adopt(_) => {}
+            Effect::CloseEdge(_) => panic!("the edge was closed"),
+        }
+    }
+
+    fn at_edge(&mut self, from: NodeId, body: &[u8]) {
+        match Format::NEWEST.decode(body).unwrap() {
+            ToEdge::Leads { group, .. } if self.watched.is_some_and(|id| id.group() == group) => {
+                self.open(from)
+            }
+            ToEdge::Turn { bytes, .. } => {
+                let number =
+                    ironfield_protocol::turn::Turn::parse(bytes).unwrap().number() as usize;
+                if number == self.turns.len() {
+                    self.turns.push((self.now, bytes.to_vec()));
+                }
+                assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
+            }
+            ToEdge::Closed { feed, .. } => self.closed.push(feed),
+            ToEdge::Attached { out_of_numbers, .. } => self.attached.push(!out_of_numbers),
+            ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
+            _ => {}
+        }
+    }
+
+    fn work(&mut self, host: NodeId, job: Job) {
+        let segments = &mut self.disks.get_mut(&host).unwrap().segments;
+        let done = match job {
+            Job::WriteSegment { id, blocks } => {
+                segments.insert(id, blocks);
+                Done::SegmentWritten(id)
+            }
+            Job::ExportSegment { id, to } => {
+                self.exported.push(segments[&id].clone());
+                Done::SegmentExported {
+                    id,
+                    to,
+                    file: Some(SegmentFile {
+                        bytes: self.exported.len().to_le_bytes().into(),
+                        is_damaged: false,
+                    }),
+                }
+            }
+            Job::InstallSegment { id, file } => {
+                segments.insert(
+                    id,
+                    self.exported[usize::from_le_bytes(file.try_into().unwrap()) - 1].clone(),
+                );
+                Done::SegmentInstalled { id, ok: true }
+            }
+            Job::DeleteSegment(id) => return drop(segments.remove(&id)),
+            Job::Archive(recording) => {
+                Done::Archived { room: recording.status.id, ok: !self.archive_is_down }
+            }
+            Job::Read { .. } | Job::Recall { .. } | Job::CheckSnapshot { .. } => {
+                panic!("no story needs {job:?}")
+            }
+        };
+        self.give(host, Input::Done(done));
+    }
+}

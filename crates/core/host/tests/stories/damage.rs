@@ -1,0 +1,86 @@
+//! Every host stops, and comes back without some of its log.
+
+use crate::cell::Cell;
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::{MatchId, NodeId};
+
+/// A match that has just been sealed and has then had a second's more turns, with its hosts stopped.
+fn stopped_match() -> (Cell, MatchId, [NodeId; 3]) {
+    let mut cell = Cell::new(3);
+    let (id, hosts) = cell.play();
+    let segments = |cell: &Cell| cell.disks[&hosts[0]].segments.len();
+    let before = segments(&cell);
+    while segments(&cell) == before {
+        cell.run_ms(10);
+    }
+    cell.run_ms(1000);
+    hosts.into_iter().for_each(|host| cell.stop(host));
+    (cell, id, hosts)
+}
+
+/// Takes from a host's disk the turn that is `age` turns older than the newest.
+fn lose(cell: &mut Cell, host: NodeId, age: usize) {
+    let turn = &cell.turns[cell.turns.len() - 1 - age].1;
+    let batches = &mut cell.disks.get_mut(&host).unwrap().batches;
+    let before = batches.len();
+    batches.retain(|(_, bytes)| !bytes.windows(turn.len()).any(|window| window == turn));
+    assert!(batches.len() < before);
+}
+
+fn start_all(cell: &mut Cell, hosts: [NodeId; 3], then_ms: u32) {
+    hosts.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(then_ms);
+}
+
+#[test]
+fn a_different_hole_in_each_log_costs_no_turn_though_the_repair_is_cut_short() {
+    for interrupted_after_ms in [1, 3, 55, 105, 110, 160] {
+        cov_mark::check!(log_assembled_from_pieces);
+        let (mut cell, _, hosts) = stopped_match();
+        let turns = cell.turns.len();
+        hosts.into_iter().zip([3, 5, 7]).for_each(|(host, age)| lose(&mut cell, host, age));
+        start_all(&mut cell, hosts, interrupted_after_ms);
+        // The cell compares each turn that it is sent again with the first copy.
+        start_all(&mut cell, hosts, 1500);
+        assert!(cell.turns.len() > turns);
+    }
+}
+
+#[test]
+fn a_turn_that_is_on_no_disk_stops_the_match_until_a_disk_that_has_it_returns() {
+    let (mut cell, id, hosts) = stopped_match();
+    let (turns, backup) = (cell.turns.len(), cell.disks[&hosts[2]].clone());
+    hosts.into_iter().for_each(|host| lose(&mut cell, host, 5));
+    // Long enough for the log to be written out again and trimmed, twice over.
+    start_all(&mut cell, hosts, 15_000);
+    start_all(&mut cell, hosts, 1000);
+    assert_eq!(cell.turns.len(), turns);
+    for host in hosts {
+        assert_eq!(cell.call(host, Call::Inspect(id)), Err(Refusal::LogLost(id.group())));
+    }
+
+    // The backup has that turn, and the later ones must come from the disks that were damaged.
+    cell.disks.insert(hosts[2], backup);
+    lose(&mut cell, hosts[2], 3);
+    cell.start(hosts[2]);
+    cell.run_ms(7000);
+    assert!(cell.turns.len() > turns);
+}
+
+#[test]
+fn an_accepted_loss_lets_the_group_go_on_in_a_new_era_and_is_accepted_only_once() {
+    cov_mark::check!(loss_of_log_accepted);
+    let (mut cell, id, hosts) = stopped_match();
+    let accept = Call::AcceptDamage(id.group());
+    hosts.into_iter().for_each(|host| lose(&mut cell, host, 5));
+    start_all(&mut cell, hosts, 1000);
+    cell.stop_watching();
+    // One host is enough: the others learn from its term that their damage no longer counts.
+    assert_eq!(cell.call(hosts[1], accept.clone()), Ok(Reply::Done));
+    cell.run_ms(7000);
+    assert!(hosts.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok()));
+    for host in hosts {
+        assert_eq!(cell.stats(host).groups_recovering, 0);
+        assert!(matches!(cell.call(host, accept.clone()), Err(Refusal::NoEffect(_))));
+    }
+}

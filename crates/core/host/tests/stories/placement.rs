@@ -1,0 +1,150 @@
+//! Where groups are led and held, and how many there are.
+
+use crate::cell::Cell;
+use ironfield_core_host::{Call, CallId, Input, Refusal, Reply, Role};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId};
+
+const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+/// Creates a match wherever host `asked` says that it should go.
+fn create(cell: &mut Cell, asked: NodeId) -> MatchId {
+    let Ok(Reply::Host(host)) = cell.call(asked, Call::Place) else { panic!("no host") };
+    let Ok(Reply::Id(id)) = cell.call(host, Call::Allocate) else { panic!("no id") };
+    let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
+    cell.call(host, Call::Create { id, spec, label: String::new(), recorded: false }).unwrap();
+    id
+}
+
+#[test]
+fn a_standby_does_not_become_home_when_the_home_host_is_replaced() {
+    let mut cell = Cell::new(4);
+    let (_, [home, standby, third]) = cell.play();
+    cell.standbys.insert(standby);
+    cell.start(standby);
+    cell.run_ms(5000);
+    cell.stop(home);
+    cell.run_ms(45_000);
+    assert_eq!([standby, third].map(|host| cell.stats(host).rooms_led), [0, 1]);
+}
+
+#[test]
+fn a_group_founded_with_a_host_that_had_just_died_works_and_leaves_the_others_ready() {
+    let mut cell = Cell::new(3);
+    cell.run_ms(4000);
+    cell.stop(NodeId(3));
+    cell.play();
+    cell.run_ms(30_000);
+    assert!(cell.turns.len() > 300);
+    for host in [NodeId(1), NodeId(2)] {
+        let overview = cell.overview(host);
+        assert!(overview.ready && overview.groups.len() == 2, "{overview:?}");
+    }
+}
+
+#[test]
+fn a_host_that_is_alone_founds_nothing_and_keeps_nothing_of_an_attempt() {
+    let mut cell = Cell::new(3);
+    cell.run_ms(4000);
+    cell.cut_off.insert(NodeId(1));
+    // At first it does not know that it is alone.
+    for _ in 0..3 {
+        assert_eq!(cell.call(NodeId(1), Call::Allocate), Err(Refusal::Unavailable));
+    }
+    assert_eq!(cell.overview(NodeId(1)).groups.len(), 2);
+    cell.run_ms(30_000);
+    assert_eq!(cell.overview(NodeId(1)).groups.len(), 1);
+}
+
+#[test]
+fn an_invitation_from_before_a_restart_does_not_spare_a_host_its_recovery() {
+    cov_mark::check!(stale_invitation_refused);
+    let mut cell = Cell::new(3);
+    cell.stop(NodeId(3));
+    cell.run_ms(4000);
+    let directory = cell.overview(NodeId(2)).groups[0].id;
+    cell.stalled.insert(NodeId(2));
+    cell.give(NodeId(1), Input::Call(CallId(1), Call::Allocate));
+    cell.run_ms(50);
+    cell.start(NodeId(2));
+    cell.release();
+    cell.run_ms(500);
+    let mut groups = cell.overview(NodeId(2)).groups;
+    groups.retain(|group| group.id != directory);
+    assert_eq!(groups.iter().map(|group| group.role).collect::<Vec<_>>(), [Role::Recovering]);
+}
+
+#[test]
+fn a_group_whose_second_host_never_joined_is_given_up_by_both() {
+    let mut cell = Cell::new(3);
+    cell.run_ms(4000);
+    cell.stop(NodeId(3));
+    // The invitation is lost, so host 2 tries to recover the group, and waits for host 3.
+    cell.cut_off.insert(NodeId(2));
+    cell.give(NodeId(1), Input::Call(CallId(1), Call::Allocate));
+    cell.run_ms(50);
+    cell.cut_off.clear();
+    cell.run_ms(500);
+    assert_eq!(cell.stats(NodeId(2)).groups_recovering, 1);
+    cell.run_ms(30_000);
+    assert_eq!(cell.stats(NodeId(2)).groups_recovering, 0);
+    let held = [1, 2].map(|host| cell.stats(NodeId(host)));
+    // The directory, and the group that was founded in its place.
+    assert!(held.iter().all(|stats| stats.groups_led + stats.groups_followed == 2), "{held:?}");
+}
+
+#[test]
+fn a_full_host_takes_no_new_replica_until_it_has_room() {
+    let mut cell = Cell::new(3);
+    cell.give(NodeId(3), Input::DiskFailing(true));
+    cell.run_ms(1000);
+    let (first, _) = cell.play();
+    let Ok(Reply::Id(second)) = cell.call(NodeId(1), Call::Allocate) else { panic!() };
+    assert_eq!((second.group(), cell.stats(NodeId(3)).rooms_followed), (first.group(), 0));
+
+    cell.give(NodeId(3), Input::DiskFailing(false));
+    cell.run_ms(2000);
+    assert_eq!(cell.stats(NodeId(3)).rooms_followed, 1);
+}
+
+#[test]
+fn a_voter_that_never_has_room_is_replaced_when_another_host_does() {
+    let mut cell = Cell::new(4);
+    [3, 4].into_iter().for_each(|host| cell.give(NodeId(host), Input::DiskFailing(true)));
+    cell.run_ms(1000);
+    let (_, [.., absent]) = cell.play();
+    let other = NodeId(3 + 4 - absent.0);
+    cell.give(other, Input::DiskFailing(false));
+    cell.run_ms(35_000);
+    assert_eq!(cell.stats(other).rooms_followed, 1);
+}
+
+#[test]
+fn rolling_restarts_under_a_stream_of_new_matches_add_no_group() {
+    let mut cell = Cell::new(3);
+    for _ in 0..12 {
+        create(&mut cell, NodeId(1));
+        cell.run_ms(100);
+    }
+    assert_eq!(cell.overview(NodeId(1)).groups.len(), 4);
+    for host in HOSTS.repeat(2) {
+        cell.start(host);
+        cell.run_ms(100);
+        for _ in 0..15 {
+            create(&mut cell, HOSTS[host.0 as usize % 3]);
+            cell.run_ms(400);
+        }
+    }
+    let groups = cell.overview(NodeId(1)).groups;
+    assert_eq!(groups.iter().filter(|group| group.role == Role::Leader).count(), 2);
+    assert_eq!(groups.len(), 4);
+}
+
+/// A host that has only just started hears nobody yet, so it places matches on itself.
+#[test]
+fn a_host_that_is_getting_its_group_back_leaves_a_new_match_to_the_others() {
+    let mut cell = Cell::new(3);
+    let (_, [home, ..]) = cell.play();
+    cell.start(home);
+    cell.run_ms(200);
+    assert_eq!(cell.call(home, Call::Allocate), Err(Refusal::Unavailable));
+}

@@ -1,0 +1,60 @@
+//! What a turn costs in this crate: hearing the seats, closing it, and applying it three times.
+//!
+//!     cargo run --release -p ironfield-core-room --example turn_cost
+
+use ironfield_core_room::{Referee, Room, UploadPolicy};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::{MatchSpec, Seat, Time};
+use std::time::Instant;
+
+const SEATS: u8 = 5;
+
+fn main() {
+    for (rooms, turns) in [(1, 1_000_000), (3000, 1000)] {
+        for reports in [false, true] {
+            let nanos = run(rooms, turns, reports);
+            println!("{rooms:>4} rooms, hash reports {reports:<5}: {nanos:>4} ns a turn");
+        }
+    }
+}
+
+/// Each seat sends 2.5 inputs of 24 bytes a second, and a hash every tenth turn.
+fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
+    let spec = MatchSpec { seats: SEATS, ..MatchSpec::default() };
+    let (mut now, mut record) = (Time::ZERO, Vec::new());
+    let mut matches: Vec<_> = (0..rooms).map(|_| started(&spec)).collect();
+    let began = Instant::now();
+    for turn in 0..turns {
+        now += spec.period();
+        for (referee, replicas) in &mut matches {
+            for seat in (0..SEATS).map(Seat) {
+                if (turn + u32::from(seat.0)) % 4 == 0 {
+                    referee.act(now, seat, Action::Input { seq: turn, payload: &[0; 24] });
+                }
+                if reports && turn % 10 == 1 {
+                    referee.act(now, seat, Action::Report { turn: turn - 1, hash: 7.into() });
+                }
+            }
+            record.clear();
+            referee.close(now, &mut record);
+            assert_eq!(referee.poll(now, &replicas[0]), None);
+            for room in replicas {
+                assert!(room.apply(&record).unwrap().is_some());
+                if turn % 300 == 0 {
+                    room.take_reports();
+                }
+            }
+        }
+    }
+    began.elapsed().as_nanos() / u128::from(rooms * turns)
+}
+
+fn started(spec: &MatchSpec) -> (Referee, [Room; 3]) {
+    let room = Room::new(spec.clone(), false);
+    let mut referee = Referee::new(&room, Time::ZERO, UploadPolicy::OnDemand);
+    for seat in (0..SEATS).map(Seat) {
+        referee.attach(Time::ZERO, seat);
+        referee.act(Time::ZERO, seat, Action::Ready);
+    }
+    (referee, [room.clone(), room.clone(), room])
+}

@@ -1,0 +1,50 @@
+//! An ordinary turn touches the heap on no replica. It has a binary to itself, for the allocator.
+
+use ironfield_core_room::{Referee, Room, UploadPolicy};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::{MatchSpec, Seat, Time};
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+
+struct Counting;
+
+thread_local!(static ALLOCATIONS: Cell<u32> = const { Cell::new(0) });
+
+// SAFETY: every call goes to the system allocator unchanged.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        // SAFETY: the caller's promises are the ones that `System` needs.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: `block` came from `System`, with this layout.
+        unsafe { System.dealloc(block, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+#[test]
+fn a_turn_with_inputs_allocates_nothing() {
+    let mut room = Room::new(MatchSpec { seats: 8, ..MatchSpec::default() }, false);
+    let (mut now, mut record) = (Time::ZERO, Vec::new());
+    let mut referee = Referee::new(&room, now, UploadPolicy::OnDemand);
+    for seat in (0..8).map(Seat) {
+        referee.attach(now, seat);
+        referee.act(now, seat, Action::Ready);
+    }
+    for seq in 0..500 {
+        if seq == 100 {
+            ALLOCATIONS.set(0);
+        }
+        now += room.spec().period();
+        referee.act(now, Seat(seq as u8 % 8), Action::Input { seq, payload: &[0; 24] });
+        record.clear();
+        assert!(referee.close(now, &mut record) && room.apply(&record).unwrap().is_some());
+        assert_eq!(referee.poll(now, &room), None);
+    }
+    assert_eq!(ALLOCATIONS.get(), 0);
+}

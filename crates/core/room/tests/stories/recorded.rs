@@ -1,0 +1,66 @@
+use crate::table::{TRUE, Table, claim, spec};
+use ironfield_core_room::{PreloadError, Room, UploadPolicy};
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::client::Action;
+use ironfield_protocol::turn::{Input, TurnWriter};
+use ironfield_protocol::{Link, MatchSpec, Seat};
+
+/// The turns of a match that had one input and was ended after turn 1,300.
+fn log() -> Vec<Vec<u8>> {
+    let mut table = Table::playing(spec(3));
+    table.act(0, Action::Input { seq: 5000, payload: b"old" });
+    table.run_through(1300);
+    table.referee.request_end();
+    table.run(30);
+    table.turns
+}
+
+fn resumed() -> Table {
+    let mut room = Room::new(spec(3), true);
+    log()[..=1300].iter().for_each(|turn| room.preload(turn).unwrap());
+    assert_eq!(room.phase(), Phase::Loading);
+    room.finish_loading();
+    Table::around(room, UploadPolicy::OnDemand)
+}
+
+#[test]
+fn a_recorded_match_plays_on_with_its_input_numbers() {
+    let mut table = resumed();
+    table.seat_everyone();
+    (5000..=5001).for_each(|seq| table.act(0, Action::Input { seq, payload: b"new" }));
+    table.run(1);
+    assert_eq!(table.inputs(), [(1301, 0, 5001)]);
+}
+
+#[test]
+fn its_ballots_stay_open_while_the_players_replay_it() {
+    let mut table = resumed();
+    for seat in 0..3 {
+        table.run(100);
+        assert_eq!(table.room.status().snapshots, []);
+        table.referee.attach(table.now, Seat(seat));
+        (0..=130).for_each(|n| table.report(seat, n * 10, TRUE));
+        table.act(seat, Action::Vouch(claim(1200, TRUE, b"state")));
+    }
+    table.run(1);
+    assert_eq!((table.room.phase(), table.room.status().snapshots), (Phase::Waiting, vec![1200]));
+}
+
+#[test]
+fn a_bad_log_is_refused_by_turn_and_changes_nothing() {
+    let (log, mut room) = (log(), Room::new(spec(3), true));
+    let mut stranger = Vec::new();
+    let mut writer = TurnWriter::new(&mut stranger, 0);
+    writer.input(Input { seat: Seat(3), seq: 1, payload: b"" });
+    writer.finish(Link::genesis(&spec(3)));
+
+    assert_eq!(room.preload(b"not a turn at all"), Err(PreloadError::Malformed(0)));
+    assert_eq!(room.preload(&log[1]), Err(PreloadError::OutOfPlace { expected: 0, found: 1 }));
+    assert_eq!(room.preload(&stranger), Err(PreloadError::BadInput(0)));
+    assert_eq!(room, Room::new(spec(3), true));
+    assert_eq!(log.iter().try_for_each(|turn| room.preload(turn)), Err(PreloadError::Ends(1301)));
+
+    let mut other = Room::new(MatchSpec { seed: 1, ..spec(3) }, true);
+    assert_eq!(other.preload(&log[0]), Err(PreloadError::BrokenChain(0)));
+    assert_eq!(Room::new(spec(3), false).preload(&log[0]), Err(PreloadError::NotLoading));
+}

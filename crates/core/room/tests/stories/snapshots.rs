@@ -1,0 +1,280 @@
+use crate::table::{TRUE, Table, claim, spec};
+use ironfield_core_room::{Room, UploadPolicy, check_snapshot};
+use ironfield_protocol::client::{Action, SnapshotHeader};
+use ironfield_protocol::limits::CHUNK_BYTES_MAX;
+use ironfield_protocol::{Link, MatchSpec, TurnNumber};
+
+const STATE: &[u8] = &[1; 40_000];
+const FORGED: &[u8] = &[2; 40_000];
+const NEWEST: TurnNumber = TurnNumber::MAX;
+
+/// A match whose first ballot has just opened, on turn 600.
+fn voting(seats: u8) -> Table {
+    let mut table = Table::playing(spec(seats));
+    table.run_through(600);
+    table
+}
+
+fn vouch(table: &mut Table, seats: &[u8], hash: u64, state: &[u8]) {
+    let turn = (table.room.turns() - 1) / 600 * 600;
+    seats.iter().for_each(|&seat| table.act(seat, Action::Vouch(claim(turn, hash, state))));
+}
+
+/// A snapshot of turn 600 has won, and someone has asked for it.
+fn uploading(seats: u8) -> Table {
+    let mut table = voting(seats);
+    vouch(&mut table, &Vec::from_iter(0..seats), TRUE, STATE);
+    table.run(1);
+    table.find_snapshot(NEWEST);
+    table
+}
+
+/// The seat that was asked last sends `state`.
+fn upload(table: &mut Table, state: &[u8]) -> u8 {
+    let (seat, turn) = *table.asked.last().unwrap();
+    let packed = lz4_flex::block::compress(state);
+    for (bytes, offset) in packed.chunks(100).zip((0..).step_by(100)) {
+        table.act(seat, Action::Upload { turn, packed_len: packed.len() as u32, offset, bytes });
+    }
+    seat
+}
+
+fn winners(table: &Table) -> Vec<TurnNumber> {
+    table.room.status().snapshots
+}
+
+#[test]
+fn a_snapshot_is_uploaded_once_and_only_when_wanted() {
+    let mut table = voting(2);
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(50);
+    assert_eq!(table.asked, []);
+    (0..2).for_each(|_| table.find_snapshot(NEWEST));
+    upload(&mut table, STATE);
+    table.find_snapshot(601);
+    table.find_snapshot(600);
+    assert_eq!(table.found, [Some(600), Some(600), Some(600), None]);
+    assert_eq!(table.asked.len(), 1);
+}
+
+#[test]
+fn a_periodic_upload_needs_no_asker() {
+    let mut table = Table::around(Room::new(spec(2), false), UploadPolicy::Periodic);
+    table.seat_everyone();
+    table.run_through(600);
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(1);
+    upload(&mut table, STATE);
+    table.run(50);
+    table.find_snapshot(NEWEST);
+    assert_eq!((table.asked.len(), &table.found[..]), (1, &[Some(600)][..]));
+}
+
+#[test]
+fn two_quick_colluders_do_not_beat_two_slower_honest_seats() {
+    let mut table = voting(4);
+    vouch(&mut table, &[0, 1], 666, FORGED);
+    table.run(29);
+    table.fail_over();
+    table.run(20);
+    assert_eq!(winners(&table), []);
+    table.seat_everyone();
+    vouch(&mut table, &[2], TRUE, STATE);
+    table.report(3, 600, TRUE);
+    table.run(50);
+    assert_eq!(winners(&table), []);
+}
+
+#[test]
+fn the_true_hash_does_not_carry_a_forged_digest() {
+    let mut table = voting(5);
+    vouch(&mut table, &[0, 1], TRUE, FORGED);
+    vouch(&mut table, &[2, 3, 4], TRUE, STATE);
+    table.run(1);
+    table.find_snapshot(NEWEST);
+    assert!(upload(&mut table, STATE) >= 2);
+    assert_eq!(table.found, [Some(600)]);
+}
+
+#[test]
+fn a_silent_seat_gets_three_seconds_and_thirty_turns() {
+    for (turn_hz, ample) in [(1, 30), (60, 180)] {
+        let mut table = Table::playing(MatchSpec { turn_hz, ..spec(3) });
+        table.run_through(600);
+        vouch(&mut table, &[0, 1], TRUE, STATE);
+        table.run(ample);
+        assert_eq!(winners(&table), []);
+        table.run(1);
+        assert_eq!(winners(&table), [600]);
+    }
+}
+
+#[test]
+fn one_seat_counts_once_however_often_it_votes_or_reconnects() {
+    let mut table = voting(2);
+    for _ in 0..40 {
+        table.join(0);
+        vouch(&mut table, &[0], TRUE, STATE);
+        table.run(1);
+    }
+    assert_eq!(winners(&table), []);
+}
+
+#[test]
+fn a_seat_that_says_two_things_backs_neither_even_after_the_count() {
+    let mut table = uploading(2);
+    upload(&mut table, STATE);
+    table.report(1, 600, 666);
+    table.run(1);
+    table.find_snapshot(NEWEST);
+    assert_eq!(table.found, [Some(600), None]);
+}
+
+#[test]
+fn wrong_bytes_get_nowhere_and_their_sender_is_not_asked_again() {
+    let mut table = uploading(2);
+    let liar = upload(&mut table, FORGED);
+    assert_eq!(table.found, []);
+    assert_ne!(upload(&mut table, STATE), liar);
+    table.referee.snapshot_evicted(600);
+    table.find_snapshot(NEWEST);
+    assert_ne!(upload(&mut table, STATE), liar);
+    assert_eq!(table.found, [Some(600), Some(600)]);
+}
+
+#[test]
+fn an_upload_that_drips_is_given_up_and_the_asker_does_not_wait_for_it() {
+    let mut table = uploading(2);
+    let (dripper, turn) = table.asked[0];
+    for offset in 0..16 {
+        table.act(dripper, Action::Upload { turn, packed_len: 500, offset, bytes: &[0] });
+        table.run(1);
+        assert_eq!(table.found.len(), usize::from(offset >= 8));
+    }
+    assert_ne!(upload(&mut table, STATE), dripper);
+    table.find_snapshot(NEWEST);
+    assert_eq!(table.found, [None, Some(600)]);
+}
+
+#[test]
+fn an_oversized_upload_a_refusal_and_a_lost_connection_each_pass_the_request_on() {
+    let mut table = uploading(4);
+    let bytes = &[0; CHUNK_BYTES_MAX];
+    table
+        .act(table.asked[0].0, Action::Upload { turn: 600, packed_len: 1 << 30, offset: 0, bytes });
+    table.act(table.asked[1].0, Action::CannotUpload { turn: 600 });
+    table.vanish(table.asked[2].0);
+    table.run(1);
+    upload(&mut table, STATE);
+    table.asked.sort();
+    assert_eq!(table.asked, [0, 1, 2, 3].map(|seat| (seat, 600)));
+    assert_eq!(table.found, [Some(600)]);
+}
+
+#[test]
+fn a_state_over_the_match_limit_is_never_asked_for() {
+    let mut table = Table::playing(MatchSpec { snapshot_bytes_max: 1000, ..spec(2) });
+    table.run_through(600);
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(1);
+    table.find_snapshot(NEWEST);
+    assert_eq!((table.asked, table.found), (vec![], vec![None]));
+}
+
+#[test]
+fn a_verdict_outlives_its_leader_and_the_bytes_are_asked_for_again() {
+    let mut table = uploading(2);
+    upload(&mut table, STATE);
+    table.fail_over();
+    table.find_snapshot(NEWEST);
+    table.run(3);
+    table.seat_everyone();
+    upload(&mut table, STATE);
+    assert_eq!(table.found, [Some(600), Some(600)]);
+}
+
+#[test]
+fn ballots_cover_the_spectator_delay_and_the_last_win_outlasts_spoiled_votes() {
+    for (spectator_delay_turns, spoiled_from, oldest) in [(6000, 99, 3600), (0, 3, 1200)] {
+        let mut table = Table::playing(MatchSpec { spectator_delay_turns, ..spec(2) });
+        for ballot in 1..=20 {
+            table.run_through(ballot * 600);
+            vouch(&mut table, if ballot < spoiled_from { &[0, 1] } else { &[0] }, TRUE, STATE);
+        }
+        assert_eq!(winners(&table)[0], oldest);
+    }
+}
+
+#[test]
+fn only_the_exact_bytes_pass_the_check() {
+    let passes = |packed: &[u8]| {
+        let (claim, packed_len) = (claim(0, TRUE, STATE), packed.len() as u32);
+        check_snapshot(&SnapshotHeader { claim, link: Link::default(), packed_len }, packed)
+    };
+    let (good, bomb) = (lz4_flex::block::compress(STATE), lz4_flex::block::compress(&[1; 1 << 20]));
+    assert!(passes(&good));
+    assert!(!passes(&bomb) && !passes(&lz4_flex::block::compress(&STATE[1..])));
+    assert!((0..good.len()).all(|cut| !passes(&good[..cut])));
+}
+
+#[test]
+fn a_snapshot_that_the_host_has_no_memory_for_is_asked_for_once_it_has() {
+    let mut table = voting(2);
+    table.upload_len_max = STATE.len() as u32 - 1;
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(1);
+    table.find_snapshot(NEWEST);
+    table.run(20);
+    assert_eq!((&table.asked[..], &table.found[..]), (&[][..], &[None][..]));
+
+    table.upload_len_max += 1;
+    table.run(1);
+    assert_eq!(table.referee.upload_len(), STATE.len() as u32);
+    upload(&mut table, STATE);
+    table.find_snapshot(NEWEST);
+    assert_eq!((table.referee.upload_len(), &table.found[..]), (0, &[None, Some(600)][..]));
+}
+
+/// Every seat that is asked uploads just above the least rate allowed, until `honest` is asked.
+fn crawl_until_asked(table: &mut Table, honest: u8) {
+    const PIECE: &[u8] = &[0; 4096];
+    let mut offsets = [0; 8];
+    for _ in 0..45 {
+        if table.asked.last().is_some_and(|&(seat, _)| seat == honest) {
+            return;
+        }
+        for (seat, turn) in table.asked.clone() {
+            let offset = offsets[usize::from(seat)];
+            table.act(seat, Action::Upload { turn, packed_len: 1 << 20, offset, bytes: PIECE });
+            offsets[usize::from(seat)] += PIECE.len() as u32;
+        }
+        table.run(1);
+    }
+    panic!("seat {honest} was not asked, only {:?}", table.asked);
+}
+
+#[test]
+fn seats_that_upload_slowly_are_overtaken_and_then_asked_last() {
+    let state = &vec![1; 1 << 20];
+    for honest in 0..3 {
+        let mut table = voting(3);
+        vouch(&mut table, &[0, 1, 2], TRUE, state);
+        table.run(1);
+        table.find_snapshot(NEWEST);
+        crawl_until_asked(&mut table, honest);
+        let overtaken = table.asked.len() - 1;
+        assert_eq!(table.referee.upload_len() as usize, (overtaken + 1) * state.len());
+        upload(&mut table, state);
+        table.find_snapshot(NEWEST);
+        assert_eq!((table.found.last(), table.referee.upload_len()), (Some(&Some(600)), 0));
+
+        let slow: Vec<_> = table.asked[..overtaken].iter().map(|&(seat, _)| seat).collect();
+        for turn in (1200..=4800).step_by(600) {
+            table.run_through(turn);
+            vouch(&mut table, &[0, 1, 2], TRUE, STATE);
+            table.run(1);
+            table.find_snapshot(NEWEST);
+            assert!(!slow.contains(&upload(&mut table, STATE)));
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! One room with its referee, and as little of a host around them as the stories need.
+
+use ironfield_core_room::{Duty, RecallRequest, Referee, Room, UploadPolicy, check_snapshot};
+use ironfield_protocol::client::{Action, SnapshotClaim};
+use ironfield_protocol::turn::{Divergence, Event, Turn};
+use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
+use std::sync::Arc;
+
+pub const SEAL_EVERY_TICKS: u32 = 300;
+
+pub struct Table {
+    pub room: Room,
+    pub referee: Referee,
+    pub now: Time,
+    pub turns: Vec<Vec<u8>>,
+    /// The room's length at each seal, and the reports that went into it.
+    sealed: Vec<(TurnNumber, Vec<u8>)>,
+    ticks: u32,
+    pub recalls: u32,
+    pub disk_answers: bool,
+    /// The last request that was made while the disk did not answer.
+    pub unanswered: Option<Arc<RecallRequest>>,
+    /// A measure of the most that one recall has given the referee to do.
+    pub answer_size_max: usize,
+    pub upload_len_max: u32,
+    pub asked: Vec<(u8, TurnNumber)>,
+    pub found: Vec<Option<TurnNumber>>,
+    /// Seats that report the true hash of each hash turn as it is saved.
+    pub reporting: SeatSet,
+}
+
+pub fn spec(seats: u8) -> MatchSpec {
+    MatchSpec { seats, ..MatchSpec::default() }
+}
+
+pub fn seats(list: &[u8]) -> SeatSet {
+    list.iter().copied().map(Seat).collect()
+}
+
+pub const TRUE: u64 = 7;
+
+pub fn claim(turn: TurnNumber, hash: u64, state: &[u8]) -> SnapshotClaim {
+    SnapshotClaim { turn, hash: hash.into(), digest: Digest::of(state), len: state.len() as u32 }
+}
+
+impl Table {
+    pub fn around(room: Room, policy: UploadPolicy) -> Table {
+        Table {
+            referee: Referee::new(&room, Time::ZERO, policy),
+            room,
+            now: Time::ZERO,
+            turns: Vec::new(),
+            sealed: Vec::new(),
+            ticks: 0,
+            recalls: 0,
+            disk_answers: true,
+            unanswered: None,
+            answer_size_max: 0,
+            upload_len_max: u32::MAX,
+            asked: Vec::new(),
+            found: Vec::new(),
+            reporting: SeatSet::EMPTY,
+        }
+    }
+
+    pub fn waiting(spec: MatchSpec) -> Table {
+        Table::around(Room::new(spec, false), UploadPolicy::OnDemand)
+    }
+
+    /// Everyone is in, and turn 0 is saved.
+    pub fn playing(spec: MatchSpec) -> Table {
+        let mut table = Table::waiting(spec);
+        table.seat_everyone();
+        table.run(1);
+        table
+    }
+
+    pub fn seat_everyone(&mut self) {
+        (0..self.room.spec().seats).for_each(|seat| self.join(seat));
+    }
+
+    pub fn join(&mut self, seat: u8) {
+        self.referee.attach(self.now, Seat(seat));
+        self.act(seat, Action::Ready);
+    }
+
+    pub fn vanish(&mut self, seat: u8) {
+        self.referee.detach(self.now, Seat(seat));
+        self.reporting.remove(Seat(seat));
+    }
+
+    pub fn act(&mut self, seat: u8, action: Action) {
+        self.referee.act(self.now, Seat(seat), action);
+        self.do_duties();
+    }
+
+    pub fn report(&mut self, seat: u8, turn: TurnNumber, hash: u64) {
+        self.act(seat, Action::Report { turn, hash: hash.into() });
+    }
+
+    /// A new leader, from a checkpoint of the room. Nobody is attached to it yet.
+    pub fn fail_over(&mut self) {
+        let mut checkpoint = Vec::new();
+        frame::put_value(&mut checkpoint, &self.room);
+        self.room = frame::decode(&checkpoint).unwrap();
+        self.referee = Referee::new(&self.room, self.now, UploadPolicy::OnDemand);
+    }
+
+    pub fn run(&mut self, ticks: u32) {
+        for _ in 0..ticks {
+            self.now += self.room.spec().period();
+            let mut record = Vec::new();
+            if self.referee.close(self.now, &mut record)
+                && let Some(turn) = self.room.apply(&record).unwrap()
+            {
+                self.turns.push(turn.to_vec());
+                let turn = self.room.turns() - 1;
+                if turn.is_multiple_of(self.room.spec().hash_every_turns) {
+                    self.reporting.iter().for_each(|seat| self.report(seat.0, turn, TRUE));
+                }
+            }
+            self.ticks += 1;
+            if self.ticks.is_multiple_of(SEAL_EVERY_TICKS) {
+                self.sealed.push((self.room.turns(), self.room.take_reports()));
+            }
+            self.do_duties();
+        }
+    }
+
+    /// Runs until `turn` is saved.
+    pub fn run_through(&mut self, turn: TurnNumber) {
+        self.run(turn + 1 - self.room.turns());
+    }
+
+    pub fn find_snapshot(&mut self, before: TurnNumber) {
+        self.referee.find_snapshot(self.now, &self.room, 0, before);
+        self.do_duties();
+    }
+
+    fn do_duties(&mut self) {
+        while let Some(duty) = self.referee.poll_within(self.now, &self.room, self.upload_len_max) {
+            match duty {
+                Duty::AskUpload { seat, turn, .. } => self.asked.push((seat.0, turn)),
+                Duty::Found { turn, .. } => self.found.push(turn),
+                Duty::Check { seat, header, packed } => {
+                    let ok = check_snapshot(&header, &packed);
+                    self.referee.snapshot_checked(self.now, header.claim.turn, seat, ok);
+                }
+                Duty::Recall(request) if self.disk_answers => self.answer(&request),
+                Duty::Recall(request) => self.unanswered = Some(request),
+            }
+        }
+    }
+
+    pub fn answer(&mut self, request: &RecallRequest) {
+        self.recalls += 1;
+        let sealed = self.sealed.iter().filter(|(turns, _)| *turns > request.first_turn());
+        let answer = request.judge(sealed.map(|(_, reports)| reports));
+        self.answer_size_max = self.answer_size_max.max(format!("{answer:?}").len());
+        self.referee.recalled(self.now, answer);
+    }
+
+    fn parsed(&self) -> impl Iterator<Item = Turn<'_>> {
+        self.turns.iter().map(|turn| Turn::parse(turn).unwrap())
+    }
+
+    /// Each input's turn, seat and number.
+    pub fn inputs(&self) -> Vec<(TurnNumber, u8, u32)> {
+        self.parsed().flat_map(|t| t.inputs().map(move |i| (t.number(), i.seat.0, i.seq))).collect()
+    }
+
+    pub fn events(&self) -> Vec<(TurnNumber, Event)> {
+        self.parsed().flat_map(|t| t.events().map(move |event| (t.number(), event))).collect()
+    }
+
+    /// The turns that hold an event like this.
+    pub fn when(&self, like: impl Fn(&Event) -> bool) -> Vec<TurnNumber> {
+        self.events().into_iter().filter(|(_, event)| like(event)).map(|(turn, _)| turn).collect()
+    }
+
+    /// Each flag, with the turn that carried it.
+    pub fn flags(&self) -> Vec<(TurnNumber, Divergence)> {
+        let flag = |(at, event)| if let Event::Diverged(f) = event { Some((at, f)) } else { None };
+        self.events().into_iter().filter_map(flag).collect()
+    }
+
+    pub fn flagged(&self) -> Vec<TurnNumber> {
+        self.flags().iter().map(|(_, flag)| flag.turn).collect()
+    }
+}

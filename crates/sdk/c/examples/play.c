@@ -1,0 +1,93 @@
+/* A whole game in C: its world is a running hash of every turn and every input.
+ *
+ *   cargo build --release -p ironfield-client-c
+ *   cc crates/sdk/c/examples/play.c -Icrates/sdk/c/include -Ltarget/release -lironfield_c -o play
+ *   LD_LIBRARY_PATH=target/release ./play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM]]
+ *
+ * A player sends INPUTS inputs, one a turn, and then goes on until the match is ended. */
+
+#include <inttypes.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+#include "ironfield.h"
+
+static uint64_t world;
+
+static void absorb(uint8_t byte) { world = (world ^ byte) * 0x100000001b3; }
+
+static void play(const IronfieldDuty *duty) {
+    absorb(0xff); /* The world has a clock: it changes even in a turn with no input. */
+    for (const IronfieldItem *item = duty->items; item < duty->items + duty->item_count; item++) {
+        if (item->kind != IRONFIELD_ITEM_KIND_INPUT) continue;
+        absorb(item->seat);
+        for (size_t at = 0; at < item->len; at++) absorb(item->payload[at]);
+    }
+    printf("turn %" PRIu32 "\n", duty->turn);
+}
+
+static void perform(IronfieldClient *client, const IronfieldDuty *duty) {
+    uint8_t state[8];
+    switch (duty->kind) {
+    case IRONFIELD_DUTY_KIND_BEGIN:
+        world = duty->seed;
+        break;
+    case IRONFIELD_DUTY_KIND_RESTORE:
+        for (size_t at = 0; at < duty->len; at++) world = world << 8 | duty->bytes[at];
+        ironfield_restored(client, duty->len == sizeof state, world);
+        printf("restored %" PRIu32 "\n", duty->turn);
+        break;
+    case IRONFIELD_DUTY_KIND_PLAY:
+        play(duty);
+        break;
+    case IRONFIELD_DUTY_KIND_HASH:
+        ironfield_report(client, duty->turn, world);
+        break;
+    case IRONFIELD_DUTY_KIND_SAVE:
+        /* Byte by byte, so that every platform saves the same bytes. */
+        for (int at = 0; at < 8; at++) state[at] = (uint8_t)(world >> (56 - 8 * at));
+        ironfield_save(client, duty->turn, world, state, sizeof state);
+        break;
+    }
+}
+
+/* Returns false if the client has failed. */
+static bool show(const IronfieldClient *client, const IronfieldNotice *notice) {
+    uint64_t hash;
+    switch (notice->kind) {
+    case IRONFIELD_NOTICE_KIND_CONNECTED: printf("connected\n"); break;
+    case IRONFIELD_NOTICE_KIND_INPUT_SAVED: printf("saved %" PRIu32 "\n", notice->number); break;
+    case IRONFIELD_NOTICE_KIND_INPUT_LOST: printf("lost %" PRIu32 "\n", notice->number); break;
+    case IRONFIELD_NOTICE_KIND_OUT_OF_SYNC: printf("out of sync %" PRIu32 "\n", notice->number); break;
+    case IRONFIELD_NOTICE_KIND_ENDED:
+        if (ironfield_final_hash(client, &hash)) printf("ended %016" PRIx64 "\n", hash);
+        break;
+    case IRONFIELD_NOTICE_KIND_FAILED: fprintf(stderr, "%s\n", ironfield_error()); return false;
+    default: break;
+    }
+    return true;
+}
+
+int main(int argc, char **argv) {
+    if (argc < 3) return fprintf(stderr, "usage: play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM]]\n"), 2;
+    setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
+    IronfieldOptions options = {.transport = argc > 3 ? argv[3] : NULL, .trust_pem = argc > 4 ? argv[4] : NULL};
+    IronfieldClient *client = ironfield_connect(argv[1], &options);
+    if (!client) return fprintf(stderr, "%s\n", ironfield_error()), 1;
+
+    int inputs_left = atoi(argv[2]);
+    bool well = true;
+    while (!ironfield_status(client).over) {
+        ironfield_wait(client, 16); /* An engine would draw a frame here. */
+        for (IronfieldDuty duty; ironfield_next_duty(client, &duty);) {
+            perform(client, &duty);
+            if (duty.kind != IRONFIELD_DUTY_KIND_PLAY || inputs_left == 0) continue;
+            char order[16];
+            size_t len = (size_t)snprintf(order, sizeof order, "%d", inputs_left);
+            if (ironfield_send(client, (uint8_t *)order, len, NULL) == IRONFIELD_SEND_QUEUED) inputs_left--;
+        }
+        for (IronfieldNotice notice; ironfield_next_notice(client, &notice);) well &= show(client, &notice);
+    }
+    ironfield_close(client);
+    return !well;
+}

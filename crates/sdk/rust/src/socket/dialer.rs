@@ -1,0 +1,243 @@
+//! Turns an edge's address into a stream. It also holds what all of a thread's sessions share.
+
+use super::fallback::{Detour, Fallback};
+use super::resolver::Resolver;
+use super::stream::{Stream, Tcp};
+use super::tls::Tls;
+use super::udp::{Endpoint, Udp};
+use super::websocket::WebSocket;
+use ironfield_protocol::{EdgeAddress, Time};
+use ironfield_transport_tls::trust::Trust;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::{fmt, io};
+use tungstenite::http::Uri;
+
+const READ_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Transport {
+    /// TLS where the edge offers it, and otherwise TCP.
+    #[default]
+    Auto,
+    Tcp,
+    Tls,
+    /// `ws` or `wss`, as the edge's URL says.
+    WebSocket,
+    /// Datagrams where they get through, and otherwise TLS.
+    Udp,
+}
+
+/// One way to reach one edge.
+pub(super) struct Target {
+    host: String,
+    port: u16,
+    tls: bool,
+    websocket: Option<String>,
+    udp: Option<UdpTarget>,
+    /// What `host` was resolved to.
+    address: Option<IpAddr>,
+}
+
+/// What more it takes if `host` and `port` are for datagrams.
+struct UdpTarget {
+    key: [u8; 32],
+    /// TLS at the same edge, if it offers that.
+    fallback: Option<Box<Target>>,
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}
+
+/// What one session's connections have in common.
+pub(super) struct Caller {
+    token: Token,
+    /// Made for its first TLS connection.
+    trust: Option<Trust>,
+}
+
+impl Caller {
+    pub fn new(token: Token) -> Caller {
+        Caller { token, trust: None }
+    }
+
+    fn trust(&mut self, shared: &Trust) -> &Trust {
+        self.trust.get_or_insert_with(|| shared.for_one_client())
+    }
+}
+
+pub struct Dialer {
+    registry: Arc<Registry>,
+    transport: Transport,
+    trust: Trust,
+    resolver: Resolver,
+    loopback_source: Option<Ipv4Addr>,
+    fell_back: Arc<AtomicBool>,
+    pub(super) buffer: Box<[u8]>,
+}
+
+impl Dialer {
+    pub fn new(registry: &Registry, transport: Transport, trust: Trust) -> io::Result<Dialer> {
+        let (registry, buffer) = (Arc::new(registry.try_clone()?), vec![0; READ_BYTES].into());
+        let (resolver, loopback_source, fell_back) = Default::default();
+        Ok(Dialer { registry, transport, trust, resolver, loopback_source, fell_back, buffer })
+    }
+
+    /// Connections to this machine leave from this address in 127/8. One address has only some
+    /// 28,000 ports to give, and once half are taken the kernel is slow to find a free one.
+    pub fn set_loopback_source(&mut self, source: Ipv4Addr) {
+        self.loopback_source = Some(source);
+    }
+
+    pub(super) fn target(&self, edge: &EdgeAddress) -> io::Result<Target> {
+        let tls = edge.tls.as_deref().and_then(|address| socket_target(address, true));
+        let tcp = || edge.tcp.as_deref().and_then(|address| socket_target(address, false));
+        let target = match self.transport {
+            Transport::Auto => tls.or_else(tcp),
+            Transport::Tcp => tcp(),
+            Transport::Tls => tls,
+            Transport::Udp => {
+                let udp = edge.udp.as_deref().and_then(|address| socket_target(address, false));
+                match udp.zip(self.trust.datagram_key()) {
+                    Some((udp, key)) => Some(Target {
+                        udp: Some(UdpTarget { key, fallback: tls.map(Box::new) }),
+                        ..udp
+                    }),
+                    None => tls,
+                }
+            }
+            Transport::WebSocket => edge.websocket.as_deref().and_then(websocket_target),
+        };
+        target.ok_or_else(|| {
+            let complaint = format!("edge {} has no valid {:?} address", edge.node, self.transport);
+            io::Error::new(io::ErrorKind::InvalidInput, complaint)
+        })
+    }
+
+    /// `None` while the target's name is being resolved.
+    pub(super) fn open(
+        &mut self,
+        now: Time,
+        target: &mut Target,
+        caller: &mut Caller,
+    ) -> io::Result<Option<Box<dyn Stream>>> {
+        target.address = self.resolver.resolve(now, &target.host)?;
+        let Some(address) = target.address else { return Ok(None) };
+        if let Some(udp) = &target.udp {
+            return self.open_udp(now, SocketAddr::new(address, target.port), udp, caller);
+        }
+        let connecting = tcp_connect(SocketAddr::new(address, target.port), self.loopback_source);
+        let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
+        self.registry.register(
+            &mut socket,
+            caller.token,
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        let tcp = Tcp::new(socket);
+        let stream: Box<dyn Stream> = if target.tls {
+            Box::new(Tls::new(tcp, &target.host, caller.trust(&self.trust))?)
+        } else {
+            Box::new(tcp)
+        };
+        Ok(Some(match &target.websocket {
+            Some(url) => Box::new(WebSocket::new(stream, url)?),
+            None => stream,
+        }))
+    }
+
+    fn open_udp(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        target: &UdpTarget,
+        caller: &mut Caller,
+    ) -> io::Result<Option<Box<dyn Stream>>> {
+        let token = caller.token;
+        let endpoint = |address| Endpoint {
+            registry: self.registry.clone(),
+            token,
+            address,
+            loopback_source: self.loopback_source,
+        };
+        let udp = || Udp::new(now, endpoint(address), &target.key);
+        let Some(tls) = &target.fallback else { return Ok(Some(Box::new(udp()?))) };
+        let Some(tls_address) = self.resolver.resolve(now, &tls.host)? else { return Ok(None) };
+        let detour = Detour {
+            endpoint: endpoint(SocketAddr::new(tls_address, tls.port)),
+            host: tls.host.clone(),
+            trust: caller.trust(&self.trust).clone(),
+            won_last: self.fell_back.clone(),
+        };
+        Ok(Some(Box::new(Fallback::new(now, udp().ok(), detour))))
+    }
+
+    /// A connection to it was given up before the other end accepted.
+    pub(super) fn unanswered(&mut self, target: &Target) {
+        if let Some(address) = target.address {
+            self.resolver.unanswered(&target.host, address);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn tcp_connect(address: SocketAddr, loopback_source: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+    use socket2::{Domain, Socket, Type};
+    use std::os::fd::AsRawFd;
+    let is_local = address.is_ipv4() && address.ip().is_loopback();
+    let Some(source) = loopback_source.filter(|_| is_local) else {
+        return TcpStream::connect(address);
+    };
+    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+    // Leaves the port to `connect`, which may use one again for another destination. If this fails,
+    // `bind` picks it, only more slowly.
+    let (on, name): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
+    let (value, len) = (std::ptr::from_ref(&on).cast(), size_of_val(&on) as libc::socklen_t);
+    // SAFETY: the socket is open, and the pointer is to a live integer of that length.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, name, value, len) };
+    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(TcpStream::from_std(socket.into())),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn tcp_connect(address: SocketAddr, _: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+    TcpStream::connect(address)
+}
+
+fn bare(host: &str) -> String {
+    host.trim_matches(['[', ']']).to_owned()
+}
+
+fn socket_target(address: &str, tls: bool) -> Option<Target> {
+    let (host, port) = address.rsplit_once(':')?;
+    Some(Target {
+        host: bare(host),
+        port: port.parse().ok()?,
+        tls,
+        websocket: None,
+        udp: None,
+        address: None,
+    })
+}
+
+fn websocket_target(url: &str) -> Option<Target> {
+    let uri: Uri = url.parse().ok()?;
+    let tls = uri.scheme_str()? == "wss";
+    let port = uri.port_u16().unwrap_or(if tls { 443 } else { 80 });
+    Some(Target {
+        host: bare(uri.host()?),
+        port,
+        tls,
+        websocket: Some(url.to_owned()),
+        udp: None,
+        address: None,
+    })
+}

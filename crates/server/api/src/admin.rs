@@ -1,0 +1,231 @@
+//! What an operator can do to a cell. An order that took effect is answered with the cell's health.
+//! One that changed nothing is answered with an error that says why, so repeating it is harmless.
+
+use crate::health::{Evidence, Survey, listed};
+use crate::leader::AtCore;
+use crate::members::{Introduction, ListMembers};
+use crate::question::Question;
+use crate::{Error, Node, Result, passes};
+use ironfield_core_host::{Call, Refusal};
+use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
+use ironfield_protocol::{EdgeOrder, GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+/// The current replicas that a group needs to save a turn.
+const MAJORITY: usize = 2;
+
+const HANDOVER_TIME_MAX: Duration = Duration::from_secs(15);
+const CLIENTS_GRACE: Duration = Duration::from_secs(10);
+
+/// Hosts take half a second to notice that one has stopped. An order given sooner waits for that.
+const SILENCE_NOTICED_WITHIN: Duration = Duration::from_secs(2);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Order {
+    Add { api: String },
+    Drain(NodeId),
+    GiveUp { host: NodeId, given_up: bool },
+    AcceptLoss(NodeId),
+    AcceptDamage(GroupId),
+    Remove(NodeId),
+}
+
+impl Question for Order {
+    const NAME: &str = "order";
+    type Answer = Cluster;
+
+    async fn answer(self, node: &Node) -> Result<Cluster> {
+        match self {
+            Order::Add { api } => add(node, api.trim_end_matches('/')).await?,
+            Order::Drain(id) => node.ask_at(&node.api_of(id)?, &Drain).await?,
+            Order::GiveUp { host, given_up } => {
+                ensure_host(node, host)?;
+                node.tell_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
+            }
+            Order::AcceptLoss(id) => {
+                ensure_host(node, id)?;
+                ensure_stopped(node, id).await?;
+                node.tell_hosts(Call::AcceptLoss(id), Some(id)).await?;
+                tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
+            }
+            Order::AcceptDamage(group) => {
+                node.tell_hosts(Call::AcceptDamage(group), None).await?;
+                tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
+            }
+            Order::Remove(id) => remove(node, id).await?,
+        }
+        Survey.answer(node).await
+    }
+}
+
+fn nothing_changed(why: impl Display) -> Error {
+    Error::conflict(format_args!("nothing changed: {why}"))
+}
+
+fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
+    if node.own_host(id).is_some() {
+        return Ok(());
+    }
+    node.api_of(id)?;
+    Err(nothing_changed(format_args!("node {id} is a gateway, and holds no replicas")))
+}
+
+/// A node counts as stopped when its API does not answer and no host hears it either.
+async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
+    let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
+    loop {
+        let evidence = Evidence::gather(node).await;
+        let mut statuses = evidence.reports.iter().map(|report| &report.status);
+        if statuses.any(|status| status.info.id == id && status.state != NodeState::Unreachable) {
+            return Err(nothing_changed(format_args!("node {id} is still running; stop it first")));
+        }
+        let hearers = evidence.hosts_that_hear(id);
+        if hearers.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            return Err(nothing_changed(format_args!(
+                "node {id} is still running, since host(s) {} hear it; stop it first",
+                listed(&hearers)
+            )));
+        }
+        tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    }
+}
+
+async fn add(node: &Node, url: &str) -> Result<()> {
+    match node.introduce(url).await? {
+        Introduction::Made => Ok(()),
+        Introduction::AlreadyKnown(id) => {
+            Err(nothing_changed(format_args!("node {id} is already a member")))
+        }
+    }
+}
+
+async fn remove(node: &Node, id: NodeId) -> Result<()> {
+    node.api_of(id)?;
+    ensure_stopped(node, id).await?;
+    let cluster = Survey.answer(node).await?;
+    let held = cluster.groups.iter().filter(|group| group.replicas.contains(&id)).count();
+    if held > 0 {
+        return Err(nothing_changed(format_args!(
+            "{held} group(s) still count on host {id}; give it up, and let them be replaced first"
+        )));
+    }
+    node.registry.update(|directory| directory.remove(id));
+    Ok(())
+}
+
+impl Node {
+    /// Gives every host's core an order, which may be about a host, its `subject`.
+    /// It succeeds if some core acted on
+    /// it, none refused it, and no running host other than the subject missed it.
+    async fn tell_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
+        let hosts = self.own_hosts();
+        let answers = self.ask_each(&hosts, &AtCore(call)).await;
+        let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
+        for (host, answer) in hosts.iter().map(|host| host.id).zip(answers) {
+            match answer {
+                Ok(Ok(_)) => acted = true,
+                Ok(Err(Refusal::NoEffect(why))) => no_effect = Some(why),
+                Err(_) | Ok(Err(Refusal::Unavailable)) => missed.push(host),
+                Ok(Err(why)) => {
+                    return Err(Error::conflict(format_args!("host {host} refused: {why}")));
+                }
+            }
+        }
+        missed.retain(|&host| Some(host) != subject);
+        if !missed.is_empty() {
+            let evidence = Evidence::gather(self).await;
+            missed.retain(|&host| !evidence.hosts_that_hear(host).is_empty());
+        }
+        match no_effect {
+            _ if !missed.is_empty() => Err(Error::unavailable(format_args!(
+                "host(s) {} are running but did not get the order; give it again",
+                listed(&missed)
+            ))),
+            _ if acted => Ok(()),
+            Some(why) => Err(nothing_changed(why)),
+            None => Err(Error::unavailable("nothing changed: no host answered")),
+        }
+    }
+
+    /// How many groups have a majority now, and would lose it if this node stopped. Hosts that are
+    /// draining are about to stop too, so they are not counted on.
+    async fn groups_that_need_this_node(&self) -> Result<usize> {
+        let (cluster, me) = (Survey.answer(self).await?, self.info.id);
+        let draining = cluster.nodes.iter().filter(|node| node.state == NodeState::Draining);
+        let draining: Vec<_> = draining.map(|node| node.info.id).collect();
+        let needs_it = |group: &&GroupStatus| {
+            let current: Vec<_> =
+                group.replicas.iter().filter(|host| !group.behind.contains(host)).collect();
+            let staying = current.iter().filter(|&&&host| host != me && !draining.contains(&host));
+            current.contains(&&me) && current.len() >= MAJORITY && staying.count() < MAJORITY
+        };
+        Ok(cluster.groups.iter().filter(needs_it).count())
+    }
+
+    /// Drains this node because its process was told to stop, which cannot be refused.
+    pub async fn prepare_to_stop(&self) -> Result<()> {
+        let Some(host) = &self.host else { return self.drain().await };
+        let (groups, drained) = tokio::join!(self.groups_that_need_this_node(), self.drain());
+        if let Ok(groups @ 1..) = groups {
+            tracing::warn!(
+                groups,
+                "stopping costs groups their majority: their matches stand still until this host is back"
+            );
+        }
+        if host.core.call(Call::Goodbye).await.is_err() {
+            tracing::warn!("no peer confirmed the goodbye, so do not reboot this machine now");
+        }
+        drained
+    }
+
+    /// Hands over this node's leaderships and then its clients. Only a restart undoes it.
+    pub async fn drain(&self) -> Result<()> {
+        self.draining.store(true, Ordering::Relaxed);
+        let members = ListMembers.answer(self).await?;
+        let mut elsewhere = passes::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
+        elsewhere.retain(|edge| members.iter().any(|m| m.serving && m.info.id == edge.node));
+        let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
+        let handed_over = tokio::task::spawn_blocking(move || {
+            let handed_over = core.is_none_or(|core| core.drain(HANDOVER_TIME_MAX));
+            edge.drain(elsewhere, CLIENTS_GRACE);
+            handed_over
+        });
+        match handed_over.await {
+            Ok(true) => Ok(()),
+            _ => Err(Error::conflict("some groups have no other replica that is fit to lead")),
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Drain;
+
+impl Question for Drain {
+    const NAME: &str = "drain";
+    type Answer = ();
+
+    async fn answer(self, node: &Node) -> Result<()> {
+        let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
+        let edge = node.edge.stats();
+        if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {
+            return Err(nothing_changed(format_args!("node {} is already drained", node.info.id)));
+        }
+        if node.host.is_some()
+            && let groups @ 1.. = node.groups_that_need_this_node().await?
+        {
+            return Err(nothing_changed(format_args!(
+                "{groups} group(s) would lose their majority without host {}; first bring back \
+                 or replace the host that they lack",
+                node.info.id
+            )));
+        }
+        node.drain().await
+    }
+}

@@ -1,0 +1,76 @@
+//! Takes ended matches and divergences from this host's core to the archive.
+
+use super::failed;
+use crate::leader::unexpected;
+use crate::{Node, Result};
+use ironfield_core_host::{Call, Reply};
+use ironfield_server_host::ArchiveJob;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Semaphore, mpsc};
+
+const JOBS_AT_ONCE: usize = 16;
+
+const SCAN_GAP: Duration = Duration::from_secs(1);
+
+/// A page is small, because the replica thread makes each one between two turns.
+const SCAN_PAGE: usize = 200;
+const PAGE_GAP: Duration = Duration::from_millis(20);
+
+impl Node {
+    pub(crate) async fn run_archive(&self) {
+        if let Some(host) = &self.host {
+            host.archive.run(self).await;
+        }
+    }
+
+    pub(crate) async fn keep_archiving(self: Arc<Node>, mut jobs: mpsc::Receiver<ArchiveJob>) {
+        let slots = Arc::new(Semaphore::new(JOBS_AT_ONCE));
+        while let (Ok(slot), Some(job)) = (slots.clone().acquire_owned().await, jobs.recv().await) {
+            self.spawn(async move |node| {
+                node.archive(job).await;
+                drop(slot);
+            });
+        }
+    }
+
+    async fn archive(&self, ArchiveJob { status, replay, receipt }: ArchiveJob) {
+        let (Some(host), id) = (&self.host, status.id) else { return };
+        match host.archive.add_match(status, replay).await {
+            Ok(()) => receipt.stored(),
+            Err(error) => {
+                metrics::counter!("ironfield_archive_failures_total").increment(1);
+                tracing::warn!(%id, %error, "cannot archive a match; its replicas keep it");
+            }
+        }
+    }
+
+    /// Announces divergences while their match still runs. One that a failover hides from this scan
+    /// is announced with the match's result.
+    pub(crate) async fn keep_announcing_divergences(&self) {
+        let Ok(host) = self.host() else { return };
+        let mut seen = (0, 0);
+        loop {
+            tokio::time::sleep(SCAN_GAP).await;
+            let stats = host.core.stats();
+            let now = (stats.divergences, stats.elections);
+            if now != seen && self.announce_divergences().await.is_ok() {
+                seen = now;
+            }
+        }
+    }
+
+    async fn announce_divergences(&self) -> Result<()> {
+        let (host, mut after) = (self.host()?, None);
+        loop {
+            let list = Call::List { after, search: String::new(), phase: None, limit: SCAN_PAGE };
+            let Reply::Matches(page) = host.core.call(list).await? else {
+                return Err(unexpected());
+            };
+            let Some(last) = page.last() else { return Ok(()) };
+            after = Some(last.id);
+            host.archive.announce_divergences(page).await.map_err(failed)?;
+            tokio::time::sleep(PAGE_GAP).await;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Connects the archive (`ironfield-server-archive`) to this host's core and to the other hosts.
+
+mod ingest;
+pub mod peers;
+
+use crate::{Error, Node, Result};
+use ironfield_protocol::NodeInfo;
+use ironfield_protocol::api::ProblemCode;
+use ironfield_server_archive::{Blob, Name, Search};
+
+/// Words a failure of the archive as an error that is worth another try.
+pub fn failed(error: impl Into<anyhow::Error>) -> Error {
+    Error::caused_by("the archive failed", error)
+}
+
+impl Node {
+    /// Fails with `otherwise` if no host has the object. "Not found" is said only if every host that
+    /// might have it has looked.
+    pub(crate) async fn find_archived(&self, name: Name, otherwise: Error) -> Result<Blob> {
+        match self.host()?.archive.find(self, name).await {
+            Search::Found(blob) => Ok(blob),
+            Search::Missing { silent: 1.. } if otherwise.code() == ProblemCode::NotFound => {
+                Err(Error::unavailable(
+                    "no such match is live, and part of the archive is out of reach or damaged",
+                ))
+            }
+            Search::Missing { .. } => Err(otherwise),
+        }
+    }
+
+    /// The hosts that between them see all of the cell's archive.
+    pub(crate) fn archive_keepers(&self) -> Vec<NodeInfo> {
+        match self.host().is_ok_and(|host| host.archive.store().is_folder()) {
+            true => self.own_hosts(),
+            false => vec![self.info.clone()],
+        }
+    }
+}

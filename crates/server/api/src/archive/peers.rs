@@ -1,0 +1,129 @@
+//! The calls that one host's archive makes on another's.
+
+use super::failed;
+use crate::question::Question;
+use crate::transfer::Transfer;
+use crate::{Error, Node, Result};
+use ironfield_protocol::{NodeId, NodeInfo};
+use ironfield_server_archive::{
+    Blob, Cell, Checksum, Difference, Keeper, Name, ProbeAnswer, Summary,
+};
+use serde::{Deserialize, Serialize};
+
+impl Cell for Node {
+    fn me(&self) -> NodeId {
+        self.info.id
+    }
+
+    fn keepers(&self) -> Vec<Keeper> {
+        let keeper = |host: NodeInfo| Keeper {
+            id: host.id,
+            is_suspect: self.liveness.suspects(&host),
+            machine: host.machine,
+        };
+        self.own_hosts().into_iter().map(keeper).collect()
+    }
+
+    async fn probe(
+        &self,
+        host: NodeId,
+        probe: ironfield_server_archive::Probe,
+    ) -> anyhow::Result<ProbeAnswer> {
+        let (id, answer) = self.ask(&self.keeper(host)?, &Probe(probe)).await?;
+        anyhow::ensure!(id == host, "host {id} has taken over the address of host {host}");
+        Ok(answer)
+    }
+
+    async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
+        Ok(self.ask(&self.keeper(host)?, &Compare(summary.clone())).await?)
+    }
+
+    async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Option<Checksum>> {
+        Ok(self.ask(&self.keeper(host)?, &ChecksumOf(name)).await?)
+    }
+
+    async fn get(&self, host: NodeId, name: Name) -> anyhow::Result<Option<Blob>> {
+        Ok(self.transfer(&self.keeper(host)?, Get(name), None).await?)
+    }
+
+    async fn put(
+        &self,
+        host: NodeId,
+        name: Name,
+        blob: Blob,
+        archived_unix_s: u64,
+    ) -> anyhow::Result<()> {
+        self.transfer(&self.keeper(host)?, Put { name, archived_unix_s }, Some(blob)).await?;
+        Ok(())
+    }
+}
+
+impl Node {
+    fn keeper(&self, id: NodeId) -> Result<NodeInfo> {
+        self.own_host(id).ok_or_else(|| Error::unavailable("that host has left the cell"))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probe(ironfield_server_archive::Probe);
+
+impl Question for Probe {
+    const NAME: &str = "archive-probe";
+    type Answer = (NodeId, ProbeAnswer);
+
+    async fn answer(self, node: &Node) -> Result<Self::Answer> {
+        Ok((node.info.id, node.host()?.archive.answer_probe(self.0)))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Compare(Summary);
+
+impl Question for Compare {
+    const NAME: &str = "archive-compare";
+    type Answer = Difference;
+
+    async fn answer(self, node: &Node) -> Result<Difference> {
+        node.host()?.archive.store().compare(self.0).await.map_err(failed)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChecksumOf(Name);
+
+impl Question for ChecksumOf {
+    const NAME: &str = "archive-checksum";
+    type Answer = Option<Checksum>;
+
+    async fn answer(self, node: &Node) -> Result<Option<Checksum>> {
+        node.host()?.archive.store().checksum_of(self.0).await.map_err(failed)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Get(Name);
+
+impl Transfer for Get {
+    const NAME: &str = "archive-get";
+
+    async fn carry_out(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+        node.host()?.archive.store().get(self.0).await.map_err(failed)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Put {
+    name: Name,
+    archived_unix_s: u64,
+}
+
+impl Transfer for Put {
+    const NAME: &str = "archive-put";
+
+    async fn carry_out(self, node: &Node, blob: Option<Blob>) -> Result<Option<Blob>> {
+        let blob = blob.ok_or_else(|| Error::bad_request("there is nothing to store"))?;
+        let store = node.host()?.archive.store();
+        store.put(self.name, blob, self.archived_unix_s).await.map_err(failed)?;
+        Ok(None)
+    }
+}

@@ -1,0 +1,78 @@
+//! A small client of the API, for the command line and for tests.
+
+use bytes::Bytes;
+use ironfield_protocol::api::Problem;
+use ironfield_server_net::Trust;
+use reqwest::{Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::time::Duration;
+
+const CONNECT_TIME: Duration = Duration::from_secs(3);
+
+/// A drain is the longest request.
+const ANSWER_TIME: Duration = Duration::from_secs(70);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("{}", .0.message)]
+    Refused(Problem),
+    #[error(transparent)]
+    Http(#[from] reqwest::Error),
+    #[error("the answer is not what the API sends")]
+    Garbled(#[from] serde_json::Error),
+}
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    url: String,
+    key: String,
+}
+
+impl Client {
+    /// Without `trust`, the system's authorities are believed.
+    pub fn new(url: &str, key: &str, trust: Option<&Trust>) -> Result<Client, ClientError> {
+        let http = Client::builder(trust).timeout(ANSWER_TIME);
+        // A bare machine has no authorities to load, and plain HTTP needs none.
+        let http = if url.starts_with("http:") { http.tls_certs_only([]) } else { http }.build()?;
+        Ok(Client { http, url: url.trim_end_matches('/').into(), key: key.into() })
+    }
+
+    pub fn builder(trust: Option<&Trust>) -> reqwest::ClientBuilder {
+        crate::install_crypto();
+        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIME);
+        match trust {
+            Some(trust) => builder.tls_backend_preconfigured((*trust.tls()).clone()),
+            None => builder,
+        }
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.key)
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        Client::json(self.request(Method::GET, path)).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        Client::json(self.request(Method::POST, path).json(body)).await
+    }
+
+    pub async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, ClientError> {
+        Ok(serde_json::from_slice(&Client::bytes(request).await?)?)
+    }
+
+    pub async fn bytes(request: RequestBuilder) -> Result<Bytes, ClientError> {
+        let response = request.send().await?;
+        if response.status().is_success() {
+            return Ok(response.bytes().await?);
+        }
+        Err(ClientError::Refused(serde_json::from_slice(&response.bytes().await?)?))
+    }
+}

@@ -1,0 +1,137 @@
+//! Creates a match. [`Creation`] makes the decisions; this module checks the request, carries out
+//! each step over the network, and loads the recorded turns if there are any.
+
+use crate::leader::{AtCore, AtLeader, Verdict, status_in, unexpected};
+use crate::matches::Inspect;
+use crate::question::Question;
+use crate::recorded::{Piece, Recorded};
+use crate::seed::Seed;
+use crate::{Error, Node, Result, passes};
+use ironfield_core_host::{
+    Call, Creation, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply, Step,
+};
+use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
+use ironfield_protocol::{CellId, Digest, Seat, frame};
+use ironfield_server_net::clock;
+use serde::{Deserialize, Serialize};
+
+impl Node {
+    pub(crate) async fn create(
+        &self,
+        key: Option<&[u8]>,
+        mut request: CreateMatch,
+        seed: Seed,
+        log: Option<Recorded>,
+    ) -> Result<Created> {
+        request.spec.check().map_err(Error::bad_request)?;
+        if request.label.len() > LABEL_BYTES_MAX {
+            return Err(Error::bad_request(format_args!(
+                "`label` is over {LABEL_BYTES_MAX} bytes"
+            )));
+        }
+        let lifetime = passes::lifetime(request.ticket_ttl_s)?;
+        let key = key.map(|key| (Digest::of(key), fingerprint(&request, seed, &log)));
+        match request.cell {
+            Some(cell) => self.ensure_cell_exists(cell).await?,
+            None if key.is_some() => self.ensure_cells_known()?,
+            None => {}
+        }
+        request.spec.seed = seed.choose(request.spec.seed);
+        let CreateMatch { spec, label, cell, .. } = request;
+        let wanted = NewMatch { spec, label, recorded: log.is_some(), key, cell };
+        let status = self.preload(self.run_creation(wanted).await?, log).await?;
+        let seats = (0..status.spec.seats).map(Seat);
+        let passes = self.seat_passes(&status, seats, lifetime).await?;
+        Ok(Created { status, passes })
+    }
+
+    async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
+        let (cells, mut rng) = (self.cells_for_matches(), fastrand::Rng::new());
+        let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
+        // The latest failure to reach a core, which says more to a caller than `Unavailable` does.
+        let mut failure = None;
+        loop {
+            step = match step {
+                Step::Ask { after, cell, to, call } => {
+                    if !after.is_zero() {
+                        tokio::time::sleep(after).await;
+                    }
+                    let answer = self.ask_cell(cell, &Deliver { to, call }).await;
+                    failure = answer.as_ref().err().cloned();
+                    creation.on_answer(answer.unwrap_or(Err(Refusal::Unavailable)), clock::now())
+                }
+                Step::ConfirmRetired(cell) => {
+                    creation.on_registry_answer(self.registry.confirm_retired(cell).await)
+                }
+                Step::Created(status) => return Ok(*status),
+                Step::Archived(id) => return self.ask_cell(id.cell(), &Inspect(id)).await,
+                Step::Refused(refusal) => {
+                    return Err(failure.map_or_else(|| refusal.into(), Error::unavailable));
+                }
+            };
+        }
+    }
+
+    fn cells_for_matches(&self) -> Vec<CellId> {
+        self.registry.read(|directory| {
+            let (mut cells, own) = (directory.cells(), self.info.cell);
+            // A cell that is still too small to be published is no candidate for the others either.
+            // Its size tells: the others may have seen it published though this node has yet to.
+            if cells.len() > 1 && directory.contacts(own).is_none() && !directory.is_cell_grown() {
+                cells.retain(|&cell| cell != own);
+            }
+            cells
+        })
+    }
+
+    async fn preload(&self, mut status: MatchStatus, log: Option<Recorded>) -> Result<MatchStatus> {
+        let id = status.id;
+        let Some(log) = log else { return Ok(status) };
+        let mut pieces = log.pieces().await?;
+        while status.room.phase == Phase::Loading
+            && let Some((Piece { turns, end, is_last }, rest)) = pieces.next().await?
+        {
+            pieces = rest;
+            if is_last || status.room.turns < end {
+                let preload = AtLeader(Call::Preload { id, turns, last: is_last });
+                status = status_in(self.ask_cell(id.cell(), &preload).await??)?;
+            }
+        }
+        Ok(status)
+    }
+}
+
+/// Tells a retry from a different request. A ticket's lifetime may differ between retries.
+fn fingerprint(request: &CreateMatch, seed: Seed, log: &Option<Recorded>) -> Digest {
+    let mut bytes = Vec::new();
+    let last_piece = log.as_ref().map(|log| &log.last_piece);
+    frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
+    Digest::of(&bytes)
+}
+
+/// One call of a [`Creation`], for a host of the cell that is asked.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deliver {
+    to: Recipient,
+    call: Call,
+}
+
+impl Question for Deliver {
+    const NAME: &str = "deliver";
+    type Answer = Verdict;
+
+    async fn answer(self, node: &Node) -> Result<Verdict> {
+        let host = match self.to {
+            Recipient::Leader => return AtLeader(self.call).answer(node).await,
+            Recipient::Any { attempt } => node.next_to_try(attempt as usize),
+            Recipient::Host(id) => node.own_host(id).ok_or_else(unexpected)?,
+        };
+        // If that host does not answer, the creation works around it with a new placement.
+        let verdict =
+            node.ask(&host, &AtCore(self.call)).await.unwrap_or(Err(Refusal::Unavailable));
+        if let Ok(Reply::Id(id)) = verdict {
+            node.leaders.remember(id.group(), host.id);
+        }
+        Ok(verdict)
+    }
+}

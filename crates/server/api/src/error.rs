@@ -1,0 +1,89 @@
+//! Why a request failed, in the one form that both callers and other nodes get.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use ironfield_core_host::Refusal;
+use ironfield_protocol::api::{Problem, ProblemCode};
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{}", .0.message)]
+pub struct Error(pub Problem);
+
+impl Error {
+    pub fn new(code: ProblemCode, message: impl Display) -> Error {
+        Error(Problem { code, message: message.to_string() })
+    }
+
+    pub fn bad_request(message: impl Display) -> Error {
+        Error::new(ProblemCode::BadRequest, message)
+    }
+
+    pub fn not_found(message: impl Display) -> Error {
+        Error::new(ProblemCode::NotFound, message)
+    }
+
+    pub fn conflict(message: impl Display) -> Error {
+        Error::new(ProblemCode::Conflict, message)
+    }
+
+    pub fn overloaded(message: impl Display) -> Error {
+        Error::new(ProblemCode::Overloaded, message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Error {
+        Error::new(ProblemCode::Unavailable, message)
+    }
+
+    /// For a failure that is worth another try, with the chain of its causes.
+    pub fn caused_by(what: impl Display, cause: impl Into<anyhow::Error>) -> Error {
+        Error::unavailable(format_args!("{what}: {:#}", cause.into()))
+    }
+
+    pub fn code(&self) -> ProblemCode {
+        self.0.code
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        let code = match refusal {
+            Refusal::NotLeader { .. } | Refusal::Unavailable => ProblemCode::Unavailable,
+            Refusal::LogLost(_) => ProblemCode::Unavailable,
+            Refusal::TurnsLost => ProblemCode::Conflict,
+            Refusal::Full => ProblemCode::Overloaded,
+            Refusal::NoSuchMatch => ProblemCode::NotFound,
+            Refusal::Archived | Refusal::NotEnded | Refusal::KeyReused => ProblemCode::Conflict,
+            Refusal::NoEffect(_) => ProblemCode::Conflict,
+            Refusal::Invalid(_) => ProblemCode::BadRequest,
+        };
+        Error::new(code, refusal)
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::caused_by("this node's disk failed", error)
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self.code() {
+            ProblemCode::BadRequest => StatusCode::BAD_REQUEST,
+            ProblemCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ProblemCode::NotFound => StatusCode::NOT_FOUND,
+            ProblemCode::Conflict => StatusCode::CONFLICT,
+            ProblemCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            ProblemCode::Overloaded | ProblemCode::Unavailable => {
+                let retry = [(header::RETRY_AFTER, "1")];
+                return (StatusCode::SERVICE_UNAVAILABLE, retry, Json(self.0)).into_response();
+            }
+        };
+        (status, Json(self.0)).into_response()
+    }
+}

@@ -1,0 +1,155 @@
+//! Reads the feed from a cursor, and never moves the cursor past a batch that it could not see.
+
+use crate::archive::failed;
+use crate::question::Question;
+use crate::{Error, Node, Result};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use bytes::Bytes;
+use ironfield_protocol::api::{FeedEvent, FeedPage};
+use ironfield_protocol::frame;
+use ironfield_server_archive::{Batch, Name, Search, read_json};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A page ends with the batch that takes it past this.
+const PAGE_EVENTS: usize = 500;
+const BATCHES_PER_STREAM: usize = 64;
+
+/// The next batch to read in each stream.
+type Cursor = BTreeMap<u64, u64>;
+
+/// A `FeedPage`, as JSON.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadFeed(Cursor);
+
+impl ReadFeed {
+    /// An empty cursor is the oldest event that is still kept.
+    pub fn from_cursor(text: &str) -> Result<ReadFeed> {
+        if text.is_empty() {
+            return Ok(ReadFeed(Cursor::new()));
+        }
+        let cursor = BASE64.decode(text).ok().and_then(|bytes| frame::decode(&bytes).ok());
+        cursor.map(ReadFeed).ok_or_else(|| Error::bad_request("that is not a cursor of this feed"))
+    }
+}
+
+impl Question for ReadFeed {
+    const NAME: &str = "feed";
+    type Answer = Bytes;
+
+    async fn answer(self, node: &Node) -> Result<Bytes> {
+        let ReadFeed(mut cursor) = self;
+        let lists = node.ask_each(&node.archive_keepers(), &ListBatches(cursor.clone())).await;
+        if let Some(Err(error)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
+            return Err(error.clone());
+        }
+        let mut listed: BTreeMap<u64, BTreeSet<u64>> = BTreeMap::new();
+        for (stream, numbers) in lists.iter().flatten().flatten() {
+            listed.entry(*stream).or_default().extend(numbers);
+        }
+        if lists.iter().all(Result::is_ok) {
+            cursor.retain(|stream, _| listed.contains_key(stream));
+        }
+        let mut events = Vec::new();
+        for (stream, numbers) in listed {
+            let fetch = |number| fetch_batch(node, Name::Batch { stream, number });
+            read_stream(fetch, numbers, cursor.entry(stream).or_default(), &mut events).await;
+        }
+        let mut bytes = Vec::new();
+        frame::put_value(&mut bytes, &cursor);
+        let page = FeedPage { events, cursor: BASE64.encode(bytes) };
+        Ok(serde_json::to_vec(&page).expect("events serialise").into())
+    }
+}
+
+/// `None` if it has expired.
+async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Batch>> {
+    let archive = &node.host()?.archive;
+    // In folders it was put on two machines, so one silent host cannot be hiding it.
+    let spare_copies = usize::from(archive.store().is_folder());
+    match archive.find(node, name).await {
+        Search::Found(json) => read_json(json).await.map(Some).map_err(failed),
+        Search::Missing { silent } if silent <= spare_copies => Ok(None),
+        Search::Missing { .. } => Err(Error::unavailable("part of the feed is out of reach")),
+    }
+}
+
+async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
+    fetch: impl Fn(u64) -> F,
+    mut unread: BTreeSet<u64>,
+    next: &mut u64,
+    events: &mut Vec<FeedEvent>,
+) {
+    while let Some(number) = unread.pop_first().filter(|_| events.len() < PAGE_EVENTS) {
+        let Ok(batch) = fetch(number).await else { return };
+        if let Some(batch) = batch {
+            if let Some(skipped) = batch.previous.filter(|&one| (*next..number).contains(&one)) {
+                unread.extend([skipped, number]);
+                continue;
+            }
+            events.extend(batch.events);
+        }
+        *next = number + 1;
+    }
+}
+
+/// Every stream that a host's archive has, with the first of its batches that are past the cursor.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListBatches(Cursor);
+
+impl Question for ListBatches {
+    const NAME: &str = "batches";
+    type Answer = Vec<(u64, Vec<u64>)>;
+
+    async fn answer(self, node: &Node) -> Result<Self::Answer> {
+        let (archive, mut streams) = (node.host()?.archive.store(), Vec::new());
+        for stream in archive.streams().await.map_err(failed)? {
+            let from = self.0.get(&stream).copied().unwrap_or(0);
+            let numbers = archive.batches(stream, from, BATCHES_PER_STREAM).await;
+            streams.push((stream, numbers.map_err(failed)?));
+        }
+        Ok(streams)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::turn::Divergence;
+    use ironfield_protocol::{MatchId, SeatSet};
+
+    /// Batches 0, 2 and 3 were stored, and the write of 1 failed. Only 0 and 3 were listed.
+    async fn read(two: Option<Result<Option<Batch>>>) -> (u64, Vec<String>) {
+        let two = &two;
+        let fetch = |number: u64| async move {
+            let previous = match (number, two) {
+                (2, Some(instead)) => return instead.clone(),
+                (0, _) => None,
+                (2, _) => Some(0),
+                _ => Some(2),
+            };
+            let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
+            let (match_id, label) = (MatchId::default(), number.to_string());
+            let events = vec![FeedEvent::Divergence { match_id, label, divergence }];
+            Ok(Some(Batch { previous, events }))
+        };
+        let (mut next, mut events) = (0, Vec::new());
+        read_stream(fetch, [0, 3].into(), &mut next, &mut events).await;
+        let label = |event| match event {
+            FeedEvent::Divergence { label, .. } => label,
+            FeedEvent::Result { .. } => unreachable!(),
+        };
+        (next, events.into_iter().map(label).collect())
+    }
+
+    #[tokio::test]
+    async fn a_batch_that_was_not_listed_is_fetched_or_waited_for_unless_it_has_expired() {
+        assert_eq!(read(None).await, (4, ["0", "2", "3"].map(String::from).into()));
+        assert_eq!(
+            read(Some(Err(Error::unavailable("")))).await,
+            (1, ["0"].map(String::from).into())
+        );
+        assert_eq!(read(Some(Ok(None))).await, (4, ["0", "3"].map(String::from).into()));
+    }
+}

@@ -1,0 +1,135 @@
+//! The checks on groups: each has a lasting leader that saves turns, and three current replicas.
+
+use super::Evidence;
+use ironfield_core_host::{GroupView, RECENT_ELECTIONS, Role};
+use ironfield_protocol::api::GroupStatus;
+use ironfield_protocol::{GroupId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// With this many current voters, a majority of them is left when one is taken away.
+const CURRENT_VOTERS_MIN: usize = 3;
+
+/// One fault causes an election, and its end may cause another. This many are a loop.
+const ELECTIONS_IN_A_LOOP: u32 = 3;
+
+/// What the hosts that hold one group say of it. There is at least one view.
+struct Group<'a> {
+    views: BTreeMap<NodeId, &'a GroupView>,
+}
+
+impl<'a> Group<'a> {
+    fn all(evidence: &'a Evidence) -> impl Iterator<Item = Group<'a>> {
+        let mut groups: BTreeMap<GroupId, BTreeMap<_, _>> = BTreeMap::new();
+        for (host, core) in evidence.cores() {
+            for view in &core.groups {
+                groups.entry(view.id).or_default().insert(host, view);
+            }
+        }
+        groups.into_values().map(|views| Group { views })
+    }
+
+    /// The view of the latest term, which is its leader's if it has one.
+    fn newest(&self) -> (NodeId, &'a GroupView) {
+        let rank = |view: &GroupView| (view.term, view.role == Role::Leader);
+        let newest = self.views.iter().max_by_key(|(_, view)| rank(view));
+        newest.map(|(&host, &view)| (host, view)).expect("a group is known from a view")
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        let (host, view) = self.newest();
+        (view.role == Role::Leader).then_some(host)
+    }
+
+    /// A replica is current if it says that it takes part in the latest term, and the leader says
+    /// that it keeps up. Either word alone may be from before a restart of the other.
+    fn is_current(&self, host: NodeId) -> bool {
+        let (_, newest) = self.newest();
+        let takes_part =
+            |view: &&GroupView| view.role != Role::Recovering && view.term == newest.term;
+        let lags = newest.role == Role::Leader && newest.waiting_for.contains(&host);
+        self.views.get(&host).is_some_and(takes_part) && !lags
+    }
+
+    fn has_enough_current_voters(&self) -> bool {
+        let (_, newest) = self.newest();
+        let voters = newest.replicas.len() - newest.learners.len();
+        voters >= CURRENT_VOTERS_MIN && newest.replicas.iter().all(|&host| self.is_current(host))
+    }
+
+    fn status(&self) -> GroupStatus {
+        let ((_, newest), leader) = (self.newest(), self.leader());
+        let recovering = self.views.values().filter(|view| view.role == Role::Recovering);
+        let waiting_for: BTreeSet<_> = match leader {
+            Some(_) => BTreeSet::new(),
+            None => recovering.flat_map(|view| view.waiting_for.iter().copied()).collect(),
+        };
+        let most_rooms = self.views.values().map(|view| view.rooms).max().unwrap_or(0);
+        GroupStatus {
+            id: newest.id,
+            leader,
+            term: newest.term,
+            replicas: newest.replicas.clone(),
+            rooms: if leader.is_some() { newest.rooms } else { most_rooms }.into(),
+            stalled: !newest.commits,
+            behind: newest.replicas.iter().copied().filter(|&id| !self.is_current(id)).collect(),
+            waiting_for: waiting_for.into_iter().collect(),
+        }
+    }
+}
+
+pub fn statuses(evidence: &Evidence) -> Vec<GroupStatus> {
+    Group::all(evidence).map(|group| group.status()).collect()
+}
+
+/// A sentence that counts the groups with a fault, unless there are none.
+fn tally(evidence: &Evidence, fault: &str, has_it: impl Fn(&Group) -> bool) -> Vec<String> {
+    match Group::all(evidence).filter(has_it).count() {
+        0 => Vec::new(),
+        count => vec![format!("Groups {fault}: {count}.")],
+    }
+}
+
+pub fn none_waits_for_a_host(evidence: &Evidence) -> Vec<String> {
+    let mut awaited: BTreeMap<NodeId, usize> = BTreeMap::new();
+    for id in statuses(evidence).into_iter().flat_map(|group| group.waiting_for) {
+        *awaited.entry(id).or_default() += 1;
+    }
+    let problems = awaited.into_iter().map(|(id, count)| {
+        let advice = match evidence.hosts_that_hear(id).is_empty() {
+            true => format!(
+                "Start it; or, if its disk is gone for good, run `ironfield admin accept-loss {id}`."
+            ),
+            false => "It is running. If this lasts, check that it can be reached.".into(),
+        };
+        format!("Groups waiting to hear from host {id}: {count}. {advice}")
+    });
+    problems.collect()
+}
+
+pub fn all_make_progress(evidence: &Evidence) -> Vec<String> {
+    if Group::all(evidence).next().is_none() {
+        return vec!["No host reports any group, so the cell cannot take matches yet.".into()];
+    }
+    let leaderless = tally(evidence, "with no leader, whose matches stand still", |group| {
+        group.leader().is_none()
+    });
+    let stuck = tally(evidence, "whose leader cannot save turns", |group| {
+        group.leader().is_some() && !group.newest().1.commits
+    });
+    [leaderless, stuck].concat()
+}
+
+pub fn all_have_three_current_replicas(evidence: &Evidence) -> Vec<String> {
+    tally(evidence, "short of a replica", |group| {
+        group.leader().is_some() && !group.has_enough_current_voters()
+    })
+}
+
+/// A group in an election loop has a leader most of the time, so one look would not show it.
+pub fn leaders_last(evidence: &Evidence) -> Vec<String> {
+    let seconds = RECENT_ELECTIONS.as_secs();
+    let fault = format!("with {ELECTIONS_IN_A_LOOP} or more elections in the last {seconds} s");
+    tally(evidence, &fault, |group| {
+        group.views.values().map(|view| view.recent_elections).sum::<u32>() >= ELECTIONS_IN_A_LOOP
+    })
+}

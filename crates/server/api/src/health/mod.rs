@@ -1,0 +1,104 @@
+//! Whether it is safe to take one more host away from a cell, and if not, why not.
+//!
+//! The verdict fails closed. Each request asks every member for a new [`Report`], and each check
+//! looks in those reports for evidence that its part is sound. Evidence that is missing is a problem
+//! like any other, so a host that is silent, or has not yet looked at its own disk, is never taken
+//! to be well. `journal/health.md` has the reasoning.
+
+mod damage;
+mod groups;
+mod nodes;
+mod report;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+pub use report::{NodeReport, Report};
+
+use crate::question::Question;
+use crate::{Node, Result};
+use futures_util::future::join_all;
+use ironfield_core_host::Overview;
+use ironfield_protocol::api::{Cluster, GroupStatus};
+use ironfield_protocol::{NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A dashboard asks every second, and most needs an answer when a host is silent.
+const REPORT_TIME: Duration = Duration::from_millis(900);
+
+/// Each check returns its problems as sentences for an operator. They are shown in this order.
+const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
+    nodes::all_are_ready,
+    nodes::hosts_hear_each_other,
+    damage::nothing_is_lost,
+    groups::none_waits_for_a_host,
+    groups::all_make_progress,
+    groups::all_have_three_current_replicas,
+    groups::leaders_last,
+    storage::segments_are_sound,
+    storage::archive_has_its_copies,
+];
+
+/// One report for each member of the cell, all gathered for the same request.
+pub struct Evidence {
+    pub reports: Vec<NodeReport>,
+}
+
+impl Evidence {
+    pub async fn gather(node: &Node) -> Evidence {
+        let report = |info: NodeInfo| async move {
+            match tokio::time::timeout(REPORT_TIME, node.ask(&info, &Report)).await {
+                // Another node may have taken over the address of one that is down.
+                Ok(Ok(report)) if report.status.info.id == info.id => report,
+                _ => NodeReport::unanswered(info),
+            }
+        };
+        Evidence { reports: join_all(node.own_members().into_iter().map(report)).await }
+    }
+
+    /// The hosts whose cores answered, each with what it said.
+    pub fn cores(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
+        self.reports.iter().filter_map(|it| Some((it.status.info.id, it.core.as_ref()?)))
+    }
+
+    /// The hosts that are receiving the status messages of host `id`.
+    pub fn hosts_that_hear(&self, id: NodeId) -> Vec<NodeId> {
+        let hears = |core: &Overview| core.hosts.iter().any(|host| host.id == id && host.heard);
+        self.cores().filter(|(_, core)| hears(core)).map(|(host, _)| host).collect()
+    }
+
+    pub fn groups(&self) -> Vec<GroupStatus> {
+        groups::statuses(self)
+    }
+
+    /// Empty only if it is safe to take one more host away.
+    fn problems(&self) -> Vec<String> {
+        CHECKS.iter().flat_map(|check| check(self)).collect()
+    }
+}
+
+/// A cell's nodes, groups and problems.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Survey;
+
+impl Question for Survey {
+    const NAME: &str = "survey";
+    type Answer = Cluster;
+
+    async fn answer(self, node: &Node) -> Result<Cluster> {
+        let evidence = Evidence::gather(node).await;
+        Ok(Cluster {
+            cell: node.info.cell,
+            cells: node.registry.read(|directory| directory.cells()),
+            groups: evidence.groups(),
+            problems: evidence.problems(),
+            nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
+        })
+    }
+}
+
+/// Writes ids as "1, 2, 3".
+pub fn listed(ids: &[NodeId]) -> String {
+    ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
+}

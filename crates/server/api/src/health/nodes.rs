@@ -1,0 +1,68 @@
+//! The checks on nodes: every member answers and is ready, and every host hears every other.
+
+use super::{Evidence, NodeReport, listed};
+use ironfield_core_host::{Health, Overview};
+use ironfield_protocol::NodeId;
+use ironfield_protocol::api::NodeState;
+use std::collections::BTreeSet;
+
+pub fn all_are_ready(evidence: &Evidence) -> Vec<String> {
+    let members: BTreeSet<_> = evidence.reports.iter().map(|it| it.status.info.id).collect();
+    let known_to_cores: BTreeSet<_> =
+        evidence.cores().flat_map(|(_, core)| &core.hosts).map(|host| host.id).collect();
+    let unasked = known_to_cores.difference(&members).map(|id| {
+        format!("Host {id} is known to other hosts but not to this node, so it was not asked.")
+    });
+    evidence.reports.iter().filter_map(|report| problem(report, evidence)).chain(unasked).collect()
+}
+
+fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
+    let (id, is_host) = (report.status.info.id, report.status.info.trunk.is_some());
+    let unable = unable_to_reach(id, evidence);
+    if !unable.is_empty() {
+        return Some(format!(
+            "Host {id} can dial out, but host(s) {} cannot reach it, and treat it as down. Check \
+             its `--advertise` address and its firewall.",
+            listed(&unable)
+        ));
+    }
+    let is_seen_as = |health| {
+        // To a host that cannot be reached, all the others look dead.
+        let sound = evidence.cores().filter(|(id, _)| unable_to_reach(*id, evidence).is_empty());
+        let mut views = sound.flat_map(|(_, core)| &core.hosts);
+        views.any(|host| host.id == id && host.health == health)
+    };
+    let trouble = match report.status.state {
+        _ if is_seen_as(Health::GivenUp) => "has been given up",
+        NodeState::Unreachable => "does not answer",
+        NodeState::Draining => "is draining",
+        _ if is_seen_as(Health::Ailing) => "has a slow or full disk, or a slow network",
+        NodeState::Unready => "is not ready: it is catching up, or hears too few hosts",
+        NodeState::Ready => return None,
+    };
+    Some(format!("{} {id} {trouble}.", if is_host { "Host" } else { "Gateway" }))
+}
+
+/// The hosts that get the messages of host `id`, while it does not get theirs.
+fn unable_to_reach(id: NodeId, evidence: &Evidence) -> Vec<NodeId> {
+    let finds_it_deaf = |core: &Overview| core.hosts.iter().any(|host| host.id == id && host.deaf);
+    evidence.cores().filter(|(_, core)| finds_it_deaf(core)).map(|(host, _)| host).collect()
+}
+
+/// A broken link between two hosts does no harm until a third is taken away and they need it.
+pub fn hosts_hear_each_other(evidence: &Evidence) -> Vec<String> {
+    let answering: Vec<NodeId> = evidence.cores().map(|(id, _)| id).collect();
+    let problems = evidence.cores().filter_map(|(id, core)| {
+        let hears = |other: NodeId| core.hosts.iter().any(|host| host.id == other && host.heard);
+        // A link that works one way only has been reported already, with its likely cause.
+        let is_one_way = |other| {
+            unable_to_reach(id, evidence).contains(&other)
+                || unable_to_reach(other, evidence).contains(&id)
+        };
+        let is_unheard = |&other: &NodeId| other != id && !hears(other) && !is_one_way(other);
+        let unheard: Vec<_> = answering.iter().copied().filter(is_unheard).collect();
+        (!unheard.is_empty())
+            .then(|| format!("Host {id} does not hear host(s) {}.", listed(&unheard)))
+    });
+    problems.collect()
+}

@@ -1,0 +1,76 @@
+//! What one node says of itself when it is asked.
+
+use crate::question::Question;
+use crate::{Node, Result, telemetry};
+use ironfield_core_host::{Call, Overview, Reply};
+use ironfield_protocol::NodeInfo;
+use ironfield_protocol::api::{NodeState, NodeStatus};
+use serde::{Deserialize, Serialize};
+
+/// The default of every field must mean "not shown to be sound".
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub status: NodeStatus,
+    /// `None` for a gateway, and for a host whose core did not answer.
+    pub core: Option<Overview>,
+    /// Whether the host has verified every segment on its disk since it started.
+    pub segments_verified: bool,
+    /// Why `status.repairing_archive` is set, as the end of a sentence about the host.
+    pub archive_problem: Option<String>,
+}
+
+impl NodeReport {
+    /// Stands in for a node that did not answer.
+    pub fn unanswered(info: NodeInfo) -> NodeReport {
+        NodeReport { status: NodeStatus { info, ..NodeStatus::default() }, ..NodeReport::default() }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report;
+
+impl Question for Report {
+    const NAME: &str = "report";
+    type Answer = NodeReport;
+
+    async fn answer(self, node: &Node) -> Result<NodeReport> {
+        // This is read before the core is asked, so that the overview includes all the damage found.
+        let segments_verified = node.host.as_ref().is_some_and(|host| host.core.has_scrubbed());
+        let overview = match &node.host {
+            Some(host) => match host.core.call(Call::Overview).await {
+                Ok(Reply::Overview(overview)) => Some(overview),
+                _ => None,
+            },
+            None => None,
+        };
+        let is_sound = node.host.is_none() || overview.as_ref().is_some_and(|view| view.ready);
+        let state = match (node.is_draining(), is_sound && node.is_serving()) {
+            (true, _) => NodeState::Draining,
+            (false, true) => NodeState::Ready,
+            (false, false) => NodeState::Unready,
+        };
+        let core = node.host.as_ref().map(|host| host.core.stats()).unwrap_or_default();
+        let (edge, usage) = (node.edge.stats(), telemetry::Usage::now());
+        let archive_problem = node.host.as_ref().and_then(|host| host.archive.problem());
+        let status = NodeStatus {
+            info: node.info.clone(),
+            state,
+            version: Some(node.version()),
+            uptime_s: node.started.elapsed().as_secs(),
+            repairing_archive: archive_problem.is_some(),
+            clients: (edge.players + edge.spectators) as u64,
+            edge_threads: node.edge.threads(),
+            rooms_led: core.rooms_led,
+            rooms_held: core.rooms_led + core.rooms_followed,
+            groups_led: core.groups_led,
+            groups_held: core.groups_led + core.groups_followed + core.groups_recovering,
+            turns_saved: core.turns_saved,
+            commits: core.commits,
+            commit_us: core.commit_us,
+            elections: core.elections,
+            cpu_ms: usage.cpu.as_millis() as u64,
+            rss_bytes: usage.rss_bytes,
+        };
+        Ok(NodeReport { status, core: overview, segments_verified, archive_problem })
+    }
+}

@@ -1,0 +1,129 @@
+//! Each test takes one piece of evidence away from a sound cell.
+
+use super::*;
+use ironfield_core_host::{GroupView, Health, HostView, Role};
+use ironfield_protocol::GroupId;
+use ironfield_protocol::api::{NodeState, NodeStatus};
+
+const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+/// Three hosts that share one group, which host 1 leads.
+fn sound_cell() -> Evidence {
+    let host_view = |id| HostView {
+        id,
+        health: Health::Up,
+        heard: true,
+        deaf: false,
+        rooms_led: 0,
+        rooms_held: 5,
+        groups_recovering: 0,
+    };
+    let report = |id| {
+        let leads = id == HOSTS[0];
+        let group = GroupView {
+            id: GroupId([7; 6]),
+            role: if leads { Role::Leader } else { Role::Follower },
+            leader: Some(HOSTS[0]),
+            term: 4,
+            replicas: HOSTS.into(),
+            learners: vec![],
+            rooms: 5,
+            commits: leads,
+            recent_elections: 0,
+            log_lost: false,
+            turns_lost: Vec::new(),
+            waiting_for: vec![],
+        };
+        let info = NodeInfo { id, trunk: Some("host:7001".into()), ..NodeInfo::default() };
+        NodeReport {
+            status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
+            core: Some(Overview {
+                ready: true,
+                hosts: HOSTS.map(host_view).into(),
+                groups: vec![group],
+                segments_missing: 0,
+            }),
+            segments_verified: true,
+            archive_problem: None,
+        }
+    };
+    Evidence { reports: HOSTS.map(report).into() }
+}
+
+fn core(evidence: &mut Evidence, host: usize) -> &mut Overview {
+    evidence.reports[host - 1].core.as_mut().unwrap()
+}
+
+fn group(evidence: &mut Evidence, host: usize) -> &mut GroupView {
+    &mut core(evidence, host).groups[0]
+}
+
+#[track_caller]
+fn assert_reported(words: &str, change: impl FnOnce(&mut Evidence)) {
+    let mut evidence = sound_cell();
+    change(&mut evidence);
+    let problems = evidence.problems();
+    assert!(problems.iter().any(|problem| problem.contains(words)), "{problems:?}");
+}
+
+#[test]
+fn a_sound_cell_has_no_problems() {
+    assert_eq!(sound_cell().problems(), Vec::<String>::new());
+}
+
+#[test]
+fn an_absence_of_complaints_is_not_enough() {
+    assert_reported("No host reports any group", |cell| cell.reports.clear());
+    assert_reported("Host 3 is known to other hosts", |cell| drop(cell.reports.pop()));
+    assert_reported("Host 3 does not answer", |cell| {
+        cell.reports[2] = NodeReport::unanswered(cell.reports[2].status.info.clone());
+    });
+    assert_reported("Host 2 has not finished", |cell| cell.reports[1].segments_verified = false);
+}
+
+#[test]
+fn a_missing_segment_is_a_problem() {
+    assert_reported("Segments that host 2 lacks", |cell| core(cell, 2).segments_missing = 1);
+}
+
+#[test]
+fn a_broken_link_is_a_problem_though_every_host_answers() {
+    assert_reported("Host 2 does not hear host(s) 3", |cell| core(cell, 2).hosts[2].heard = false);
+}
+
+#[test]
+fn a_host_that_cannot_be_dialled_is_named_and_its_view_of_the_others_is_not_believed() {
+    let mut cell = sound_cell();
+    for host in [1, 2] {
+        let view = &mut core(&mut cell, host).hosts[2];
+        (view.deaf, view.heard) = (true, false);
+        let view = &mut core(&mut cell, 3).hosts[host - 1];
+        (view.health, view.heard) = (Health::GivenUp, false);
+    }
+    let problems = cell.problems();
+    assert!(problems.len() == 1 && problems[0].starts_with("Host 3 can dial out"), "{problems:?}");
+}
+
+#[test]
+fn a_replica_counts_only_if_it_votes_and_both_it_and_its_leader_say_that_it_is_current() {
+    let short = "Groups short of a replica: 1";
+    assert_reported(short, |cell| group(cell, 1).replicas.truncate(2));
+    assert_reported(short, |cell| group(cell, 1).learners.push(HOSTS[2]));
+    assert_reported(short, |cell| group(cell, 1).waiting_for.push(HOSTS[2]));
+    assert_reported(short, |cell| group(cell, 3).term = 3);
+    assert_reported(short, |cell| group(cell, 3).role = Role::Recovering);
+    assert_reported(short, |cell| core(cell, 3).groups.clear());
+}
+
+#[test]
+fn a_leader_must_be_of_the_latest_term_and_saving_turns() {
+    assert_reported("with no leader", |cell| group(cell, 2).term = 5);
+    assert_reported("cannot save turns", |cell| group(cell, 1).commits = false);
+}
+
+#[test]
+fn an_election_loop_is_a_problem_even_while_the_group_has_a_leader() {
+    assert_reported("3 or more elections", |cell| {
+        (1..=3).for_each(|host| group(cell, host).recent_elections = 1);
+    });
+}

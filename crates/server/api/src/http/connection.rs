@@ -1,0 +1,194 @@
+//! Accepts connections, and keeps strangers from using them up.
+
+use crate::Node;
+use axum::Router;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use ironfield_server_net::{Faults, Traffic};
+use std::collections::VecDeque;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::AbortHandle;
+use tokio::time::{Sleep, sleep};
+use tower_http::add_extension::AddExtension;
+
+/// How long a connection may stay without showing a key.
+const STRANGER_TIME: Duration = Duration::from_secs(10);
+
+const IDLE_MAX: Duration = Duration::from_secs(120);
+
+/// How long a connection that this side has closed goes on discarding what the client still sends.
+const LINGER_TIME: Duration = Duration::from_secs(10);
+
+const STREAMS_MAX: u32 = 1024;
+
+/// How often a link that a fault test has cut looks whether it is healed.
+const HEAL_CHECK: Duration = Duration::from_millis(50);
+
+/// What a connection has shown itself to be.
+#[derive(Default)]
+pub struct Caller {
+    has_key: AtomicBool,
+    is_peer: AtomicBool,
+}
+
+impl Caller {
+    pub fn note_key(&self) {
+        self.has_key.store(true, Relaxed);
+    }
+
+    pub fn note_peer(&self) {
+        self.note_key();
+        self.is_peer.store(true, Relaxed);
+    }
+
+    fn traffic(&self) -> Traffic {
+        if self.is_peer.load(Relaxed) { Traffic::Peer } else { Traffic::Client }
+    }
+
+    pub async fn until_connected(&self, faults: &Faults) {
+        while !faults.can_receive(self.traffic()) {
+            sleep(HEAL_CHECK).await;
+        }
+    }
+}
+
+pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
+    let router = super::router(node.clone());
+    let connections_max = ironfield_server_net::Descriptors::shares().api;
+    // One more that has shown no key pushes out the oldest, so they lock nobody out.
+    let strangers_max = connections_max / 2;
+    let slots = Arc::new(Semaphore::new(connections_max));
+    let mut strangers: VecDeque<(Arc<Caller>, AbortHandle)> = VecDeque::new();
+    while let Ok(slot) = slots.clone().acquire_owned().await {
+        let Ok((tcp, _)) = listener.accept().await else {
+            // Out of descriptors, most likely. Spinning would not bring any back.
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        if strangers.len() >= strangers_max
+            && let Some((oldest, task)) = strangers.pop_front()
+            && !oldest.has_key.load(Relaxed)
+        {
+            task.abort();
+        }
+        let caller = Arc::new(Caller::default());
+        let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
+        let task = tokio::spawn(async move {
+            let _slot = slot;
+            connection.await
+        });
+        strangers.push_back((caller, task.abort_handle()));
+    }
+}
+
+async fn connect(
+    node: Arc<Node>,
+    router: Router,
+    caller: Arc<Caller>,
+    tcp: TcpStream,
+    tls: bool,
+) -> io::Result<()> {
+    tcp.set_nodelay(true)?;
+    let link =
+        Link { tcp, faults: node.faults.clone(), caller: caller.clone(), cut: None, linger: None };
+    if !tls {
+        return converse(link, router, caller).await;
+    }
+    let mut config = (*node.keys.public_tls()).clone();
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(link);
+    converse(tokio::time::timeout(STRANGER_TIME, handshake).await??, router, caller).await
+}
+
+async fn converse(
+    link: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    router: Router,
+    caller: Arc<Caller>,
+) -> io::Result<()> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(64 << 10);
+    builder.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_MAX);
+    builder.http2().max_concurrent_streams(STREAMS_MAX);
+    let service = TowerToHyperService::new(AddExtension::new(router, caller.clone()));
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(link), service));
+    if let Ok(result) = tokio::time::timeout(STRANGER_TIME, &mut connection).await {
+        return result.map_err(io::Error::other);
+    }
+    if caller.has_key.load(Relaxed) {
+        return connection.await.map_err(io::Error::other);
+    }
+    connection.as_mut().graceful_shutdown();
+    tokio::time::timeout(STRANGER_TIME, connection).await?.map_err(io::Error::other)
+}
+
+/// A socket that obeys the fault switches: while it is cut it stalls, and says nothing.
+struct Link {
+    tcp: TcpStream,
+    faults: Faults,
+    caller: Arc<Caller>,
+    cut: Option<Pin<Box<Sleep>>>,
+    /// Set once the sending half is closed.
+    linger: Option<Pin<Box<Sleep>>>,
+}
+
+impl Link {
+    fn open(
+        &mut self,
+        cx: &mut Context,
+        can: fn(&Faults, Traffic) -> bool,
+    ) -> Poll<Pin<&mut TcpStream>> {
+        while !can(&self.faults, self.caller.traffic()) {
+            ready!(self.cut.get_or_insert_with(|| Box::pin(sleep(HEAL_CHECK))).as_mut().poll(cx));
+            self.cut = None;
+        }
+        Poll::Ready(Pin::new(&mut self.tcp))
+    }
+}
+
+impl AsyncRead for Link {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.get_mut().open(cx, Faults::can_receive)).poll_read(cx, buf)
+    }
+}
+
+impl AsyncWrite for Link {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
+        ready!(self.get_mut().open(cx, Faults::can_send)).poll_write(cx, buf)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// A lingering close. Closing a socket with unread bytes resets the connection, and a client that
+    /// was still sending its body would lose the answer that refused it.
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let link = self.get_mut();
+        if link.linger.is_none() {
+            ready!(ready!(link.open(cx, Faults::can_send)).poll_shutdown(cx))?;
+        }
+        let linger = link.linger.get_or_insert_with(|| Box::pin(sleep(LINGER_TIME)));
+        let mut discarded = [0; 16 << 10];
+        while linger.as_mut().poll(cx).is_pending() {
+            let mut unread = ReadBuf::new(&mut discarded);
+            ready!(Pin::new(&mut link.tcp).poll_read(cx, &mut unread))?;
+            if unread.filled().is_empty() {
+                break;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,134 @@
+//! Takes a call to the host that can act on it, through a failover if need be.
+
+use crate::question::{PATIENCE, Question};
+use crate::{Error, Node, Result};
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::{GroupId, NodeId, NodeInfo, frame};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+const RETRY_GAP: Duration = Duration::from_millis(50);
+
+/// Recorded turns are checked on the thread that closes live ones, on three hosts, and written to the
+/// same log. So a leader takes them at a limited rate: the turns stand for the checking, and the
+/// bytes for the disk and the network. That is about four hour-long matches a second.
+const PRELOAD_TURNS_PER_S: f64 = 200e3;
+const PRELOAD_BYTES_PER_S: f64 = 32e6;
+
+/// Leaders are remembered only to save a hop, so a full table is simply emptied.
+const LEADERS_MAX: usize = 65_536;
+
+/// What the core said, as opposed to a failure to reach it.
+pub type Verdict = Result<Reply, Refusal>;
+
+#[derive(Default)]
+pub struct Leaders(Mutex<HashMap<GroupId, NodeId>>);
+
+impl Leaders {
+    fn get(&self, group: GroupId) -> Option<NodeId> {
+        self.0.lock().unwrap().get(&group).copied()
+    }
+
+    pub fn remember(&self, group: GroupId, leader: NodeId) {
+        let mut leaders = self.0.lock().unwrap();
+        if leaders.len() >= LEADERS_MAX {
+            leaders.clear();
+        }
+        leaders.insert(group, leader);
+    }
+}
+
+/// A call for the core of exactly the host that is asked.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AtCore(pub Call);
+
+impl Question for AtCore {
+    const NAME: &str = "core";
+    type Answer = Verdict;
+
+    async fn answer(self, node: &Node) -> Result<Verdict> {
+        if let Call::Preload { turns, .. } = &self.0 {
+            let worth_s = frame::each(turns).count() as f64 / PRELOAD_TURNS_PER_S
+                + turns.len() as f64 / PRELOAD_BYTES_PER_S;
+            node.preloading.book(Duration::from_secs_f64(worth_s)).await;
+        }
+        Ok(node.host()?.core.call(self.0).await)
+    }
+}
+
+/// A call for whichever host of the cell leads the group that it concerns.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AtLeader(pub Call);
+
+impl Question for AtLeader {
+    const NAME: &str = "leader";
+    type Answer = Verdict;
+
+    async fn answer(self, node: &Node) -> Result<Verdict> {
+        let (group, call) = (group_of(&self.0), AtCore(self.0));
+        let deadline = Instant::now() + PATIENCE;
+        let first =
+            group.and_then(|group| node.leaders.get(group)).and_then(|id| node.own_host(id));
+        let mut target = first.filter(|host| !node.liveness.suspects(host));
+        for attempt in 0.. {
+            let host = target.take().unwrap_or_else(|| node.next_to_try(attempt));
+            let failure = match node.ask(&host, &call).await {
+                Ok(Err(Refusal::NotLeader { hint })) => {
+                    target = hint.and_then(|id| node.own_host(id));
+                    Error::unavailable("the group's leader cannot be found just now")
+                }
+                Ok(Err(refusal @ Refusal::Unavailable)) => refusal.into(),
+                Err(error) => error,
+                Ok(verdict) => {
+                    if let (Some(group), Ok(_)) = (group, &verdict) {
+                        node.leaders.remember(group, host.id);
+                    }
+                    return Ok(verdict);
+                }
+            };
+            if Instant::now() > deadline {
+                return Err(failure);
+            }
+            // A first hint is usually right. Later ones may point in a circle during an election.
+            if target.is_none() || attempt >= 2 {
+                tokio::time::sleep(RETRY_GAP).await;
+            }
+        }
+        unreachable!("the deadline ends the loop")
+    }
+}
+
+fn group_of(call: &Call) -> Option<GroupId> {
+    match call {
+        Call::Create { id, .. } | Call::Preload { id, .. } => Some(id.group()),
+        Call::Inspect(id) | Call::End(id) | Call::Recording(id) => Some(id.group()),
+        _ => None,
+    }
+}
+
+impl Node {
+    pub(crate) fn own_host(&self, id: NodeId) -> Option<NodeInfo> {
+        self.own_hosts().into_iter().find(|host| host.id == id)
+    }
+
+    /// This host first, which costs nothing; then others, since this one may be the one cut off.
+    pub(crate) fn next_to_try(&self, attempt: usize) -> NodeInfo {
+        let others = self.own_hosts().into_iter().filter(|host| !self.liveness.suspects(host));
+        let other = (attempt > 0).then(|| fastrand::choice(others.collect::<Vec<_>>()));
+        other.flatten().unwrap_or_else(|| self.info.clone())
+    }
+}
+
+pub fn status_in(reply: Reply) -> Result<MatchStatus> {
+    match reply {
+        Reply::Status(status) => Ok(*status),
+        _ => Err(unexpected()),
+    }
+}
+
+pub fn unexpected() -> Error {
+    Error::unavailable("a host gave the wrong kind of answer")
+}

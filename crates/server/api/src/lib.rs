@@ -1,0 +1,186 @@
+//! The control plane: the HTTP API for matchmakers and operators, and the feed of results.
+//!
+//! It all runs on one Tokio thread, beside the threads that carry turns and never in their way. Any
+//! node answers any request: what concerns another cell goes to a host of that cell, and what
+//! concerns a match goes on to its leader (see `question` and `leader`).
+
+mod admin;
+mod archive;
+mod client;
+mod cluster;
+mod create;
+mod error;
+mod feed;
+mod health;
+mod http;
+mod leader;
+mod matches;
+mod members;
+mod passes;
+mod question;
+mod recorded;
+mod replays;
+mod roster;
+mod seed;
+pub mod telemetry;
+mod transfer;
+
+pub use client::{Client, ClientError};
+pub use error::Error;
+pub use http::console;
+
+use error::Result;
+use ironfield_protocol::NodeInfo;
+use ironfield_protocol::api::NodeVersion;
+use ironfield_server_archive::{Archive, Pacer};
+use ironfield_server_host::ArchiveJob;
+use ironfield_server_membership::Registry;
+use ironfield_server_net::{Faults, Keys, Roster};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+use tokio::sync::mpsc;
+
+/// The parts of a host or gateway process that the API speaks for.
+pub struct Config {
+    /// The program's version and commit.
+    pub build: &'static str,
+    pub listener: std::net::TcpListener,
+    pub tls: bool,
+    pub keys: Keys,
+    pub faults: Faults,
+    pub registry: Registry,
+    pub roster: Roster,
+    pub metrics: telemetry::Metrics,
+    pub edge: Arc<ironfield_server_edge::Handle>,
+    /// A folder for large replays on their way in or out. Their files have no names.
+    pub scratch: PathBuf,
+    /// `None` for a gateway.
+    pub host: Option<HostConfig>,
+}
+
+pub struct HostConfig {
+    pub core: ironfield_server_host::Handle,
+    pub archive: Archive,
+    pub archive_jobs: mpsc::Receiver<ArchiveJob>,
+}
+
+/// One host or gateway, as the control plane sees it.
+pub struct Node {
+    info: NodeInfo,
+    build: &'static str,
+    roster: Roster,
+    started: Instant,
+    keys: Keys,
+    faults: Faults,
+    registry: Registry,
+    metrics: telemetry::Metrics,
+    edge: Arc<ironfield_server_edge::Handle>,
+    scratch: PathBuf,
+    host: Option<Host>,
+    draining: AtomicBool,
+    peer_client: question::PeerClient,
+    liveness: members::Liveness,
+    leaders: leader::Leaders,
+    /// Limits the rate at which recorded turns reach this host's core.
+    preloading: Pacer,
+    audiences: passes::Audiences,
+    budgets: http::Budgets,
+}
+
+struct Host {
+    core: ironfield_server_host::Handle,
+    archive: Archive,
+}
+
+/// Serves for as long as the Tokio runtime that it is called in.
+pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
+    let Config {
+        build,
+        listener,
+        tls,
+        keys,
+        faults,
+        registry,
+        roster,
+        metrics,
+        edge,
+        scratch,
+        host,
+    } = config;
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    let (host, archive_jobs) = host
+        .map(|HostConfig { core, archive, archive_jobs }| (Host { core, archive }, archive_jobs))
+        .unzip();
+    let node = Arc::new(Node {
+        info: roster.me(),
+        build,
+        roster: roster.clone(),
+        started: Instant::now(),
+        keys,
+        faults,
+        registry,
+        metrics,
+        edge,
+        scratch,
+        host,
+        draining: AtomicBool::new(false),
+        peer_client: Default::default(),
+        liveness: Default::default(),
+        leaders: Default::default(),
+        preloading: Default::default(),
+        audiences: Default::default(),
+        budgets: Default::default(),
+    });
+    node.spawn(|node| http::serve(node, listener, tls));
+    node.spawn(async |node| node.keep_greeting().await);
+    node.spawn(async |node| node.keep_roster().await);
+    node.spawn(async |node| node.keep_looking_up().await);
+    node.spawn(async |node| node.metrics.keep_tidy().await);
+    if let Some(jobs) = archive_jobs {
+        node.spawn(async |node| node.run_archive().await);
+        node.spawn(|node| node.keep_archiving(jobs));
+        node.spawn(async |node| node.keep_announcing_divergences().await);
+    }
+    Ok(node)
+}
+
+impl Node {
+    fn host(&self) -> Result<&Host> {
+        self.host.as_ref().ok_or_else(|| Error::bad_request("that node is a gateway, not a host"))
+    }
+
+    fn version(&self) -> NodeVersion {
+        let versions = self.roster.versions();
+        NodeVersion {
+            build: self.build.into(),
+            newest_format: versions.newest(),
+            format_in_use: versions.in_use(),
+        }
+    }
+
+    fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::Relaxed)
+    }
+
+    /// Whether clients should be sent here.
+    fn is_serving(&self) -> bool {
+        !self.is_draining() && self.edge.is_ready()
+    }
+
+    fn spawn<F>(self: &Arc<Node>, chore: impl FnOnce(Arc<Node>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        tokio::spawn(chore(self.clone()));
+    }
+}
+
+/// The HTTP libraries make TLS settings of their own, for S3 and etcd, from the process's default.
+pub fn install_crypto() {
+    // See `ironfield_transport_tls` for why it is ring.
+    #[allow(deprecated)]
+    let _already_installed = rustls::crypto::ring::default_provider().install_default();
+}

@@ -1,0 +1,144 @@
+//! Finding matches: one by its id, wherever it is by now, or many, a page at a time.
+
+use crate::health::Evidence;
+use crate::leader::{AtCore, AtLeader, status_in};
+use crate::question::Question;
+use crate::{Error, Node, Result};
+use futures_util::future::join_all;
+use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
+use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase};
+use ironfield_protocol::{CellId, MatchId};
+use ironfield_server_archive::{Name, read_json};
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+
+const PAGE_DEFAULT: usize = 100;
+const PAGE_MAX: usize = 1000;
+
+/// A search that finds little goes through cells this many at a time, for about this long.
+const CELLS_AT_ONCE: usize = 16;
+const SEARCH_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Inspect(pub MatchId);
+
+impl Question for Inspect {
+    const NAME: &str = "inspect";
+    type Answer = MatchStatus;
+
+    async fn answer(self, node: &Node) -> Result<MatchStatus> {
+        status_after(node, self.0, Call::Inspect(self.0)).await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct End(pub MatchId);
+
+impl Question for End {
+    const NAME: &str = "end";
+    type Answer = MatchStatus;
+
+    async fn answer(self, node: &Node) -> Result<MatchStatus> {
+        status_after(node, self.0, Call::End(self.0)).await
+    }
+}
+
+async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatus> {
+    let otherwise = match AtLeader(call).answer(node).await {
+        Ok(Ok(reply)) => return status_in(reply),
+        Ok(Err(refusal)) => gone(refusal),
+        Err(error) => error,
+    };
+    let json = node.find_archived(Name::Status(id), otherwise).await?;
+    read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
+}
+
+/// What to say if the archive does not have a match either.
+pub fn gone(refusal: Refusal) -> Error {
+    match refusal {
+        Refusal::Archived => Error::not_found("the archive no longer has it: see its retention"),
+        other => other.into(),
+    }
+}
+
+impl Node {
+    /// An id begins with its cell, so the order of ids goes through the cells one by one.
+    pub(crate) async fn list(&self, query: MatchQuery) -> Result<MatchPage> {
+        let limit = query.limit.unwrap_or(PAGE_DEFAULT);
+        if !(1..=PAGE_MAX).contains(&limit) {
+            return Err(Error::bad_request(format_args!("`limit` must be from 1 to {PAGE_MAX}")));
+        }
+        let search = query.search.unwrap_or_default();
+        if search.len() > LABEL_BYTES_MAX {
+            return Err(Error::bad_request("`search` is longer than any label"));
+        }
+        if query.cell.is_none() {
+            self.ensure_cells_known()?;
+        }
+        let mut cells = query.cell.map_or_else(|| self.registry.read(|d| d.cells()), |c| vec![c]);
+        cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
+        let (question, started) =
+            (List { after: query.after, search, phase: query.phase, limit }, Instant::now());
+        let (mut page, mut rest, mut width) = (MatchPage::default(), &cells[..], 1);
+        while !rest.is_empty() {
+            let some;
+            (some, rest) = rest.split_at(width.min(rest.len()));
+            for part in join_all(some.iter().map(|&cell| self.ask_cell(cell, &question))).await {
+                let part = part?;
+                page.matches.extend(part.matches);
+                page.unreachable.extend(part.unreachable);
+                page.leaderless_groups += part.leaderless_groups;
+            }
+            if page.matches.len() >= limit {
+                page.matches.truncate(limit);
+                page.next = page.matches.last().map(|status| status.id);
+                break;
+            }
+            if started.elapsed() > SEARCH_TIME && !rest.is_empty() {
+                page.next = some.last().copied().map(last_id_of);
+                break;
+            }
+            width = CELLS_AT_ONCE.min(width * 4);
+        }
+        Ok(page)
+    }
+}
+
+fn last_id_of(cell: CellId) -> MatchId {
+    MatchId::new(cell, ironfield_protocol::GroupId([0xff; 6]), u64::MAX)
+}
+
+/// The first `limit` matches of one cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct List {
+    after: Option<MatchId>,
+    search: String,
+    phase: Option<Phase>,
+    limit: usize,
+}
+
+impl Question for List {
+    const NAME: &str = "list";
+    type Answer = MatchPage;
+
+    async fn answer(self, node: &Node) -> Result<MatchPage> {
+        let List { after, search, phase, limit } = self;
+        let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
+        let list = AtCore(Call::List { after, search, phase, limit });
+        let (answers, evidence) =
+            tokio::join!(node.ask_each(&hosts, &list), Evidence::gather(node));
+        // Only leaders list matches, so the caller must be told of the groups that have none.
+        page.leaderless_groups = evidence.groups().iter().filter(|it| it.leader.is_none()).count();
+        for (host, answer) in hosts.iter().zip(answers) {
+            match answer {
+                Ok(Ok(Reply::Matches(matches))) => page.matches.extend(matches),
+                _ => page.unreachable.push(host.id),
+            }
+        }
+        // During a handover two hosts may both list a match. The one further along is right.
+        page.matches.sort_by_key(|status| (status.id, std::cmp::Reverse(status.room.turns)));
+        page.matches.dedup_by_key(|status| status.id);
+        page.matches.truncate(limit);
+        Ok(page)
+    }
+}

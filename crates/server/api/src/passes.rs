@@ -1,0 +1,225 @@
+//! Signs tickets, and decides which edges each client should try and in what order.
+
+use crate::matches::Inspect;
+use crate::members::Member;
+use crate::question::rendezvous;
+use crate::{Error, Node, Result};
+use futures_util::future::join_all;
+use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, NodeId, Seat};
+use ironfield_server_net::clock;
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
+const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
+const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
+const EDGES_PER_PASS_MAX: usize = 48;
+
+/// A cell's edges carry their own matches too, so each is given about this many of one audience.
+const SPECTATORS_PER_EDGE: u32 = 1000;
+
+/// Each edge thread that serves a match is one more feed for its leader to write.
+const GUEST_CELLS_MAX: usize = 8;
+const GUESTS_PER_CELL_MAX: usize = 4;
+
+const AUDIENCES_MAX: usize = 65_536;
+
+/// How many spectators' passes this node has issued for each match.
+#[derive(Default)]
+pub struct Audiences(Mutex<HashMap<MatchId, u32>>);
+
+impl Audiences {
+    fn grow(&self, id: MatchId, by: u32) -> u32 {
+        let mut audiences = self.0.lock().unwrap();
+        if audiences.len() >= AUDIENCES_MAX {
+            // Large audiences are the ones that matter, and they outlast the halving.
+            while audiences.len() >= AUDIENCES_MAX / 2 {
+                audiences.values_mut().for_each(|count| *count /= 2);
+                audiences.retain(|_, count| *count > 0);
+            }
+        }
+        let count = audiences.entry(id).or_default();
+        *count = count.saturating_add(by);
+        *count
+    }
+}
+
+pub fn lifetime(ticket_ttl_s: Option<u32>) -> Result<Duration> {
+    match ticket_ttl_s.unwrap_or(LIFETIME_DEFAULT_S) {
+        seconds @ 1..=LIFETIME_MAX_S => Ok(Duration::from_secs(seconds.into())),
+        _ => Err(Error::bad_request(format_args!(
+            "`ticket_ttl_s` must be from 1 to {LIFETIME_MAX_S}"
+        ))),
+    }
+}
+
+impl Node {
+    pub(crate) async fn passes(&self, id: MatchId, request: PassRequest) -> Result<Passes> {
+        let lifetime = lifetime(request.ticket_ttl_s)?;
+        if request.spectators > SPECTATORS_PER_REQUEST_MAX {
+            let most = SPECTATORS_PER_REQUEST_MAX;
+            return Err(Error::bad_request(format_args!("ask for {most} spectators at most")));
+        }
+        if request.seat.is_none() && request.spectators == 0 {
+            return Err(Error::bad_request("ask for a `seat`, for `spectators`, or for both"));
+        }
+        let status = self.ask_cell(id.cell(), &Inspect(id)).await?;
+        if status.replicas.is_empty() {
+            return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
+        }
+        if request.seat.is_some_and(|seat| seat.0 >= status.spec.seats) {
+            let seats = status.spec.seats;
+            return Err(Error::bad_request(format_args!("the match has {seats} seats, from 0")));
+        }
+        let mut passes = self.seat_passes(&status, request.seat, lifetime).await?;
+        if request.spectators > 0 {
+            let audience = self.audiences.grow(id, request.spectators).max(request.audience);
+            passes.extend(self.view_passes(id, request.spectators, audience, lifetime).await?);
+        }
+        Ok(Passes { passes })
+    }
+
+    pub(crate) async fn seat_passes(
+        &self,
+        status: &MatchStatus,
+        seats: impl IntoIterator<Item = Seat>,
+        lifetime: Duration,
+    ) -> Result<Vec<Pass>> {
+        let members = self.members(status.id.cell()).await?;
+        let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
+        let pass = |seat| self.pass(status.id, Grant::Seat(seat), lifetime, edges.clone());
+        Ok(seats.into_iter().map(pass).collect())
+    }
+
+    async fn view_passes(
+        &self,
+        id: MatchId,
+        count: u32,
+        audience: u32,
+        lifetime: Duration,
+    ) -> Result<Vec<Pass>> {
+        let members = self.members(id.cell()).await?;
+        let at_home = members.iter().filter(|member| member.serving).count();
+        let wanted = (audience.div_ceil(SPECTATORS_PER_EDGE) as usize).saturating_sub(at_home);
+        let guests = self.guests(id, wanted).await;
+        let pass = |_| {
+            // A crowd on the leader's own machine would slow the match, so no edge is favoured.
+            let mut edges = edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
+            if let Some(guest) = guests.get(fastrand::usize(..(guests.len() + at_home).max(1))) {
+                edges.insert(0, guest.clone());
+            }
+            self.pass(id, Grant::View { serial: fastrand::u64(..) }, lifetime, edges)
+        };
+        Ok((0..count).map(pass).collect())
+    }
+
+    /// Gateways of other cells. Every host picks the same ones, so their number stays bounded.
+    async fn guests(&self, id: MatchId, wanted: usize) -> Vec<EdgeAddress> {
+        if wanted == 0 {
+            return Vec::new();
+        }
+        let mut cells = self.registry.read(|directory| directory.cells());
+        cells.retain(|&cell| cell != id.cell());
+        cells.sort_by_cached_key(|cell| rendezvous(&id.0, &cell.0.to_be_bytes()));
+        cells.truncate(wanted.div_ceil(GUESTS_PER_CELL_MAX).min(GUEST_CELLS_MAX));
+        let cells = join_all(cells.into_iter().map(|cell| self.members(cell))).await;
+        let of_cell = |members: &[Member]| {
+            let gateways = members.iter().filter(|m| m.serving && m.info.trunk.is_none());
+            let mut edges: Vec<_> = gateways.map(|member| member.info.edge.clone()).collect();
+            edges.sort_by_cached_key(|edge| rendezvous(&id.0, &edge.node.0.to_be_bytes()));
+            edges.into_iter().take(GUESTS_PER_CELL_MAX)
+        };
+        cells.iter().flatten().flat_map(|members| of_cell(members)).take(wanted).collect()
+    }
+
+    fn pass(&self, id: MatchId, grant: Grant, lifetime: Duration, edges: Vec<EdgeAddress>) -> Pass {
+        let ticket =
+            Ticket { room: id, grant, expires_unix_s: clock::unix_s() + lifetime.as_secs() };
+        let seat = match grant {
+            Grant::Seat(seat) => Some(seat),
+            Grant::View { .. } => None,
+        };
+        let ticket = self.keys.tickets().sign(&ticket);
+        Pass { match_id: id, seat, ticket, edges }
+    }
+}
+
+/// Best first: gateways with a machine to themselves, which keep their clients through a host's
+/// failover; then one edge on the leader's machine, which saves a hop; then the rest in `order`, so
+/// that a dead machine's clients spread over the cell. Among equals, each thread has the same chance.
+pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<EdgeAddress> {
+    let hosts = || members.iter().map(|member| &member.info).filter(|node| node.trunk.is_some());
+    let home = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
+    let mut members: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
+    members.sort_by_cached_key(|member| order.rank(member.info.id, member.edge_threads));
+    let is_home = |member: &Member| Some(&member.info.machine) == home;
+    let nearest = members.iter().find(|m| m.serving && is_home(m)).map(|member| member.info.id);
+    members.sort_by_cached_key(|member| match member {
+        _ if !member.serving => 4,
+        _ if hosts().all(|host| host.machine != member.info.machine) => 0,
+        _ if Some(member.info.id) == nearest => 1,
+        // If the nearest edge fails, its neighbours have probably failed with it.
+        _ if is_home(member) => 3,
+        _ => 2,
+    });
+    members.iter().take(EDGES_PER_PASS_MAX).map(|member| member.info.edge.clone()).collect()
+}
+
+fn takes_clients(member: &Member) -> bool {
+    let EdgeAddress { tcp, tls, websocket, udp, .. } = &member.info.edge;
+    [tcp, tls, websocket, udp].iter().any(|address| address.is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::{CellId, GroupId, NodeInfo};
+    use std::collections::BTreeSet;
+
+    /// Ids below 10 are hosts.
+    fn member(id: u32, machine: &str, serving: bool) -> Member {
+        let (id, trunk) = (NodeId(id), (id < 10).then(String::new));
+        let edge = EdgeAddress { node: id, tcp: Some(String::new()), ..EdgeAddress::default() };
+        let info = NodeInfo { id, machine: machine.into(), trunk, edge, ..NodeInfo::default() };
+        Member { info, serving, edge_threads: 1 }
+    }
+
+    fn orders(members: &[Member]) -> BTreeSet<Vec<u32>> {
+        let edges = (0..500).map(|n| edges(members, Some(NodeId(1)), of_match(n)));
+        edges.map(|edges| edges.iter().map(|edge| edge.node.0).collect()).collect()
+    }
+
+    fn of_match(serial: u64) -> EdgeOrder {
+        EdgeOrder::for_players_of(MatchId::new(CellId(0), GroupId([1; 6]), serial))
+    }
+
+    #[test]
+    fn the_leaders_machine_comes_first_and_then_another_machine() {
+        let members = [
+            member(1, "a", true),
+            member(11, "a", true),
+            member(2, "b", true),
+            member(3, "c", true),
+            member(4, "d", false),
+        ];
+        let expected = [[1, 2, 3, 11, 4], [1, 3, 2, 11, 4], [11, 2, 3, 1, 4], [11, 3, 2, 1, 4]];
+        assert_eq!(orders(&members), expected.map(Vec::from).into());
+    }
+
+    #[test]
+    fn an_edge_with_three_times_the_threads_comes_first_three_times_as_often() {
+        let members = [member(11, "g", true), Member { edge_threads: 3, ..member(12, "h", true) }];
+        let first = |n| edges(&members, None, of_match(n))[0].node;
+        let firsts = (0..10_000).filter(|&n| first(n) == NodeId(12)).count();
+        assert!((7200..7800).contains(&firsts), "{firsts}");
+    }
+
+    #[test]
+    fn a_gateway_with_its_own_machine_comes_before_any_host() {
+        let members = [member(1, "a", true), member(2, "b", true), member(11, "g", true)];
+        assert_eq!(orders(&members), [vec![11, 1, 2]].into());
+    }
+}

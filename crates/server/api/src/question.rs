@@ -1,0 +1,197 @@
+//! How nodes ask each other things: one type for each question, postcard over HTTP/2.
+//!
+//! A pair of nodes shares one connection. A dead machine is silent, so that connection is pinged
+//! while a question is out; an answer may then take as long as a failover without looking dead.
+//! Every question is safe to repeat.
+//!
+//! A question is tagged with the newest format that the asker speaks, and is answered in that
+//! format. An older node refuses it in its own newest format, and is asked again in that one.
+
+use crate::{Error, Node, Result};
+use bytes::Bytes;
+use futures_util::future::join_all;
+use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::format::{Format, Inexpressible};
+use ironfield_protocol::{CellId, NodeInfo};
+use ironfield_server_net::{Keys, Traffic};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// How long a request may wait for a failover. One takes 2 s at most, and two may follow each other.
+pub const PATIENCE: Duration = Duration::from_secs(8);
+
+const PING_AFTER: Duration = Duration::from_millis(400);
+const SILENCE_MAX: Duration = Duration::from_millis(1100);
+
+/// Longer than the time between greetings, so only connections to other cells lapse.
+const IDLE_MAX: Duration = Duration::from_secs(15);
+
+/// Only a node that answers pings and nothing else gets this far.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
+
+pub trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+    const NAME: &str;
+    /// The format that added it. An older node is not asked.
+    const SINCE: Format = Format::FIRST;
+    type Answer: Serialize + DeserializeOwned + Send;
+
+    fn answer(self, node: &Node) -> impl Future<Output = Result<Self::Answer>> + Send;
+}
+
+pub fn path<Q: Question>() -> String {
+    format!("/internal/rpc/{}", Q::NAME)
+}
+
+/// Connections to other nodes. They are made anew when the keys change.
+#[derive(Default)]
+pub struct PeerClient(Mutex<Option<(u64, reqwest::Client)>>);
+
+impl PeerClient {
+    fn get(&self, keys: &Keys) -> reqwest::Result<reqwest::Client> {
+        let (mut made, version) = (self.0.lock().unwrap(), keys.version());
+        if let Some((_, client)) = made.as_ref().filter(|(made_for, _)| *made_for == version) {
+            return Ok(client.clone());
+        }
+        let mut tls = (*keys.trust().tls()).clone();
+        tls.alpn_protocols = vec![b"h2".into()];
+        let client = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls)
+            .no_proxy()
+            .http2_prior_knowledge()
+            .connect_timeout(SILENCE_MAX)
+            .http2_keep_alive_interval(PING_AFTER)
+            .http2_keep_alive_timeout(SILENCE_MAX)
+            .pool_idle_timeout(IDLE_MAX)
+            .build()?;
+        Ok(made.insert((version, client)).1.clone())
+    }
+}
+
+/// The receiving half of [`Node::ask_at`].
+pub async fn serve<Q: Question>(node: &Node, body: Bytes) -> Vec<u8> {
+    let newest = node.roster.versions().newest();
+    let (format, answer) = match newest.read_tagged::<Q>(&body) {
+        Ok((format, question)) => (format, question.answer(node).await),
+        Err(why) => {
+            let format = body.first().map_or(newest, |&asked_in| newest.min(Format(asked_in)));
+            (format, Err(Error::caused_by("the question", why)))
+        }
+    };
+    let refusal = |why| format.tagged(&Err::<(), _>(Error::unavailable(why)));
+    format.try_tagged(&answer).unwrap_or_else(refusal)
+}
+
+impl Node {
+    /// Asks one node, which may be this one.
+    pub(crate) async fn ask<Q: Question>(&self, to: &NodeInfo, question: &Q) -> Result<Q::Answer> {
+        if to.id == self.info.id {
+            return question.clone().answer(self).await;
+        }
+        let url = to.api.as_deref().ok_or_else(|| Error::unavailable("that node has no API"))?;
+        self.ask_at(url, question).await
+    }
+
+    pub(crate) async fn ask_at<Q: Question>(&self, url: &str, question: &Q) -> Result<Q::Answer> {
+        let mut format = self.roster.versions().newest();
+        loop {
+            if format < Q::SINCE {
+                return Err(Error::unavailable(Inexpressible(format)));
+            }
+            let question = format.try_tagged(question).map_err(Error::unavailable)?;
+            let sent = self.post(&format!("{url}{}", path::<Q>()), question).await;
+            self.liveness.note(url, sent.is_ok());
+            let body =
+                sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
+            match format.read_tagged(&body).map_err(|error| Error::caused_by(url, error))? {
+                (theirs, _) if theirs < format => format = theirs,
+                (_, answer) => return answer,
+            }
+        }
+    }
+
+    async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
+        let request = self.request_to_peer(url).await?.body(body);
+        let response = request.timeout(ANSWER_TIME_MAX).send().await?.error_for_status()?;
+        Ok(response.bytes().await?)
+    }
+
+    pub(crate) async fn request_to_peer(
+        &self,
+        url: &str,
+    ) -> anyhow::Result<reqwest::RequestBuilder> {
+        if !self.faults.can_send(Traffic::Peer) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            anyhow::bail!("timed out");
+        }
+        Ok(self.peer_client.get(&self.keys)?.post(url).bearer_auth(self.keys.peer_key()))
+    }
+
+    /// Asks all of `nodes` at once. The answers are in their order.
+    pub(crate) async fn ask_each<Q: Question>(
+        &self,
+        nodes: &[NodeInfo],
+        question: &Q,
+    ) -> Vec<Result<Q::Answer>> {
+        join_all(nodes.iter().map(|node| self.ask(node, question))).await
+    }
+
+    /// Asks whichever host of `cell` answers: this one, if it is one.
+    pub(crate) async fn ask_cell<Q: Question>(
+        &self,
+        cell: CellId,
+        question: &Q,
+    ) -> Result<Q::Answer> {
+        if self.is_host_of(cell) {
+            return question.clone().answer(self).await;
+        }
+        self.at_any_host_of(cell, |url| async move { self.ask_at(&url, question).await }).await
+    }
+
+    pub(crate) fn is_host_of(&self, cell: CellId) -> bool {
+        cell == self.info.cell && self.host.is_some()
+    }
+
+    /// Makes `call` with the URL of one host of `cell` after another, until one of them answers.
+    pub(crate) async fn at_any_host_of<T, F: Future<Output = Result<T>>>(
+        &self,
+        cell: CellId,
+        call: impl Fn(String) -> F,
+    ) -> Result<T> {
+        self.ensure_cell_exists(cell).await?;
+        let deadline = Instant::now() + PATIENCE;
+        let mut last = Error::unavailable(format_args!("no host of cell {cell} is known here"));
+        for url in self.ways_into(cell) {
+            match call(url).await {
+                Err(error) if error.code() == ProblemCode::Unavailable => last = error,
+                answer => return answer,
+            }
+            if Instant::now() > deadline {
+                break;
+            }
+        }
+        Err(last)
+    }
+
+    /// Each node keeps to its own favourite, so it needs one connection to a cell, and the cell's
+    /// hosts share the visitors.
+    fn ways_into(&self, cell: CellId) -> Vec<String> {
+        let mut urls: Vec<_> =
+            self.hosts_known_in(cell).into_iter().filter_map(|h| h.api).collect();
+        urls.extend(self.registry.read(|all| all.contacts(cell).cloned()).unwrap_or_default());
+        urls.sort_by_cached_key(|url| {
+            (
+                self.liveness.is_suspect(url),
+                rendezvous(&self.info.id.0.to_be_bytes(), url.as_bytes()),
+            )
+        });
+        urls.dedup();
+        urls
+    }
+}
+
+/// Sorting candidates by this gives each subject its own order, which survives changes to the list.
+pub fn rendezvous(subject: &[u8], candidate: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new().update(subject).update(candidate).finalize().into()
+}

@@ -1,0 +1,123 @@
+//! The turns of an uploaded replay, from which a new match goes on.
+//!
+//! The file is read twice, a piece at a time: once to check all of it before anything is created,
+//! and once to hand its turns to the match's leader.
+
+use crate::{Error, Result};
+use bytes::Bytes;
+use ironfield_core_host::PRELOAD_BYTES_MAX;
+use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::replay::stream::{self, StreamError, Turns};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, MATCH_BYTES_MAX, ReplayError};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{TurnNumber, frame};
+use ironfield_server_archive::Blob;
+
+/// A frame's length takes at most this many bytes.
+const PREFIX_MAX: usize = 5;
+
+/// A replay that is known to be sound, and how much of it to resume from.
+pub struct Recorded {
+    file: Blob,
+    turns: TurnNumber,
+    /// Its last turn's link stands for all the turns before it.
+    pub last_piece: Bytes,
+}
+
+/// As many framed turns as the core takes in one call.
+pub struct Piece {
+    pub turns: Bytes,
+    /// The turn count after this piece.
+    pub end: TurnNumber,
+    pub is_last: bool,
+}
+
+impl Recorded {
+    /// Checks the whole file, and blocks meanwhile. It gives `None` if there is no turn to resume.
+    pub fn check(file: Blob, wanted: Option<TurnNumber>) -> Result<(Header, Option<Recorded>)> {
+        stream::check_sum(file.reader(), file.size()).map_err(refused)?;
+        let mut pieces = Pieces::new(&file, wanted.unwrap_or(TurnNumber::MAX))?;
+        let (mut last, mut bytes) = (None, 0);
+        while let Some(piece) = pieces.cut()? {
+            bytes += piece.turns.len();
+            last = Some(piece);
+        }
+        while pieces.turns.next_turn().map_err(refused)?.is_some() {}
+        let count = pieces.count;
+        if let Some(wanted) = wanted.filter(|&wanted| wanted > count) {
+            return Err(Error::bad_request(format_args!(
+                "`turns` is {wanted}, but the replay has only {count} to resume from"
+            )));
+        }
+        if bytes > MATCH_BYTES_MAX {
+            let most = MATCH_BYTES_MAX >> 20;
+            let message =
+                format!("a match holds {most} MiB of turns at most; ask for fewer `turns`");
+            return Err(Error::new(ProblemCode::TooLarge, message));
+        }
+        let recorded = last.map(|last| Recorded { file, turns: count, last_piece: last.turns });
+        Ok((pieces.turns.header().clone(), recorded))
+    }
+
+    pub async fn pieces(self) -> Result<Pieces> {
+        blocking(move || Pieces::new(&self.file, self.turns)).await
+    }
+}
+
+pub struct Pieces {
+    turns: Turns,
+    wanted: TurnNumber,
+    count: TurnNumber,
+    /// The piece that is being filled.
+    piece: Vec<u8>,
+}
+
+impl Pieces {
+    fn new(file: &Blob, wanted: TurnNumber) -> Result<Pieces> {
+        let body = stream::unpack(file.reader(), file.size()).map_err(refused)?;
+        let turns = Turns::new(body, BODY_BYTES_MAX).map_err(refused)?;
+        Ok(Pieces { turns, wanted, count: 0, piece: Vec::new() })
+    }
+
+    /// The next piece, and the rest.
+    pub async fn next(mut self) -> Result<Option<(Piece, Pieces)>> {
+        blocking(move || Ok(self.cut()?.map(|piece| (piece, self)))).await
+    }
+
+    /// Stops before the match began to end, since there would be nothing to play after that.
+    fn cut(&mut self) -> Result<Option<Piece>> {
+        let is_end = |event| matches!(event, Event::Ending { .. } | Event::Ended { .. });
+        while self.count < self.wanted {
+            let turn = self.turns.next_turn().map_err(refused)?;
+            let Some(turn) = turn.filter(|turn| !turn.events().any(is_end)) else {
+                self.wanted = self.count;
+                break;
+            };
+            let is_full = self.piece.len() + PREFIX_MAX + turn.bytes().len() > PRELOAD_BYTES_MAX;
+            let full = if is_full { std::mem::take(&mut self.piece) } else { Vec::new() };
+            frame::put_bytes(&mut self.piece, turn.bytes());
+            self.count += 1;
+            if !full.is_empty() {
+                return Ok(Some(Piece { turns: full.into(), end: self.count - 1, is_last: false }));
+            }
+        }
+        let turns = Bytes::from(std::mem::take(&mut self.piece));
+        Ok((!turns.is_empty()).then_some(Piece { turns, end: self.count, is_last: true }))
+    }
+}
+
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(Error::unavailable)?
+}
+
+fn refused(error: impl Into<StreamError>) -> Error {
+    match error.into() {
+        StreamError::Io(error) => Error::caused_by("reading the upload back", error),
+        error @ StreamError::Replay(ReplayError::TooLong(_)) => {
+            Error::new(ProblemCode::TooLarge, error)
+        }
+        error => Error::bad_request(error),
+    }
+}

@@ -1,0 +1,110 @@
+//! Finds an ended match's replay for a download: in the archive, or still on the match's replicas.
+
+use crate::leader::{AtLeader, status_in, unexpected};
+use crate::matches::{Inspect, gone};
+use crate::question::{PATIENCE, Question};
+use crate::transfer::Transfer;
+use crate::{Error, Node, Result};
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::{Phase, ProblemCode};
+use ironfield_protocol::replay::{Codec, stream};
+use ironfield_server_archive::{Blob, Name};
+use serde::{Deserialize, Serialize};
+use std::io::Read;
+use std::time::{Duration, Instant};
+
+const RETRY_GAP: Duration = Duration::from_millis(250);
+
+/// A replay file that is ready to be sent. Reading it may block.
+pub struct ReplayFile {
+    pub reader: Box<dyn Read + Send>,
+    /// `None` for a file that is unpacked as it is sent.
+    pub len: Option<u64>,
+}
+
+impl Node {
+    /// The whole replay is on this node before any of it is sent, so a peer that dies meanwhile
+    /// causes an error and not a short file.
+    pub(crate) async fn replay(&self, id: MatchId, codec: Codec) -> Result<ReplayFile> {
+        let download = &Download(id);
+        let found = if self.is_host_of(id.cell()) {
+            download.clone().carry_out(self, None).await
+        } else {
+            let at = |url: String| async move { self.transfer_at(&url, download, None).await };
+            self.at_any_host_of(id.cell(), at).await
+        };
+        let blob = found?.ok_or_else(unexpected)?;
+        if codec == Codec::Zstd {
+            return Ok(ReplayFile { reader: Box::new(blob.reader()), len: Some(blob.size()) });
+        }
+        // The plain file gets a new checksum, which must not vouch for damaged bytes.
+        let body = tokio::task::spawn_blocking(move || {
+            stream::check_sum(blob.reader(), blob.size())?;
+            stream::unpack(blob.reader(), blob.size())
+        });
+        let body = body.await.map_err(Error::unavailable)?;
+        let body = body.map_err(|error| Error::caused_by("the stored replay", error))?;
+        Ok(ReplayFile { reader: Box::new(stream::plain_file(body)), len: None })
+    }
+}
+
+/// A whole replay, from wherever in the cell it is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Download(MatchId);
+
+impl Transfer for Download {
+    const NAME: &str = "download";
+
+    async fn carry_out(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+        let name = Name::Replay(self.0);
+        if let Ok(Some(file)) = node.host()?.archive.store().get(name).await {
+            return Ok(Some(file));
+        }
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let otherwise = match from_replicas(node, self.0).await {
+                Err(error) if error.code() != ProblemCode::Conflict => error,
+                final_answer => return final_answer,
+            };
+            match node.find_archived(name, otherwise).await {
+                Err(error)
+                    if error.code() == ProblemCode::Unavailable && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(RETRY_GAP).await;
+                }
+                Err(error) if error.code() == ProblemCode::NotFound => {
+                    let is_lost = Inspect(self.0).answer(node).await.is_ok_and(|it| it.turns_lost);
+                    return Err(if is_lost { Refusal::TurnsLost.into() } else { error });
+                }
+                result => return result.map(Some),
+            }
+        }
+    }
+}
+
+async fn from_replicas(node: &Node, id: MatchId) -> Result<Option<Blob>> {
+    let status = status_in(AtLeader(Call::Inspect(id)).answer(node).await?.map_err(gone)?)?;
+    if status.room.phase != Phase::Ended {
+        return Err(Refusal::NotEnded.into());
+    }
+    let leader = status.leader.and_then(|leader| node.own_host(leader)).ok_or_else(unexpected)?;
+    node.transfer(&leader, Assemble(id), None).await
+}
+
+/// A replay made from the segments of the host that is asked, which must lead the match.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Assemble(MatchId);
+
+impl Transfer for Assemble {
+    const NAME: &str = "assemble";
+
+    async fn carry_out(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+        let core = &node.host()?.core;
+        let Reply::Recording(recording) = core.call(Call::Recording(self.0)).await.map_err(gone)?
+        else {
+            return Err(unexpected());
+        };
+        Ok(Some(core.replay(*recording).await?))
+    }
+}

@@ -1,0 +1,99 @@
+//! Calls between nodes that carry a file in one direction or the other.
+//!
+//! A [`Question`](crate::question::Question) is held in memory whole, so it cannot carry a replay.
+//! A transfer puts its request in the URL, and streams the file as the HTTP body. The receiver spools
+//! that to disk at once, so a slow client at the far end never stalls the connection between nodes.
+
+use crate::{Error, Node, Result};
+use axum::body::Body;
+use axum::response::{IntoResponse, Response};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use futures_util::TryStreamExt;
+use ironfield_protocol::NodeInfo;
+use ironfield_protocol::format::Format;
+use ironfield_server_archive::{Blob, streaming};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io;
+use std::time::Duration;
+
+/// Enough for the largest replay at 1 MB a second. A dead peer is noticed much sooner, by pings.
+const TRANSFER_TIME_MAX: Duration = Duration::from_secs(600);
+
+/// Every transfer is safe to repeat.
+pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+    /// Requests are always sent in the first format, so one that changes shape needs a new name.
+    const NAME: &str;
+
+    /// Takes the file that was sent, if any, and returns the file to send back, if any.
+    fn carry_out(
+        self,
+        node: &Node,
+        sent: Option<Blob>,
+    ) -> impl Future<Output = Result<Option<Blob>>> + Send;
+}
+
+/// The encoded request follows this in the URL.
+pub fn path<T: Transfer>() -> String {
+    format!("/internal/{}/", T::NAME)
+}
+
+/// The receiving half of [`Node::transfer_at`].
+pub async fn serve<T: Transfer>(node: &Node, request: &str, body: Body) -> Result<Response> {
+    let request = BASE64.decode(request).map_err(Error::bad_request)?;
+    let request = node.roster.versions().newest().read_tagged::<T>(&request);
+    let (_, request) = request.map_err(|why| Error::caused_by("the request", why))?;
+    let sent = streaming::spool(body.into_data_stream().map_err(io::Error::other), &node.scratch);
+    let sent = sent.await.map_err(|error| Error::caused_by("receiving a file", error))?;
+    Ok(match request.carry_out(node, unless_empty(sent)).await? {
+        Some(blob) => Body::from_stream(streaming::chunks(blob)).into_response(),
+        None => ().into_response(),
+    })
+}
+
+/// No file is empty, so an empty body stands for none.
+fn unless_empty(blob: Blob) -> Option<Blob> {
+    (blob.size() > 0).then_some(blob)
+}
+
+impl Node {
+    /// Calls one node, which may be this one.
+    pub(crate) async fn transfer<T: Transfer>(
+        &self,
+        to: &NodeInfo,
+        request: T,
+        sent: Option<Blob>,
+    ) -> Result<Option<Blob>> {
+        if to.id == self.info.id {
+            return request.carry_out(self, sent).await;
+        }
+        let url = to.api.as_deref().ok_or_else(|| Error::unavailable("that node has no API"))?;
+        self.transfer_at(url, &request, sent).await
+    }
+
+    pub(crate) async fn transfer_at<T: Transfer>(
+        &self,
+        url: &str,
+        request: &T,
+        sent: Option<Blob>,
+    ) -> Result<Option<Blob>> {
+        let encoded = Format::FIRST.tagged(request);
+        let target = format!("{url}{}{}", path::<T>(), BASE64.encode(encoded));
+        let exchange = async {
+            let mut request = self.request_to_peer(&target).await?.timeout(TRANSFER_TIME_MAX);
+            if let Some(blob) = sent {
+                request = request.body(reqwest::Body::wrap_stream(streaming::chunks(blob)));
+            }
+            let response = request.send().await?;
+            if !response.status().is_success() {
+                return Ok(Err(Error(response.json().await?)));
+            }
+            let chunks = response.bytes_stream().err_into::<anyhow::Error>();
+            anyhow::Ok(Ok(unless_empty(streaming::spool(chunks, &self.scratch).await?)))
+        };
+        let answer = exchange.await;
+        self.liveness.note(url, answer.is_ok());
+        answer.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?
+    }
+}

@@ -1,0 +1,43 @@
+//! What the archive needs of the process around it: the cell's hosts, and a way to call them.
+
+use crate::{Blob, Checksum, Difference, Name, Probe, ProbeAnswer, Result, Summary};
+use ironfield_core_archive::Keeper;
+use ironfield_protocol::NodeId;
+
+/// Each call runs the method that its comment names on `host`, which may be this host.
+pub trait Cell: Sync {
+    fn me(&self) -> NodeId;
+
+    /// Every host of the cell, this one included, whether or not it is up.
+    fn keepers(&self) -> Vec<Keeper>;
+
+    /// [`Archive::answer_probe`](crate::Archive::answer_probe).
+    fn probe(&self, host: NodeId, probe: Probe)
+    -> impl Future<Output = Result<ProbeAnswer>> + Send;
+
+    /// [`Store::compare`](crate::Store::compare).
+    fn compare(
+        &self,
+        host: NodeId,
+        summary: &Summary,
+    ) -> impl Future<Output = Result<Difference>> + Send;
+
+    /// [`Store::checksum_of`](crate::Store::checksum_of).
+    fn checksum_of(
+        &self,
+        host: NodeId,
+        name: Name,
+    ) -> impl Future<Output = Result<Option<Checksum>>> + Send;
+
+    /// [`Store::get`](crate::Store::get).
+    fn get(&self, host: NodeId, name: Name) -> impl Future<Output = Result<Option<Blob>>> + Send;
+
+    /// [`Store::put`](crate::Store::put).
+    fn put(
+        &self,
+        host: NodeId,
+        name: Name,
+        blob: Blob,
+        archived_unix_s: u64,
+    ) -> impl Future<Output = Result<()>> + Send;
+}

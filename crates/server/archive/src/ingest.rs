@@ -1,0 +1,109 @@
+//! Drives the [`Archiver`] core: carries out its writes, and passes its verdicts on.
+
+use crate::{Archive, Blob, Cell, Name, Result, checksum};
+use anyhow::{Context, anyhow};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use ironfield_core_archive::{Archiver, Content, Effect};
+use ironfield_protocol::NodeId;
+use ironfield_protocol::api::MatchStatus;
+use std::collections::BTreeMap;
+use tokio::sync::{Mutex, mpsc, oneshot};
+
+enum Request {
+    Archive(Box<MatchStatus>, Option<Blob>),
+    AnnounceDivergences(Vec<MatchStatus>),
+}
+
+type Submission = (Request, oneshot::Sender<Result<()>>);
+
+/// Each caller waits for its verdict, so the callers' own limits bound the work in hand.
+pub struct Queue {
+    sender: mpsc::Sender<Submission>,
+    receiver: Mutex<mpsc::Receiver<Submission>>,
+}
+
+impl Default for Queue {
+    fn default() -> Queue {
+        let (sender, receiver) = mpsc::channel(1);
+        Queue { sender, receiver: Mutex::new(receiver) }
+    }
+}
+
+impl Archive {
+    /// Succeeds once losing any one machine can lose neither the replay nor the result.
+    pub async fn add_match(&self, status: MatchStatus, replay: Option<Blob>) -> Result<()> {
+        self.submit(Request::Archive(Box::new(status), replay)).await
+    }
+
+    /// Succeeds once the divergences of these matches are in the feed.
+    pub async fn announce_divergences(&self, matches: Vec<MatchStatus>) -> Result<()> {
+        self.submit(Request::AnnounceDivergences(matches)).await
+    }
+
+    async fn submit(&self, request: Request) -> Result<()> {
+        let (reply, verdict) = oneshot::channel();
+        self.ingest.sender.send((request, reply)).await.ok();
+        verdict.await.context("this host is stopping")?
+    }
+
+    pub(crate) async fn keep_ingesting(&self, cell: &impl Cell) {
+        let mut submissions = self.ingest.receiver.lock().await;
+        let mut core = Archiver::new(cell.me(), self.store.storage(), crate::random());
+        let (mut writes, mut replies) = (FuturesUnordered::new(), BTreeMap::new());
+        let mut last_failure = String::from("there is no other machine to keep a copy");
+        loop {
+            tokio::select! {
+                Some((request, reply)) = submissions.recv() => {
+                    core.set_keepers(cell.keepers());
+                    let id = match request {
+                        Request::Archive(status, replay) => core.archive(*status, replay),
+                        Request::AnnounceDivergences(all) => core.announce_divergences(&all),
+                    };
+                    replies.insert(id, reply);
+                }
+                Some((write, result)) = writes.next() => {
+                    let result: Result<()> = result;
+                    core.on_written(write, result.is_ok());
+                    if let Err(error) = result {
+                        last_failure = format!("host {}: {error:#}", write.host);
+                    }
+                }
+            }
+            while let Some(effect) = core.poll() {
+                match effect {
+                    Effect::Write { write, name, content } => writes.push(async move {
+                        (write, self.write(cell, write.host, name, content).await)
+                    }),
+                    Effect::Stored { name, copies } => self.note_stored(name, copies),
+                    Effect::Finished { request, is_safe } => {
+                        let verdict = if is_safe { Ok(()) } else { Err(anyhow!("{last_failure}")) };
+                        let reply = replies.remove(&request).expect("a request finishes once");
+                        reply.send(verdict).ok();
+                    }
+                }
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        cell: &impl Cell,
+        host: NodeId,
+        name: Name,
+        content: Content<Blob>,
+    ) -> Result<()> {
+        let blob = match content {
+            Content::Replay(blob) => blob,
+            Content::Json(json) => checksum::with_checksum(&json),
+        };
+        // A host that shares this folder has the object already.
+        if host != cell.me()
+            && let Some(theirs) = cell.checksum_of(host, name).await?
+            && checksum::verify(name, &blob).await == Some(theirs)
+        {
+            return Ok(());
+        }
+        cell.put(host, name, blob, self.date_of_new_object()?).await
+    }
+}

@@ -1,0 +1,85 @@
+//! The archive: a replicated object store for replays, last statuses and the results feed.
+//!
+//! It is either an S3 bucket, which keeps its own copies, or a folder on each host. Folders keep
+//! three copies of each object between them, by these means:
+//!
+//! - `ingest` stores new matches, as the `ironfield-core-archive` core directs.
+//! - `monitor` notices when copies may have been lost, and knows whether they are safe.
+//! - `anti_entropy` compares folders, and copies whatever too few machines have.
+//! - `scrub` reads every object back, replaces damaged ones, and looks for single lost copies.
+//! - `expiry` deletes old objects, by a time that no single host's clock decides.
+//!
+//! Hosts may also share one folder. They then find that every copy is already there.
+//! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
+
+mod anti_entropy;
+mod cell;
+mod checksum;
+mod expiry;
+mod folder;
+mod ingest;
+mod inventory;
+mod layout;
+mod monitor;
+mod pacer;
+mod scrub;
+mod search;
+mod store;
+pub mod streaming;
+
+pub use cell::Cell;
+pub use checksum::{Checksum, read_json};
+pub use inventory::{Difference, Summary};
+pub use ironfield_core_archive::{Batch, Keeper, Name};
+pub use ironfield_server_storage::Blob;
+pub use monitor::{Probe, ProbeAnswer};
+pub use pacer::Pacer;
+pub use search::Search;
+pub use store::{Location, Store};
+
+use anyhow::Result;
+use std::time::Duration;
+
+/// One host's part of its cell's archive.
+pub struct Archive {
+    store: Store,
+    /// How long replays are kept. `None` is for ever.
+    retention: Option<Duration>,
+    ingest: ingest::Queue,
+    monitor: monitor::Monitor,
+    clock: expiry::CellClock,
+}
+
+impl Archive {
+    pub fn new(store: Store, retention: Option<Duration>) -> Archive {
+        let (ingest, monitor, clock) = Default::default();
+        Archive { store, retention, ingest, monitor, clock }
+    }
+
+    /// What this host can read and write by itself.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Does all of the archive's background work, and never returns.
+    pub async fn run(&self, cell: &impl Cell) {
+        tokio::join!(
+            self.keep_ingesting(cell),
+            self.keep_monitoring(cell),
+            self.keep_watching_folder(),
+            self.keep_scrubbing(cell),
+            self.keep_expiring(),
+        );
+    }
+}
+
+/// Runs work that may wait for a disk on a thread where that is allowed.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+) -> std::io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
+
+fn random() -> u64 {
+    getrandom::u64().expect("the system has randomness")
+}

@@ -1,0 +1,50 @@
+//! Moves large objects between files and asynchronous streams, a chunk at a time.
+
+use crate::{Blob, blocking};
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use ironfield_server_storage::BlobWriter;
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::pin::pin;
+
+pub const CHUNK_BYTES: usize = 256 << 10;
+
+/// Reads a chunk only when one is wanted, so a slow consumer ties up neither memory nor a thread.
+pub fn chunks_of(
+    reader: impl Read + Send + 'static,
+    chunk_bytes: usize,
+) -> impl Stream<Item = io::Result<Bytes>> + Send {
+    stream::try_unfold(reader, move |mut reader| {
+        blocking(move || {
+            let mut chunk = Vec::with_capacity(chunk_bytes);
+            (&mut reader).take(chunk_bytes as u64).read_to_end(&mut chunk)?;
+            Ok((!chunk.is_empty()).then(|| (chunk.into(), reader)))
+        })
+    })
+}
+
+pub fn chunks(blob: Blob) -> impl Stream<Item = io::Result<Bytes>> + Send {
+    match blob {
+        Blob::Memory(bytes) => stream::iter([Ok(bytes)]).left_stream(),
+        file => chunks_of(file.reader(), CHUNK_BYTES).right_stream(),
+    }
+}
+
+/// Collects a stream into a blob, which goes to a file in `scratch` if it is large.
+pub async fn spool<E: From<io::Error>>(
+    chunks: impl Stream<Item = Result<Bytes, E>>,
+    scratch: &Path,
+) -> Result<Blob, E> {
+    let (mut chunks, mut writer) = (pin!(chunks), BlobWriter::new(scratch));
+    let mut has_spilled = false;
+    while let Some(chunk) = chunks.try_next().await? {
+        if writer.would_spill(chunk.len()) {
+            writer = blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
+            has_spilled = true;
+        } else {
+            writer.write_all(&chunk)?;
+        }
+    }
+    Ok(if has_spilled { blocking(|| writer.finish()).await? } else { writer.finish()? })
+}

@@ -1,0 +1,116 @@
+//! `ironfield admin`: each command is one request, and prints the cell's health afterwards.
+
+use crate::remote::Remote;
+use anyhow::Result;
+use ironfield_protocol::api::{AddNode, Cluster};
+use ironfield_protocol::{CellId, GroupId, NodeId};
+use ironfield_server_api::Client;
+use reqwest::Method;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// [default: that of the node asked]
+    #[arg(long, global = true)]
+    cell: Option<CellId>,
+    /// Print the API's own answer
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the nodes, and what is wrong. Exits with 0 only if it is safe to take one more host away
+    Health,
+    /// Add a running node to the cell. One that names a member with --peer adds itself
+    Add {
+        /// The new node's API
+        api: reqwest::Url,
+    },
+    /// Move a node's leaderships and clients elsewhere, until it is restarted. Refused if stopping
+    /// it would cost a group its majority
+    Drain { node: NodeId },
+    /// Make a host's replicas anew on other hosts, without waiting for it
+    GiveUp {
+        host: NodeId,
+        /// Let it hold replicas again
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Forget a node that is stopped and that no group counts on
+    Remove { node: NodeId },
+    /// Let groups that wait for a host go on without it. Only if its disk is gone for good: turns
+    /// that no surviving disk holds are lost
+    AcceptLoss { host: NodeId },
+    /// Let a group go on without the data that `health` reports as damaged on every disk. Its
+    /// matches lose those turns for good
+    AcceptDamage { group: GroupId },
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let client = args.remote.client()?;
+    let on =
+        |method, node: &NodeId, verb| client.request(method, &format!("/v1/nodes/{node}{verb}"));
+    let request = match &args.command {
+        Command::Health => client.request(Method::GET, "/v1/cluster"),
+        Command::Add { api } => {
+            client.request(Method::POST, "/v1/nodes").json(&AddNode { api: api.to_string() })
+        }
+        Command::Drain { node } => on(Method::POST, node, "/drain"),
+        Command::GiveUp { host, undo: false } => on(Method::POST, host, "/give-up"),
+        Command::GiveUp { host, undo: true } => on(Method::DELETE, host, "/give-up"),
+        Command::Remove { node } => on(Method::DELETE, node, ""),
+        Command::AcceptLoss { host } => on(Method::POST, host, "/accept-loss"),
+        Command::AcceptDamage { group } => {
+            client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
+        }
+    };
+    let cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&cluster)?);
+    } else {
+        print(&cluster);
+    }
+    let is_unwell = matches!(args.command, Command::Health) && !cluster.problems.is_empty();
+    Ok(ExitCode::from(u8::from(is_unwell)))
+}
+
+fn print(cluster: &Cluster) {
+    let Cluster { cell, cells, nodes, groups, problems } = cluster;
+    let matches: u64 = groups.iter().map(|group| group.rooms).sum();
+    print!("Cell {cell} (of {}): {matches} matches in {} groups", cells.len(), groups.len());
+    match groups.iter().filter(|group| group.stalled).map(|group| group.rooms).sum::<u64>() {
+        0 => println!("\n"),
+        stalled => println!("; {stalled} matches are stalled\n"),
+    }
+    println!(
+        " node  kind     state         leads   holds  clients  build           format  machine       zone      api"
+    );
+    for node in nodes {
+        let (info, version) = (&node.info, node.version.as_ref());
+        println!(
+            "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<14}  {:<6}  {:<12}  {:<8}  {}",
+            info.id,
+            if info.trunk.is_some() { "host" } else { "gateway" },
+            format!("{:?}", node.state).to_lowercase(),
+            node.rooms_led,
+            node.rooms_held,
+            node.clients,
+            version.map_or("", |it| &it.build),
+            version
+                .map(|it| format!("{} of {}", it.format_in_use, it.newest_format))
+                .unwrap_or_default(),
+            info.machine,
+            info.zone,
+            info.api.as_deref().unwrap_or_default(),
+        );
+    }
+    match problems.is_empty() {
+        true => println!("\nAll is well. It is safe to take one host away."),
+        false => println!("\n{}\nDo not take another host away yet.", problems.join("\n")),
+    }
+}

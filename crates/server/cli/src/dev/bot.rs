@@ -1,0 +1,100 @@
+//! A bot that plays the reference game through the SDK, as a game would.
+
+use ironfield_client::{Client, Duty, Options};
+use ironfield_demo_game::{Script, World};
+use ironfield_protocol::api::Pass;
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{Seat, StateHash, TurnNumber};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+const FRAME: Duration = Duration::from_millis(50);
+const ORDERS_PER_TURN: f32 = 0.25;
+
+/// What a bot has to show since it was last looked at.
+#[derive(Default)]
+pub struct News {
+    pub latest: Option<(TurnNumber, StateHash)>,
+    pub longest_wait: Duration,
+    pub events: Vec<Event>,
+}
+
+#[derive(Default)]
+struct Shared {
+    news: Mutex<News>,
+    diverge: AtomicBool,
+}
+
+/// It plays until its match ends or it is dropped.
+pub struct Bot {
+    pub seat: Seat,
+    shared: Arc<Shared>,
+    thread: JoinHandle<()>,
+}
+
+impl Bot {
+    /// It says that the game is over after `length` turns.
+    pub fn start(pass: Pass, length: TurnNumber) -> std::io::Result<Bot> {
+        let (seat, shared) = (pass.seat.unwrap_or_default(), Arc::new(Shared::default()));
+        let (client, inside) = (Client::connect(pass, Options::default())?, shared.clone());
+        let thread = std::thread::spawn(move || play(client, seat, length, &inside));
+        Ok(Bot { seat, shared, thread })
+    }
+
+    pub fn news(&self) -> News {
+        std::mem::take(&mut self.shared.news.lock().unwrap())
+    }
+
+    /// Whether it was still playing correctly.
+    pub fn diverge(&self) -> bool {
+        !self.shared.diverge.swap(true, Relaxed)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.thread.is_finished()
+    }
+}
+
+fn play(mut client: Client, seat: Seat, length: TurnNumber, shared: &Arc<Shared>) {
+    let mut script = Script::new(fastrand::u64(..), seat);
+    let (mut world, mut is_wrong, mut played_at) = (None, false, None::<Instant>);
+    while !client.is_over() && Arc::strong_count(shared) > 1 {
+        while let Some(duty) = client.next_duty() {
+            match (duty, &mut world) {
+                (Duty::Begin { spec }, world) => *world = Some(World::new(&spec)),
+                (Duty::Restore { state, .. }, world) => {
+                    *world = World::decode(&state).ok();
+                    client.restored(world.as_ref().map(World::hash));
+                }
+                (Duty::Play(saved), Some(world)) => {
+                    let turn = saved.turn();
+                    world.step(&turn);
+                    if !is_wrong && shared.diverge.load(Relaxed) {
+                        world.corrupt();
+                        is_wrong = true;
+                    }
+                    let waited = played_at.replace(Instant::now()).map(|at| at.elapsed());
+                    let mut news = shared.news.lock().unwrap();
+                    news.latest = Some((turn.number(), world.hash()));
+                    news.longest_wait = news.longest_wait.max(waited.unwrap_or_default());
+                    news.events.extend(turn.events());
+                    if turn.number() == length {
+                        client.finish();
+                    } else if fastrand::f32() < ORDERS_PER_TURN {
+                        // An order that is refused in a long outage is not worth keeping.
+                        client.send(&script.order(fastrand::usize(8..=24))).ok();
+                    }
+                }
+                (Duty::Hash { turn }, Some(world)) => client.report(turn, world.hash()),
+                (Duty::Save { turn }, Some(world)) => {
+                    client.save(turn, world.hash(), world.encode())
+                }
+                (_, None) => unreachable!("the SDK has a world made before it is used"),
+            }
+        }
+        while client.next_notice().is_some() {}
+        client.wait(FRAME);
+    }
+}

@@ -1,0 +1,108 @@
+//! The one address that `dev` gives out. It passes the API on to a host that is alive, so the
+//! console outlives the hosts that it kills, and it adds the buttons that no real server has.
+
+use super::Dev;
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::http::{HeaderMap, Method, Uri, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{any, get, post};
+use axum::{Json, Router};
+use ironfield_protocol::api::{Pass, ProblemCode};
+use ironfield_protocol::{MatchId, NodeId};
+use ironfield_server_api::Error;
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+type Shared = State<Arc<Dev>>;
+
+const BODY_BYTES_MAX: usize = 64 << 20;
+
+/// Each has a thread for its bot.
+const TABLES_MAX: usize = 32;
+
+pub fn router(dev: Arc<Dev>) -> Router {
+    Router::new()
+        .route("/dev", get(hosts))
+        .route("/dev/hosts/{id}/kill", post(kill))
+        .route("/dev/hosts/{id}/start", post(start))
+        .route("/dev/matches", post(take_a_seat))
+        .route("/dev/matches/{id}/diverge", post(diverge))
+        .route("/v1/{*rest}", any(pass_on))
+        .route_layer(from_fn_with_state(dev.clone(), check_key))
+        .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
+        .with_state(dev)
+        .merge(ironfield_server_api::console::routes())
+}
+
+async fn check_key(State(dev): Shared, request: Request, next: Next) -> Response {
+    let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.strip_prefix("Bearer ")) {
+        Some(key) if dev.keys.accepts_api_key(key) => next.run(request).await,
+        _ => {
+            Error::new(ProblemCode::Unauthorized, "use the key that `dev` printed").into_response()
+        }
+    }
+}
+
+async fn pass_on(
+    State(dev): Shared,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: axum::body::Bytes,
+) -> Result<Response, Error> {
+    let path = uri.path_and_query().map_or("/", |path| path.as_str());
+    let mut failure = Error::unavailable("no host is running");
+    for client in dev.running_hosts() {
+        let mut request = client.request(method.clone(), path).body(body.clone());
+        if let Some(key) = headers.get("idempotency-key") {
+            request = request.header("idempotency-key", key);
+        }
+        match request.send().await {
+            Ok(response) => {
+                return Ok(axum::http::Response::from(response).map(axum::body::Body::new));
+            }
+            Err(error) => failure = Error::unavailable(error),
+        }
+    }
+    Err(failure)
+}
+
+async fn hosts(State(dev): Shared) -> Json<Value> {
+    let host = |id| json!({ "id": id, "running": dev.cluster.is_running(id) });
+    Json(json!({ "hosts": dev.host_ids().map(host).collect::<Vec<_>>() }))
+}
+
+fn host(dev: &Dev, id: NodeId) -> Result<NodeId, Error> {
+    dev.host_ids().find(|&host| host == id).ok_or_else(|| Error::not_found("there is no such host"))
+}
+
+async fn kill(State(dev): Shared, Path(id): Path<NodeId>) -> Result<Json<Value>, Error> {
+    dev.cluster.kill(host(&dev, id)?);
+    Ok(hosts(State(dev)).await)
+}
+
+async fn start(State(dev): Shared, Path(id): Path<NodeId>) -> Result<Json<Value>, Error> {
+    if !dev.cluster.is_running(host(&dev, id)?) {
+        dev.cluster.restart(id).map_err(Error::unavailable)?;
+    }
+    Ok(hosts(State(dev)).await)
+}
+
+async fn take_a_seat(State(dev): Shared) -> Result<Json<Pass>, Error> {
+    if dev.tables.lock().unwrap().len() >= TABLES_MAX {
+        return Err(Error::overloaded("end some of the matches against bots first"));
+    }
+    let mut free = dev.open_table(&super::VISITOR).await.map_err(Error::unavailable)?;
+    Ok(Json(free.remove(0)))
+}
+
+async fn diverge(State(dev): Shared, Path(id): Path<MatchId>) -> Result<Json<Value>, Error> {
+    let tables = dev.tables.lock().unwrap();
+    let table = tables.iter().find(|table| table.id == id);
+    let bots = &table.ok_or_else(|| Error::not_found("no bot plays in that match"))?.bots;
+    let bot = bots.iter().rev().find(|bot| bot.diverge());
+    let seat = bot.ok_or_else(|| Error::conflict("all of its bots have diverged already"))?.seat;
+    Ok(Json(json!({ "seat": seat })))
+}

@@ -1,0 +1,215 @@
+//! `ironfield dev`: three real hosts on this machine, a few matches between bots, and the console.
+
+mod bot;
+mod front;
+
+use anyhow::{Context, Result};
+use bot::Bot;
+use ironfield_loadtest::cluster::{Cluster, Launch};
+use ironfield_protocol::api::{CreateMatch, Created, MatchPage, Pass};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, TurnNumber};
+use ironfield_server_api::Client;
+use ironfield_server_net::Keys;
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::process::ExitCode;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+const PORT: u16 = 7400;
+const SHOW_EVERY: Duration = Duration::from_secs(1);
+const RESTART_AFTER: Duration = Duration::from_secs(10);
+
+/// A longer wait for a turn is worth a remark.
+const HITCH: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// For the console and the API [default: 7400, or any free one]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Start no matches between bots
+    #[arg(long)]
+    no_bots: bool,
+}
+
+struct Kind {
+    label: &'static str,
+    seats: u8,
+    /// The first seats, which no bot takes.
+    free_seats: usize,
+    turns: TurnNumber,
+}
+
+/// One is short, so that there is soon a replay to look at.
+static EXHIBITIONS: [Kind; 3] = [
+    Kind { label: "siege", seats: 4, free_seats: 0, turns: 36_000 },
+    Kind { label: "skirmish", seats: 3, free_seats: 0, turns: 6_000 },
+    Kind { label: "duel", seats: 2, free_seats: 0, turns: 600 },
+];
+static VISITOR: Kind = Kind { label: "visitor", seats: 8, free_seats: 1, turns: 36_000 };
+
+struct Table {
+    id: MatchId,
+    label: &'static str,
+    bots: Vec<Bot>,
+}
+
+struct Dev {
+    cluster: Cluster,
+    clients: Vec<Client>,
+    keys: Keys,
+    tables: Mutex<Vec<Table>>,
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+    let [interrupt, terminate, hangup] = kinds.map(signal);
+    let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
+    let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    let listener = match bind(args.port.unwrap_or(PORT)).await {
+        Err(_) if args.port.is_none() => bind(0).await,
+        result => result,
+    };
+    let listener = listener.context("cannot listen on --port")?;
+    let dir = tempfile::Builder::new().prefix("ironfield-dev-").tempdir()?;
+    println!("Starting three hosts in {}", dir.path().display());
+    let launch = Launch { browsers: true, ..Launch::new(std::env::current_exe()?, dir.path()) };
+    let cluster = tokio::task::spawn_blocking(|| Cluster::start(launch)).await??;
+    let client = |url: &String| Client::new(url, &cluster.access().key, None);
+    let clients = cluster.access().urls.iter().map(client).collect::<Result<_, _>>()?;
+    let keys = Keys::open(&dir.path().join("keys"))?;
+    let dev = Arc::new(Dev { cluster, clients, keys, tables: Mutex::default() });
+    dev.welcome(&format!("http://{}", listener.local_addr()?));
+    tokio::select! {
+        served = axum::serve(listener, front::router(dev.clone())) => served?,
+        shown = dev.keep_showing(if args.no_bots { &[] } else { &EXHIBITIONS }) => shown?,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        _ = hangup.recv() => {}
+    }
+    dev.host_ids().for_each(|id| dev.cluster.kill(id));
+    println!("\nStopped. Nothing is left running.");
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Dev {
+    fn host_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.cluster.nodes().iter().map(|node| node.id)
+    }
+
+    fn running_hosts(&self) -> Vec<&Client> {
+        let hosts = self.host_ids().zip(&self.clients);
+        hosts.filter(|(id, _)| self.cluster.is_running(*id)).map(|(_, client)| client).collect()
+    }
+
+    fn welcome(&self, url: &str) {
+        let key = self.keys.api_key();
+        println!("\n  Console   {url}/console/#key={key}");
+        println!("  API       export IRONFIELD_URL={url} IRONFIELD_KEY={key}\n");
+        println!("Kill a host, there or from another terminal, and watch the matches go on:");
+        for id in self.host_ids() {
+            println!("  host {id}    kill -9 {}", self.cluster.pid(id).unwrap_or_default());
+        }
+        println!(
+            "It is started again after {} s. Ctrl-C stops everything.\n",
+            RESTART_AFTER.as_secs()
+        );
+    }
+
+    /// Returns the passes of the free seats.
+    async fn open_table(&self, kind: &Kind) -> Result<Vec<Pass>> {
+        let spec = MatchSpec {
+            seats: kind.seats,
+            seed: fastrand::u32(..).into(),
+            setup: ironfield_demo_game::setup(0),
+            ..MatchSpec::default()
+        };
+        let request = CreateMatch { spec, label: kind.label.into(), ..CreateMatch::default() };
+        let client = *self.running_hosts().first().context("no host is running")?;
+        let Created { status, mut passes } = client.post("/v1/matches", &request).await?;
+        let bots = passes.drain(kind.free_seats..).map(|pass| Bot::start(pass, kind.turns));
+        let table =
+            Table { id: status.id, label: kind.label, bots: bots.collect::<Result<_, _>>()? };
+        self.tables.lock().unwrap().push(table);
+        Ok(passes)
+    }
+
+    async fn keep_showing(&self, exhibitions: &[Kind]) -> Result<()> {
+        let hosts = async {
+            let mut died = HashMap::new();
+            loop {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                self.tend_hosts(&mut died)?;
+            }
+        };
+        let matches = async {
+            loop {
+                for kind in exhibitions {
+                    let is_on = self.tables.lock().unwrap().iter().any(|t| t.label == kind.label);
+                    if !is_on && let Err(error) = self.open_table(kind).await {
+                        println!("Cannot start the {} just now: {error}", kind.label);
+                    }
+                }
+                tokio::time::sleep(SHOW_EVERY).await;
+                self.show().await;
+            }
+        };
+        tokio::select! { failed = hosts => failed, never = matches => never }
+    }
+
+    fn tend_hosts(&self, died: &mut HashMap<NodeId, Instant>) -> Result<()> {
+        for id in self.host_ids() {
+            match (self.cluster.pid(id), died.get(&id)) {
+                (None, None) => {
+                    println!(">> Host {id} is dead.");
+                    died.insert(id, Instant::now());
+                }
+                (None, Some(at)) if at.elapsed() > RESTART_AFTER => self.cluster.restart(id)?,
+                (Some(pid), Some(_)) => {
+                    println!(
+                        ">> Host {id} is back, and catching up. To kill it again: kill -9 {pid}"
+                    );
+                    died.remove(&id);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn show(&self) {
+        let page =
+            async { self.running_hosts().first()?.get::<MatchPage>("/v1/matches").await.ok() };
+        let page = tokio::time::timeout(SHOW_EVERY, page).await.ok().flatten().unwrap_or_default();
+        let mut columns = Vec::new();
+        self.tables.lock().unwrap().retain(|Table { id, label, bots }| {
+            let is_over = bots.iter().all(Bot::is_over);
+            let news = bots.iter().map(Bot::news).collect::<Vec<_>>().swap_remove(0);
+            if news.longest_wait > HITCH {
+                println!(
+                    ">> {label} waited {} ms for a turn, and went on.",
+                    news.longest_wait.as_millis()
+                );
+            }
+            let is_notable =
+                |event: &&Event| matches!(event, Event::Diverged(_) | Event::Ended { .. });
+            for event in news.events.iter().filter(is_notable) {
+                println!(">> {label} {id} {}", crate::replay::describe(event));
+            }
+            let leader = page.matches.iter().find(|status| status.id == *id).and_then(|s| s.leader);
+            let leader = leader.map_or("?".into(), |leader| leader.to_string());
+            columns.push(match news.latest {
+                Some((turn, hash)) => format!("{label} host {leader} turn {turn:<5} {hash:.8}"),
+                None => format!("{label} waiting"),
+            });
+            !is_over
+        });
+        if !columns.is_empty() {
+            println!("{}", columns.join(" | "));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! `ironfield keys`.
+
+use anyhow::Result;
+use ironfield_server_net::Keys;
+use ironfield_server_net::keys::{self, Kind, Stage};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make all of a new cluster's keys
+    New {
+        dir: PathBuf,
+        /// A host name or address by which browsers or matchmakers will reach it; repeat it
+        #[arg(long)]
+        name: Vec<String>,
+    },
+    /// Print the key for the HTTP API
+    Show { dir: PathBuf },
+    /// Take one kind of key through one stage of its replacement
+    Rotate {
+        dir: PathBuf,
+        /// authority, ticket, api or datagram
+        kind: Kind,
+        /// add, then use, then retire
+        stage: Stage,
+    },
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::New { dir, name } => {
+            Keys::generate(&dir, &name)?;
+            let dir = dir.display();
+            println!("Made {dir}. Copy it to every server, without authority.key.");
+            println!(
+                "Clients need only {}; `ironfield keys show {dir}` prints the API key.",
+                keys::TRUST_FILE
+            );
+        }
+        Command::Show { dir } => println!("{}", Keys::open(&dir)?.api_key()),
+        Command::Rotate { dir, kind, stage } => {
+            keys::rotate(&dir, kind, stage)?;
+            let next = match (stage, kind) {
+                (Stage::Add, Kind::Authority | Kind::Datagram) => {
+                    "give clients the new trust.pem, and go on with `use`"
+                }
+                (Stage::Add, _) => "go on with `use`",
+                (Stage::Use, Kind::Ticket) => "`retire` once the old tickets have expired",
+                (Stage::Use, _) => "`retire` once nobody uses the old key",
+                (Stage::Retire, _) => "the rotation is done",
+            };
+            println!(
+                "Copy {} to every server, without authority.key; no restart is needed. Then {next}.",
+                dir.display()
+            );
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

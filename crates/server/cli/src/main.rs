@@ -1,0 +1,66 @@
+//! The one program: the servers, and the tools that go with them.
+
+mod admin;
+mod config_file;
+mod dev;
+mod keys;
+mod remote;
+mod replay;
+mod server;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use std::process::ExitCode;
+
+/// Faster than glibc's for the buffers of thousands of rooms, which grow side by side.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The package's version and the commit, such as `0.1.0+a3b3c74`.
+const BUILD: &str = env!("IRONFIELD_BUILD");
+
+/// A replicated lockstep turn server. Try `ironfield dev` first.
+#[derive(Parser)]
+#[command(name = "ironfield", version = BUILD, args_override_self = true)]
+enum Command {
+    /// Try it all on this machine: three hosts, some bots and the console
+    Dev(dev::Args),
+    /// Run a host: it holds replicas of matches, and takes clients
+    Host(Box<server::HostArgs>),
+    /// Run a gateway: it only takes clients
+    Gateway(Box<server::NodeArgs>),
+    /// Make and rotate a cluster's keys
+    #[command(subcommand)]
+    Keys(keys::Command),
+    /// Show a cell's health, and add, drain and remove its nodes
+    Admin(admin::Args),
+    /// Play a workload with bots, inject its faults and check the promises
+    League(Box<ironfield_loadtest::cli::Args>),
+    /// Fetch, inspect and verify replays
+    #[command(subcommand)]
+    Replay(replay::Command),
+}
+
+fn main() -> ExitCode {
+    run().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn run() -> Result<ExitCode> {
+    let arguments = config_file::expand(&Command::command(), std::env::args_os().collect())?;
+    match Command::parse_from(arguments) {
+        Command::Dev(args) => runtime()?.block_on(dev::run(args)),
+        Command::Host(host) => server::run(&host.node, Some(&host.host)),
+        Command::Gateway(node) => server::run(&node, None),
+        Command::Keys(command) => keys::run(command),
+        Command::Admin(args) => runtime()?.block_on(admin::run(args)),
+        Command::League(args) => Ok(ironfield_loadtest::cli::run(*args)),
+        Command::Replay(command) => runtime()?.block_on(replay::run(command)),
+    }
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}

@@ -1,0 +1,34 @@
+//! How the tools reach a running cluster.
+
+use anyhow::{Context, Result};
+use ironfield_server_api::Client;
+use ironfield_server_net::{Keys, Trust};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reaching the cluster")]
+pub struct Remote {
+    /// Any node's API, such as https://10.0.0.1:7000
+    #[arg(long, global = true, env = "IRONFIELD_URL")]
+    url: Option<reqwest::Url>,
+    /// The cluster's keys, which stand for the next two
+    #[arg(long, global = true, env = "IRONFIELD_KEYS", value_name = "DIR")]
+    keys: Option<PathBuf>,
+    /// The API key
+    #[arg(long, global = true, env = "IRONFIELD_KEY", hide_env_values = true)]
+    key: Option<String>,
+    /// The cluster's trust.pem
+    #[arg(long, global = true, env = "IRONFIELD_TRUST", value_name = "FILE")]
+    trust: Option<PathBuf>,
+}
+
+impl Remote {
+    pub fn client(&self) -> Result<Client> {
+        let url = self.url.as_ref().context("say where the cluster is, with --url")?;
+        let keys = self.keys.as_deref().map(Keys::open).transpose()?;
+        let key = self.key.clone().or(keys.as_ref().map(Keys::api_key));
+        let trust = self.trust.as_deref().map(Trust::load).transpose()?;
+        let trust = trust.or(keys.as_ref().map(Keys::trust));
+        Ok(Client::new(url.as_str(), &key.context("give --keys or --key")?, trust.as_ref())?)
+    }
+}

@@ -1,0 +1,208 @@
+//! `ironfield host` and `ironfield gateway`: starts the parts of a node, and stops them in order.
+
+mod args;
+mod settings;
+
+pub use args::{HostArgs, NodeArgs};
+
+use anyhow::{Context, Result};
+use args::{LogFormat, ReplicaArgs};
+use ironfield_protocol::format::Unreadable;
+use ironfield_server_api::HostConfig;
+use ironfield_server_api::telemetry::Metrics;
+use ironfield_server_archive::{Archive, Location, Store};
+use ironfield_server_edge::Addresses;
+use ironfield_server_membership::Registry;
+use ironfield_server_net::{Faults, Keys, Roster, Seed};
+use std::net::{SocketAddr, TcpListener};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::EnvFilter;
+
+/// They read and write the archive and unpack replays.
+const BLOCKING_THREADS_MAX: usize = 16;
+
+/// Where cores are short, turns come before the API, and the API before its blocking threads.
+const NICENESS_STEP: i32 = 5;
+
+/// Each holds a replay, in a file if it is over 1 MiB. The thread that makes them waits when the queue is full.
+const ARCHIVE_QUEUE: usize = 16;
+
+const HALT_CHECK_EVERY: Duration = Duration::from_millis(100);
+
+const LOG_LINES_QUEUED_MAX: usize = 4096;
+
+pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
+    let _flush_on_exit = start_log(node.log_format);
+    // Before any thread that would have to wait for it.
+    ironfield_server_net::Descriptors::shares();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
+        .thread_name("api-blocking")
+        .on_thread_start(give_way)
+        .build()?;
+    let result = runtime.block_on(serve(node, host));
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    result.map(|()| ExitCode::SUCCESS)
+}
+
+fn give_way() {
+    // SAFETY: no pointer is passed. On Linux it concerns only this thread, and those that it starts.
+    unsafe { libc::nice(NICENESS_STEP) };
+}
+
+/// A thread of its own writes the lines, and drops some sooner than let a stuck pipe stall a turn.
+fn start_log(format: LogFormat) -> WorkerGuard {
+    let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_QUEUED_MAX);
+    let (writer, guard) = queue.thread_name("logger").finish(std::io::stderr());
+    let filter =
+        EnvFilter::try_from_env("IRONFIELD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
+    match format {
+        LogFormat::Text => {
+            log.with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr())).init()
+        }
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+    guard
+}
+
+async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tracing::info!(build = crate::BUILD, newest_format = %args.format_max(), "starting");
+    let (me, etcd) = (args.describe(host_args)?, args.etcd()?);
+    let keys =
+        Keys::open(&args.keys).context("cannot read the keys (`ironfield keys new` makes them)")?;
+    let listener = listen("api", args.api)?;
+    let metrics = Metrics::install()?;
+    let faults = args.fault_socket.as_deref().map_or(Ok(Faults::none()), Faults::listen);
+    let faults = faults.context("cannot open the fault socket")?;
+    let roster = Roster::speaking(me.clone(), args.format_max());
+    for peer in args.peers() {
+        peer.trunk.into_iter().for_each(|trunk| roster.seed(Seed { id: peer.id, trunk }));
+    }
+    if let Some(data) = &args.data {
+        std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
+    }
+    let host = host_args.map(|host| start_host(args, host, &roster, &keys, &faults)).transpose()?;
+    let core = host.as_ref().map(|host| host.core.clone());
+    let edge = Arc::new(start_edge(args, host.is_some(), &roster, &keys, &faults)?);
+    let cache = args.data.as_ref().map(|data| data.join("registry"));
+    let registry = Registry::open(me, args.peers(), cache);
+    etcd.into_iter().for_each(|etcd| registry.follow(etcd));
+    let halt = halted(roster.clone());
+    let format_in_use = roster.versions().in_use();
+    let (tls, edge_too) = (!args.plaintext, edge.clone());
+    let config = ironfield_server_api::Config {
+        build: crate::BUILD,
+        listener,
+        tls,
+        keys,
+        faults,
+        registry,
+        roster,
+        metrics,
+        edge,
+        scratch: args.data.clone().unwrap_or_else(std::env::temp_dir),
+        host,
+    };
+    let node = ironfield_server_api::start(config)?;
+    give_way();
+    tracing::info!(id = %args.id, cell = %args.cell, api = %args.api, tls, %format_in_use, "started");
+
+    let mut stop =
+        async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    tokio::select! {
+        () = stop() => {}
+        unreadable = halt => return Err(unreadable.into()),
+    }
+    tracing::info!("draining; signal again to stop at once");
+    tokio::select! {
+        drained = node.prepare_to_stop() => if let Err(error) = drained { tracing::warn!(%error, "stopping anyway") },
+        () = stop() => {}
+    }
+    // Off this thread, which must go on taking archive jobs until the host has stopped.
+    tokio::task::spawn_blocking(move || {
+        edge_too.stop();
+        core.inspect(|core| core.stop());
+    })
+    .await?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+/// Waits until some thread of this process has met something that it cannot read.
+async fn halted(roster: Roster) -> Unreadable {
+    loop {
+        match roster.versions().halted() {
+            Some(unreadable) => return unreadable.clone(),
+            None => tokio::time::sleep(HALT_CHECK_EVERY).await,
+        }
+    }
+}
+
+fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
+    ironfield_server_net::listen(address, false)
+        .with_context(|| format!("cannot listen on --{flag} {address}"))
+}
+
+fn start_host(
+    node: &NodeArgs,
+    host: &ReplicaArgs,
+    roster: &Roster,
+    keys: &Keys,
+    faults: &Faults,
+) -> Result<HostConfig> {
+    let data = node.data.clone().context("a host needs --data")?;
+    // Before the archive is opened, so that a node that is refused has written nothing.
+    ironfield_server_storage::check_format(&data, node.format_max())?;
+    let place = host.archive(&data)?;
+    ironfield_server_api::install_crypto();
+    let location =
+        Location { archive: &place, cell: node.cell, host: node.id, scratch: data.clone() };
+    let store = Store::open(location, faults.clone());
+    let store = store.with_context(|| format!("cannot use the archive {place}"))?;
+    let archive = Archive::new(store, host.retention_days);
+    let config = ironfield_server_host::Config {
+        replica: host.replica(node),
+        data,
+        listener: listen("trunk", host.trunk)?,
+        roster: roster.clone(),
+        keys: (!node.plaintext).then(|| keys.clone()),
+        faults: faults.clone(),
+        tuning: host.tuning(node),
+    };
+    let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
+    // A job that cannot be sent is dropped, which reports it as failed.
+    let core = ironfield_server_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
+    Ok(HostConfig { core, archive, archive_jobs })
+}
+
+fn start_edge(
+    node: &NodeArgs,
+    is_host: bool,
+    roster: &Roster,
+    keys: &Keys,
+    faults: &Faults,
+) -> Result<ironfield_server_edge::Handle> {
+    let config = ironfield_server_edge::Config {
+        roster: roster.clone(),
+        keys: keys.clone(),
+        faults: faults.clone(),
+        threads: node.edge_threads(is_host),
+        listen: Addresses {
+            tcp: node.tcp,
+            tls: node.tls,
+            websocket: node.websocket,
+            udp: node.udp,
+        },
+        plaintext: node.plaintext,
+        tuning: node.edge_tuning(),
+    };
+    ironfield_server_edge::start(config).context("cannot listen for clients")
+}

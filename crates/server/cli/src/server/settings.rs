@@ -1,0 +1,188 @@
+//! Checks the settings against each other, and turns them into each part's own configuration.
+
+use super::args::{NodeArgs, Peer, ReplicaArgs};
+use anyhow::{Context, Result, bail, ensure};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{EdgeAddress, NodeInfo};
+use ironfield_server_membership::Etcd;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+/// Each edge thread keeps a trunk to every host, so more than this should be asked for.
+const THREADS_DEFAULT_MAX: usize = 16;
+
+impl NodeArgs {
+    /// What the rest of the cluster is told about this node.
+    pub fn describe(&self, host: Option<&ReplicaArgs>) -> Result<NodeInfo> {
+        self.check(host)?;
+        let for_servers = self.advertise.as_deref();
+        let for_clients = self.advertise_clients.as_deref().or(for_servers);
+        let client = |address: Option<_>| address.map(|a| advertised(a, for_clients)).transpose();
+        let edge = EdgeAddress {
+            node: self.id,
+            tcp: client(self.tcp)?,
+            tls: client(self.tls)?,
+            websocket: client(self.websocket)?.map(|address| self.url("ws", &address)),
+            udp: client(self.udp)?,
+        };
+        Ok(NodeInfo {
+            id: self.id,
+            cell: self.cell,
+            machine: self.machine.clone().unwrap_or_else(|| format!("node-{}", self.id)),
+            zone: self.zone.clone().unwrap_or_default(),
+            trunk: host.map(|host| advertised(host.trunk, for_servers)).transpose()?,
+            api: Some(self.url("http", &advertised(self.api, for_servers)?)),
+            edge,
+        })
+    }
+
+    fn check(&self, host: Option<&ReplicaArgs>) -> Result<()> {
+        if let Some(tcp) = self.tcp.filter(|tcp| !tcp.ip().is_loopback() && !self.plaintext) {
+            bail!(
+                "--tcp {tcp} would carry tickets unencrypted beyond loopback; use --tls, or say --plaintext"
+            );
+        }
+        let takes_clients = self.tcp.or(self.tls).or(self.websocket).or(self.udp).is_some();
+        ensure!(
+            host.is_some() || takes_clients,
+            "a gateway needs --tls, --udp, --websocket or --tcp"
+        );
+        ensure!(
+            self.peer.iter().any(|peer| peer.id != self.id) || !self.etcd.is_empty(),
+            "a cluster needs three hosts or more: name the others with --peer, or give --etcd"
+        );
+        let is_rehearsal = self.format_max() == Format::REHEARSAL && self.fault_socket.is_some();
+        ensure!(
+            is_rehearsal || Format::all().any(|format| format == self.format_max()),
+            "--format-max must be from {} to {}",
+            Format::FIRST,
+            Format::NEWEST
+        );
+        for (at, peer) in self.peer.iter().enumerate() {
+            let clash = |other: &&Peer| (other.id == peer.id) != (other.api == peer.api);
+            if let Some(other) = self.peer[..at].iter().find(clash) {
+                bail!("peers {}@{} and {}@{} clash", other.id, other.api, peer.id, peer.api);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn format_max(&self) -> Format {
+        self.format_max.map_or(Format::NEWEST, Format)
+    }
+
+    fn url(&self, plain_scheme: &str, address: &str) -> String {
+        format!("{plain_scheme}{}://{address}", if self.plaintext { "" } else { "s" })
+    }
+
+    pub fn peers(&self) -> Vec<NodeInfo> {
+        let others = self.peer.iter().filter(|peer| peer.id != self.id);
+        let describe = |peer: &Peer| NodeInfo {
+            id: peer.id,
+            cell: self.cell,
+            trunk: peer.trunk.clone(),
+            api: Some(self.url("http", &peer.api)),
+            edge: EdgeAddress { node: peer.id, ..EdgeAddress::default() },
+            ..NodeInfo::default()
+        };
+        others.map(describe).collect()
+    }
+
+    pub fn etcd(&self) -> Result<Option<Etcd>> {
+        if self.etcd.is_empty() {
+            return Ok(None);
+        }
+        let read = |path: &Path| std::fs::read(path).with_context(|| path.display().to_string());
+        // A watch is silent for minutes, so only TCP can notice that etcd's machine has gone.
+        let mut http =
+            ironfield_server_api::Client::builder(None).tcp_keepalive(Duration::from_secs(30));
+        if let Some(path) = &self.etcd_ca {
+            http = http.tls_certs_only(reqwest::Certificate::from_pem_bundle(&read(path)?)?);
+        } else if self.etcd.iter().all(|url| url.scheme() == "http") {
+            http = http.tls_certs_only([]);
+        }
+        if let Some(path) = &self.etcd_identity {
+            http = http.identity(reqwest::Identity::from_pem(&read(path)?)?);
+        }
+        for url in &self.etcd {
+            ensure!(["http", "https"].contains(&url.scheme()), "--etcd {url} is not an HTTP URL");
+        }
+        let http = http.http1_only().pool_max_idle_per_host(0).build()?;
+        Ok(Some(Etcd::new(http, self.etcd.iter().map(|url| url.to_string()).collect())))
+    }
+
+    /// A host leaves one core to its replica thread and its log.
+    pub fn edge_threads(&self, is_host: bool) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = self.threads.map_or(cores.min(THREADS_DEFAULT_MAX), usize::from);
+        (threads - usize::from(is_host)).max(1)
+    }
+
+    pub fn edge_tuning(&self) -> ironfield_server_edge::Tuning {
+        let mut tuning = ironfield_server_edge::Tuning::default();
+        set(&mut tuning.tick, self.edge_tick_us.map(Duration::from_micros));
+        set(&mut tuning.trunk_batch, self.trunk_batch_us.map(Duration::from_micros));
+        set(&mut tuning.connections_max, self.connections_max.map(|count| count as usize));
+        set(&mut tuning.memory_bytes, self.edge_memory_mib.map(|mib| (mib as usize) << 20));
+        tuning.budgets = !self.no_budgets;
+        tuning
+    }
+}
+
+impl ReplicaArgs {
+    pub fn replica(&self, node: &NodeArgs) -> ironfield_core_host::Config {
+        let mut config = ironfield_core_host::Config::new(node.id, node.cell, 0);
+        set(&mut config.rooms_per_group, self.rooms_per_group.map(|count| count as usize));
+        set(&mut config.rooms_max, self.rooms_max.map(|count| count as usize));
+        set(&mut config.replace_after, self.replace_after_s);
+        set(&mut config.seal_every, self.seal_every_s);
+        set(&mut config.linger, self.linger_s);
+        set(&mut config.disband_after, self.disband_after_s);
+        config.periodic_uploads = self.periodic_uploads;
+        config.standby = self.standby;
+        config.format_max = node.format_max();
+        config
+    }
+
+    pub fn tuning(&self, node: &NodeArgs) -> ironfield_server_host::Tuning {
+        let mut tuning = ironfield_server_host::Tuning::default();
+        set(&mut tuning.sync_batch, self.sync_batch_us.map(Duration::from_micros));
+        set(&mut tuning.disk_reserve_bytes, self.disk_reserve_mib.map(|mib| u64::from(mib) << 20));
+        tuning.budgets = !node.no_budgets;
+        tuning
+    }
+
+    /// Beside the data and not in it, so that wiping a host does not take replays with it.
+    pub fn archive(&self, data: &Path) -> Result<String> {
+        let data = std::path::absolute(data)?.components().collect::<std::path::PathBuf>();
+        let place = self.archive.clone().unwrap_or_else(|| format!("{}.archive", data.display()));
+        ensure!(
+            !std::path::absolute(&place)?.starts_with(&data) || place.contains("://"),
+            "--archive must not be inside --data"
+        );
+        Ok(place)
+    }
+}
+
+fn set<T>(setting: &mut T, given: Option<T>) {
+    if let Some(given) = given {
+        *setting = given;
+    }
+}
+
+fn advertised(listen: SocketAddr, name: Option<&str>) -> Result<String> {
+    Ok(match name {
+        Some(name) if name.parse::<std::net::Ipv6Addr>().is_ok() => {
+            format!("[{name}]:{}", listen.port())
+        }
+        Some(name) if name.contains([':', '/']) => {
+            bail!("advertise a name with no port, not `{name}`")
+        }
+        Some(name) => format!("{name}:{}", listen.port()),
+        None if listen.ip().is_unspecified() => {
+            bail!("nobody can dial {listen}: say with --advertise how this node is reached")
+        }
+        None => listen.to_string(),
+    })
+}

@@ -1,0 +1,134 @@
+//! Every disk is damaged at once. What is left on any of them is put together again, and what is
+//! left on none is reported and never made up.
+
+use crate::harness::{Cell, SEAL_OFTEN, ask, until};
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::{MatchId, NodeId};
+use ironfield_server_storage::segment::{self, SegmentId};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+fn flip(file: &Path, at: usize) {
+    let mut bytes = std::fs::read(file).unwrap();
+    bytes[at] ^= 1;
+    std::fs::write(file, bytes).unwrap();
+}
+
+/// Flips a bit in every copy of these bytes that a host's log holds. False if it holds none.
+fn damage_in_log(cell: &Cell, host: NodeId, saved: &[u8]) -> bool {
+    let mut found = false;
+    for file in disk::files(&cell.data(host).join("wal")) {
+        let bytes = std::fs::read(&file).unwrap();
+        for (at, _) in bytes.windows(saved.len()).enumerate().filter(|(_, it)| *it == saved) {
+            flip(&file, at);
+            found = true;
+        }
+    }
+    found
+}
+
+fn first_segment(cell: &Cell, host: NodeId, id: MatchId) -> Option<(PathBuf, SegmentId)> {
+    let group = id.group();
+    let path = |number| cell.data(host).join(format!("segments/{group}-{number}.seg"));
+    (0..100).map(|number| (path(number), SegmentId { group, number })).find(|it| it.0.exists())
+}
+
+fn kill_all(cell: &Cell) {
+    cell.hosts().into_iter().for_each(|host| cell.cluster.kill(host));
+}
+
+fn has_problem(cell: &Cell, text: &str) -> bool {
+    cell.api.cluster().is_ok_and(|view| view.problems.iter().any(|it| it.contains(text)))
+}
+
+fn accept_damage(cell: &Cell, id: MatchId) -> Output {
+    let access = cell.cluster.access();
+    let trust = cell.dir.path().join("operator-trust.pem");
+    std::fs::write(&trust, &access.trust_pem).unwrap();
+    Command::new(env!("CARGO_BIN_EXE_ironfield"))
+        .args(["admin", "accept-damage", &id.group().to_string()])
+        .args(["--url", &access.urls[0], "--key", &access.key, "--trust"])
+        .arg(trust)
+        .output()
+        .unwrap()
+}
+
+#[test]
+fn a_flipped_bit_in_each_log_loses_no_turn() {
+    let cell = Cell::start(3, &["--seal-every-s=600"]);
+    let game = cell.play();
+    game.advance();
+    kill_all(&cell);
+    for (host, turn) in cell.hosts().into_iter().zip([10, 25, 40]) {
+        assert!(damage_in_log(&cell, host, &game.bots[0].seen().turns[turn].1));
+    }
+    cell.restart(&cell.hosts());
+    game.advance();
+    game.finish();
+}
+
+#[test]
+fn a_turn_that_is_damaged_in_every_log_stops_its_match_until_that_is_accepted() {
+    let cell = Cell::start(3, &["--seal-every-s=600", "--rooms-per-group=1"]);
+    let (game, bystander) = (cell.play(), cell.play());
+    let too_early = accept_damage(&cell, game.id);
+    assert!(String::from_utf8_lossy(&too_early.stderr).contains("nothing changed"));
+    kill_all(&cell);
+    // Turns of the two matches may share a batch, so this is one from before the other began.
+    let turn = game.bots[0].seen().turns[20].1.clone();
+    assert!(cell.hosts().into_iter().all(|host| damage_in_log(&cell, host, &turn)));
+    cell.restart(&cell.hosts());
+
+    let advice = format!("ironfield admin accept-damage {}", game.id.group());
+    until("health says what is lost", || has_problem(&cell, &advice));
+    until("the match says so", || {
+        cell.api.inspect(game.id).is_err_and(|error| error.to_string().contains("on every disk"))
+    });
+    game.assert_stalled();
+    bystander.finish();
+
+    assert!(accept_damage(&cell, game.id).status.success());
+    let ended = ask(|| cell.api.end(game.id));
+    assert!(ended.room.turns >= 20);
+    until("health has no more to say of it", || !has_problem(&cell, &advice));
+}
+
+#[test]
+fn a_segment_is_mended_from_three_damaged_copies_and_a_lost_one_is_owned_up_to() {
+    let cell = Cell::start(3, &[SEAL_OFTEN, "--rooms-per-group=1", "--linger-s=1"]);
+    let (mended, lost) = (cell.play(), cell.play());
+    let copies = |id| cell.hosts().into_iter().map(|host| first_segment(&cell, host, id)).collect();
+    until("there are segments", || Option::<Vec<_>>::is_some(&copies(lost.id)));
+    // By now the checkpoints name those segments, so they cannot be cut from the log again.
+    lost.advance();
+    kill_all(&cell);
+    let scattered: Vec<_> = copies(mended.id).unwrap();
+    for ((file, _), from_end) in scattered.iter().zip([12, 16, 20]) {
+        flip(file, file.metadata().unwrap().len() as usize - from_end);
+    }
+    copies(lost.id).unwrap().iter().for_each(|(file, _)| std::fs::remove_file(file).unwrap());
+    cell.restart(&cell.hosts());
+
+    let is_sound = |(file, id): &(PathBuf, SegmentId)| {
+        segment::verify(*id, &std::fs::read(file).unwrap()).is_ok()
+    };
+    until("every copy is mended", || scattered.iter().all(is_sound));
+    mended.advance();
+    assert!(!mended.status().turns_lost);
+    mended.finish();
+
+    // Its players have those turns, so the other match goes on. It is its replay that is lost.
+    lost.advance();
+    until("the match says so", || lost.status().turns_lost);
+    until("health names it", || has_problem(&cell, &lost.id.to_string()));
+    lost.end();
+    let refusal = || cell.api.replay(lost.id).unwrap_err().to_string();
+    until("the replay route says why", || refusal().contains("has no replay"));
+    assert!(lost.status().leader.is_some(), "it was let go before its loss was accepted");
+
+    assert!(accept_damage(&cell, lost.id).status.success());
+    until("its result is archived, and it is let go", || lost.status().leader.is_none());
+    assert!(lost.status().turns_lost);
+    assert!(refusal().contains("has no replay"), "{}", refusal());
+    cell.await_health();
+}

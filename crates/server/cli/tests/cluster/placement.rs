@@ -1,0 +1,93 @@
+//! One sick host stops no new match, and groups that stay empty go away.
+
+use crate::harness::{Cell, SEAL_OFTEN, ask, until};
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::api::GroupStatus;
+use std::ffi::{OsStr, OsString};
+use std::process::{Command, Stdio};
+
+#[test]
+fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
+    let cell = Cell::start(3, &[]);
+    let hosts = cell.hosts();
+    hosts.iter().for_each(|&host| cell.cluster.kill(host));
+    hosts.iter().for_each(|&host| disk::wipe(&cell.data(host)).unwrap());
+    cell.restart(&hosts[1..]);
+    let game = cell.play();
+
+    cell.restart(&hosts[..1]);
+    cell.await_health();
+    game.finish();
+}
+
+#[test]
+fn a_host_that_cannot_be_dialled_is_named_and_holds_up_no_restart() {
+    let cell = Cell::start(4, &[]);
+    let (deaf, api) = (cell.hosts()[3], cell.api_of(cell.hosts()[0]));
+    // It listens for other servers on an address that none of them has been told of.
+    let trunk = cell.cluster.node(deaf).trunk.to_string();
+    let listen_elsewhere = |command: &mut Command| {
+        let moved = |arg: &OsStr| match arg == &*trunk {
+            true => trunk.replace("127.0.0.1", "127.0.0.8").into(),
+            false => arg.to_owned(),
+        };
+        let args: Vec<OsString> = command.get_args().map(moved).collect();
+        *command = Command::new(command.get_program());
+        command.args(args).arg("--advertise=127.0.0.1").stderr(Stdio::null());
+    };
+    cell.cluster.restart_with(deaf, listen_elsewhere).unwrap();
+    let is_named = |problem: &String| problem.starts_with(&format!("Host {deaf} can dial out"));
+    until("it is named", || ask(|| api.cluster()).problems.iter().any(is_named));
+
+    let game = cell.play();
+    assert!(!game.status().replicas.contains(&deaf));
+    for host in game.status().replicas {
+        let is_whole = |group: &GroupStatus| {
+            group.id == game.id.group() && group.leader.is_some() && group.behind.is_empty()
+        };
+        cell.restart(&[host]);
+        game.advance();
+        until("it is back", || ask(|| api.cluster()).groups.iter().any(is_whole));
+    }
+}
+
+#[test]
+fn a_match_made_while_a_host_is_down_gets_its_third_copy_and_outlives_its_leader() {
+    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let down = cell.hosts()[2];
+    cell.cluster.kill(down);
+    let game = cell.play();
+
+    cell.restart(&[down]);
+    cell.await_health();
+    cell.cluster.kill(game.replicas().0);
+    game.advance();
+    game.finish();
+}
+
+#[test]
+fn matches_are_made_while_a_disk_is_dead_and_its_host_is_then_replaced() {
+    let cell = Cell::start(4, &["--replace-after-s=2"]);
+    let old = cell.play();
+    let sick = old.replicas().1[0];
+    cell.switch(&[sick], "disk_full on");
+    let new = cell.play();
+
+    until("it is replaced", || {
+        [&old, &new].iter().all(|game| !game.status().replicas.contains(&sick))
+    });
+    old.advance();
+    new.advance();
+}
+
+#[test]
+fn a_match_is_still_found_in_the_archive_after_its_group_is_disbanded() {
+    let cell = Cell::start(3, &["--linger-s=0.5", "--disband-after-s=1"]);
+    let game = cell.play();
+    let replay = game.finish();
+    let is_held = || ask(|| cell.api.cluster()).groups.iter().any(|it| it.id == game.id.group());
+    until("its group is disbanded", || !is_held());
+
+    assert_eq!(game.status().room.turns as usize, replay.turns().count());
+    cell.play().finish();
+}

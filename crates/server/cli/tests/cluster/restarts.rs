@@ -1,0 +1,77 @@
+//! A host that restarts beside a dead one resumes by itself if its disk is provably current.
+
+use crate::harness::{Cell, SEAL_OFTEN, until};
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::NodeId;
+
+fn terminate(cell: &Cell, host: NodeId) {
+    cell.cluster.signal(host, libc::SIGTERM);
+    until("it has stopped", || !cell.cluster.is_running(host));
+}
+
+/// What a reboot does to a stopped host.
+fn clear_memory(cell: &Cell, host: NodeId) {
+    std::fs::remove_file(ironfield_server_host::marker_path(&cell.data(host), host).unwrap())
+        .unwrap();
+}
+
+#[test]
+fn beside_a_dead_host_a_kill_a_clean_stop_and_a_reboot_need_no_operator() {
+    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let game = cell.play();
+    let (dead, survivors) = game.replicas();
+    cell.await_health();
+    cell.cluster.kill(dead);
+    game.advance();
+
+    for &host in &survivors {
+        cell.restart(&[host]);
+        game.advance();
+        for reboots in [false, true] {
+            until("it has caught up", || cell.api_of(host).ready().is_ok());
+            terminate(&cell, host);
+            if reboots {
+                clear_memory(&cell, host);
+            }
+            cell.restart(&[host]);
+            game.advance();
+        }
+        let log = std::fs::read_to_string(&cell.cluster.node(host).log).unwrap();
+        assert!(log.contains("stopping costs groups their majority"));
+    }
+    game.finish();
+}
+
+#[test]
+fn a_copy_from_the_end_of_an_earlier_run_does_not_pass_as_current() {
+    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let game = cell.play();
+    let (a, followers) = game.replicas();
+    let (b, c) = (followers[0], followers[1]);
+    cell.await_health();
+
+    // The copy holds C's receipt for a goodbye, and is whole in every way.
+    cell.cluster.kill(a);
+    game.advance();
+    terminate(&cell, b);
+    let backup = cell.dir.path().join("backup");
+    disk::copy(&cell.data(b), &backup).unwrap();
+    cell.restart(&[a, b]);
+    cell.await_health();
+
+    cell.switch(&[c], "isolate on");
+    game.advance();
+    cell.cluster.kill(a);
+    cell.cluster.kill(b);
+    disk::copy(&backup, &cell.data(b)).unwrap();
+    cell.switch(&[c], "isolate off");
+    // At the second start, the marker matches the old disk again.
+    for _ in 0..2 {
+        cell.restart(&[b]);
+        game.assert_stalled();
+    }
+
+    cell.restart(&[a]);
+    game.advance();
+    game.finish();
+}

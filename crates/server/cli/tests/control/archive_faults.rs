@@ -1,0 +1,193 @@
+//! P18 (whole replays) after a match is archived: old, empty and rotten folders, and wrong clocks.
+
+use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
+use crate::lab::{Lab, text, until};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::Cluster;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+/// The contents of an archive folder's objects, by their paths within it.
+type Objects = BTreeMap<PathBuf, Vec<u8>>;
+
+fn folder(lab: &Lab, host: u32) -> PathBuf {
+    lab.path(&format!("data-{host}.archive"))
+}
+
+fn objects(folder: &Path) -> Objects {
+    let found = Command::new("find").args([".", "-type", "f"]).current_dir(folder).output();
+    let found = found.map(|output| text(&output)).unwrap_or_default();
+    let paths = found.lines().filter(|path| path.ends_with(".json") || path.ends_with(".replay"));
+    paths.filter_map(|path| Some((path.into(), std::fs::read(folder.join(path)).ok()?))).collect()
+}
+
+fn archive_a_match(lab: &Lab, label: &str) -> MatchId {
+    let api = lab.api(1);
+    let id = api.create_running(label);
+    end(&api, id);
+    api.status_once(id, |status| status.replicas.is_empty());
+    id
+}
+
+fn restore(backup: &Path, folder: &Path) {
+    std::fs::remove_dir_all(folder).ok();
+    assert!(Command::new("cp").arg("-a").args([backup, folder]).status().unwrap().success());
+}
+
+/// Changes one digit of each JSON object, which leaves it valid JSON, and one bit of each replay.
+fn rot(folder: &Path) {
+    for (path, mut bytes) in objects(folder) {
+        let at = bytes.iter().rposition(|byte| (b'2'..=b'9').contains(byte)).unwrap_or(20);
+        bytes[at] ^= 1;
+        std::fs::write(folder.join(path), bytes).unwrap();
+    }
+}
+
+/// Spoils each stopped host's folder in turn, and goes on at the first moment that health passes.
+fn health_waits_for_the_copies(spoil: impl Fn(&Path, &Path)) {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let (older, backup) = (archive_a_match(&lab, "older"), lab.path("backup"));
+    restore(&folder(&lab, 1), &backup);
+    let newer = archive_a_match(&lab, "newer");
+    lab.await_members(1, 3);
+    let whole = objects(&folder(&lab, 1));
+    for host in 1..=3 {
+        lab.kill(host);
+        spoil(&backup, &folder(&lab, host));
+        assert!(objects(&folder(&lab, host)) != whole);
+        lab.start(host);
+        lab.await_members(host, 3);
+        assert!(objects(&folder(&lab, host)) == whole, "health passed too soon for host {host}");
+    }
+    for id in [older, newer] {
+        replay(&lab.api(2), id);
+        follow(&lab.api(3), &mut String::new(), result_of(id));
+    }
+}
+
+#[test]
+fn health_passes_only_once_an_old_archive_folder_has_its_copies_back() {
+    health_waits_for_the_copies(restore);
+}
+
+#[test]
+fn health_passes_only_once_an_empty_archive_folder_has_its_copies_back() {
+    health_waits_for_the_copies(|_, folder| std::fs::remove_dir_all(folder).unwrap());
+}
+
+#[test]
+fn health_passes_only_once_a_rotten_archive_folder_has_its_copies_back() {
+    health_waits_for_the_copies(|_, folder| rot(folder));
+}
+
+#[test]
+fn a_running_hosts_folder_is_mended_and_an_object_that_is_lost_everywhere_is_reported() {
+    let lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    lab.await_members(1, 3);
+    let (folders, whole) = ([1, 2, 3].map(|host| folder(&lab, host)), objects(&folder(&lab, 1)));
+    let mended = || folders.iter().all(|folder| objects(folder) == whole).then_some(());
+    let path = format!("replays/0/{}/{id}.replay", id.group());
+    rot(&folders[0]);
+    std::fs::remove_file(folders[1].join(&path)).unwrap();
+    until("rotten and deleted files are replaced", mended);
+    std::fs::rename(&folders[2], lab.path("gone")).unwrap();
+    until("a folder that vanished is filled again", mended);
+
+    folders.iter().for_each(|folder| std::fs::write(folder.join(&path), b"rot").unwrap());
+    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
+    let cell: Cluster = lab.api(1).call("GET /v1/cluster").json();
+    assert!(cell.problems.iter().any(|it| it.contains("damaged files")), "{:?}", cell.problems);
+    folders.iter().for_each(|folder| std::fs::remove_file(folder.join(&path)).unwrap());
+    lab.await_members(1, 3);
+}
+
+/// While `block` holds, every attempt to archive a match must fail and leave it on its replicas.
+fn a_match_stays_until_unblocked(block: impl Fn(&Lab, u32, bool)) {
+    let lab = Lab::new(false).with_cell(HASTY);
+    let api = lab.api(1);
+    let id = api.create_running("kept");
+    let leader = api.status_once(id, |status| status.leader.is_some()).leader.unwrap().0;
+    block(&lab, leader, true);
+    end(&api, id);
+    let failures = |host| {
+        let metrics =
+            String::from_utf8(lab.api(host).unchecked("GET /metrics", None, vec![])?.body);
+        let mut lines = metrics.as_deref().unwrap().lines();
+        lines.find_map(|it| {
+            it.strip_prefix("ironfield_archive_failures_total ")?.parse::<u32>().ok()
+        })
+    };
+    until("two attempts have failed", || {
+        assert!(!api.status_once(id, |_| true).replicas.is_empty(), "it left its replicas");
+        ((1..=3).filter_map(failures).sum::<u32>() >= 2).then_some(())
+    });
+    block(&lab, leader, false);
+    api.status_once(id, |status| status.replicas.is_empty());
+    follow(&api, &mut String::new(), result_of(id));
+}
+
+#[test]
+fn a_match_is_not_released_with_one_copy() {
+    a_match_stays_until_unblocked(|lab, leader, is_blocked| {
+        let switch = if is_blocked { "archive_down on" } else { "archive_down off" };
+        (1..=3).filter(|&host| host != leader).for_each(|host| lab.switch(host, switch));
+    });
+}
+
+#[test]
+fn a_match_is_not_released_until_its_result_is_in_the_feed() {
+    a_match_stays_until_unblocked(|lab, _, is_blocked| {
+        // A file where the feed's folder belongs makes the feed's writes fail, and no others.
+        for feed in (1..=3).map(|host| folder(lab, host).join("feed")) {
+            if is_blocked { std::fs::write(feed, b"") } else { std::fs::remove_file(feed) }
+                .unwrap();
+        }
+    });
+}
+
+/// Archives a match in a cell where host 1's clock is wrong, and watches every copy of its replay.
+/// A busy machine can only make them last longer, so this is no check of speed.
+fn replays_last_their_retention(mut lab: Lab, flags: &str, clock_error_s: i32, roots: &[&str]) {
+    const RETENTION: Duration = Duration::from_secs(8);
+    // Dates are whole seconds, and so are the readings of the clocks.
+    const ROUNDING: Duration = Duration::from_secs(2);
+    let (source, shim) = (crate::lab::root().join("crates/server/cli/tests/control"), "clock.so");
+    let mut gcc = Command::new("gcc");
+    gcc.args(["-shared", "-fPIC", "wrong_clock.c", "-o"]).arg(lab.path(shim)).current_dir(source);
+    assert!(gcc.status().unwrap().success());
+    let days = RETENTION.as_secs_f64() / 86_400.0;
+    lab = lab.with_cell(&format!("{HASTY} {flags} --retention-days {days}"));
+    let id = lab.api(2).create_running("kept");
+    lab.kill(1);
+    lab.environment.push(("LD_PRELOAD", lab.path(shim).display().to_string()));
+    lab.environment.push(("CLOCK_ERROR_S", clock_error_s.to_string()));
+    lab.start(1);
+    lab.await_members(1, 3);
+
+    let ended = Instant::now();
+    end(&lab.api(2), id);
+    let path = |root: &str| lab.path(&format!("{root}/replays/0/{}/{id}.replay", id.group()));
+    let copies = || roots.iter().filter(|root| path(root).exists()).count();
+    until("the replay is archived", || (copies() == roots.len()).then_some(()));
+    until("a copy has expired", || (copies() < roots.len()).then_some(()));
+    assert!(ended.elapsed() >= RETENTION - ROUNDING, "it expired after {:?}", ended.elapsed());
+    until("every copy has expired", || (copies() == 0).then_some(()));
+}
+
+#[test]
+fn one_fast_clock_expires_nothing_in_a_folder() {
+    let folders = ["data-1.archive", "data-2.archive", "data-3.archive"];
+    replays_last_their_retention(Lab::new(false), "", 86_400, &folders);
+}
+
+#[test]
+fn one_fast_clock_expires_nothing_in_a_shared_bucket() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    // S3 refuses requests from a clock that is more than a quarter of an hour off.
+    replays_last_their_retention(lab, "--archive s3://bucket/league", 600, &["s3/bucket/league"]);
+}

@@ -1,0 +1,135 @@
+use crate::lab::{Lab, tool, until};
+use crate::player::play;
+use ironfield_loadtest::cluster::Tethered;
+use ironfield_protocol::api::{Cluster, MatchPage, Passes};
+use ironfield_protocol::{CellId, MatchId, NodeId};
+use serde_json::json;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+fn start_etcd(lab: &Lab, data: &str, [clients, peers]: [SocketAddr; 2]) -> Tethered {
+    let line = format!(
+        "--data-dir {data} --listen-client-urls http://{clients} --advertise-client-urls \
+         http://{clients} --listen-peer-urls http://{peers}"
+    );
+    let mut etcd = tool("etcd");
+    etcd.args(line.split_whitespace());
+    lab.spawn(etcd, "etcd")
+}
+
+fn await_cells(lab: &Lab, node: u32, count: usize) {
+    let api = lab.api(node);
+    until("the cells are known", || {
+        api.try_get::<Cluster>("/v1/cluster").filter(|c| c.cells.len() == count)
+    });
+}
+
+/// Node `n` is in cell `n / 10`.
+fn join(lab: &mut Lab, id: u32, role: &str, etcd: SocketAddr) {
+    lab.plan(id, role, &format!("--etcd http://{etcd} --cell {}", id / 10));
+    lab.start(id);
+}
+
+#[test]
+fn cells_find_each_other_through_etcd_and_go_on_without_it() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let etcd = start_etcd(&lab, "etcd", ports);
+    let hosts = [11, 12, 13, 21, 22, 23];
+    hosts.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    join(&mut lab, 24, "gateway", ports[0]);
+    lab.await_members(11, 3);
+    lab.await_members(21, 4);
+    hosts.into_iter().chain([24]).for_each(|id| await_cells(&lab, id, 2));
+    let cache = lab.path("data-13/registry");
+    until("the registry is on disk", || {
+        let saved = std::fs::read_to_string(&cache).ok()?;
+        [11, 12, 21].iter().all(|&id| saved.contains(&lab.url(id))).then_some(())
+    });
+
+    drop(etcd);
+    lab.kill(13);
+    lab.start(13);
+    lab.await_members(13, 3);
+    let (here, there) = (lab.api(13), lab.api(22));
+    let ids: Vec<_> = (0..24).map(|n| here.create_running(&format!("m{n}"))).collect();
+    assert_eq!(ids.iter().map(|id| id.cell().0).collect::<BTreeSet<_>>(), [1, 2].into());
+    for (n, &id) in ids.iter().enumerate() {
+        assert_eq!(there.create_running(&format!("m{n}")), id);
+    }
+    // A host that has lost its disk too is told of both cells by its peers.
+    lab.kill(12);
+    std::fs::remove_dir_all(lab.path("data-12")).unwrap();
+    lab.start(12);
+    let wiped = lab.api(12);
+    for (n, &id) in ids.iter().enumerate() {
+        assert_eq!(wiped.create_running(&format!("m{n}")), id);
+    }
+    lab.await_members(12, 3);
+    until("all are listed", || {
+        there.try_get::<MatchPage>("/v1/matches").filter(|page| page.matches.len() == 24)
+    });
+
+    // A crowd is sent to the other cell's gateway, which finds its way to the match.
+    let created = there.create("final", json!({ "cell": 1, "spec": { "turn_hz": 50 } }));
+    let id = created.status.id;
+    assert_eq!(id.cell(), CellId(1));
+    let players: Vec<_> = created.passes.iter().map(|pass| play(pass, true)).collect();
+    let request = json!({ "spectators": 100, "audience": 100_000 });
+    let Passes { passes } = here.post(&format!("/v1/matches/{id}/passes"), request).json();
+    let mut guest = passes.into_iter().find(|pass| pass.edges[0].node == NodeId(24)).unwrap();
+    guest.edges.truncate(1);
+    let spectator = play(&guest, true);
+    let leader = there.status_once(id, |status| status.room.turns > 50).leader.unwrap();
+    lab.kill(leader.0);
+    let turns = there.status_once(id, |status| status.leader != Some(leader)).room.turns;
+    there.status_once(id, |status| status.room.turns > turns + 50);
+    there.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    let hash = spectator.join().unwrap().hash();
+    players.into_iter().for_each(|player| assert_eq!(player.join().unwrap().hash(), hash));
+
+    // An etcd that has lost everything is filled again, and a new host finds its way in by it.
+    let _etcd = start_etcd(&lab, "etcd-anew", ports);
+    lab.start(leader.0);
+    join(&mut lab, 14, "host", ports[0]);
+    lab.await_members(11, 4);
+    await_cells(&lab, 14, 2);
+    let api = lab.api(14);
+    ids.iter().for_each(|&id| drop(api.status_once(id, |status| status.leader.is_some())));
+}
+
+#[test]
+fn a_retry_gets_the_same_match_after_a_cell_is_added_and_after_it_is_retired() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let etcd = start_etcd(&lab, "etcd", ports);
+    let create = |lab: &Lab, node, keys: std::ops::Range<u32>| -> Vec<MatchId> {
+        let api = lab.api(node);
+        keys.map(|key| api.create(&key.to_string(), json!({})).status.id).collect()
+    };
+    [11, 12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    let first = create(&lab, 11, 0..20);
+
+    [21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    [11, 21].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    assert_eq!(create(&lab, 11, 0..20), first);
+    assert_eq!(create(&lab, 21, 0..20), first);
+    assert!(create(&lab, 11, 20..40).iter().any(|id| id.cell() == CellId(2)));
+
+    [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
+    // The key is /ironfield/cells/2, in base64.
+    let retire =
+        reqwest::blocking::ClientBuilder::from(ironfield_server_api::Client::builder(None));
+    let retire = retire.build().unwrap().post(format!("http://{}/v3/kv/deleterange", ports[0]));
+    let retire = retire.body(json!({ "key": "L2lyb25maWVsZC9jZWxscy8y" }).to_string());
+    assert!(retire.send().unwrap().status().is_success());
+    await_cells(&lab, 11, 1);
+    assert_eq!(create(&lab, 11, 0..20), first);
+    assert!(create(&lab, 11, 40..60).iter().all(|id| id.cell() == CellId(1)));
+
+    // Without etcd this node cannot know that a cell has not been added, so it denies nothing.
+    let elsewhere = format!("GET /v1/matches/{}", MatchId::new(CellId(3), first[0].group(), 1));
+    assert_eq!(lab.api(11).call(&elsewhere).status, 404);
+    drop(etcd);
+    assert_eq!(lab.api(11).call(&elsewhere).status, 503);
+}

@@ -1,0 +1,121 @@
+//! Disks that earlier builds wrote, one set for each format. This build must carry on from them.
+
+use crate::lab::Lab;
+use crate::openapi::Api;
+use ironfield_client::{Client, Duty, Options};
+use ironfield_layout_test::{folder, is_frozen};
+use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus, Passes};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_protocol::{Digest, MatchId};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+const FLAGS: &str = "--seal-every-s 1 --linger-s 0.2";
+const DISKS: &str = "disks.tar.gz";
+const EXPECTED: &str = "expected.json";
+
+/// Two seconds and a half: some are in segments, and the rest only in the log.
+const LIVE_TURNS: usize = 125;
+
+/// What clients were told before the hosts were killed.
+#[derive(Serialize, Deserialize)]
+struct Expected {
+    archived: MatchStatus,
+    archived_replay: Digest,
+    live: MatchId,
+    live_turns: Digest,
+}
+
+fn tar(lab: &Lab, mode: &str, format: Format, members: impl Iterator<Item = String>) {
+    let mut tar = Command::new("tar");
+    tar.arg(mode).arg(folder(format).join(DISKS)).args(members).current_dir(lab.path(""));
+    assert!(tar.status().unwrap().success(), "scripts/record-formats makes the fixture");
+}
+
+pub fn unpack(lab: &Lab, format: Format) {
+    tar(lab, "-xzf", format, std::iter::empty());
+}
+
+fn replay(api: &Api, id: MatchId) -> Vec<u8> {
+    let route = format!("GET /v1/matches/{id}/replay");
+    let attempt = || api.try_send(&route, None, vec![]).filter(|answer| answer.status != 503);
+    crate::lab::until("the replay can be had", attempt).bytes()
+}
+
+fn has_result(api: &Api, id: MatchId) -> Option<()> {
+    let is_it =
+        |event: &FeedEvent| matches!(event, FeedEvent::Result { status } if status.id == id);
+    api.try_get::<FeedPage>("/v1/feed")?.events.iter().any(is_it).then_some(())
+}
+
+/// Plays a seat from the first turn, and returns the bytes of the first `LIVE_TURNS`.
+fn play_first_turns(api: &Api, id: MatchId) -> Vec<u8> {
+    let Passes { passes } =
+        api.post(&format!("/v1/matches/{id}/passes"), json!({ "seat": 0 })).json();
+    let mut client = Client::connect(passes[0].clone(), Options::default()).unwrap();
+    let (mut world, mut turns) = (ironfield_demo_game::World::new(&Default::default()), Vec::new());
+    while turns.len() < LIVE_TURNS {
+        match client.next_duty() {
+            Some(Duty::Begin { spec }) => world = ironfield_demo_game::World::new(&spec),
+            Some(Duty::Play(saved)) => {
+                world.step(&saved.turn());
+                turns.push(saved.turn().bytes().to_vec());
+            }
+            Some(Duty::Hash { turn }) => client.report(turn, world.hash()),
+            _ => client.wait(Duration::from_millis(20)),
+        }
+    }
+    turns.concat()
+}
+
+#[test]
+#[ignore = "scripts/record-formats runs it"]
+fn record() {
+    assert!(!is_frozen(Format::NEWEST), "a frozen format keeps its fixture");
+    let mut lab = Lab::new(true).with_cell(FLAGS);
+    let api = lab.api(1);
+    crate::upgrades::await_format(&lab, 1..=3, Format::NEWEST);
+    let id = api.create_running("archived");
+    api.status_once(id, |status| status.room.turns > 20);
+    api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    let archived = api.status_once(id, |status| status.replicas.is_empty());
+    let archived_replay = Digest::of(&replay(&api, id));
+    crate::lab::until("the feed has its result", || has_result(&api, id));
+    let live = api.create_running("live");
+    let live_turns = Digest::of(&play_first_turns(&api, live));
+    (1..=3).for_each(|host| lab.kill(host));
+
+    let expected = Expected { archived, archived_replay, live, live_turns };
+    fs::write(lab.path(EXPECTED), serde_json::to_vec_pretty(&expected).unwrap()).unwrap();
+    let disks = (1..=3).flat_map(|id| [format!("data-{id}"), format!("data-{id}.archive")]);
+    tar(&lab, "-czf", Format::NEWEST, disks.chain([EXPECTED.into()]));
+}
+
+#[test]
+fn a_cell_carries_on_from_the_disks_of_every_format() {
+    for format in Format::all() {
+        // With TLS, so that the old addresses on these disks cannot lead into another test's cell.
+        let lab = Lab::new(true);
+        unpack(&lab, format);
+        let expected: Expected =
+            serde_json::from_slice(&fs::read(lab.path(EXPECTED)).unwrap()).unwrap();
+        let lab = lab.with_cell(FLAGS);
+        let (api, id) = (lab.api(2), expected.archived.id);
+
+        assert_eq!(api.status_once(id, |_| true), expected.archived);
+        assert_eq!(Digest::of(&replay(&api, id)), expected.archived_replay);
+        crate::lab::until("the feed has the old result", || has_result(&api, id));
+
+        assert_eq!(api.create_running("live"), expected.live, "its idempotency key is remembered");
+        let turns = api.status_once(expected.live, |_| true).room.turns;
+        api.status_once(expected.live, |status| status.room.turns > turns);
+        api.call(&format!("POST /v1/matches/{}/end", expected.live)).bytes();
+        let replay = Replay::read(&replay(&api, expected.live), BODY_BYTES_MAX).unwrap();
+        let first: Vec<_> = replay.turns().take(LIVE_TURNS).map(|turn| turn.bytes()).collect();
+        assert_eq!(Digest::of(&first.concat()), expected.live_turns);
+    }
+}

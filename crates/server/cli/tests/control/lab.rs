@@ -1,0 +1,183 @@
+//! Servers with whatever settings a test needs. Unlike the league's, each has its own archive.
+
+use crate::openapi::Api;
+use ironfield_loadtest::cluster::{Ports, Tethered};
+use ironfield_protocol::api::{Cluster, NodeState};
+use ironfield_server_net::{Keys, faults};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_ironfield");
+
+/// Only so that a broken test ends: nothing here is a check of speed.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
+}
+
+pub fn tool(name: &str) -> Command {
+    let found =
+        Command::new(root().join("scripts/tool")).arg(name).stderr(Stdio::inherit()).output();
+    let found = found.unwrap();
+    assert!(found.status.success(), "{name} cannot be had");
+    Command::new(String::from_utf8(found.stdout).unwrap().trim())
+}
+
+pub fn text(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
+}
+
+#[track_caller]
+pub fn until<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+pub struct Server {
+    pub api: SocketAddr,
+    pub trunk: SocketAddr,
+    pub arguments: Vec<String>,
+    pub process: Option<Tethered>,
+}
+
+pub struct Lab {
+    pub servers: BTreeMap<u32, Server>,
+    pub keys: Keys,
+    pub ports: Ports,
+    pub environment: Vec<(&'static str, String)>,
+    tls: bool,
+    dir: tempfile::TempDir,
+}
+
+impl Lab {
+    pub fn new(tls: bool) -> Lab {
+        let dir = tempfile::tempdir().unwrap();
+        let keys = Keys::generate(&dir.path().join("keys"), &[]).unwrap();
+        Lab {
+            servers: BTreeMap::new(),
+            keys,
+            ports: Ports::default(),
+            environment: vec![],
+            tls,
+            dir,
+        }
+    }
+
+    /// Hosts 1 to 3, with a static list of peers.
+    pub fn with_cell(mut self, flags: &str) -> Lab {
+        (1..=3).for_each(|id| self.plan(id, "host", flags));
+        let peers: Vec<_> = (1..=3).map(|id| self.as_peer(id)).collect();
+        self.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));
+        (1..=3).for_each(|id| self.start(id));
+        (1..=3).for_each(|id| self.await_members(id, 3));
+        self
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn plan(&mut self, id: u32, role: &str, flags: &str) {
+        let [api, trunk, tcp] = [(); 3].map(|()| self.ports.claim().unwrap());
+        let mut line = format!("{role} --id {id} --api {api} --tcp {tcp} --threads 1 --keys keys");
+        line += &format!(" --data data-{id} --fault-socket faults-{id} {flags}");
+        if role == "host" {
+            line += &format!(" --trunk {trunk}");
+        }
+        let arguments = line.split_whitespace().chain((!self.tls).then_some("--plaintext"));
+        let arguments = arguments.map(String::from).collect();
+        self.servers.insert(id, Server { api, trunk, arguments, process: None });
+    }
+
+    pub fn as_peer(&self, id: u32) -> String {
+        format!("--peer={id}@{}@{}", self.servers[&id].trunk, self.servers[&id].api)
+    }
+
+    pub fn spawn(&self, mut command: Command, name: &str) -> Tethered {
+        let log = self.path(&format!("{name}.log"));
+        let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
+        command.current_dir(self.dir.path()).envs(self.environment.clone());
+        command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
+        Tethered::spawn(command).unwrap()
+    }
+
+    pub fn start(&mut self, id: u32) {
+        let mut command = Command::new(BINARY);
+        command.args(&self.servers[&id].arguments);
+        self.server(id).process = Some(self.spawn(command, &format!("node-{id}")));
+    }
+
+    pub fn server(&mut self, id: u32) -> &mut Server {
+        self.servers.get_mut(&id).unwrap()
+    }
+
+    pub fn kill(&mut self, id: u32) {
+        self.server(id).process = None;
+    }
+
+    pub fn signal(&mut self, id: u32, signal: i32) {
+        self.server(id).process.as_mut().unwrap().signal(signal);
+    }
+
+    pub fn switch(&self, id: u32, command: &str) {
+        faults::send(&self.path(&format!("faults-{id}")), command).unwrap();
+    }
+
+    pub fn url(&self, id: u32) -> String {
+        format!("{}://{}", if self.tls { "https" } else { "http" }, self.servers[&id].api)
+    }
+
+    pub fn api(&self, id: u32) -> Api {
+        Api::new(&self.url(id), &self.keys.api_key(), &self.keys.trust())
+    }
+
+    /// Until the cell of node `id` has that many members, and nothing is wrong with it.
+    #[track_caller]
+    pub fn await_members(&self, id: u32, count: usize) {
+        let (api, mut said) = (self.api(id), Vec::new());
+        until("the cell is well", || {
+            let cell: Cluster = api.try_get("/v1/cluster")?;
+            if cell.problems != said {
+                said.clone_from(&cell.problems);
+                eprintln!("node {id}: {said:?}");
+            }
+            let ready = cell.nodes.iter().filter(|node| node.state == NodeState::Ready).count();
+            (ready == count && cell.problems.is_empty()).then_some(())
+        });
+    }
+
+    /// Runs one of the binary's tools against node `id`.
+    pub fn run(&self, id: u32, line: &str) -> Output {
+        let mut command = Command::new(BINARY);
+        command.args(line.split_whitespace()).current_dir(self.dir.path());
+        command.env("IRONFIELD_URL", self.url(id)).env("IRONFIELD_KEYS", "keys").output().unwrap()
+    }
+
+    #[track_caller]
+    pub fn run_ok(&self, id: u32, line: &str) -> String {
+        let output = self.run(id, line);
+        assert!(output.status.success(), "{line}: {}", text(&output));
+        text(&output)
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        for id in self.servers.keys().filter(|_| std::thread::panicking()) {
+            let log = std::fs::read_to_string(self.path(&format!("node-{id}.log")));
+            let log = log.unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("-- node {id}\n{}", lines[lines.len().saturating_sub(12)..].join("\n"));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The least client that can play, or watch, the reference game.
+
+use ironfield_client::{Client, Duty, Notice, Options};
+use ironfield_demo_game::World;
+use ironfield_protocol::api::Pass;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+/// Plays until the match is over, and returns the world that it ended with.
+pub fn play(pass: &Pass, is_honest: bool) -> JoinHandle<World> {
+    let mut client = Client::connect(pass.clone(), Options::default()).unwrap();
+    std::thread::spawn(move || {
+        let mut world = World::new(&Default::default());
+        while !client.is_over() {
+            match client.next_duty() {
+                Some(Duty::Begin { spec }) => {
+                    world = World::new(&spec);
+                    if !is_honest {
+                        world.corrupt();
+                    }
+                }
+                Some(Duty::Restore { state, .. }) => {
+                    world = World::decode(&state).unwrap();
+                    client.restored(Some(world.hash()));
+                }
+                Some(Duty::Play(saved)) => world.step(&saved.turn()),
+                Some(Duty::Hash { turn }) => client.report(turn, world.hash()),
+                Some(Duty::Save { turn }) => client.save(turn, world.hash(), world.encode()),
+                None => client.wait(Duration::from_millis(50)),
+            }
+        }
+        while let Some(notice) = client.next_notice() {
+            assert!(!matches!(notice, Notice::Failed(_)), "{notice:?}");
+        }
+        world
+    })
+}

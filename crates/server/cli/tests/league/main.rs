@@ -1,0 +1,128 @@
+//! `ironfield league`, as a user runs it.
+
+use ironfield_loadtest::cluster::{Cluster, Launch};
+use serde_json::Value;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, SystemTime};
+use tempfile::tempdir;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_ironfield");
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
+}
+
+fn league(arguments: &str, out: &Path) -> Command {
+    let mut command = Command::new(BINARY);
+    command.current_dir(root()).arg("league").args(arguments.split(' ')).arg("--out").arg(out);
+    command
+}
+
+/// Returns all that it printed.
+#[track_caller]
+fn expect_exit(code: i32, output: std::io::Result<Output>) -> String {
+    let Output { status, stdout, stderr } = output.unwrap();
+    let text = String::from_utf8_lossy(&[stderr, stdout].concat()).into_owned();
+    assert_eq!(status.code(), Some(code), "{text}");
+    text
+}
+
+fn report(out: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap()
+}
+
+#[track_caller]
+fn check_history(out: &Path, required: &str) {
+    let files = std::fs::read_dir(out.join("history")).unwrap().map(|it| it.unwrap().path());
+    let mut checker = Command::new("python3");
+    checker.arg(root().join("audit/check-history")).args(["--require", required]).args(files);
+    expect_exit(0, checker.output());
+}
+
+#[test]
+fn the_smoke_workload_holds_with_a_kill_and_with_a_pause() {
+    let smoke = |kind: &str| {
+        let out = tempdir().unwrap();
+        let arguments = format!("workloads/smoke.toml --set fault.0.kind={kind}");
+        expect_exit(0, league(&arguments, out.path()).output());
+        check_history(out.path(), "P2,P3,P4,P5,P6,P8,P9,P10,P18");
+        let report = report(out.path());
+        assert_eq!(report["populations"]["ladder"]["matches"], 20);
+        assert_eq!(report["chains"]["clients_compared"], report["players"]);
+        assert_eq!(report["inputs_delivered"], report["inputs_offered"]);
+        assert!(report["faults"][0]["players_hit"].as_u64() >= Some(2));
+        assert!(std::fs::read_to_string(out.path().join("report.html")).unwrap().contains(kind));
+    };
+    std::thread::scope(|scope| {
+        ["kill", "pause"].map(|kind| scope.spawn(move || smoke(kind))).len()
+    });
+}
+
+#[test]
+fn spectators_replays_cheats_and_failing_services_work_together() {
+    let out = tempdir().unwrap();
+    let etcd = expect_exit(0, Command::new(root().join("scripts/tool")).arg("etcd").output());
+    let etcd_folder = Path::new(etcd.lines().last().unwrap()).parent().unwrap().display();
+    let mut league = league("crates/server/cli/tests/league/everything.toml", out.path());
+    league.env("PATH", format!("{etcd_folder}:{}", std::env::var("PATH").unwrap()));
+    expect_exit(0, league.output());
+    check_history(out.path(), "P8,P11,P12,P14,P15,P16,P17,P18");
+}
+
+#[test]
+fn a_missed_bound_is_exit_1_and_a_wrong_key_is_exit_2() {
+    let out = tempdir().unwrap();
+    // The fault comes too late to happen, which leaves its figure null.
+    let text =
+        expect_exit(1, league("workloads/smoke.toml --set duration_s=1", out.path()).output());
+    assert!(text.contains("MISSED") && report(out.path())["failover_gap_max_ms"].is_null());
+    assert_eq!(report(out.path())["violations"], 0);
+    let text = expect_exit(2, league("workloads/smoke.toml --set colour=red", out.path()).output());
+    assert!(text.contains("colour"));
+}
+
+#[test]
+fn shards_meet_through_the_api_and_go_on_when_one_dies() {
+    let dir = tempdir().unwrap();
+    let path = |name: &str| dir.path().join(name);
+    let cluster = Cluster::start(Launch::new(BINARY, path("cluster"))).unwrap();
+    std::fs::write(path("hosts"), cluster.access().urls.join("\n")).unwrap();
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
+    let shard = |index: u32| {
+        let arguments = format!(
+            "workloads/smoke.toml --set fault=[] --set expect={{}} --set duration_s=12 \
+             --set matches.0.length_turns=[700,720] --set matches.0.age_turns=[650,650] \
+             --set matches.0.players={{2=1}} --set spectators=[{{count=8,join_s=[0,2]}}] \
+             --shard {index}/4 --failing 3 --start-at {start} --ramp-s 5"
+        );
+        let mut shard = league(&arguments, &path(&format!("shards/{index}")));
+        shard.arg("--hosts").arg(path("hosts")).arg("--keys").arg(path("cluster/keys"));
+        shard.stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let [a, b, c, mut doomed] = [0, 1, 2, 3].map(shard);
+    let death = SystemTime::UNIX_EPOCH + Duration::from_secs(start + 1);
+    std::thread::sleep(death.duration_since(SystemTime::now()).unwrap_or_default());
+    doomed.kill().unwrap();
+    doomed.wait().unwrap();
+    for shard in [a, b, c] {
+        expect_exit(0, shard.wait_with_output());
+    }
+
+    let merged = path("merged");
+    let text = expect_exit(1, league("merge", &merged).arg(path("shards")).output());
+    assert!(text.contains("shard 3 left no tally"));
+    let faults = format!("[[fault]]\nkind = 'kill'\nmachines = [3]\nat_unix_s = {}", start + 1);
+    std::fs::write(path("faults"), faults).unwrap();
+    expect_exit(
+        0,
+        league("merge", &merged).arg(path("shards")).arg("--faults").arg(path("faults")).output(),
+    );
+    check_history(&merged, "P2,P3,P4,P9,P14,P18");
+    let report = report(&merged);
+    // Every match was replaced, those that the dead shard had created too.
+    assert_eq!(report["chains"]["matches"], 40);
+    assert_eq!(report["clients_dropped"], 0);
+    assert!(report["machines"]["bots_left_out"].as_u64() > Some(5));
+    assert_eq!(report["machines"]["each"].as_object().unwrap().len(), 3);
+}

@@ -1,0 +1,72 @@
+//! What a client's bytes travel on: a socket of its own, or its share of the thread's UDP socket.
+
+use crate::datagrams::Datagrams;
+use ironfield_server_net::{Stream, clock};
+use ironfield_transport_udp::{Handle, Server};
+use mio::Registry;
+use std::io::{self, ErrorKind, Read};
+use std::net::Shutdown;
+
+pub enum Carrier {
+    Stream(Stream),
+    Datagram(Handle),
+}
+
+fn server(datagrams: &mut Option<Datagrams>) -> &mut Server {
+    &mut datagrams.as_mut().expect("only a thread with a UDP socket has datagram clients").server
+}
+
+fn read_datagrams(server: &mut Server, handle: Handle, buffer: &mut [u8]) -> io::Result<usize> {
+    match server.readable(handle).read(buffer)? {
+        0 if server.closed(handle).is_none() => Err(ErrorKind::WouldBlock.into()),
+        len => {
+            server.consume(handle, len);
+            Ok(len)
+        }
+    }
+}
+
+impl Carrier {
+    /// Reads into `buffer`, and also returns how many raw bytes that took from the socket. With
+    /// `discards`, TLS records are left as they came.
+    pub fn read(
+        &mut self,
+        discards: bool,
+        buffer: &mut [u8],
+        udp: &mut Option<Datagrams>,
+    ) -> (io::Result<usize>, usize) {
+        let read = match self {
+            Carrier::Stream(stream) if discards => stream.read_raw(buffer),
+            Carrier::Stream(stream) => return stream.read_counted(buffer),
+            Carrier::Datagram(handle) => read_datagrams(server(udp), *handle, buffer),
+        };
+        let raw_len = read.as_ref().copied().unwrap_or(0);
+        (read, raw_len)
+    }
+
+    pub fn send(&mut self, bytes: &[u8], udp: &mut Option<Datagrams>) -> io::Result<usize> {
+        match self {
+            Carrier::Stream(stream) => stream.send(bytes),
+            Carrier::Datagram(handle) => Ok(server(udp).write(*handle, bytes)),
+        }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        matches!(self, Carrier::Stream(stream) if stream.has_unsent())
+    }
+
+    /// Tells the client, after all that was sent, that there is no more.
+    pub fn finish(&mut self, udp: &mut Option<Datagrams>) {
+        match self {
+            Carrier::Stream(stream) => _ = stream.tcp().shutdown(Shutdown::Write),
+            Carrier::Datagram(handle) => server(udp).finish(clock::now(), *handle),
+        }
+    }
+
+    pub fn close(self, registry: &Registry, udp: &mut Option<Datagrams>) {
+        match self {
+            Carrier::Stream(stream) => stream.close(registry),
+            Carrier::Datagram(handle) => server(udp).close(clock::now(), handle),
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! One thread's client sockets. This module tells the edge what they have ready, and moves bytes
+//! when the edge says so. It makes no decision about whom to serve first, or whom to turn away.
+
+use crate::Config;
+use crate::carrier::Carrier;
+use crate::config::Share;
+use crate::datagrams::Datagrams;
+use crate::listeners::Listener;
+use crate::wire::{READ_BYTES, Received, Scratch, Wire};
+use ironfield_core_edge::{ConnId, Edge, Source};
+use ironfield_protocol::Time;
+use ironfield_transport_udp::{Caller, Event as DatagramEvent};
+use mio::event::Event;
+use mio::{Registry, Token};
+use slab::Slab;
+use std::io::{self, ErrorKind};
+
+/// How many connections one task accepts from one listener, which takes about a millisecond.
+const ACCEPT_BATCH: usize = 64;
+
+/// What a [`ConnId`] stands for.
+enum Slot {
+    /// A UDP socket that waits for the answer to its first packet. Reading it gives that answer and
+    /// frees the slot. If the handshake succeeds, a connection is opened later.
+    Calling(Caller),
+    Open(Client),
+}
+
+struct Client {
+    wire: Wire,
+    /// Whether it has been sent `Bye`, after which whatever it sends is thrown away.
+    is_dismissed: bool,
+    /// Whether the edge has been told that the socket is full.
+    is_blocked: bool,
+    /// Its part of `Clients::unsent_bytes`.
+    counted_bytes: usize,
+}
+
+impl Client {
+    fn slot(wire: Wire) -> Slot {
+        Slot::Open(Client { wire, is_dismissed: false, is_blocked: false, counted_bytes: 0 })
+    }
+}
+
+pub struct Clients {
+    registry: Registry,
+    slots: Slab<Slot>,
+    unsent_bytes: usize,
+    unsent_bytes_max: usize,
+    scratch: Scratch,
+}
+
+impl Clients {
+    pub fn new(registry: Registry, share: &Share, udp: Option<Datagrams>) -> Clients {
+        Clients {
+            registry,
+            // Growing the table would hold turns up just as a crowd arrives.
+            slots: Slab::with_capacity(share.edge.connections_max + 1),
+            unsent_bytes: 0,
+            unsent_bytes_max: share.unsent_bytes_max,
+            scratch: Scratch::new(udp),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.unsent_bytes > self.unsent_bytes_max
+    }
+
+    pub fn udp(&mut self) -> Option<&mut Datagrams> {
+        self.scratch.udp.as_mut()
+    }
+
+    /// Accepts one batch of the connections that wait at a listener.
+    pub fn accept(&mut self, listener: &mut Listener, config: &Config, edge: &mut Edge) {
+        let Some(called_at) = listener.called_at else { return };
+        for _ in 0..ACCEPT_BATCH {
+            let (tcp, address) = match listener.socket.accept() {
+                Ok(accepted) => accepted,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return listener.called_at = None;
+                }
+                // The process is out of descriptors or memory. The caller waits in the backlog.
+                Err(_) => {
+                    return metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
+                }
+            };
+            match listener.wire(tcp, config).and_then(|wire| self.register(wire)) {
+                Ok(slot) => {
+                    self.add(called_at, slot, Source { ip: address.ip(), is_verified: true }, edge);
+                }
+                Err(error) => tracing::debug!(%error, "could not take a client"),
+            }
+        }
+    }
+
+    /// Has the poller report a new socket under the id that it is about to be given.
+    fn register(&mut self, mut wire: Wire) -> io::Result<Slot> {
+        if let Carrier::Stream(stream) = &mut wire.carrier {
+            stream.register(&self.registry, Token(self.slots.vacant_key()))?;
+        }
+        Ok(Client::slot(wire))
+    }
+
+    /// Hands a new connection to the edge, and closes whichever the edge has no room for.
+    fn add(&mut self, arrived: Time, slot: Slot, source: Source, edge: &mut Edge) -> ConnId {
+        let id = ConnId(self.slots.insert(slot));
+        if let Some(victim) = edge.accept(arrived, id, source) {
+            if let Slot::Open(client @ Client { is_dismissed: false, .. }) =
+                &mut self.slots[victim.0]
+            {
+                client.wire.write(&ironfield_core_edge::refusal(), true, &mut self.scratch).ok();
+            }
+            self.close(victim);
+        }
+        id
+    }
+
+    /// Takes note of the poller's event for a client's socket.
+    pub fn ready(&mut self, now: Time, event: &Event, edge: &mut Edge) {
+        let id = ConnId(event.token().0);
+        let Some(Slot::Open(client)) = self.slots.get_mut(id.0) else { return };
+        let Carrier::Stream(stream) = &mut client.wire.carrier else { return };
+        stream.ready(event);
+        self.retry(now, id, event.is_read_closed(), edge);
+    }
+
+    /// Does for UDP what `accept` and `ready` do for TCP. Returns whether packets were left unread.
+    pub fn receive_datagrams(&mut self, now: Time, edge: &mut Edge) -> bool {
+        let has_unread = self.udp().is_some_and(|udp| udp.receive(now));
+        while let Some(caller) = self.udp().and_then(|udp| udp.server.next_caller()) {
+            let source = Source { ip: caller.address.ip(), is_verified: caller.is_verified };
+            let id = self.add(now, Slot::Calling(caller), source, edge);
+            edge.readable(now, id);
+        }
+        while let Some(udp) = &mut self.scratch.udp
+            && let Some(event) = udp.server.next_event()
+        {
+            let (DatagramEvent::Opened(handle) | DatagramEvent::Ready(handle)) = event;
+            let has_hung_up = udp.server.closed(handle).is_some();
+            let id = if event == DatagramEvent::Ready(handle) {
+                udp.owner(handle)
+            } else {
+                udp.adopt(handle, ConnId(self.slots.vacant_key()));
+                let source = Source { ip: udp.server.address(handle).ip(), is_verified: true };
+                self.add(
+                    now,
+                    Client::slot(Wire::new(Carrier::Datagram(handle), false)),
+                    source,
+                    edge,
+                )
+            };
+            if self.slots.contains(id.0) {
+                self.retry(now, id, has_hung_up, edge);
+            }
+        }
+        has_unread
+    }
+
+    /// Tries every socket again, for when a fault switch has changed what they may do.
+    pub fn retry_all(&mut self, now: Time, edge: &mut Edge) {
+        let ids: Vec<ConnId> = self.slots.iter().map(|(id, _)| ConnId(id)).collect();
+        ids.into_iter().for_each(|id| self.retry(now, id, false, edge));
+    }
+
+    fn retry(&mut self, now: Time, id: ConnId, has_hung_up: bool, edge: &mut Edge) {
+        if has_hung_up && edge.hung_up(now, id) {
+            return self.close(id);
+        }
+        edge.readable(now, id);
+        if let Slot::Open(Client { wire, .. }) = &mut self.slots[id.0]
+            && wire.is_full()
+        {
+            let flushed = wire.flush(&mut self.scratch.udp);
+            self.after_write(now, id, flushed, edge);
+        }
+    }
+
+    /// Performs a [`Task::Read`](ironfield_core_edge::Task::Read).
+    pub fn read(&mut self, now: Time, id: ConnId, edge: &mut Edge) {
+        let client = match &mut self.slots[id.0] {
+            Slot::Open(client) => client,
+            &mut Slot::Calling(caller) => {
+                if let Some(udp) = self.udp() {
+                    udp.server.answer(now, caller);
+                }
+                return self.disconnect(now, id, edge);
+            }
+        };
+        let mut len_so_far = 0;
+        while len_so_far < READ_BYTES {
+            match client.wire.read(client.is_dismissed, &mut self.scratch) {
+                Ok(Some(Received { raw_len, bytes })) => {
+                    edge.receive(now, id, raw_len, bytes);
+                    len_so_far += raw_len.max(bytes.len());
+                }
+                Ok(None) => return,
+                Err(_) => return self.disconnect(now, id, edge),
+            }
+        }
+        edge.readable(now, id);
+    }
+
+    /// Performs a [`Task::Write`](ironfield_core_edge::Task::Write).
+    pub fn write(&mut self, now: Time, id: ConnId, bytes: &[u8], is_last: bool, edge: &mut Edge) {
+        let Slot::Open(client) = &mut self.slots[id.0] else {
+            // All that an edge says to a caller is `Bye`, when it has waited for too long.
+            return self.disconnect(now, id, edge);
+        };
+        client.is_dismissed |= is_last;
+        let written = client.wire.write(bytes, is_last, &mut self.scratch);
+        self.after_write(now, id, written, edge);
+    }
+
+    fn after_write(&mut self, now: Time, id: ConnId, outcome: io::Result<()>, edge: &mut Edge) {
+        let (Ok(()), Slot::Open(client)) = (outcome, &mut self.slots[id.0]) else {
+            return self.disconnect(now, id, edge);
+        };
+        let (unsent_bytes, is_full) = (client.wire.unsent_bytes(), client.wire.is_full());
+        self.unsent_bytes = self.unsent_bytes - client.counted_bytes + unsent_bytes;
+        client.counted_bytes = unsent_bytes;
+        if client.is_dismissed && !is_full {
+            client.wire.carrier.finish(&mut self.scratch.udp);
+        } else if is_full && !client.is_blocked {
+            edge.blocked(now, id);
+        } else if !is_full && client.is_blocked {
+            edge.unblocked(now, id);
+        }
+        client.is_blocked = is_full;
+    }
+
+    fn disconnect(&mut self, now: Time, id: ConnId, edge: &mut Edge) {
+        edge.closed(now, id);
+        self.close(id);
+    }
+
+    /// Closes a connection that the edge has forgotten.
+    pub fn close(&mut self, id: ConnId) {
+        match self.slots.remove(id.0) {
+            Slot::Calling(caller) => {
+                if let Some(udp) = self.udp() {
+                    udp.server.ignore(caller);
+                }
+            }
+            Slot::Open(client) => {
+                self.unsent_bytes -= client.counted_bytes;
+                client.wire.carrier.close(&self.registry, &mut self.scratch.udp);
+            }
+        }
+    }
+}

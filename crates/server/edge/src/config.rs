@@ -1,0 +1,72 @@
+//! What [`start`](crate::start) is given, and each thread's share of the process's limits.
+
+use crate::Addresses;
+use ironfield_core_edge::Settings;
+use ironfield_server_net::{Descriptors, Faults, Keys, Roster};
+use std::time::Duration;
+
+#[derive(Clone)]
+pub struct Config {
+    /// Says who this node is, and which hosts to keep trunks to.
+    pub roster: Roster,
+    pub keys: Keys,
+    pub faults: Faults,
+    pub threads: usize,
+    pub listen: Addresses,
+    /// Whether trunks and WebSockets go without TLS.
+    pub plaintext: bool,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A busy thread wakes this often, and not for each packet: the most that a turn waits here.
+    pub tick: Duration,
+    /// The least time between two writes of inputs to one trunk.
+    pub trunk_batch: Duration,
+    /// Client sockets in all. The process's limit on descriptors may lower it.
+    pub connections_max: usize,
+    /// For all threads together: caches of old turns and snapshots, and bytes for full sockets.
+    pub memory_bytes: usize,
+    /// Off, catching up and handshakes may hold up live turns. Only of use to measure that.
+    pub budgets: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            tick: Duration::from_millis(4),
+            trunk_batch: Settings::default().trunk_batch,
+            connections_max: 200_000,
+            memory_bytes: 512 << 20,
+            budgets: true,
+        }
+    }
+}
+
+/// One thread's part of the limits.
+#[derive(Clone)]
+pub struct Share {
+    pub edge: Settings,
+    pub unsent_bytes_max: usize,
+}
+
+impl Config {
+    pub(crate) fn share(&self) -> Share {
+        let for_clients = Descriptors::shares().clients;
+        let sockets_max = for_clients.min(self.tuning.connections_max).div_ceil(self.threads);
+        let memory_bytes = self.tuning.memory_bytes / self.threads;
+        let edge = Settings {
+            cell: self.roster.me().cell,
+            connections_max: sockets_max,
+            // The rest are for those who have yet to say who they are, or are being turned away.
+            clients_max: sockets_max - sockets_max.div_ceil(32),
+            trunk_batch: self.tuning.trunk_batch,
+            page_cache_bytes: (memory_bytes / 8).min(Settings::default().page_cache_bytes),
+            snapshot_cache_bytes: memory_bytes * 3 / 8,
+            budgets: self.tuning.budgets,
+            ..Settings::default()
+        };
+        Share { edge, unsent_bytes_max: memory_bytes / 2 }
+    }
+}

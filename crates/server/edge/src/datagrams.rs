@@ -1,0 +1,94 @@
+//! One thread's UDP socket, and the datagram server that makes byte streams of its packets.
+
+use crate::Config;
+use ironfield_core_edge::ConnId;
+use ironfield_protocol::Time;
+use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket};
+use ironfield_transport_udp::{Handle, LANE_OFFSET, ROUTED_KIND, Server, ServerConfig};
+use mio::{Interest, Registry, Token};
+use std::io;
+
+/// How many batches of packets are read between two passes, so that a flood leaves time for turns.
+const BATCHES_PER_PASS: usize = 64;
+
+pub struct Datagrams {
+    pub server: Server,
+    socket: UdpSocket,
+    /// The client that each of the server's handles stands for.
+    owners: Vec<ConnId>,
+    watched: bool,
+    /// This thread's part of the gauge of connections.
+    published: usize,
+}
+
+/// Returns one for each thread that can have one, and replaces a port of 0 with the real one.
+pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datagrams>> {
+    let Some(address) = &mut config.listen.udp else { return Ok(Vec::new()) };
+    let steering = Steering { kind: ROUTED_KIND, offset: LANE_OFFSET };
+    let count = config.threads.min(u8::MAX.into());
+    let sockets = UdpSocket::bind(*address, count, steering, &config.faults).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on UDP {address}: {error}"))
+    })?;
+    *address = sockets[0].local_addr()?;
+    let (lanes, node) = (sockets.len() as u8, config.roster.me().id.0.into());
+    let serve = |(socket, lane)| {
+        let secrets = config.keys.datagram_secrets();
+        let server = Server::new(ServerConfig { secrets, node, lane, lanes, connections_max })?;
+        Ok(Datagrams { server, socket, owners: Vec::new(), watched: false, published: 0 })
+    };
+    sockets.into_iter().zip(0..).map(serve).collect()
+}
+
+impl Datagrams {
+    pub fn adopt(&mut self, handle: Handle, owner: ConnId) {
+        self.owners.resize(self.owners.len().max(handle.0 + 1), owner);
+        self.owners[handle.0] = owner;
+    }
+
+    pub fn owner(&self, handle: Handle) -> ConnId {
+        self.owners[handle.0]
+    }
+
+    /// Only a thread that waits in its poller needs the socket there. A busy one reads every tick.
+    pub fn watch(&mut self, registry: &Registry, token: Token, wanted: bool) {
+        let changed = match (self.watched, wanted) {
+            (false, true) => registry.register(self.socket.source(), token, Interest::READABLE),
+            (true, false) => registry.deregister(self.socket.source()),
+            _ => return,
+        };
+        self.watched ^= changed.is_ok();
+    }
+
+    /// The SDK falls back to TLS without a word, so this is how a closed port shows.
+    pub fn publish(&mut self) {
+        let before = std::mem::replace(&mut self.published, self.server.connections());
+        let change = self.published as f64 - before as f64;
+        metrics::gauge!("ironfield_edge_datagram_connections").increment(change);
+    }
+
+    /// Says whether packets were left unread.
+    pub fn receive(&mut self, now: Time) -> bool {
+        let Datagrams { socket, server, .. } = self;
+        (0..BATCHES_PER_PASS)
+            .all(|_| socket.receive(|from, packet| server.receive(now, from, packet)))
+    }
+
+    /// Sends one packet for each client that has any to be sent.
+    pub fn send_prompt(&mut self, now: Time) {
+        note_refused(self.socket.send(|out| self.server.transmit_prompt(now, out)));
+    }
+
+    /// Sends one batch of the packets that follow the first of each client.
+    pub fn send_bulk(&mut self, now: Time) {
+        let mut batch = 0..UDP_BATCH;
+        note_refused(
+            self.socket.send(|out| batch.next().and_then(|_| self.server.transmit(now, out))),
+        );
+    }
+}
+
+fn note_refused(packets: usize) {
+    if packets > 0 {
+        metrics::counter!("ironfield_edge_datagrams_unsent_total").increment(packets as u64);
+    }
+}

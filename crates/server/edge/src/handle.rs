@@ -1,0 +1,138 @@
+//! Starts the edge threads, and is the rest of the process's only hold on them.
+
+use crate::worker::Worker;
+use crate::{Addresses, Config, datagrams, listeners, telemetry};
+use ironfield_core_edge::Stats;
+use ironfield_protocol::{CellId, EdgeAddress};
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+pub(crate) enum Order {
+    Drain(Vec<EdgeAddress>),
+    Stop,
+}
+
+/// What one thread shares with the handle.
+#[derive(Default)]
+pub(crate) struct Shared {
+    order: Mutex<Option<Order>>,
+    stats: Mutex<Stats>,
+    foreign_cells: Mutex<Vec<CellId>>,
+    longest_pass_us: AtomicU64,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Shared {
+    pub fn take_order(&self) -> Option<Order> {
+        lock(&self.order).take()
+    }
+
+    pub fn note_pass(&self, took: Duration) {
+        self.longest_pass_us.fetch_max(took.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    pub fn report(&self, stats: Stats, foreign_cells: Vec<CellId>) {
+        let before = std::mem::replace(&mut *lock(&self.stats), stats);
+        let longest_pass = Duration::from_micros(self.longest_pass_us.swap(0, Ordering::Relaxed));
+        telemetry::publish(before, stats, longest_pass);
+        *lock(&self.foreign_cells) = foreign_cells;
+    }
+}
+
+/// Dropping it stops the threads, and closes every client's connection without a word.
+pub struct Handle {
+    addresses: Addresses,
+    shared: Vec<Arc<Shared>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+    draining: AtomicBool,
+}
+
+/// Binds the listeners and starts the threads.
+pub fn start(mut config: Config) -> io::Result<Handle> {
+    if config.threads == 0 {
+        return Err(io::Error::new(ErrorKind::InvalidInput, "an edge needs at least one thread"));
+    }
+    let share = config.share();
+    let listeners = listeners::bind(&mut config.listen, config.threads)?;
+    // The surplus is for connections that the edge has closed, and that still have bytes to deliver.
+    let connections_max = share.edge.connections_max + share.edge.connections_max / 32;
+    let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
+    let mut handle = Handle {
+        addresses: config.listen,
+        shared: Vec::new(),
+        threads: Mutex::default(),
+        draining: AtomicBool::new(false),
+    };
+    for (index, listeners) in listeners.into_iter().enumerate() {
+        let shared = Arc::new(Shared::default());
+        let worker =
+            Worker::new(config.clone(), share.clone(), listeners, udp.next(), shared.clone())?;
+        let thread = std::thread::Builder::new().name(format!("edge-{index}"));
+        lock(&handle.threads).push(thread.spawn(|| worker.run())?);
+        handle.shared.push(shared);
+    }
+    Ok(handle)
+}
+
+impl Handle {
+    /// Where it listens, with real ports in place of any 0.
+    pub fn addresses(&self) -> Addresses {
+        self.addresses
+    }
+
+    pub fn threads(&self) -> usize {
+        self.shared.len()
+    }
+
+    /// The sum over its threads, at most 50 ms old. It is `in_touch` if they all are.
+    pub fn stats(&self) -> Stats {
+        let stats = self.shared.iter().map(|shared| *lock(&shared.stats));
+        stats.reduce(telemetry::add).unwrap_or_default()
+    }
+
+    /// Whether a new client would be served.
+    pub fn is_ready(&self) -> bool {
+        self.stats().in_touch && !self.draining.load(Ordering::Relaxed)
+    }
+
+    /// Other cells whose matches clients have asked for. Their hosts should be put in the roster.
+    pub fn foreign_cells(&self) -> BTreeSet<CellId> {
+        self.shared.iter().flat_map(|shared| lock(&shared.foreign_cells).clone()).collect()
+    }
+
+    /// Asks every client to move to one of `edges`, and serves on until they have or `grace` is up.
+    pub fn drain(&self, edges: Vec<EdgeAddress>, grace: Duration) {
+        self.draining.store(true, Ordering::Relaxed);
+        for shared in &self.shared {
+            lock(&shared.order).get_or_insert_with(|| Order::Drain(edges.clone()));
+        }
+        let deadline = Instant::now() + grace;
+        while Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(60));
+            let stats = self.stats();
+            if stats.players + stats.spectators == 0 {
+                return;
+            }
+        }
+    }
+
+    pub fn stop(&self) {
+        self.shared.iter().for_each(|shared| *lock(&shared.order) = Some(Order::Stop));
+        for thread in std::mem::take(&mut *lock(&self.threads)) {
+            thread.join().ok();
+        }
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

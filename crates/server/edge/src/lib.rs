@@ -1,0 +1,21 @@
+//! Gives [`ironfield_core_edge`] its threads and sockets. Every host runs this, and a gateway runs
+//! nothing else.
+//!
+//! Each thread is a whole edge with its own listeners, clients and trunks. The kernel deals new
+//! connections out among them, and they share nothing on a turn's path.
+
+mod carrier;
+mod clients;
+mod config;
+mod datagrams;
+mod handle;
+mod listeners;
+mod telemetry;
+mod websocket;
+mod wire;
+mod worker;
+
+pub use config::{Config, Tuning};
+pub use handle::{Handle, start};
+pub use ironfield_core_edge::Stats;
+pub use listeners::Addresses;

@@ -1,0 +1,95 @@
+//! The ports that clients call. Every thread has its own socket on each, and so its own backlog.
+
+use crate::Config;
+use crate::carrier::Carrier;
+use crate::wire::Wire;
+use ironfield_protocol::Time;
+use ironfield_server_net::{Stream, Traffic};
+use mio::net::{TcpListener, TcpStream};
+use socket2::SockRef;
+use std::io;
+use std::net::SocketAddr;
+
+/// Left alone, the kernel would queue megabytes for each client that has stopped reading.
+#[cfg(target_os = "linux")]
+const KERNEL_UNSENT_BYTES_MAX: u32 = 128 * 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Addresses {
+    pub tcp: Option<SocketAddr>,
+    pub tls: Option<SocketAddr>,
+    pub websocket: Option<SocketAddr>,
+    pub udp: Option<SocketAddr>,
+}
+
+#[derive(Clone, Copy)]
+enum Transport {
+    Tcp,
+    Tls,
+    WebSocket,
+}
+
+pub struct Listener {
+    pub socket: TcpListener,
+    transport: Transport,
+    /// Since when callers have been waiting, if any may be.
+    pub called_at: Option<Time>,
+}
+
+impl Listener {
+    pub fn wire(&self, tcp: TcpStream, config: &Config) -> io::Result<Wire> {
+        let stream = match (self.transport, config.plaintext) {
+            (Transport::Tcp, _) | (Transport::WebSocket, true) => Stream::plain(tcp),
+            (Transport::Tls, _) => Stream::tls_server(tcp, config.keys.resumable_tls())?,
+            (Transport::WebSocket, false) => Stream::tls_server(tcp, config.keys.public_tls())?,
+        };
+        let stream = stream.obeying(config.faults.clone(), Traffic::Client);
+        Ok(Wire::new(Carrier::Stream(stream), matches!(self.transport, Transport::WebSocket)))
+    }
+}
+
+/// Returns each thread's listeners, and replaces any port 0 in `addresses` with the real one.
+pub fn bind(addresses: &mut Addresses, threads: usize) -> io::Result<Vec<Vec<Listener>>> {
+    let mut listeners: Vec<Vec<Listener>> = (0..threads).map(|_| Vec::new()).collect();
+    let Addresses { tcp, tls, websocket, udp: _ } = addresses;
+    for (address, transport) in
+        [(tcp, Transport::Tcp), (tls, Transport::Tls), (websocket, Transport::WebSocket)]
+    {
+        let Some(address) = address else { continue };
+        let sockets = bind_shared(address, threads).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })?;
+        for (own, socket) in listeners.iter_mut().zip(sockets) {
+            own.push(Listener {
+                socket: TcpListener::from_std(socket),
+                transport,
+                called_at: None,
+            });
+        }
+    }
+    Ok(listeners)
+}
+
+#[cfg(target_os = "linux")]
+fn bind_shared(address: &mut SocketAddr, threads: usize) -> io::Result<Vec<std::net::TcpListener>> {
+    // The first bind is exclusive, or a second server on this port would quietly take half of our
+    // clients where it should fail to start.
+    let mut sockets = vec![ironfield_server_net::listen(*address, false)?];
+    *address = sockets[0].local_addr()?;
+    SockRef::from(&sockets[0]).set_reuse_port(true)?;
+    for _ in 1..threads {
+        sockets.push(ironfield_server_net::listen(*address, true)?);
+    }
+    for socket in &sockets {
+        SockRef::from(socket).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX)?;
+    }
+    Ok(sockets)
+}
+
+/// Other kernels do not deal connections out, so the threads take turns at one socket.
+#[cfg(not(target_os = "linux"))]
+fn bind_shared(address: &mut SocketAddr, threads: usize) -> io::Result<Vec<std::net::TcpListener>> {
+    let socket = ironfield_server_net::listen(*address, false)?;
+    *address = socket.local_addr()?;
+    (0..threads).map(|_| SockRef::from(&socket).try_clone().map(Into::into)).collect()
+}

@@ -1,0 +1,259 @@
+//! One edge thread's loop: it polls the sockets, and then performs the tasks that the edge gives it.
+//!
+//! A thread with clients is not woken by their packets. A wake-up costs about as much as a packet,
+//! so it takes a few milliseconds' packets at a time, which is most of what makes the edge cheap.
+//! Only hosts may wake it early, because what they send is turns.
+
+use crate::clients::Clients;
+use crate::config::Share;
+use crate::datagrams::Datagrams;
+use crate::handle::{Order, Shared};
+use crate::listeners::Listener;
+use crate::{Config, Tuning};
+use ironfield_core_edge::{Edge, Job, Task, TrunkEffect};
+use ironfield_protocol::Time;
+use ironfield_server_net::{
+    Purpose, TrunkConfig, TrunkEvent, Trunks, UDP_BATCH, clock, wait_for_events,
+};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use std::io;
+use std::ops::ControlFlow;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+// A client's token is its id. These tokens are far above any id.
+const UDP_TOKEN: usize = 1 << 27;
+const FIRST_LISTENER_TOKEN: usize = 1 << 28;
+const TRUNKS_TOKEN: usize = 1 << 29;
+
+const EVENTS_MAX: usize = 8192;
+
+/// How often keys, orders and metrics are looked at. A thread without clients also wakes this often.
+const MAINTAIN_EVERY: Duration = Duration::from_millis(50);
+
+pub struct Worker {
+    config: Config,
+    shared: Arc<Shared>,
+    poll: Poll,
+    /// A poller within `poll`, so that the thread can wait for hosts alone.
+    trunk_poll: Poll,
+    trunk_events: Events,
+    edge: Edge,
+    listeners: Vec<Listener>,
+    clients: Clients,
+    trunks: Trunks,
+    out: Vec<u8>,
+    maintenance_due: Time,
+    keys_version: u64,
+    faults_version: u64,
+}
+
+impl Worker {
+    pub fn new(
+        config: Config,
+        share: Share,
+        mut listeners: Vec<Listener>,
+        udp: Option<Datagrams>,
+        shared: Arc<Shared>,
+    ) -> io::Result<Worker> {
+        let (poll, trunk_poll) = (Poll::new()?, Poll::new()?);
+        let nested = &mut SourceFd(&trunk_poll.as_raw_fd());
+        poll.registry().register(nested, Token(TRUNKS_TOKEN), Interest::READABLE)?;
+        for (index, listener) in listeners.iter_mut().enumerate() {
+            let token = Token(FIRST_LISTENER_TOKEN + index);
+            poll.registry().register(&mut listener.socket, token, Interest::READABLE)?;
+        }
+        let trunks = TrunkConfig {
+            roster: config.roster.clone(),
+            keys: (!config.plaintext).then(|| config.keys.clone()),
+            faults: config.faults.clone(),
+            dial: vec![Purpose::Edge],
+            listener: None,
+            first_token: 0,
+        };
+        Ok(Worker {
+            keys_version: config.keys.version(),
+            faults_version: config.faults.version(),
+            clients: Clients::new(poll.registry().try_clone()?, &share, udp),
+            edge: Edge::new(share.edge, config.keys.tickets()),
+            trunks: Trunks::new(trunk_poll.registry(), trunks)?,
+            trunk_events: Events::with_capacity(EVENTS_MAX),
+            out: Vec::new(),
+            maintenance_due: Time::ZERO,
+            config,
+            shared,
+            poll,
+            trunk_poll,
+            listeners,
+        })
+    }
+
+    /// Returns when the thread is told to stop.
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(EVENTS_MAX);
+        loop {
+            let is_idle = self.clients.is_empty() && !self.edge.has_backlog();
+            if let Some(udp) = self.clients.udp() {
+                udp.watch(self.poll.registry(), Token(UDP_TOKEN), is_idle);
+            }
+            let timeout = if is_idle { clock::until(self.maintenance_due) } else { Duration::ZERO };
+            wait_for_events(&mut self.poll, &mut events, Some(timeout));
+            self.config.faults.freeze_if_powered_off();
+            let began = clock::now();
+            if began >= self.maintenance_due && self.maintain(began).is_break() {
+                return;
+            }
+            let turns_before = self.edge.stats().turns_received;
+            let has_unread = self.report_what_is_ready(began, &events);
+            self.perform_tasks(began);
+            self.shared.note_pass(clock::now() - began);
+            if !has_unread && !self.edge.has_backlog() && self.trunks.deadline() > began {
+                self.sleep(began, self.edge.stats().turns_received > turns_before);
+            }
+        }
+    }
+
+    /// Sleeps after a pass that began at `began`. If it brought turns, more are probably coming, and
+    /// they are taken a tick's worth at a time. Otherwise the next turn wakes the thread at once,
+    /// and until then it need only wake to forward inputs.
+    fn sleep(&mut self, began: Time, had_turns: bool) {
+        let Tuning { tick, trunk_batch, .. } = self.config.tuning;
+        if had_turns {
+            std::thread::sleep(clock::until(began + tick));
+        } else {
+            self.poll_trunks(clock::until(began + trunk_batch.max(tick)));
+        }
+    }
+
+    fn poll_trunks(&mut self, timeout: Duration) {
+        wait_for_events(&mut self.trunk_poll, &mut self.trunk_events, Some(timeout));
+        for event in &self.trunk_events {
+            self.trunks.ready(event);
+        }
+    }
+
+    /// Tells the edge what has arrived. Returns whether some packets had to be left unread.
+    fn report_what_is_ready(&mut self, now: Time, events: &Events) -> bool {
+        for event in events {
+            match event.token().0 {
+                TRUNKS_TOKEN => self.poll_trunks(Duration::ZERO),
+                token @ FIRST_LISTENER_TOKEN.. => {
+                    self.listeners[token - FIRST_LISTENER_TOKEN].called_at.get_or_insert(now);
+                }
+                UDP_TOKEN => {}
+                _ => self.clients.ready(now, event, &mut self.edge),
+            }
+        }
+        if self.faults_version != self.config.faults.version() {
+            self.faults_version = self.config.faults.version();
+            self.clients.retry_all(now, &mut self.edge);
+        }
+        let has_unread = self.clients.receive_datagrams(now, &mut self.edge);
+        self.read_trunks(now);
+        self.edge.tick(now);
+        self.edge.request(Job::FlushTrunks, now);
+        if let Some(called_at) = self.listeners.iter().filter_map(|it| it.called_at).min() {
+            self.edge.request(Job::Accept, called_at);
+        }
+        has_unread
+    }
+
+    /// Performs the tasks of one pass, which began at `began`.
+    fn perform_tasks(&mut self, began: Time) {
+        let mut writes = 0;
+        loop {
+            let now = clock::now();
+            match self.edge.next_task(now, &mut self.out) {
+                Some(Task::Read(conn)) => self.clients.read(now, conn, &mut self.edge),
+                Some(Task::Write { conn, is_last }) => {
+                    self.clients.write(now, conn, &self.out, is_last, &mut self.edge);
+                    writes += 1;
+                    // Datagrams leave during the pass, so that the scheduler sees their cost too.
+                    if writes % UDP_BATCH == 0 {
+                        self.send_datagrams(now);
+                    }
+                }
+                Some(Task::Close(conn)) => self.clients.close(conn),
+                Some(Task::Job(Job::FlushTrunks)) => self.write_trunks(began),
+                Some(Task::Job(Job::Accept)) => {
+                    for listener in &mut self.listeners {
+                        self.clients.accept(listener, &self.config, &mut self.edge);
+                    }
+                }
+                Some(Task::Job(Job::Transmit)) => {
+                    if let Some(udp) = self.clients.udp() {
+                        udp.send_bulk(now);
+                    }
+                    self.send_datagrams(now);
+                }
+                None => break self.send_datagrams(now),
+            }
+        }
+        // Trunks go by the time at which they were last read. Otherwise a stall of this thread
+        // would be taken for the silence of every host.
+        self.write_trunks(began);
+    }
+
+    /// Sends each client's first packet, and asks for a task to send the rest.
+    fn send_datagrams(&mut self, now: Time) {
+        let Some(udp) = self.clients.udp() else { return };
+        udp.send_prompt(now);
+        if udp.server.has_bulk() {
+            self.edge.request(Job::Transmit, now);
+        }
+    }
+
+    fn read_trunks(&mut self, now: Time) {
+        let mut malformed = Vec::new();
+        self.trunks.poll(now, |event| match event {
+            TrunkEvent::Up { node, format, .. } => self.edge.trunk_opened(now, node.id, node.cell, format),
+            TrunkEvent::Down { node, .. } => self.edge.trunk_closed(now, node),
+            TrunkEvent::Frame { link, node, body, .. } => {
+                if let Err(error) = self.edge.trunk_frame(now, node, body) {
+                    tracing::warn!(%node, %error, "closing the connection to a host that sent a malformed message");
+                    self.edge.trunk_closed(now, node);
+                    malformed.push(link);
+                }
+            }
+        });
+        malformed.into_iter().for_each(|link| self.trunks.close(link));
+    }
+
+    fn write_trunks(&mut self, now: Time) {
+        while let Some((node, effect)) = self.edge.poll_trunk(now, &mut self.out) {
+            let Some(link) = self.trunks.link_to(node, Purpose::Edge) else { continue };
+            match effect {
+                TrunkEffect::Send => self.trunks.send(link, &self.out),
+                TrunkEffect::Reset => self.trunks.close(link),
+            }
+        }
+        self.trunks.flush(now);
+    }
+
+    /// Picks up new keys and orders, and publishes metrics.
+    fn maintain(&mut self, now: Time) -> ControlFlow<()> {
+        self.maintenance_due = now + MAINTAIN_EVERY;
+        if self.keys_version != self.config.keys.version() {
+            self.keys_version = self.config.keys.version();
+            self.edge.set_keys(self.config.keys.tickets());
+            if let Some(udp) = self.clients.udp() {
+                udp.server.set_secrets(self.config.keys.datagram_secrets());
+            }
+        }
+        if let Some(udp) = self.clients.udp() {
+            udp.publish();
+        }
+        self.edge.set_unix_s(clock::unix_s());
+        self.edge.set_short_of_memory(self.clients.is_short_of_memory());
+        self.trunks.dial_cells(self.edge.cells().skip(1));
+        self.shared.report(self.edge.stats(), self.edge.cells().skip(1).collect());
+        match self.shared.take_order() {
+            Some(Order::Drain(edges)) => self.edge.drain(now, edges),
+            Some(Order::Stop) => return ControlFlow::Break(()),
+            None => {}
+        }
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,135 @@
+//! A host on real sockets with no replicas: it leads one match, and puts each input in a turn.
+
+use ironfield_protocol::client::Action;
+use ironfield_protocol::trunk::{Epoch, FeedId, ToEdge, ToHost};
+use ironfield_protocol::turn::{Event, Input, TurnWriter};
+use ironfield_protocol::*;
+use ironfield_server_net::{Faults, Keys, LinkId, Roster, TrunkConfig, TrunkEvent, Trunks, clock};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The match starts with this many turns of a kilobyte: more than any socket's buffers hold.
+pub const OLD_TURNS: u32 = 12_000;
+
+const GROUP: GroupId = GroupId([7; 6]);
+
+pub struct FakeHost {
+    pub info: NodeInfo,
+    _alive: Arc<()>,
+}
+
+struct Leader {
+    trunks: Trunks,
+    feeds: Vec<(LinkId, FeedId)>,
+    log: Vec<Vec<u8>>,
+}
+
+impl FakeHost {
+    pub fn start(cell: CellId, keys: Option<Keys>) -> FakeHost {
+        let listener = ironfield_server_net::listen(([127, 0, 0, 1], 0).into(), false).unwrap();
+        let trunk = Some(listener.local_addr().unwrap().to_string());
+        let id = NodeId(100 + u32::from(cell.0));
+        let info = NodeInfo { id, cell, trunk, ..NodeInfo::default() };
+        let mut poll = mio::Poll::new().unwrap();
+        let config = TrunkConfig {
+            roster: Roster::new(info.clone()),
+            keys,
+            faults: Faults::none(),
+            dial: Vec::new(),
+            listener: Some(listener),
+            first_token: 0,
+        };
+        let trunks = Trunks::new(poll.registry(), config).unwrap();
+        let mut leader = Leader { trunks, feeds: Vec::new(), log: Vec::new() };
+        let old = Input { seat: Seat(7), seq: 0, payload: &[5; 1000] };
+        (0..OLD_TURNS).for_each(|_| leader.save(|turn| turn.input(old)));
+        let alive = Arc::new(());
+        let owner = Arc::downgrade(&alive);
+        std::thread::spawn(move || {
+            let mut events = mio::Events::with_capacity(64);
+            while owner.strong_count() > 0 {
+                poll.poll(&mut events, Some(Duration::from_millis(10))).ok();
+                events.iter().for_each(|event| _ = leader.trunks.ready(event));
+                leader.step();
+            }
+        });
+        FakeHost { info, _alive: alive }
+    }
+
+    pub fn room(&self) -> MatchId {
+        MatchId::new(self.info.cell, GROUP, 1)
+    }
+}
+
+impl Leader {
+    fn step(&mut self) {
+        let mut heard = Vec::new();
+        self.trunks.poll(clock::now(), |event| match event {
+            TrunkEvent::Up { link, .. } => heard.push((link, None)),
+            TrunkEvent::Frame { link, body, .. } => heard.push((link, Some(body.to_vec()))),
+            TrunkEvent::Down { .. } => {}
+        });
+        for (link, body) in heard {
+            match body {
+                None => self.say(link, &ToEdge::Leads { group: GROUP, term: 1 }),
+                Some(body) => self.answer(link, frame::decode(&body).unwrap()),
+            }
+        }
+        self.trunks.flush(clock::now());
+    }
+
+    fn answer(&mut self, link: LinkId, message: ToHost) {
+        match message {
+            ToHost::Ping => self.say(link, &ToEdge::Pong { connected: true }),
+            ToHost::Open { feed, .. } => {
+                self.feeds.push((link, feed));
+                let (spec, head) = (MatchSpec::default(), self.log.len() as u32);
+                self.say(link, &ToEdge::Opened { feed, spec, head, from: head, ended: false });
+            }
+            ToHost::Attach { feed, seat, conn, .. } => {
+                let epoch = Epoch { term: 1, count: conn };
+                self.say(
+                    link,
+                    &ToEdge::Attached {
+                        feed,
+                        seat,
+                        conn,
+                        epoch,
+                        first_seq: 1,
+                        out_of_numbers: false,
+                    },
+                );
+            }
+            ToHost::Fetch { feed, from, .. } => {
+                let mut turns = Vec::new();
+                let page = self.log.iter().skip(from as usize).take(64);
+                page.for_each(|turn| frame::put_bytes(&mut turns, turn));
+                self.say(link, &ToEdge::Page { feed, from, turns: &turns });
+            }
+            ToHost::Act { seat, action: Action::Input { seq, payload }, .. } => {
+                self.save(|turn| turn.input(Input { seat, seq, payload }));
+            }
+            ToHost::Act { action: Action::Finish, .. } => {
+                self.save(|turn| turn.event(Event::Ended { hashes: Vec::new() }));
+            }
+            _ => {}
+        }
+    }
+
+    fn save(&mut self, write: impl FnOnce(&mut TurnWriter)) {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, self.log.len() as u32);
+        write(&mut turn);
+        turn.finish(Link::default());
+        for (link, feed) in self.feeds.clone() {
+            self.say(link, &ToEdge::Turn { feed, bytes: &bytes });
+        }
+        self.log.push(bytes);
+    }
+
+    fn say(&mut self, link: LinkId, message: &ToEdge) {
+        if let Some(out) = self.trunks.out(link) {
+            frame::put(out, message);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Edge threads on real sockets, between a fake host and plain blocking clients.
+
+mod fake_host;
+mod peer;
+mod udp;
+
+use fake_host::{FakeHost, OLD_TURNS};
+use ironfield_protocol::client::{Action, ClientMessage, Farewell, Start, VERSION};
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo, Seat};
+use ironfield_server_edge::{Addresses, Config, Handle, Tuning};
+use ironfield_server_net::{Faults, Keys, Roster};
+use peer::{Got, Peer};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+struct Site {
+    host: FakeHost,
+    config: Config,
+    gateway: Handle,
+    _dir: tempfile::TempDir,
+}
+
+fn until(what: &str, is_so: impl Fn() -> bool) {
+    let start = Instant::now();
+    while !is_so() {
+        assert!(start.elapsed() < Duration::from_secs(30), "never: {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn site(change: impl FnOnce(&mut Config)) -> Site {
+    let dir = tempfile::tempdir().unwrap();
+    let any = Some(([127, 0, 0, 1], 0).into());
+    let mut config = Config {
+        roster: Roster::new(NodeInfo { id: NodeId(1), ..NodeInfo::default() }),
+        keys: Keys::generate(&dir.path().join("keys"), &[]).unwrap(),
+        faults: Faults::none(),
+        threads: 2,
+        listen: Addresses::default(),
+        plaintext: true,
+        tuning: Tuning::default(),
+    };
+    (config.listen.tcp, config.listen.tls, config.listen.websocket) = (any, any, any);
+    change(&mut config);
+    let host = FakeHost::start(CellId(0), (!config.plaintext).then(|| config.keys.clone()));
+    config.roster.set_registered(vec![host.info.clone()]);
+    let gateway = ironfield_server_edge::start(config.clone()).unwrap();
+    until("ready", || gateway.is_ready());
+    Site { host, config, gateway, _dir: dir }
+}
+
+impl Site {
+    fn tcp(&self) -> Peer {
+        Peer::connect(self.gateway.addresses().tcp.unwrap(), None, false)
+    }
+
+    fn join(&self, mut peer: Peer, room: MatchId, grant: Grant, from: u32) -> Peer {
+        let ticket = &self.config.keys.tickets().sign(&Ticket { room, grant, expires_unix_s: !0 });
+        peer.say(&ClientMessage::Hello { version: VERSION, ticket, start: Start::Turn(from) });
+        peer
+    }
+
+    fn player(&self, peer: Peer, seat: u8, from: u32) -> Peer {
+        let mut peer = self.join(peer, self.host.room(), Grant::Seat(Seat(seat)), from);
+        assert_eq!(peer.get(), Got::Welcome);
+        peer
+    }
+
+    /// The player reads nothing until the match is over, and talks on after the edge's `Bye`.
+    fn slow_reader_gets_the_whole_match(&self, peer: Peer) {
+        let mut slow = self.player(peer, 0, 0);
+        let mut brisk = self.player(self.tcp(), 1, OLD_TURNS);
+        slow.say(&ClientMessage::Act(Action::Input { seq: 1, payload: b"move" }));
+        assert_eq!(brisk.get(), Got::Turn(OLD_TURNS));
+        slow.say(&ClientMessage::Act(Action::Finish));
+        assert_eq!(brisk.get(), Got::Turn(OLD_TURNS + 1));
+        std::thread::sleep(Duration::from_millis(300));
+        for turn in 0..OLD_TURNS + 2 {
+            assert_eq!(slow.get(), Got::Turn(turn));
+            if turn == OLD_TURNS - 20 {
+                until("dismissed", || self.gateway.stats().players == 0);
+                (0..3).for_each(|token| slow.say(&ClientMessage::Ping { token }));
+            }
+        }
+        assert_eq!(slow.get(), Got::Bye(Farewell::Ended));
+    }
+}
+
+#[test]
+fn tcp_carries_a_match() {
+    let site = site(|_| {});
+    site.slow_reader_gets_the_whole_match(site.tcp());
+}
+
+#[test]
+fn tls_carries_a_match() {
+    let site = site(|config| config.plaintext = false);
+    let address = site.gateway.addresses().tls.unwrap();
+    site.slow_reader_gets_the_whole_match(Peer::connect(address, Some(&site.config.keys), false));
+}
+
+#[test]
+fn ws_and_wss_carry_a_match() {
+    for plaintext in [true, false] {
+        let site = site(|config| config.plaintext = plaintext);
+        let address = site.gateway.addresses().websocket.unwrap();
+        let tls = (!plaintext).then_some(&site.config.keys);
+        site.slow_reader_gets_the_whole_match(Peer::connect(address, tls, true));
+    }
+}
+
+#[test]
+fn plain_http_is_told_to_upgrade() {
+    let site = site(|_| {});
+    let mut socket = TcpStream::connect(site.gateway.addresses().websocket.unwrap()).unwrap();
+    socket.write_all(b"GET / HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 426"), "{answer}");
+}
+
+#[test]
+fn a_second_server_cannot_share_the_port() {
+    let site = site(|_| {});
+    let again = Config { listen: site.gateway.addresses(), ..site.config.clone() };
+    let error = ironfield_server_edge::start(again).err().expect("it started");
+    assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse);
+}
+
+#[test]
+fn strangers_that_fill_every_socket_make_way_for_a_player() {
+    let site = site(|config| (config.threads, config.tuning.connections_max) = (1, 16));
+    let mut strangers: Vec<Peer> = (0..24).map(|_| site.tcp()).collect();
+    site.player(site.tcp(), 0, OLD_TURNS);
+    assert_eq!(strangers[0].get(), Got::Bye(Farewell::Overloaded));
+}
+
+#[test]
+fn a_match_of_another_cell_is_served_over_a_trunk_made_for_it() {
+    let site = site(|config| config.threads = 1);
+    let far = FakeHost::start(CellId(3), None);
+    site.config.roster.set_registered(vec![site.host.info.clone(), far.info.clone()]);
+    std::thread::sleep(Duration::from_millis(200));
+    assert_eq!(site.gateway.stats().trunks, 1);
+
+    let mut viewer = site.join(site.tcp(), far.room(), Grant::View { serial: 0 }, 5);
+    assert_eq!([viewer.get(), viewer.get()], [Got::Welcome, Got::Turn(5)]);
+    assert_eq!(Vec::from_iter(site.gateway.foreign_cells()), [CellId(3)]);
+}
+
+#[test]
+fn an_edge_cut_off_from_its_hosts_sends_its_clients_elsewhere() {
+    let site = site(|_| {});
+    let mut player = site.player(site.tcp(), 0, OLD_TURNS);
+    site.config.faults.apply("isolate_peers on").unwrap();
+    assert_eq!(player.get(), Got::Bye(Farewell::Unreachable));
+    until("not ready", || !site.gateway.is_ready());
+    site.config.faults.apply("isolate_peers off").unwrap();
+    until("ready again", || site.gateway.is_ready());
+}
+
+#[test]
+fn more_callers_than_are_greeted_at_once_all_get_an_answer() {
+    let site = site(|config| config.threads = 1);
+    // Some hang up before they are greeted, and must give their places back too.
+    (0..300).for_each(|_| drop(site.tcp()));
+    let view = |serial| site.join(site.tcp(), site.host.room(), Grant::View { serial }, OLD_TURNS);
+    let viewers: Vec<Peer> = (0..300).map(view).collect();
+    viewers.into_iter().for_each(|mut viewer| assert_eq!(viewer.get(), Got::Welcome));
+}
+
+#[test]
+fn empty_websocket_messages_are_metered() {
+    let site = site(|config| config.threads = 1);
+    let peer = Peer::connect(site.gateway.addresses().websocket.unwrap(), None, true);
+    site.player(peer, 2, OLD_TURNS).flood_with_empty_messages();
+    until("it is left unread", || site.gateway.stats().reads_throttled > 0);
+    site.player(site.tcp(), 0, OLD_TURNS);
+}
+
+#[test]
+fn tls_key_updates_are_metered() {
+    let site = site(|config| (config.threads, config.plaintext) = (1, false));
+    let mut tcp = TcpStream::connect(site.gateway.addresses().tls.unwrap()).unwrap();
+    let name = "localhost".try_into().unwrap();
+    let mut tls = rustls::ClientConnection::new(site.config.keys.trust().tls(), name).unwrap();
+    tls.complete_io(&mut tcp).unwrap();
+    tls.set_buffer_limit(None);
+    // rustls itself allows only a few updates in a row, so each run of them carries one byte of a
+    // `Hello` that is 500 bytes long. That is 200 KB of records for 400 bytes of data.
+    for byte in [0xf4, 0x03].into_iter().chain([0; 400]) {
+        (0..20).for_each(|_| tls.refresh_traffic_keys().unwrap());
+        tls.writer().write_all(&[byte]).unwrap();
+    }
+    std::thread::spawn(move || {
+        while tls.write_tls(&mut tcp).is_ok_and(|len| len > 0) {}
+        tcp.read_to_end(&mut Vec::new())
+    });
+    until("it is left unread", || site.gateway.stats().reads_throttled > 0);
+    site.player(site.tcp(), 0, OLD_TURNS);
+}

@@ -1,0 +1,103 @@
+//! A blocking client, on each transport, that owes nothing to the SDK.
+
+use ironfield_protocol::client::{ClientMessage, Farewell, ServerMessage};
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{TurnNumber, frame};
+use ironfield_server_net::Keys;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+trait Duplex: Read + Write + Send {}
+impl<T: Read + Write + Send> Duplex for T {}
+
+enum Carrier {
+    Stream(Box<dyn Duplex>),
+    WebSocket(Box<tungstenite::WebSocket<Box<dyn Duplex>>>),
+}
+
+pub struct Peer {
+    carrier: Carrier,
+    received: Vec<u8>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Got {
+    Welcome,
+    Turn(TurnNumber),
+    Bye(Farewell),
+}
+
+impl Peer {
+    pub fn connect(address: SocketAddr, tls: Option<&Keys>, websocket: bool) -> Peer {
+        let tcp = TcpStream::connect(address).unwrap();
+        tcp.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let stream: Box<dyn Duplex> = match tls {
+            None => Box::new(tcp),
+            Some(keys) => {
+                let name = "localhost".try_into().unwrap();
+                let tls = rustls::ClientConnection::new(keys.trust().tls(), name).unwrap();
+                Box::new(rustls::StreamOwned::new(tls, tcp))
+            }
+        };
+        let carrier = if websocket {
+            let upgraded = tungstenite::client("ws://localhost/", stream).ok();
+            Carrier::WebSocket(Box::new(upgraded.expect("the upgrade failed").0))
+        } else {
+            Carrier::Stream(stream)
+        };
+        Peer { carrier, received: Vec::new() }
+    }
+
+    pub fn over(stream: impl Read + Write + Send + 'static) -> Peer {
+        Peer { carrier: Carrier::Stream(Box::new(stream)), received: Vec::new() }
+    }
+
+    pub fn say(&mut self, message: &ClientMessage) {
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, message);
+        match &mut self.carrier {
+            Carrier::Stream(stream) => stream.write_all(&bytes).unwrap(),
+            Carrier::WebSocket(socket) => socket.send(bytes.into()).unwrap(),
+        }
+    }
+
+    /// Sends WebSocket messages that carry nothing, from another thread, until the edge closes.
+    pub fn flood_with_empty_messages(self) {
+        let Carrier::WebSocket(mut socket) = self.carrier else { panic!("not a WebSocket") };
+        std::thread::spawn(move || while socket.write(Vec::new().into()).is_ok() {});
+    }
+
+    /// The next message that is more than a sign of life.
+    pub fn get(&mut self) -> Got {
+        loop {
+            let mut rest = &self.received[..];
+            let Some(body) = frame::take(&mut rest, usize::MAX).unwrap() else {
+                self.fill();
+                continue;
+            };
+            let got = match frame::decode(body).unwrap() {
+                ServerMessage::Welcome(_) => Some(Got::Welcome),
+                ServerMessage::Turn(bytes) => Some(Got::Turn(Turn::parse(bytes).unwrap().number())),
+                ServerMessage::Bye { why, .. } => Some(Got::Bye(why)),
+                _ => None,
+            };
+            self.received.drain(..self.received.len() - rest.len());
+            if let Some(got) = got {
+                return got;
+            }
+        }
+    }
+
+    fn fill(&mut self) {
+        match &mut self.carrier {
+            Carrier::WebSocket(socket) => self.received.extend(socket.read().unwrap().into_data()),
+            Carrier::Stream(stream) => {
+                let mut buffer = [0; 4096];
+                let len = stream.read(&mut buffer).unwrap();
+                assert!(len > 0, "closed with no Bye");
+                self.received.extend_from_slice(&buffer[..len]);
+            }
+        }
+    }
+}

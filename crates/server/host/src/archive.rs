@@ -1,0 +1,43 @@
+//! The hook through which ended matches leave for the archive. The archive itself is elsewhere.
+
+use crate::mailbox::{Letter, Mailbox};
+use ironfield_core_host::Done;
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::MatchStatus;
+use ironfield_server_storage::Blob;
+use std::sync::Arc;
+
+pub(crate) type Archiver = Arc<dyn Fn(ArchiveJob) + Send + Sync>;
+
+/// An ended match to be stored. The same match may come more than once.
+pub struct ArchiveJob {
+    pub status: MatchStatus,
+    /// The finished replay file, checked to be whole. There is none if some of the match's turns
+    /// are lost and an operator has accepted that.
+    pub replay: Option<Blob>,
+    pub receipt: Receipt,
+}
+
+/// Dropping it reports a failure, and the match is offered again later.
+pub struct Receipt {
+    room: MatchId,
+    ok: bool,
+    mailbox: Mailbox,
+}
+
+impl Receipt {
+    pub(crate) fn new(room: MatchId, mailbox: Mailbox) -> Receipt {
+        Receipt { room, ok: false, mailbox }
+    }
+
+    /// The archive holds the match durably: the replicas may let go of it.
+    pub fn stored(mut self) {
+        self.ok = true;
+    }
+}
+
+impl Drop for Receipt {
+    fn drop(&mut self) {
+        self.mailbox.post(Letter::Done(Done::Archived { room: self.room, ok: self.ok }));
+    }
+}

@@ -1,0 +1,253 @@
+//! The replica thread: sockets and letters in, the core in the middle, effects out.
+
+use crate::jobs::Jobs;
+use crate::log_thread::Order;
+use crate::mailbox::{Caller, Letter, Trouble};
+use crate::stats::Board;
+use crate::timer::Timer;
+use crossbeam_channel::Receiver;
+use ironfield_core_host::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Lane, Member};
+use ironfield_protocol::{NodeId, Time};
+use ironfield_server_net::{
+    Faults, Keys, LinkId, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock, wait_for_events,
+};
+use mio::{Events, Poll, Token};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+pub const WAKER: Token = Token(0);
+const TIMER: Token = Token(1);
+const FIRST_TRUNK_TOKEN: usize = 2;
+
+const PUBLISH_EVERY: Duration = Duration::from_millis(100);
+
+/// A flood of calls is taken in slices, with the turns that fall due closed in between.
+const LETTERS_PER_PASS: usize = 64;
+
+const _: () = assert!(ironfield_core_host::PEER_FRAME_MAX <= ironfield_server_net::PEER_FRAME_MAX);
+
+pub struct Network {
+    pub listener: std::net::TcpListener,
+    pub roster: Roster,
+    pub keys: Option<Keys>,
+    pub faults: Faults,
+}
+
+/// The ends of the channels to the other threads.
+pub struct Helpers {
+    pub inbox: Receiver<Letter>,
+    pub log: Sender<Order>,
+    pub jobs: Jobs,
+    pub board: Board,
+}
+
+pub struct Driver {
+    core: Host,
+    poll: Poll,
+    timer: Timer,
+    trunks: Trunks,
+    faults: Faults,
+    roster: Roster,
+    roster_version: u64,
+    members: Vec<Member>,
+    /// The newest live link from each peer. The end of an older one says nothing about that peer.
+    heard_on: FxHashMap<NodeId, LinkId>,
+    helpers: Helpers,
+    last_batch: BatchNumber,
+    troubles: BTreeSet<Trouble>,
+    callers: FxHashMap<CallId, Caller>,
+    calls_made: u64,
+    publish_due: Time,
+}
+
+impl Driver {
+    pub fn new(core: Host, poll: Poll, network: Network, helpers: Helpers) -> io::Result<Driver> {
+        let Network { listener, roster, keys, faults } = network;
+        let trunks = TrunkConfig {
+            roster: roster.clone(),
+            keys,
+            faults: faults.clone(),
+            dial: vec![Purpose::PeerLive, Purpose::PeerBulk],
+            listener: Some(listener),
+            first_token: FIRST_TRUNK_TOKEN,
+        };
+        let trunks = Trunks::new(poll.registry(), trunks)?;
+        Ok(Driver {
+            core,
+            timer: Timer::new(poll.registry(), TIMER)?,
+            trunks,
+            poll,
+            faults,
+            roster,
+            roster_version: 0,
+            members: Vec::new(),
+            heard_on: FxHashMap::default(),
+            helpers,
+            last_batch: 0,
+            troubles: BTreeSet::new(),
+            callers: FxHashMap::default(),
+            calls_made: 0,
+            publish_due: Time::ZERO,
+        })
+    }
+
+    /// Returns when told to stop, or when the core has met something that it cannot read.
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(1024);
+        loop {
+            self.faults.freeze_if_powered_off();
+            let now = clock::now();
+            self.follow_roster(now);
+            self.read_trunks(now);
+            if self.read_letters(now).is_break() {
+                return;
+            }
+            // A turn must not be dated earlier than the inputs in it were read.
+            let now = clock::now();
+            self.core.tick(now);
+            if let Some(unreadable) = self.core.halted() {
+                return self.roster.versions().halt(unreadable.clone());
+            }
+            while let Some(effect) = self.core.poll() {
+                self.perform(effect);
+            }
+            self.trunks.flush(now);
+            if now >= self.publish_due {
+                self.publish_due = now + PUBLISH_EVERY;
+                self.roster.versions().advance_to(self.core.format());
+                self.helpers.board.publish(self.core.stats());
+            }
+            self.wait(&mut events);
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events) {
+        let deadline = match self.helpers.inbox.is_empty() {
+            true => self.core.next_deadline().min(self.trunks.deadline()),
+            false => Time::ZERO,
+        };
+        wait_for_events(&mut self.poll, events, self.timer.timeout_for(deadline));
+        for event in events.iter() {
+            self.trunks.ready(event);
+        }
+    }
+
+    fn follow_roster(&mut self, now: Time) {
+        let version = self.roster.version();
+        if std::mem::replace(&mut self.roster_version, version) == version {
+            return;
+        }
+        let member = |id| match self.roster.get(id) {
+            Some(node) => Member { id, machine: node.machine, zone: node.zone },
+            // Never heard from, so nothing is placed on it until it has said where it is.
+            None => Member { id, machine: format!("unknown-{id}"), zone: String::new() },
+        };
+        let members: Vec<_> = self.roster.hosts().into_iter().map(|host| member(host.id)).collect();
+        if members != self.members {
+            self.members.clone_from(&members);
+            self.core.handle(now, Input::Roster(members));
+        }
+    }
+
+    fn read_trunks(&mut self, now: Time) {
+        let Driver { core, trunks, heard_on, roster, .. } = self;
+        trunks.poll(now, |event| {
+            let input = match event {
+                TrunkEvent::Frame { link, purpose: Purpose::Edge, body, .. } => {
+                    Input::Edge { from: EdgeId(link.0), frame: body }
+                }
+                TrunkEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
+                TrunkEvent::Up { link, node, purpose: Purpose::Edge, format, .. } => {
+                    let foreign = node.cell != roster.me().cell;
+                    Input::EdgeOpened { edge: EdgeId(link.0), format, foreign }
+                }
+                TrunkEvent::Down { link, purpose: Purpose::Edge, .. } => {
+                    Input::EdgeClosed(EdgeId(link.0))
+                }
+                TrunkEvent::Up {
+                    link, node, purpose: Purpose::PeerLive, dialed: false, ..
+                } => {
+                    heard_on.insert(node.id, link);
+                    return;
+                }
+                TrunkEvent::Down { link, node, .. } if heard_on.get(&node) == Some(&link) => {
+                    heard_on.remove(&node);
+                    Input::PeerClosed(node)
+                }
+                TrunkEvent::Up { .. } | TrunkEvent::Down { .. } => return,
+            };
+            core.handle(now, input);
+        });
+    }
+
+    fn read_letters(&mut self, now: Time) -> ControlFlow<()> {
+        for _ in 0..LETTERS_PER_PASS {
+            let Ok(letter) = self.helpers.inbox.try_recv() else { break };
+            let input = match letter {
+                Letter::Logged(batch) => Input::Logged(batch),
+                Letter::Disk(trouble, begun) => {
+                    let _ = if begun {
+                        self.troubles.insert(trouble)
+                    } else {
+                        self.troubles.remove(&trouble)
+                    };
+                    Input::DiskFailing(!self.troubles.is_empty())
+                }
+                Letter::Damaged(id) => Input::SegmentDamaged(id),
+                Letter::Done(done) => Input::Done(done),
+                Letter::Call(call, caller) => {
+                    self.calls_made += 1;
+                    self.callers.insert(CallId(self.calls_made), caller);
+                    Input::Call(CallId(self.calls_made), call)
+                }
+                Letter::Download(download) => {
+                    self.helpers.jobs.download(*download);
+                    continue;
+                }
+                Letter::Unreadable(unreadable) => {
+                    self.roster.versions().halt(unreadable);
+                    return ControlFlow::Break(());
+                }
+                Letter::Stop => return ControlFlow::Break(()),
+            };
+            self.core.handle(now, input);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        match effect {
+            Effect::ToPeer { to, lane, frames } => {
+                let purpose = match lane {
+                    Lane::Live => Purpose::PeerLive,
+                    Lane::Bulk => Purpose::PeerBulk,
+                };
+                if let Some(link) = self.trunks.link_to(to, purpose) {
+                    self.trunks.send(link, &frames);
+                }
+            }
+            Effect::ToEdge { to, frames } => self.trunks.send(LinkId(to.0), &frames),
+            Effect::CloseEdge(edge) => self.trunks.close(LinkId(edge.0)),
+            Effect::Log { batch, bytes, summary } => {
+                self.last_batch += 1;
+                assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");
+                self.order(Order::Append { bytes, summary });
+            }
+            Effect::Adopt(format) => self.order(Order::Adopt(format)),
+            Effect::Trim { before } => self.order(Order::Trim { before }),
+            Effect::Job(job) => self.helpers.jobs.submit(job),
+            Effect::Reply(id, reply) => {
+                // The caller may have given up.
+                self.callers.remove(&id).map(|caller| caller.reply.send(reply));
+            }
+        }
+    }
+
+    fn order(&self, order: Order) {
+        self.helpers.log.send(order).expect("the log's thread runs until its queue is dropped");
+    }
+}

@@ -1,0 +1,176 @@
+//! Slow work, kept off the replica thread.
+//!
+//! Each class of work has a thread, a priority and a budget of its own, so no class waits in
+//! another's queue. Live turns come first, then players who resume, spectators, replays and repair.
+
+mod budget;
+mod reader;
+mod replay;
+mod scrub;
+mod writer;
+
+pub use scrub::Scrubbed;
+
+use crate::Tuning;
+use crate::archive::{ArchiveJob, Archiver, Receipt};
+use crate::mailbox::{Caller, Download, Letter, Mailbox};
+use budget::Class;
+use crossbeam_channel::Sender;
+use ironfield_core_host::{Done, Job, Recording, Refusal, SegmentId};
+use ironfield_protocol::trunk::Urgency;
+use ironfield_server_storage::segment::{self, Segments};
+use reader::Reader;
+use std::io;
+use std::path::Path;
+use std::thread::JoinHandle;
+use writer::Change;
+
+const fn class(name: &'static str, nice: i32, mib_per_second: Option<u64>) -> Class {
+    let bytes_per_second = match mib_per_second {
+        Some(mib) => Some(mib << 20),
+        None => None,
+    };
+    Class { name, nice, bytes_per_second }
+}
+
+const PLAYERS: Class = class("read-players", 3, None);
+/// Unsealed turns fill memory and the log for as long as this falls behind.
+const WRITER: Class = class("write-segments", 5, None);
+/// Any seat can cause this work, so it holds up no other. It has no rate, since flags have a deadline.
+const LATE_REPORTS: Class = class("late-reports", 6, None);
+/// An hour's match is about 2 MB, so some thirty joins from the seed each second.
+const SPECTATORS: Class = class("read-spectators", 8, Some(64));
+/// Its own class, so that no flood of downloads keeps ended matches on the replicas.
+const ARCHIVE: Class = class("archive", 10, Some(32));
+const DOWNLOADS: Class = class("downloads", 12, Some(32));
+/// A quarter of a gigabit link.
+const REPAIR: Class = class("repair", 10, Some(32));
+const SCRUB: Class = class("scrub", 19, Some(16));
+
+type Task = Box<dyn FnOnce(&mut Reader) + Send>;
+
+/// The queues have no bounds of their own: the core bounds its jobs, and the handle its downloads.
+/// The threads end when this is dropped.
+pub struct Jobs {
+    players: Sender<Task>,
+    late_reports: Sender<Task>,
+    spectators: Sender<Task>,
+    archive: Sender<Task>,
+    downloads: Sender<Task>,
+    repair: Sender<Task>,
+    writer: Sender<Change>,
+    _scrub: Sender<()>,
+    pub scrubbed: Scrubbed,
+    archiver: Archiver,
+}
+
+impl Jobs {
+    /// Also gives the thread that writes, which must end before the directory is let go.
+    pub fn start(
+        segments: &Segments,
+        scratch: &Path,
+        tuning: &Tuning,
+        mailbox: &Mailbox,
+        archiver: Archiver,
+    ) -> io::Result<(Jobs, JoinHandle<()>)> {
+        let class = |class: Class| class.unless_off(tuning.budgets);
+        let reader =
+            |of| reader::spawn(class(of), segments.clone(), scratch.into(), mailbox.clone());
+        let (writer, thread) = writer::spawn(class(WRITER), segments.clone(), mailbox.clone())?;
+        let scrubbed = Scrubbed::default();
+        let jobs = Jobs {
+            players: reader(PLAYERS)?,
+            late_reports: reader(LATE_REPORTS)?,
+            spectators: reader(SPECTATORS)?,
+            archive: reader(ARCHIVE)?,
+            downloads: reader(DOWNLOADS)?,
+            repair: reader(REPAIR)?,
+            writer,
+            _scrub: scrub::spawn(SCRUB, segments.clone(), mailbox.clone(), scrubbed.clone())?,
+            scrubbed,
+            archiver,
+        };
+        Ok((jobs, thread))
+    }
+
+    pub fn submit(&self, job: Job) {
+        match job {
+            Job::WriteSegment { id, blocks } => self.change(Change::Write(id, blocks)),
+            Job::InstallSegment { id, file } => self.change(Change::Install(id, file)),
+            Job::DeleteSegment(id) => self.change(Change::Delete(id)),
+            Job::Read { token, room, segments, urgency } => {
+                let queue = match urgency {
+                    Urgency::Player => &self.players,
+                    Urgency::Spectator => &self.spectators,
+                };
+                answer(queue, move |reader| Done::Read {
+                    token,
+                    blocks: reader.blocks(room, &segments),
+                });
+            }
+            Job::Recall { token, job } => answer(&self.late_reports, move |reader| {
+                let room = job.room;
+                Done::Recalled { token, answer: job.run(|number| reader.reports(room, number)) }
+            }),
+            Job::ExportSegment { id, to } => {
+                answer(&self.repair, move |reader| Done::SegmentExported {
+                    id,
+                    to,
+                    file: reader.export(id),
+                });
+            }
+            Job::CheckSnapshot { token, header, packed } => {
+                answer(&self.spectators, move |_| Done::SnapshotChecked {
+                    token,
+                    ok: ironfield_core_room::check_snapshot(&header, &packed),
+                })
+            }
+            Job::Archive(recording) => self.archive(*recording),
+        }
+    }
+
+    pub fn download(&self, Download { recording, caller }: Download) {
+        run(&self.downloads, move |reader| {
+            let Caller { reply, _slot } = caller;
+            if !reply.is_closed() {
+                reply.send(reader.replay(&recording).ok_or(Refusal::Unavailable)).ok();
+            }
+        });
+    }
+
+    fn archive(&self, recording: Recording) {
+        let archiver = self.archiver.clone();
+        run(&self.archive, move |reader| {
+            let receipt = Receipt::new(recording.status.id, reader.mailbox.clone());
+            if recording.status.turns_lost {
+                archiver(ArchiveJob { status: recording.status, replay: None, receipt });
+            } else if let replay @ Some(_) = reader.replay(&recording) {
+                archiver(ArchiveJob { status: recording.status, replay, receipt });
+            }
+        });
+    }
+
+    fn change(&self, change: Change) {
+        self.writer.send(change).expect("the thread runs until its queue is dropped");
+    }
+}
+
+fn run(queue: &Sender<Task>, task: impl FnOnce(&mut Reader) + Send + 'static) {
+    queue.send(Box::new(task)).expect("the thread runs until its queue is dropped");
+}
+
+fn answer(queue: &Sender<Task>, task: impl FnOnce(&mut Reader) -> Done + Send + 'static) {
+    run(queue, |reader| {
+        let done = task(reader);
+        reader.mailbox.post(Letter::Done(done));
+    });
+}
+
+/// The core does not depend on the store, so each has its own name for a segment.
+fn on_disk(SegmentId { group, number }: SegmentId) -> segment::SegmentId {
+    segment::SegmentId { group, number }
+}
+
+pub fn in_core(segment::SegmentId { group, number }: segment::SegmentId) -> SegmentId {
+    SegmentId { group, number }
+}

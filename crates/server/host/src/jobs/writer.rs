@@ -1,0 +1,111 @@
+//! The one thread that changes segments, which keeps the changes to each of them in order.
+//!
+//! A write that fails is tried again for as long as it takes. Changes to other segments pass it,
+//! since on a full disk a deletion is the way out.
+
+use super::budget::Class;
+use super::on_disk;
+use crate::mailbox::{Alarm, Letter, Mailbox, Trouble};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use ironfield_core_host::{Block, Done, SegmentId};
+use ironfield_server_storage::segment::{self, Segments};
+use rustc_hash::FxHashSet;
+use std::io;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+pub enum Change {
+    Write(SegmentId, Vec<Block>),
+    Install(SegmentId, Vec<u8>),
+    Delete(SegmentId),
+}
+
+struct Writer {
+    segments: Segments,
+    mailbox: Mailbox,
+    alarm: Alarm,
+}
+
+pub fn spawn(
+    class: Class,
+    segments: Segments,
+    mailbox: Mailbox,
+) -> io::Result<(Sender<Change>, JoinHandle<()>)> {
+    let (sender, changes) = crossbeam_channel::unbounded();
+    let alarm = Alarm::new(Trouble::Segments, mailbox.clone());
+    let writer = Writer { segments, mailbox, alarm };
+    Ok((sender, class.spawn(move |_| writer.run(&changes))?))
+}
+
+impl Writer {
+    fn run(mut self, changes: &Receiver<Change>) {
+        let mut waiting = Vec::new();
+        while let Ok(change) = changes.recv() {
+            waiting.push(change);
+            while !self.work_through(&mut waiting) {
+                let until = Instant::now() + RETRY_AFTER;
+                while Instant::now() < until {
+                    match changes.recv_deadline(until) {
+                        Ok(change) => waiting.push(change),
+                        Err(RecvTimeoutError::Timeout) => {}
+                        Err(RecvTimeoutError::Disconnected) => return,
+                    }
+                }
+            }
+            self.alarm.clear();
+        }
+    }
+
+    /// Whether all of them were made.
+    fn work_through(&mut self, waiting: &mut Vec<Change>) -> bool {
+        let mut stuck = FxHashSet::default();
+        waiting.retain(|change| {
+            let (Change::Write(id, _) | Change::Install(id, _) | Change::Delete(id)) = *change;
+            // One failed write speaks for the rest, which would each be compressed in vain.
+            let hopeless = !stuck.is_empty() && matches!(change, Change::Write(..));
+            let waits = hopeless
+                || stuck.contains(&id)
+                || self.make(change).map_err(|error| self.alarm.raise(error)).is_err();
+            if waits {
+                stuck.insert(id);
+            }
+            waits
+        });
+        waiting.is_empty()
+    }
+
+    fn make(&self, change: &Change) -> io::Result<()> {
+        match *change {
+            Change::Write(id, ref blocks) => {
+                self.segments.write(on_disk(id), blocks.iter().map(borrow))?;
+                self.mailbox.post(Letter::Done(Done::SegmentWritten(id)));
+            }
+            Change::Install(id, ref file) => {
+                let installed = self.segments.install(on_disk(id), file);
+                if let Err(error) = &installed {
+                    tracing::warn!(?id, %error, "a peer's copy has not made a segment whole");
+                }
+                let ok = installed.is_ok();
+                self.mailbox.post(Letter::Done(Done::SegmentInstalled { id, ok }));
+            }
+            Change::Delete(id) => {
+                if let Err(error) = self.segments.delete(on_disk(id)) {
+                    tracing::warn!(?id, %error, "cannot delete a segment");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn borrow(block: &Block) -> segment::Block<&[u8]> {
+    segment::Block {
+        room: block.room,
+        first: block.first,
+        count: block.count,
+        turns: &block.turns,
+        reports: &block.reports,
+    }
+}

@@ -1,0 +1,175 @@
+//! Runs a host's core, [`ironfield_core_host::Host`], on real sockets, a real disk and a real clock.
+//!
+//! ```text
+//! peers, edges <--trunks--> replica thread <--> log thread      one sync for all groups
+//!        HTTP API <--Handle--^     ^----------> job threads     segments, snapshots, archive, repair
+//! ```
+//!
+//! The replica thread never waits for the disk or for another thread. No decision about turns is
+//! made here: all of those are the core's, where the simulator can reach them.
+
+mod archive;
+mod driver;
+mod handle;
+mod housekeeping;
+mod jobs;
+mod log_thread;
+mod mailbox;
+mod marker;
+mod priority;
+mod stats;
+mod timer;
+
+pub use archive::{ArchiveJob, Receipt};
+pub use handle::Handle;
+pub use marker::path as marker_path;
+
+use ironfield_core_host::{Host, Marker, Restored};
+use ironfield_server_net::{Faults, Keys, Roster, clock};
+use ironfield_server_storage::wal::{Found, Wal};
+use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
+use marker::MarkerFile;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Config {
+    /// Its seed is replaced by a random one.
+    pub replica: ironfield_core_host::Config,
+    pub data: PathBuf,
+    /// Where peers and edges connect.
+    pub listener: std::net::TcpListener,
+    pub roster: Roster,
+    /// With keys, trunks are mutual TLS.
+    pub keys: Option<Keys>,
+    pub faults: Faults,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// The least time from the start of one sync of the log to the start of the next.
+    pub sync_batch: Duration,
+    /// With less free space than this the host takes no new matches, and keeps it for those it has.
+    pub disk_reserve_bytes: u64,
+    /// Off, catch-up, replays and repair compete with live turns as equals. Only for measuring.
+    pub budgets: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            sync_batch: Duration::from_millis(2),
+            disk_reserve_bytes: 256 << 20,
+            budgets: true,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error("cannot start the host: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// Reads the data directory and starts the host's threads.
+///
+/// `archiver` is called on a background thread with each ended match, and may take its time.
+pub fn start(
+    config: Config,
+    archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
+) -> Result<Handle, StartError> {
+    let Config { mut replica, data, listener, roster, keys, faults, tuning } = config;
+    let dir =
+        Arc::new(DataDir::open_speaking(&data, replica.id, disk(&faults), replica.format_max)?);
+    let (mut restored, wal) = restore(&dir)?;
+    replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+    let (marker_file, marker) = open_marker(&data, &replica, &faults).unzip();
+    restored.marker(marker.flatten());
+    let core = Host::new(replica, restored, clock::now());
+    if let Some(unreadable) = core.halted() {
+        return Err(OpenError::from(unreadable.clone()).into());
+    }
+    roster.versions().advance_to(core.format());
+
+    let poll = mio::Poll::new()?;
+    let waker = Arc::new(mio::Waker::new(poll.registry(), driver::WAKER)?);
+    let (mailbox, inbox) = mailbox::Mailbox::new(waker);
+    let housekeeping =
+        housekeeping::spawn(dir.clone(), data.clone(), roster.clone(), &tuning, &mailbox)?;
+    let (log, log_thread) =
+        log_thread::spawn(wal, marker_file, dir.clone(), tuning.sync_batch, mailbox.clone())?;
+    let (jobs, writer_thread) =
+        jobs::Jobs::start(dir.segments(), &data, &tuning, &mailbox, Arc::new(archiver))?;
+    let board = stats::Board::new();
+    let scrubbed = jobs.scrubbed.clone();
+    let network = driver::Network { listener, roster, keys, faults };
+    let helpers = driver::Helpers { inbox, log, jobs, board: board.clone() };
+    let driver = driver::Driver::new(core, poll, network, helpers)?;
+
+    let thread = std::thread::Builder::new().name("replica".into()).spawn(move || {
+        priority::hasten();
+        driver.run();
+        // The directory stays locked until nothing more can be written to it.
+        for thread in [housekeeping.stop(), log_thread, writer_thread] {
+            thread.join().expect("the host's threads do not panic");
+        }
+        drop(dir);
+    })?;
+    Ok(Handle::new(mailbox, board, scrubbed, thread))
+}
+
+fn open_marker(
+    data: &Path,
+    replica: &ironfield_core_host::Config,
+    faults: &Faults,
+) -> Option<(MarkerFile, Option<Marker>)> {
+    let opened = marker::path(data, replica.id).and_then(|it| MarkerFile::open(it, replica.seed));
+    match &opened {
+        Ok((file, _)) => {
+            let path = file.path().to_owned();
+            // A real loss of power takes the marker with it.
+            faults.on_power_loss(move || drop(std::fs::remove_file(&path)));
+        }
+        Err(error) => tracing::warn!(
+            %error,
+            "cannot keep a restart marker, so after a crash this host needs both other replicas"
+        ),
+    }
+    opened.ok()
+}
+
+fn disk(faults: &Faults) -> Disk {
+    if !faults.is_listening() {
+        return Disk::default();
+    }
+    let switches = faults.clone();
+    let disk = Disk::with_faults(move || Switches {
+        slow: switches.slow_disk(),
+        full: switches.disk_full(),
+    });
+    let victim = disk.clone();
+    faults.on_power_loss(move || {
+        if let Err(error) = victim.cut_power() {
+            tracing::error!(%error, "cannot cut the files back to what was synced");
+        }
+    });
+    disk
+}
+
+fn restore(dir: &DataDir) -> io::Result<(Restored, Wal)> {
+    let mut restored = Restored::default();
+    restored.adopted(dir.format().unwrap_or_default());
+    let wal = dir.recover()?.replay(|found| match found {
+        Found::Batch { bytes, .. } => restored.batch(bytes),
+        Found::Summary { bytes, .. } => restored.summary(bytes),
+        Found::Gap(_) => restored.gap(),
+    })?;
+    for id in dir.segments().list()? {
+        restored.segment(jobs::in_core(id));
+    }
+    Ok((restored, wal))
+}

@@ -1,0 +1,193 @@
+//! The thread that waits for the log's syncs, so that the replica thread never does.
+//!
+//! Whatever arrives during one sync goes into the next, so a slower disk gets larger writes, not a
+//! longer queue of them.
+
+use crate::mailbox::{Alarm, Letter, Mailbox, Trouble};
+use crate::marker::MarkerFile;
+use ironfield_core_host::BatchNumber;
+use ironfield_protocol::format::Format;
+use ironfield_server_storage::DataDir;
+use ironfield_server_storage::wal::Wal;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+pub enum Order {
+    /// Batches come in the order of their numbers, from 1.
+    Append {
+        bytes: Vec<u8>,
+        summary: Vec<u8>,
+    },
+    /// Marks the data directory before any later batch is written.
+    Adopt(Format),
+    Trim {
+        before: BatchNumber,
+    },
+}
+
+struct LogThread {
+    wal: Wal,
+    marker: Option<MarkerFile>,
+    dir: Arc<DataDir>,
+    unsaved_format: Option<Format>,
+    /// The core counts from 1 at every start, and the log counts on: this is the difference.
+    offset: u64,
+    /// The core bounds how much it has unsaved.
+    orders: Receiver<Order>,
+    unsaved: Vec<Vec<u8>>,
+    /// The summaries of `unsaved`, end to end.
+    summary: Vec<u8>,
+    trim: Option<BatchNumber>,
+    mailbox: Mailbox,
+    alarm: Alarm,
+    fsync_seconds: metrics::Histogram,
+    bytes_saved: metrics::Counter,
+}
+
+/// Syncs begin at least `sync_batch` apart. The thread ends once the sender is dropped.
+pub fn spawn(
+    wal: Wal,
+    marker: Option<MarkerFile>,
+    dir: Arc<DataDir>,
+    sync_batch: Duration,
+    mailbox: Mailbox,
+) -> io::Result<(Sender<Order>, JoinHandle<()>)> {
+    // Unlike crossbeam's, this channel does not spin and yield before it sleeps.
+    let (sender, orders) = mpsc::channel();
+    let log = LogThread {
+        offset: wal.next_batch() - 1,
+        wal,
+        marker,
+        dir,
+        unsaved_format: None,
+        orders,
+        unsaved: Vec::new(),
+        summary: Vec::new(),
+        trim: None,
+        alarm: Alarm::new(Trouble::Log, mailbox.clone()),
+        mailbox,
+        fsync_seconds: metrics::histogram!("ironfield_fsync_seconds"),
+        bytes_saved: metrics::counter!("ironfield_log_bytes_total"),
+    };
+    let thread = thread::Builder::new().name("log".into()).spawn(move || log.run(sync_batch))?;
+    Ok((sender, thread))
+}
+
+impl LogThread {
+    fn run(mut self, sync_batch: Duration) {
+        crate::priority::hasten();
+        let mut not_before = Instant::now();
+        while let Ok(order) = self.orders.recv() {
+            self.take(order);
+            thread::sleep(not_before.saturating_duration_since(Instant::now()));
+            not_before = Instant::now() + sync_batch;
+            while let Ok(order) = self.orders.try_recv() {
+                self.take(order);
+            }
+            while let Err(error) = self.save() {
+                self.alarm.raise(error);
+                if !self.wait_to_retry() {
+                    return;
+                }
+            }
+            self.alarm.clear();
+            // Only now: the batches before a trim are what make the older ones needless.
+            if let Some(before) = self.trim.take()
+                && let Err(error) = self.wal.trim(before + self.offset)
+            {
+                tracing::warn!(%error, "cannot trim the log; the next trim will cover it");
+            }
+        }
+    }
+
+    fn take(&mut self, order: Order) {
+        match order {
+            Order::Adopt(format) => self.unsaved_format = Some(format),
+            Order::Append { bytes, summary } => {
+                self.unsaved.push(bytes);
+                self.summary.extend(summary);
+            }
+            Order::Trim { before } => self.trim = Some(before),
+        }
+    }
+
+    fn save(&mut self) -> io::Result<()> {
+        if let Some(format) = self.unsaved_format {
+            self.dir.save_format(format)?;
+            self.unsaved_format = None;
+        }
+        if self.unsaved.is_empty() {
+            return Ok(());
+        }
+        let began = Instant::now();
+        self.wal.append_with_summary(&self.unsaved, Some(&self.summary))?;
+        self.summary.clear();
+        let took = began.elapsed();
+        let batch = self.wal.next_batch() - 1 - self.offset;
+        // The marker comes first: the core may promise whatever is in a batch that it hears of.
+        self.marker = self.marker.take().and_then(|marker| marker.store(batch));
+        self.mailbox.post(Letter::Logged(batch));
+        self.fsync_seconds.record(took);
+        self.bytes_saved.increment(self.unsaved.drain(..).map(|batch| batch.len() as u64).sum());
+        Ok(())
+    }
+
+    /// `false` if the host is stopping.
+    fn wait_to_retry(&mut self) -> bool {
+        let until = Instant::now() + RETRY_AFTER;
+        loop {
+            match self.orders.recv_timeout(until.saturating_duration_since(Instant::now())) {
+                Ok(order) => self.take(order),
+                Err(error) => return error == RecvTimeoutError::Timeout,
+            }
+            if Instant::now() >= until {
+                return true;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::NodeId;
+    use ironfield_server_storage::wal::Found;
+    use ironfield_server_storage::{Disk, Switches};
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    #[test]
+    fn nothing_is_reported_saved_until_a_full_disk_has_room_again() {
+        let root = tempfile::tempdir().unwrap();
+        let full = Arc::new(AtomicBool::new(false));
+        let switch = full.clone();
+        let disk = Disk::with_faults(move || Switches { slow: false, full: switch.load(Relaxed) });
+        let dir = Arc::new(DataDir::open(root.path(), NodeId(1), disk).unwrap());
+        let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
+        wal.append(&[[0]]).unwrap();
+        let (mailbox, inbox) = crate::mailbox::for_test();
+        let (orders, thread) = spawn(wal, None, dir.clone(), Duration::ZERO, mailbox).unwrap();
+
+        full.store(true, Relaxed);
+        orders.send(Order::Append { bytes: vec![1], summary: Vec::new() }).unwrap();
+        assert!(matches!(inbox.recv(), Ok(Letter::Disk(Trouble::Log, true))));
+        assert!(inbox.recv_timeout(3 * RETRY_AFTER).is_err());
+        full.store(false, Relaxed);
+        assert!(matches!(inbox.recv(), Ok(Letter::Logged(1))));
+        assert!(matches!(inbox.recv(), Ok(Letter::Disk(Trouble::Log, false))));
+
+        drop(orders);
+        thread.join().unwrap();
+        let mut saved = Vec::new();
+        let read = dir.recover().unwrap().replay(|found| match found {
+            Found::Batch { bytes, .. } => saved.extend_from_slice(bytes),
+            lost => panic!("{lost:?}"),
+        });
+        assert!(read.is_ok());
+        assert_eq!(saved, [0, 1]);
+    }
+}

@@ -1,0 +1,126 @@
+//! The restart marker's file: which batch of the log this host synced last.
+//!
+//! The core uses the marker to prove that a disk is current after a restart. That holds only if the
+//! marker cannot be rolled back with the disk, so it is kept on a file system in memory, outside the
+//! data directory, and is valid for one boot only. A host that has no such place runs without it.
+
+use ironfield_core_host::{BatchNumber, Marker};
+use ironfield_protocol::NodeId;
+use rustix::fs::{FsWord, statfs};
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+
+/// A running host stores its marker every minute or two at least. One this old is deleted.
+const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+
+pub struct MarkerFile {
+    path: PathBuf,
+    file: File,
+    boot_id: String,
+    run: u64,
+}
+
+/// Where the marker of the host with this data directory is kept: in systemd's runtime directory if
+/// the service has one, and otherwise in a folder of this user's under `/dev/shm`.
+pub fn path(data: &Path, host: NodeId) -> io::Result<PathBuf> {
+    let shared = || format!("/dev/shm/ironfield-{}", rustix::process::geteuid().as_raw()).into();
+    let folder = std::env::var_os("RUNTIME_DIRECTORY").map_or_else(shared, PathBuf::from);
+    let place = blake3::hash(fs::canonicalize(data)?.as_os_str().as_bytes()).to_hex();
+    Ok(folder.join(format!("host-{host}-{}.marker", &place[..16])))
+}
+
+impl MarkerFile {
+    /// Opens the file for the run `run`, and returns it with the marker that an earlier run left.
+    pub fn open(path: PathBuf, run: u64) -> io::Result<(MarkerFile, Option<Marker>)> {
+        let folder = path.parent().expect("a marker's path names its folder");
+        prepare(folder)?;
+        sweep(folder);
+        let boot_id = fs::read_to_string(BOOT_ID)?.trim().to_owned();
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        let found = parse(&String::from_utf8_lossy(&fs::read(&path)?), &boot_id);
+        Ok((MarkerFile { path, file, boot_id, run }, found))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Records that `batch` is synced. It is one write of a fixed length within one page, so a
+    /// process that is killed leaves either the old marker or the new one.
+    ///
+    /// A marker that lags would let an old disk pass. So if it cannot be written it is removed, and
+    /// `None` is returned. If it cannot even be removed, the host must not go on.
+    #[must_use]
+    pub fn store(self, batch: BatchNumber) -> Option<MarkerFile> {
+        let line = format!("{} {:016x} {batch:016x}\n", self.boot_id, self.run);
+        let Err(error) = self.file.write_all_at(line.as_bytes(), 0) else { return Some(self) };
+        tracing::warn!(%error, "cannot store the restart marker; going on without it");
+        let removed = self.file.set_len(0).or_else(|_| fs::remove_file(&self.path));
+        removed.expect("a restart marker that cannot be written can be removed");
+        None
+    }
+}
+
+fn parse(text: &str, boot_id: &str) -> Option<Marker> {
+    let mut numbers = text.strip_prefix(boot_id)?.split_whitespace();
+    let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
+    Some(Marker { run: next()?, batch: next()? })
+}
+
+/// Makes the folder, and checks that it is in memory and that no other user can write to it.
+fn prepare(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let (about, name) = (fs::symlink_metadata(folder)?, folder.display());
+    let is_own = about.is_dir() && about.uid() == rustix::process::geteuid().as_raw();
+    if !is_own || about.mode() & 0o022 != 0 {
+        return Err(io::Error::other(format!("{name} is not this user's alone")));
+    }
+    if statfs(folder)?.f_type != TMPFS_MAGIC {
+        return Err(io::Error::other(format!("{name} is not on a tmpfs")));
+    }
+    Ok(())
+}
+
+/// Deletes the markers of hosts that have long stopped. Losing a marker is always safe.
+fn sweep(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let age = entry.metadata().ok().and_then(|about| about.modified().ok()?.elapsed().ok());
+        let is_marker = entry.path().extension().is_some_and(|extension| extension == "marker");
+        if is_marker && age > Some(ABANDONED_AFTER) {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn a_marker_is_read_back_in_the_same_boot_only() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = folder.path().join("host.marker");
+        let (file, found) = MarkerFile::open(path.clone(), 7).unwrap();
+        assert_eq!(found, None);
+        assert!(file.store(300).unwrap().store(301).is_some());
+
+        let (_, found) = MarkerFile::open(path.clone(), 8).unwrap();
+        assert_eq!(found, Some(Marker { run: 7, batch: 301 }));
+        assert_eq!(parse(&fs::read_to_string(path).unwrap(), "another-boot"), None);
+    }
+
+    #[test]
+    fn a_folder_that_others_can_write_to_is_refused() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(MarkerFile::open(folder.path().join("host.marker"), 7).is_err());
+    }
+}

@@ -1,0 +1,50 @@
+//! The core's statistics, as metrics and for the [`Handle`](crate::Handle).
+
+use ironfield_core_host::Stats;
+use std::sync::{Arc, Mutex};
+
+type Read = fn(&Stats) -> u64;
+
+macro_rules! named {
+    ($suffix:literal: $($field:ident),* $(,)?) => {
+        &[$((concat!("ironfield_", stringify!($field), $suffix), |stats| stats.$field)),*]
+    };
+}
+
+const LEVELS: &[(&str, Read)] = named!("":
+    groups_led, groups_followed, groups_recovering, groups_degraded,
+    rooms_led, rooms_followed, rooms_unarchived, segments_missing, snapshot_cache_bytes,
+);
+
+const COUNTS: &[(&str, Read)] = named!("_total":
+    turns_saved, elections, handovers, time_lost_us, commit_us, commits, divergences,
+    snapshots_accepted, snapshots_rejected, segments_repaired, replicas_replaced,
+    matches_archived, frames_malformed,
+);
+
+#[derive(Clone)]
+pub struct Board {
+    latest: Arc<Mutex<Stats>>,
+    levels: Arc<[(metrics::Gauge, Read)]>,
+    counts: Arc<[(metrics::Counter, Read)]>,
+}
+
+impl Board {
+    pub fn new() -> Board {
+        Board {
+            latest: Arc::default(),
+            levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
+            counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
+        }
+    }
+
+    pub fn publish(&self, stats: Stats) {
+        self.levels.iter().for_each(|(gauge, read)| gauge.set(read(&stats) as f64));
+        self.counts.iter().for_each(|(counter, read)| counter.absolute(read(&stats)));
+        *self.latest.lock().expect("no holder panics") = stats;
+    }
+
+    pub fn latest(&self) -> Stats {
+        *self.latest.lock().expect("no holder panics")
+    }
+}

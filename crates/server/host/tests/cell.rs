@@ -1,0 +1,116 @@
+//! Hosts in one process, driven through their handles alone.
+
+use ironfield_core_host::{Call, Health, Reply};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_protocol::{CellId, MatchSpec, NodeId, NodeInfo};
+use ironfield_server_host::{ArchiveJob, Config, Handle, Tuning};
+use ironfield_server_net::{Faults, Roster, Seed};
+use ironfield_server_storage::Blob;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+struct Running {
+    handle: Handle,
+    seed: Seed,
+    roster: Roster,
+    archive: mpsc::Receiver<ArchiveJob>,
+}
+
+fn start(root: &Path, id: u32, knows: &[&Running]) -> Running {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let seed = Seed { id: NodeId(id), trunk: listener.local_addr().unwrap().to_string() };
+    let (machine, trunk) = (format!("machine-{id}"), Some(seed.trunk.clone()));
+    let roster = Roster::new(NodeInfo { id: seed.id, machine, trunk, ..NodeInfo::default() });
+    knows.iter().for_each(|other| roster.seed(other.seed.clone()));
+    let mut replica = ironfield_core_host::Config::new(seed.id, CellId(0), 0);
+    replica.seal_every = Duration::from_millis(200);
+    let (data, faults, tuning) = (root.join(id.to_string()), Faults::none(), Tuning::default());
+    let config =
+        Config { replica, data, listener, roster: roster.clone(), keys: None, faults, tuning };
+    let (archiver, archive) = mpsc::channel();
+    let handle = ironfield_server_host::start(config, move |job| drop(archiver.send(job))).unwrap();
+    Running { handle, seed, roster, archive }
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(future)
+}
+
+#[track_caller]
+fn until<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(outcome) = attempt() {
+            return outcome;
+        }
+        assert!(began.elapsed() < Duration::from_secs(30), "it never happened");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+impl Running {
+    fn call(&self, call: Call) -> Reply {
+        until(|| block_on(self.handle.call(call.clone())).ok())
+    }
+
+    fn hears(&self, other: &Running) -> bool {
+        let Reply::Overview(view) = self.call(Call::Overview) else { panic!("not an overview") };
+        view.hosts.iter().any(|host| host.id == other.seed.id && host.health == Health::Up)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.handle.stop();
+    }
+}
+
+#[test]
+fn a_later_host_is_learnt_from_its_hello_and_remembered_over_a_restart() {
+    let root = tempfile::tempdir().unwrap();
+    let first = start(root.path(), 1, &[]);
+    let later = start(root.path(), 2, &[&first]);
+    until(|| first.hears(&later).then_some(()));
+    let saved = || std::fs::read(root.path().join("1/roster")).unwrap_or_default();
+    until(|| String::from_utf8_lossy(&saved()).contains("machine-2").then_some(()));
+
+    // It comes back at another address, so only its own memory can bring the two together.
+    drop(first);
+    let first = start(root.path(), 1, &[]);
+    until(|| first.roster.is_linked(later.seed.id).then_some(()));
+}
+
+#[test]
+fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
+    let root = tempfile::tempdir().unwrap();
+    let one = start(root.path(), 1, &[]);
+    let two = start(root.path(), 2, &[&one]);
+    let _three = start(root.path(), 3, &[&one, &two]);
+    let Reply::Id(id) = one.call(Call::Allocate) else { panic!("not an id") };
+    let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..MatchSpec::default() };
+    one.call(Call::Create { id, spec, label: String::new(), recorded: false });
+    until(|| (one.handle.stats().turns_saved > 30).then_some(()));
+    let Reply::Status(ended) = one.call(Call::End(id)) else { panic!("not a status") };
+
+    drop(until(|| one.archive.try_recv().ok()));
+    let ArchiveJob { replay, receipt, .. } = until(|| one.archive.try_recv().ok());
+    assert_eq!(one.handle.stats().matches_archived, 0);
+    receipt.stored();
+    until(|| (one.handle.stats().matches_archived == 1).then_some(()));
+
+    let bytes = |blob: Blob| std::io::Read::bytes(std::io::BufReader::new(blob.reader()));
+    let bytes = |blob| bytes(blob).collect::<Result<Vec<_>, _>>().unwrap();
+    let replay = bytes(replay.unwrap());
+    let archived = Replay::read(&replay, BODY_BYTES_MAX).unwrap();
+    assert!(archived.is_complete() && archived.turn_count() == ended.room.turns);
+    let recording = until(|| match one.call(Call::Recording(id)) {
+        Reply::Recording(recording) if !recording.segments.is_empty() => Some(*recording),
+        _ => None,
+    });
+    assert_eq!(block_on(one.handle.replay(recording.clone())).map(bytes), Ok(replay));
+    let mut short = recording;
+    short.segments.truncate(1);
+    short.tail.clear();
+    assert!(block_on(one.handle.replay(short)).is_err());
+}

@@ -1,0 +1,202 @@
+//! Makes keys, and replaces them in three stages so that no server meets a key it does not know.
+
+use super::*;
+use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa};
+use rcgen::{Issuer, KeyPair, KeyUsagePurpose};
+use std::io::Write;
+
+const NAMES_TAG: &str = "IRONFIELD NODE NAMES";
+const KEY_TAG: &str = "PRIVATE KEY";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The cluster's authority, and with it the nodes' certificate.
+    Authority,
+    Ticket,
+    Api,
+    Datagram,
+}
+
+/// After each stage, copy the directory to every server before going on to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Makes a new key, which is accepted but not yet used.
+    Add,
+    /// Uses the new key. The old one is still accepted.
+    Use,
+    /// Drops every key but the one in use.
+    Retire,
+}
+
+impl std::str::FromStr for Kind {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Kind, String> {
+        match text {
+            "authority" => Ok(Kind::Authority),
+            "ticket" => Ok(Kind::Ticket),
+            "api" => Ok(Kind::Api),
+            "datagram" => Ok(Kind::Datagram),
+            _ => Err("expected authority, ticket, api or datagram".into()),
+        }
+    }
+}
+
+impl std::str::FromStr for Stage {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Stage, String> {
+        match text {
+            "add" => Ok(Stage::Add),
+            "use" => Ok(Stage::Use),
+            "retire" => Ok(Stage::Retire),
+            _ => Err("expected add, use or retire".into()),
+        }
+    }
+}
+
+impl Stage {
+    /// The first of `keys` is in use. `Use` swaps two, so doing it again takes it back.
+    fn apply<K>(
+        self,
+        keys: &mut Vec<K>,
+        make: impl FnOnce() -> Result<K, String>,
+    ) -> Result<(), String> {
+        match (self, keys.len()) {
+            (Stage::Add, 1) => keys.push(make()?),
+            (Stage::Add, _) => return Err("a rotation is under way: use or retire first".into()),
+            (Stage::Use, 2) => keys.swap(0, 1),
+            (Stage::Use, _) => return Err("there is not one new key to use: add first".into()),
+            (Stage::Retire, _) => keys.truncate(1),
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
+    let secret_files = [TICKET_FILE, API_FILE, DATAGRAM_FILE];
+    if secret_files.iter().chain(&[AUTHORITY_KEY_FILE]).any(|file| dir.join(file).exists()) {
+        return Err(at(dir)("there are keys here already"));
+    }
+    std::fs::create_dir_all(dir).map_err(at(dir))?;
+    write_authority(dir, &[new_authority().map_err(at(dir))?], names)?;
+    for file in secret_files {
+        write_secrets(&dir.join(file), &[new_secret().map_err(at(dir))?])?;
+    }
+    write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
+}
+
+/// Takes one kind of key in `dir` through one stage of its replacement.
+pub fn rotate(dir: &Path, kind: Kind, stage: Stage) -> Result<(), KeysError> {
+    let rotate_secrets = |file| {
+        let path = dir.join(file);
+        let mut secrets = read_secrets(&path)?;
+        stage.apply(&mut secrets, new_secret).map_err(at(&path))?;
+        write_secrets(&path, &secrets)
+    };
+    match kind {
+        Kind::Ticket => rotate_secrets(TICKET_FILE)?,
+        Kind::Api => rotate_secrets(API_FILE)?,
+        Kind::Datagram => rotate_secrets(DATAGRAM_FILE)?,
+        Kind::Authority => {
+            let path = dir.join(AUTHORITY_KEY_FILE);
+            let (mut keys, names) = parse_authority(&read(&path)?).map_err(at(&path))?;
+            stage.apply(&mut keys, new_authority).map_err(at(&path))?;
+            write_authority(dir, &keys, &names)?;
+        }
+    }
+    write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
+}
+
+pub(super) fn trust_pem(dir: &Path) -> Result<String, KeysError> {
+    let secret = read_secrets(&dir.join(DATAGRAM_FILE))?[0];
+    let public = curve25519_dalek::MontgomeryPoint::mul_base_clamped(secret).to_bytes();
+    let operators = read(&dir.join(PUBLIC_AUTHORITY_FILE)).map_or(String::new(), |pem| pem + "\n");
+    Ok(read(&dir.join(AUTHORITY_FILE))?
+        + &operators
+        + &block(ironfield_transport_tls::trust::DATAGRAM_KEY_TAG, &public))
+}
+
+fn block(tag: &str, bytes: &[u8]) -> String {
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    pem::encode_config(&pem::Pem::new(tag, bytes), config)
+}
+
+fn new_secret() -> Result<Secret, String> {
+    let mut secret = [0; 32];
+    getrandom::fill(&mut secret).map(|()| secret).map_err(|error| error.to_string())
+}
+
+/// rcgen's own choice is P-384, which ring takes over ten times as long to check.
+const SIGNATURES: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
+
+fn new_authority() -> Result<KeyPair, String> {
+    KeyPair::generate_for(SIGNATURES).map_err(|error| error.to_string())
+}
+
+fn parse_authority(text: &str) -> Result<(Vec<KeyPair>, Vec<String>), Box<dyn std::error::Error>> {
+    let (mut keys, mut names) = (Vec::new(), Vec::new());
+    for block in pem::parse_many(text)? {
+        match block.tag() {
+            KEY_TAG => keys.push(KeyPair::try_from(block.contents())?),
+            NAMES_TAG => names.extend(str::from_utf8(block.contents())?.lines().map(String::from)),
+            _ => {}
+        }
+    }
+    if keys.is_empty() { Err("it holds no key".into()) } else { Ok((keys, names)) }
+}
+
+/// An authority's certificate follows from its key alone, so it can be made again at any stage.
+fn authority_params(key: &KeyPair) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    let serial = hex::encode(&blake3::hash(key.public_key_raw()).as_bytes()[..8]);
+    params.distinguished_name.push(DnType::CommonName, format!("Ironfield authority {serial}"));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+/// A certificate and its key in one file, so that they are replaced together. It does not expire:
+/// a forgotten date would stop a whole cluster, and rotation is what takes a key out of use.
+fn node_pem(authority: &KeyPair, names: &[String]) -> Result<String, rcgen::Error> {
+    let usual = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from);
+    let mut params = CertificateParams::new([&usual[..], names].concat())?;
+    params.distinguished_name.push(DnType::CommonName, "Ironfield node");
+    params.use_authority_key_identifier_extension = true;
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let key = KeyPair::generate_for(SIGNATURES)?;
+    let certificate =
+        params.signed_by(&key, &Issuer::new(authority_params(authority), authority))?;
+    Ok(certificate.pem() + &key.serialize_pem())
+}
+
+fn write_authority(dir: &Path, keys: &[KeyPair], names: &[String]) -> Result<(), KeysError> {
+    let certify = |key| authority_params(key).self_signed(key).map(|certificate| certificate.pem());
+    let certificates = keys.iter().map(certify).collect::<Result<String, _>>().map_err(at(dir))?;
+    let node = node_pem(&keys[0], names).map_err(at(dir))?;
+    let mut private: String = keys.iter().map(KeyPair::serialize_pem).collect();
+    if !names.is_empty() {
+        private += &block(NAMES_TAG, names.join("\n").as_bytes());
+    }
+    write(&dir.join(AUTHORITY_KEY_FILE), &private, PRIVATE)?;
+    write(&dir.join(AUTHORITY_FILE), &certificates, PUBLIC)?;
+    write(&dir.join(NODE_FILE), &node, PRIVATE)
+}
+
+fn write_secrets(path: &Path, secrets: &[Secret]) -> Result<(), KeysError> {
+    write(path, &secrets.iter().map(|key| hex::encode(key) + "\n").collect::<String>(), PRIVATE)
+}
+
+const PRIVATE: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
+
+/// Replaces the file in one step, since a server may be reading it.
+fn write(path: &Path, text: &str, mode: u32) -> Result<(), KeysError> {
+    let draft = path.with_added_extension("new");
+    let mut options = std::fs::File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, mode);
+    std::fs::remove_file(&draft).ok();
+    let mut file = options.write(true).create_new(true).open(&draft).map_err(at(&draft))?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(at(&draft))?;
+    std::fs::rename(&draft, path).map_err(at(path))
+}

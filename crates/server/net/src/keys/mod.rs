@@ -1,0 +1,228 @@
+//! A cluster's secrets: one directory, made by one command and copied to every server. There is no
+//! default for any of them. A running process rereads the directory every second.
+//! Connections that are already open keep their keys, so after a theft restart the servers as well.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `authority.pem` | The certificates of the cluster's own authority. |
+//! | `authority.key` | Their keys, and the names to certify. Only [`rotate`] needs it: keep it off the servers. |
+//! | `node.pem` | The certificate and key with which servers prove themselves. |
+//! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. |
+//! | `public.pem`, `public.key` | Optional: the operator's own certificate, shown to clients instead. |
+//! | `public-authority.pem` | Optional: who signed that one, to be copied into `trust.pem`. |
+//! | `trust.pem` | No secret: what a client needs in order to recognise the cluster. |
+
+mod issue;
+mod resumption;
+mod tls;
+
+pub use ironfield_transport_tls::trust::Trust;
+pub use issue::{Kind, Stage, rotate};
+
+use crate::lock;
+use ironfield_protocol::ticket::TicketKeys;
+use ironfield_transport_tls::trust::NODE_NAME;
+use rustls::{ClientConfig, ServerConfig};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+pub const TRUST_FILE: &str = "trust.pem";
+const AUTHORITY_FILE: &str = "authority.pem";
+const AUTHORITY_KEY_FILE: &str = "authority.key";
+const NODE_FILE: &str = "node.pem";
+const TICKET_FILE: &str = "ticket.keys";
+const API_FILE: &str = "api.keys";
+const DATAGRAM_FILE: &str = "datagram.keys";
+const PUBLIC_FILE: &str = "public.pem";
+const PUBLIC_KEY_FILE: &str = "public.key";
+const PUBLIC_AUTHORITY_FILE: &str = "public-authority.pem";
+
+const PEER_KEY_CONTEXT: &str = "Ironfield 2027-01 key for HTTP between servers";
+
+const RELOAD_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {why}", path.display())]
+pub struct KeysError {
+    path: PathBuf,
+    why: String,
+}
+
+/// For `map_err`: blames `path`.
+fn at<E: ToString>(path: &Path) -> impl Fn(E) -> KeysError {
+    move |why| KeysError { path: path.into(), why: why.to_string() }
+}
+
+fn read(path: &Path) -> Result<String, KeysError> {
+    std::fs::read_to_string(path).map_err(at(path))
+}
+
+type Secret = [u8; 32];
+
+/// At least one secret.
+fn read_secrets(path: &Path) -> Result<Vec<Secret>, KeysError> {
+    let parse = |line| {
+        let mut secret = [0; 32];
+        hex::decode_to_slice(line, &mut secret).map(|()| secret)
+    };
+    match read(path)?.split_whitespace().map(parse).collect::<Result<Vec<_>, _>>() {
+        Ok(secrets) if !secrets.is_empty() => Ok(secrets),
+        _ => Err(at(path)("expected lines of 64 hexadecimal digits")),
+    }
+}
+
+#[derive(Clone)]
+pub struct Keys(Arc<Shared>);
+
+struct Shared {
+    dir: PathBuf,
+    version: AtomicU64,
+    loaded: Mutex<Loaded>,
+}
+
+struct Loaded {
+    fingerprint: blake3::Hash,
+    tickets: TicketKeys,
+    api: Vec<Secret>,
+    peer: Vec<Secret>,
+    datagram: Vec<Secret>,
+    tls: tls::Configs,
+    trust: Trust,
+}
+
+impl Loaded {
+    fn read(dir: &Path) -> Result<Loaded, KeysError> {
+        // Taken first, so that a file that changes while we read is read again.
+        let fingerprint = fingerprint(dir);
+        let tickets = read_secrets(&dir.join(TICKET_FILE))?;
+        Ok(Loaded {
+            fingerprint,
+            tickets: TicketKeys::new(tickets[0], tickets[1..].to_vec()),
+            api: read_secrets(&dir.join(API_FILE))?,
+            peer: tickets.iter().map(|key| blake3::derive_key(PEER_KEY_CONTEXT, key)).collect(),
+            datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
+            tls: tls::Configs::read(dir, &tickets)?,
+            trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
+        })
+    }
+}
+
+fn fingerprint(dir: &Path) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    let cluster = [AUTHORITY_FILE, NODE_FILE, TICKET_FILE, API_FILE, DATAGRAM_FILE];
+    for file in cluster.into_iter().chain([PUBLIC_FILE, PUBLIC_KEY_FILE, PUBLIC_AUTHORITY_FILE]) {
+        hasher.update(file.as_bytes()).update(&std::fs::read(dir.join(file)).unwrap_or_default());
+    }
+    hasher.finalize()
+}
+
+impl std::fmt::Debug for Keys {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "Keys({})", self.0.dir.display())
+    }
+}
+
+impl Keys {
+    /// Makes a new cluster's keys in `dir`, which must hold none. `names` are the host names and
+    /// addresses, besides loopback, by which browsers and HTTP clients will reach its servers.
+    pub fn generate(dir: &Path, names: &[String]) -> Result<Keys, KeysError> {
+        issue::generate(dir, names)?;
+        Keys::open(dir)
+    }
+
+    pub fn open(dir: &Path) -> Result<Keys, KeysError> {
+        let loaded = Mutex::new(Loaded::read(dir)?);
+        let shared = Arc::new(Shared { dir: dir.into(), version: AtomicU64::new(1), loaded });
+        let watched = Arc::downgrade(&shared);
+        std::thread::Builder::new()
+            .name("keys".into())
+            .spawn(|| watch(watched))
+            .map_err(at(dir))?;
+        Ok(Keys(shared))
+    }
+
+    /// Rereads the directory if it has changed. After an error the old keys stay in use.
+    pub fn reload(&self) -> Result<(), KeysError> {
+        let on_disk = fingerprint(&self.0.dir);
+        if on_disk != lock(&self.0.loaded).fingerprint {
+            let loaded = Loaded::read(&self.0.dir)?;
+            *lock(&self.0.loaded) = loaded;
+            self.0.version.fetch_add(1, Ordering::Release);
+            tracing::info!(dir = %self.0.dir.display(), "reloaded the keys");
+        }
+        Ok(())
+    }
+
+    /// Rises with every reload. Never 0.
+    pub fn version(&self) -> u64 {
+        self.0.version.load(Ordering::Acquire)
+    }
+
+    pub fn tickets(&self) -> TicketKeys {
+        lock(&self.0.loaded).tickets.clone()
+    }
+
+    /// The key to present to the HTTP API.
+    pub fn api_key(&self) -> String {
+        hex::encode(lock(&self.0.loaded).api[0])
+    }
+
+    pub fn accepts_api_key(&self, offered: &str) -> bool {
+        // Comparing with a `blake3::Hash` takes constant time.
+        blake3::Hash::from_hex(offered)
+            .is_ok_and(|offered| lock(&self.0.loaded).api.iter().any(|key| offered == *key))
+    }
+
+    /// What servers present to each other's HTTP API. It follows from the ticket key, which only
+    /// they have, and so it is rotated with that one.
+    pub fn peer_key(&self) -> String {
+        hex::encode(lock(&self.0.loaded).peer[0])
+    }
+
+    pub fn accepts_peer_key(&self, offered: &str) -> bool {
+        blake3::Hash::from_hex(offered)
+            .is_ok_and(|offered| lock(&self.0.loaded).peer.iter().any(|key| offered == *key))
+    }
+
+    /// The private X25519 keys that a datagram client may address.
+    pub fn datagram_secrets(&self) -> Vec<[u8; 32]> {
+        lock(&self.0.loaded).datagram.clone()
+    }
+
+    /// For browsers and the HTTP API. Ask again for each connection, to follow a rotation.
+    pub fn public_tls(&self) -> Arc<ServerConfig> {
+        lock(&self.0.loaded).tls.public.clone()
+    }
+
+    /// The same for the SDK's clients, in TLS 1.3 only, with sessions that any server can resume.
+    pub fn resumable_tls(&self) -> Arc<ServerConfig> {
+        lock(&self.0.loaded).tls.resumable.clone()
+    }
+
+    pub fn trust(&self) -> Trust {
+        lock(&self.0.loaded).trust.clone()
+    }
+
+    pub(crate) fn trunk_server(&self) -> Arc<ServerConfig> {
+        lock(&self.0.loaded).tls.trunk_server.clone()
+    }
+
+    pub(crate) fn trunk_client(&self) -> (Arc<ClientConfig>, &'static str) {
+        (lock(&self.0.loaded).tls.trunk_client.clone(), NODE_NAME)
+    }
+}
+
+fn watch(shared: Weak<Shared>) {
+    let mut complaint = None;
+    loop {
+        std::thread::sleep(RELOAD_EVERY);
+        let Some(shared) = shared.upgrade() else { return };
+        let error = Keys(shared).reload().err().map(|error| error.to_string());
+        if error.is_some() && error != complaint {
+            tracing::error!(error, "the changed keys are unusable, so the old ones stay");
+        }
+        complaint = error;
+    }
+}

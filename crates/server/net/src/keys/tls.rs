@@ -1,0 +1,111 @@
+//! Turns the keys directory into rustls configurations.
+
+use super::resumption::Resumption;
+use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at, read};
+use crate::clock;
+use ironfield_transport_tls::PROVIDER;
+use ironfield_transport_tls::trust::Trust;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+use rustls::{DEFAULT_VERSIONS, SupportedProtocolVersion};
+use std::path::Path;
+use std::sync::Arc;
+
+pub(super) struct Configs {
+    pub public: Arc<ServerConfig>,
+    pub resumable: Arc<ServerConfig>,
+    pub trunk_server: Arc<ServerConfig>,
+    pub trunk_client: Arc<ClientConfig>,
+}
+
+impl Configs {
+    pub fn read(dir: &Path, ticket_keys: &[Secret]) -> Result<Configs, KeysError> {
+        let (authority, node) = (dir.join(AUTHORITY_FILE), dir.join(NODE_FILE));
+        let roots = Arc::new(roots(read(&authority)?.as_bytes()).map_err(at(&authority))?);
+        let nodes_only =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
+        let nodes_only = nodes_only.build().map_err(at(&authority))?;
+
+        let (chain, key) = identity(&node, &node)?;
+        let trunk_client = client_builder().with_root_certificates(roots);
+        let mut trunk_client = trunk_client.with_client_auth_cert(chain, key).map_err(at(&node))?;
+        trunk_client.resumption = rustls::client::Resumption::disabled();
+
+        let (shown, shown_key) = match dir.join(PUBLIC_FILE) {
+            own if own.exists() => (own, dir.join(PUBLIC_KEY_FILE)),
+            _ => (node.clone(), node.clone()),
+        };
+        let anyone = WebPkiClientVerifier::no_client_auth;
+        // A resumed TLS 1.2 session makes no key exchange, so a stolen key would open old traffic.
+        let mut resumable = server(&[&TLS13], anyone(), &shown, &shown_key)?;
+        resumable.ticketer = Arc::new(Resumption::new(ticket_keys));
+        // A client's first try after a failure may go to an edge that has failed too.
+        resumable.send_tls13_tickets = 2;
+        Ok(Configs {
+            public: Arc::new(server(DEFAULT_VERSIONS, anyone(), &shown, &shown_key)?),
+            resumable: Arc::new(resumable),
+            trunk_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, &node, &node)?),
+            trunk_client: Arc::new(trunk_client),
+        })
+    }
+}
+
+fn server(
+    versions: &[&'static SupportedProtocolVersion],
+    clients: Arc<dyn rustls::server::danger::ClientCertVerifier>,
+    chain_file: &Path,
+    key_file: &Path,
+) -> Result<ServerConfig, KeysError> {
+    let (chain, key) = identity(chain_file, key_file)?;
+    let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(AnchoredClock))
+        .with_protocol_versions(versions)
+        .expect("ring supports every version")
+        .with_client_cert_verifier(clients)
+        .with_single_cert(chain, key)
+        .map_err(at(chain_file))?;
+    // A client that reconnects goes to another server, so it is no use to keep sessions here.
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    Ok(config)
+}
+
+pub(super) fn trust(pem: &str) -> std::io::Result<Trust> {
+    Trust::from_pem_with_clock(pem.as_bytes(), Arc::new(AnchoredClock))
+}
+
+fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    ClientConfig::builder_with_details(PROVIDER.clone(), Arc::new(AnchoredClock))
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+}
+
+fn roots(pem: &[u8]) -> Result<RootCertStore, String> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(pem) {
+        roots.add(certificate.map_err(|e| e.to_string())?).map_err(|e| e.to_string())?;
+    }
+    Ok(roots)
+}
+
+fn identity(
+    chain_file: &Path,
+    key_file: &Path,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), KeysError> {
+    let (chain, key) = (read(chain_file)?, read(key_file)?);
+    let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>();
+    let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(at(key_file))?;
+    Ok((chain.map_err(at(chain_file))?, key))
+}
+
+#[derive(Debug)]
+struct AnchoredClock;
+
+impl TimeProvider for AnchoredClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(clock::unix()))
+    }
+}

@@ -1,0 +1,256 @@
+//! A non-blocking byte stream, plain or TLS. It remembers what the poller last said, so that a
+//! plain one costs one `read` per readiness and one `write` per flush, and none to learn "not now".
+
+use crate::{Faults, Traffic};
+use ironfield_transport_tls::Tls;
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::{ClientConfig, ServerConfig};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// Every client of a dead host may call at once. The kernel lowers this to `somaxconn`.
+const BACKLOG: i32 = 32_768;
+
+/// Binds a non-blocking listener. With `reuse_port`, several threads can each have one on a port.
+pub fn listen(address: SocketAddr, reuse_port: bool) -> io::Result<std::net::TcpListener> {
+    use socket2::{Domain, Socket, Type};
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    #[cfg(unix)]
+    socket.set_reuse_port(reuse_port)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(BACKLOG)?;
+    Ok(socket.into())
+}
+
+pub struct Stream {
+    socket: Socket,
+    tls: Option<Box<Tls>>,
+}
+
+impl Stream {
+    /// `tcp` may still be connecting.
+    pub fn plain(tcp: TcpStream) -> Stream {
+        // This fails only on a socket that is already dead, which the first read will report.
+        tcp.set_nodelay(true).ok();
+        let socket = Socket { tcp, readable: false, writable: true, ending: false, faults: None };
+        Stream { socket, tls: None }
+    }
+
+    pub fn tls_server(tcp: TcpStream, config: Arc<ServerConfig>) -> io::Result<Stream> {
+        Ok(Stream { tls: Some(Box::new(Tls::server(config)?)), ..Stream::plain(tcp) })
+    }
+
+    /// `address` is the `host:port` that was dialed.
+    pub fn tls_client(
+        tcp: TcpStream,
+        config: Arc<ClientConfig>,
+        address: &str,
+    ) -> io::Result<Stream> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
+        let tls = Tls::client(config, host.trim_matches(['[', ']']))?;
+        Ok(Stream { tls: Some(Box::new(tls)), ..Stream::plain(tcp) })
+    }
+
+    /// Makes the stream stall, in silence, while `faults` cut `traffic`.
+    pub fn obeying(mut self, faults: Faults, traffic: Traffic) -> Stream {
+        self.socket.faults = Some((faults, traffic));
+        self
+    }
+
+    pub(crate) fn mark_local(&mut self) {
+        if let Some((_, traffic)) = &mut self.socket.faults {
+            *traffic = Traffic::Local;
+        }
+    }
+
+    /// Once is enough: the poller reports "writable" only after a write has found no room.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Must be told of every event for this stream's token.
+    pub fn ready(&mut self, event: &Event) {
+        let socket = &mut self.socket;
+        socket.ending |= event.is_read_closed() || event.is_error();
+        socket.readable |= event.is_readable() || socket.ending;
+        socket.writable |= event.is_writable() || socket.ending;
+    }
+
+    pub fn tcp(&self) -> &TcpStream {
+        &self.socket.tcp
+    }
+
+    /// Takes as much of `bytes` as there is room for. Call it again after the next event, with the
+    /// rest or with nothing, if any is left or the stream [`has_unsent`](Self::has_unsent) bytes.
+    pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            Some(tls) => tls.send(&mut self.socket, bytes),
+            None if bytes.is_empty() => Ok(0),
+            None => or_zero(self.socket.write(bytes)),
+        }
+    }
+
+    /// Like `read`, but takes no more from the socket than `buffer` could hold, and also returns how
+    /// many raw bytes it took. A peer that sends TLS records with nothing in them thus cannot hold
+    /// the thread, and can be charged for them. `WouldBlock` is final only if none were taken.
+    pub fn read_counted(&mut self, buffer: &mut [u8]) -> (io::Result<usize>, usize) {
+        let mut socket = Limited { socket: &mut self.socket, bytes_left: buffer.len() };
+        let read = match &mut self.tls {
+            Some(tls) => tls.read(&mut socket, buffer),
+            None => socket.read(buffer),
+        };
+        (read, buffer.len() - socket.bytes_left)
+    }
+
+    /// Whether the poller has reported bytes, or the end of the stream, since it was last emptied.
+    pub fn is_readable(&self) -> bool {
+        self.socket.readable
+    }
+
+    /// Like `read`, but decrypts nothing. What it gives is only fit to be thrown away.
+    pub fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.socket.read(buffer)
+    }
+
+    /// Whether TLS records are waiting for room in the socket.
+    pub fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
+    }
+
+    /// Unlike dropping, this keeps the other end from hearing of it through a cut link.
+    pub fn close(mut self, registry: &Registry) {
+        if let Some(tls) = self.tls.take() {
+            tls.close(&mut self.socket);
+        }
+        if let Some((faults, traffic)) = self.socket.faults
+            && !faults.can_send(traffic)
+        {
+            registry.deregister(&mut self.socket.tcp).ok();
+            faults.close_quietly(traffic, self.socket.tcp);
+        }
+    }
+}
+
+fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
+    result.or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(0) } else { Err(error) })
+}
+
+impl Read for Stream {
+    /// Read until `WouldBlock`. This also moves a TLS handshake along.
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match &mut self.tls {
+            Some(tls) => tls.read(&mut self.socket, buffer),
+            None => self.socket.read(buffer),
+        }
+    }
+}
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.send(bytes)? {
+            0 if !bytes.is_empty() => Err(ErrorKind::WouldBlock.into()),
+            taken => Ok(taken),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.send(&[])?;
+        if self.has_unsent() { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+    }
+}
+
+/// A socket that seems empty once a number of bytes have been read from it.
+struct Limited<'a> {
+    socket: &'a mut Socket,
+    bytes_left: usize,
+}
+
+impl Read for Limited<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let room = buffer.len().min(self.bytes_left);
+        if room == 0 {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        self.socket.read(&mut buffer[..room]).inspect(|len| self.bytes_left -= len)
+    }
+}
+
+impl Write for Limited<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.write(bytes)
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        self.socket.write_vectored(parts)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// On Linux a short read or write proves that the socket is spent, and the next change brings a new
+/// event. Elsewhere mio promises that only after `WouldBlock`.
+const SHORT_MEANS_SPENT: bool = cfg!(target_os = "linux");
+
+struct Socket {
+    tcp: TcpStream,
+    readable: bool,
+    writable: bool,
+    /// The end of the stream may hide behind a short read, and no further event will announce it.
+    ending: bool,
+    faults: Option<(Faults, Traffic)>,
+}
+
+fn is_spent(result: &io::Result<usize>, asked: usize) -> bool {
+    match result {
+        Ok(done) => SHORT_MEANS_SPENT && (1..asked).contains(done),
+        Err(error) => error.kind() == ErrorKind::WouldBlock,
+    }
+}
+
+impl Read for Socket {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.readable || self.faults.as_ref().is_some_and(|(f, from)| !f.can_receive(*from)) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let result = self.tcp.read(buffer);
+        self.readable = !is_spent(&result, buffer.len()) || self.ending;
+        result
+    }
+}
+
+impl Write for Socket {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    /// rustls hands over each record as a part of its own, and they should share a packet.
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        if !self.writable || self.faults.as_ref().is_some_and(|(f, to)| !f.can_send(*to)) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let written = match parts {
+            // `send` skips the file layer that `writev` goes through.
+            [only] => self.tcp.write(only),
+            _ => self.tcp.write_vectored(parts),
+        };
+        let result = written.map_err(|error| match error.kind() {
+            // What the BSDs and Windows say of a socket that is still connecting.
+            ErrorKind::NotConnected if !self.ending => ErrorKind::WouldBlock.into(),
+            _ => error,
+        });
+        self.writable =
+            !is_spent(&result, parts.iter().map(|part| part.len()).sum()) || self.ending;
+        result
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

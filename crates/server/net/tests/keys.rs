@@ -1,0 +1,98 @@
+//! The keys directory as an operator handles it.
+
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::{MatchId, Seat};
+use ironfield_server_net::keys::{self, Kind, Stage, TRUST_FILE};
+use ironfield_server_net::{Keys, Trust};
+use rustls::{ClientConnection, Connection, HandshakeKind, ServerConnection};
+use std::fs;
+
+fn handshake(
+    keys: &Keys,
+    trust: &Trust,
+    name: &'static str,
+) -> Result<HandshakeKind, rustls::Error> {
+    let mut from: Connection = ClientConnection::new(trust.tls(), name.try_into().unwrap())?.into();
+    let mut to: Connection = ServerConnection::new(keys.resumable_tls())?.into();
+    while from.wants_write() {
+        let mut flight = Vec::new();
+        from.write_tls(&mut flight).unwrap();
+        to.read_tls(&mut &flight[..]).unwrap();
+        to.process_new_packets()?;
+        std::mem::swap(&mut from, &mut to);
+    }
+    assert!(!from.is_handshaking() && !to.is_handshaking());
+    Ok(from.handshake_kind().unwrap())
+}
+
+#[test]
+fn a_client_resumes_its_own_session_at_another_server() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = Keys::generate(dir.path(), &[]).unwrap();
+    let second = Keys::open(dir.path()).unwrap();
+    let trust = first.trust();
+    let [client, stranger] = [(); 2].map(|()| trust.for_one_client());
+    assert_eq!(handshake(&first, &client, "192.0.2.1"), Ok(HandshakeKind::Full));
+    assert_eq!(handshake(&second, &stranger, "192.0.2.2"), Ok(HandshakeKind::Full));
+    assert_eq!(handshake(&second, &client, "192.0.2.2"), Ok(HandshakeKind::Resumed));
+
+    let other = tempfile::tempdir().unwrap();
+    assert!(handshake(&Keys::generate(other.path(), &[]).unwrap(), &client, "192.0.2.2").is_err());
+}
+
+#[test]
+fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
+    let dir = tempfile::tempdir().unwrap();
+    let keys = Keys::generate(dir.path(), &[]).unwrap();
+    let rotate = |stage| {
+        for kind in [Kind::Ticket, Kind::Api, Kind::Datagram] {
+            keys::rotate(dir.path(), kind, stage).unwrap();
+        }
+        keys.reload().unwrap();
+    };
+    let ticket = Ticket { room: MatchId([1; 16]), grant: Grant::Seat(Seat(0)), expires_unix_s: 9 };
+    let in_use = || (keys.api_key(), keys.tickets().sign(&ticket), keys.trust().datagram_key());
+    let old = in_use();
+    let old_accepted = || (keys.accepts_api_key(&old.0), keys.tickets().verify(&old.1, 0).is_ok());
+
+    assert!(keys::rotate(dir.path(), Kind::Api, Stage::Use).is_err());
+    rotate(Stage::Add);
+    assert_eq!(in_use(), old);
+    let verifier_one_stage_behind = keys.tickets();
+    rotate(Stage::Use);
+    let new = in_use();
+    assert!(new.0 != old.0 && new.1 != old.1 && new.2 != old.2);
+    assert!(verifier_one_stage_behind.verify(&new.1, 0).is_ok());
+    assert_eq!((old_accepted(), keys.datagram_secrets().len()), ((true, true), 2));
+    rotate(Stage::Retire);
+    assert_eq!((old_accepted(), keys.datagram_secrets().len()), ((false, false), 1));
+    assert_eq!(Trust::load(&dir.path().join(TRUST_FILE)).unwrap().datagram_key(), new.2);
+}
+
+#[test]
+fn keys_are_never_overwritten_and_a_damaged_file_changes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let keys = Keys::generate(dir.path(), &[]).unwrap();
+    let api_key = keys.api_key();
+    assert!(Keys::generate(dir.path(), &[]).is_err());
+    fs::write(dir.path().join("api.keys"), "").unwrap();
+    assert!(keys.reload().unwrap_err().to_string().contains("api.keys"));
+    assert!(keys.accepts_api_key(&api_key) && !keys.accepts_api_key(""));
+}
+
+#[test]
+fn a_node_is_good_at_any_address_and_an_operators_certificate_only_at_its_name() {
+    let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let keys = Keys::generate(dir.path(), &[]).unwrap();
+    assert_eq!(handshake(&keys, &keys.trust(), "10.1.2.3"), Ok(HandshakeKind::Full));
+    let stranger = Keys::generate(other.path(), &[]).unwrap();
+    assert!(handshake(&stranger, &keys.trust(), "localhost").is_err());
+
+    let own = rcgen::generate_simple_self_signed(["play.example".into()]).unwrap();
+    fs::write(dir.path().join("public.key"), own.signing_key.serialize_pem()).unwrap();
+    fs::write(dir.path().join("public.pem"), own.cert.pem()).unwrap();
+    fs::write(dir.path().join("public-authority.pem"), own.cert.pem()).unwrap();
+    keys.reload().unwrap();
+    assert_eq!(handshake(&keys, &keys.trust(), "play.example"), Ok(HandshakeKind::Full));
+    assert!(handshake(&keys, &keys.trust(), "other.example").is_err());
+}

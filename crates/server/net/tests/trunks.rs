@@ -1,0 +1,216 @@
+//! Real trunks on loopback, all polled from the test's own thread.
+
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{CellId, NodeId, NodeInfo, frame};
+use ironfield_server_net::keys::{self, Kind, Stage};
+use ironfield_server_net::*;
+use std::io::{Read, Write};
+use std::time::Duration;
+
+struct Node {
+    poll: mio::Poll,
+    trunks: Trunks,
+    roster: Roster,
+    faults: Faults,
+    received: Vec<Vec<u8>>,
+    downs: usize,
+    versions: Vec<Format>,
+}
+
+fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
+    let listener = listen(([127, 0, 0, 1], 0).into(), false).unwrap();
+    let trunk = Some(format!("localhost:{}", listener.local_addr().unwrap().port()));
+    let me = NodeInfo { id: NodeId(id), cell: CellId(cell), trunk, ..NodeInfo::default() };
+    let (roster, faults, poll) = (Roster::new(me), Faults::none(), mio::Poll::new().unwrap());
+    let config = TrunkConfig {
+        roster: roster.clone(),
+        keys: keys.cloned(),
+        faults: faults.clone(),
+        dial: vec![Purpose::PeerLive],
+        listener: Some(listener),
+        first_token: 7,
+    };
+    let trunks = Trunks::new(poll.registry(), config).unwrap();
+    Node { poll, trunks, roster, faults, received: Vec::new(), downs: 0, versions: Vec::new() }
+}
+
+fn host(id: u32, keys: Option<&Keys>) -> Node {
+    host_in(0, id, keys)
+}
+
+impl Node {
+    fn step(&mut self) {
+        let mut events = mio::Events::with_capacity(64);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| assert!(self.trunks.ready(event)));
+        self.trunks.poll(clock::now(), |event| match event {
+            TrunkEvent::Frame { body, .. } => self.received.push(body.to_vec()),
+            TrunkEvent::Down { .. } => self.downs += 1,
+            TrunkEvent::Up { format, .. } => self.versions.push(format),
+        });
+        self.trunks.flush(clock::now());
+    }
+
+    fn seed(&self, other: &Node) {
+        self.roster
+            .seed(Seed { id: other.roster.me().id, trunk: other.roster.me().trunk.unwrap() });
+    }
+
+    fn link(&self, to: u32) -> Option<LinkId> {
+        self.trunks.link_to(NodeId(to), Purpose::PeerLive)
+    }
+
+    fn send(&mut self, to: u32, body: &[u8]) {
+        frame::put_bytes(self.trunks.out(self.link(to).unwrap()).unwrap(), body);
+    }
+}
+
+/// Runs until `done`, and says whether that came within `seconds`.
+fn run(nodes: &mut [Node], seconds: f32, mut done: impl FnMut(&[Node]) -> bool) -> bool {
+    let end = clock::now() + Duration::from_secs_f32(seconds);
+    while clock::now() < end {
+        nodes.iter_mut().for_each(Node::step);
+        if done(nodes) {
+            return true;
+        }
+    }
+    false
+}
+
+fn pair(first: Node, second: Node) -> [Node; 2] {
+    first.seed(&second);
+    [first, second]
+}
+
+fn linked(nodes: &[Node]) -> bool {
+    nodes[0].link(2).is_some() && nodes[1].link(1).is_some()
+}
+
+fn new_keys() -> (tempfile::TempDir, Keys) {
+    let dir = tempfile::tempdir().unwrap();
+    let keys = Keys::generate(dir.path(), &["game.example".into()]).unwrap();
+    (dir, keys)
+}
+
+#[test]
+fn frames_of_any_size_arrive_in_order_with_and_without_tls() {
+    let (_dir, keys) = new_keys();
+    for keys in [None, Some(&keys)] {
+        let mut nodes = pair(host(1, keys), host(2, keys));
+        assert!(run(&mut nodes, 30.0, linked));
+        let bodies: Vec<Vec<u8>> = [1, 200, 9 << 20, 3, 70_000]
+            .map(|len| (0..len).map(|i| (i % 251) as u8).collect())
+            .into();
+        bodies.iter().for_each(|body| nodes[0].send(2, body));
+        assert!(run(&mut nodes, 30.0, |nodes| nodes[1].received.len() == bodies.len()));
+        assert!(nodes[1].received == bodies);
+    }
+}
+
+#[test]
+fn a_link_speaks_the_newest_version_that_both_ends_know() {
+    for (theirs, agreed) in [(1u8, Format::FIRST), (200, Format::NEWEST)] {
+        let mut nodes = [host(1, None)];
+        let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
+        frame::put(&mut hello, &(4u8, (1u8, theirs), Purpose::Edge, me));
+        let address = nodes[0].roster.me().trunk.unwrap();
+        let mut caller = std::net::TcpStream::connect(address).unwrap();
+        caller.write_all(&hello).unwrap();
+        assert!(run(&mut nodes, 30.0, |nodes| !nodes[0].versions.is_empty()));
+        assert_eq!(nodes[0].versions, [agreed]);
+    }
+}
+
+#[test]
+fn hosts_that_share_one_seed_find_each_other() {
+    let mut nodes = [host(1, None), host(2, None), host(3, None)];
+    nodes[0].seed(&nodes[2]);
+    nodes[1].seed(&nodes[2]);
+    assert!(run(&mut nodes, 30.0, linked));
+}
+
+#[test]
+fn another_cluster_or_cell_or_a_second_node_with_one_id_is_kept_out() {
+    let ((_a, ours), (_b, theirs)) = (new_keys(), new_keys());
+    let callers = [host(1, Some(&theirs)), host(1, None), host_in(9, 1, Some(&ours))];
+    for caller in callers {
+        let mut nodes = pair(caller, host(2, Some(&ours)));
+        assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].roster.nodes().len() > 1));
+    }
+    let mut twins = [host(2, None), host(2, None)];
+    twins[0].roster.seed(Seed { id: NodeId(3), trunk: twins[1].roster.me().trunk.unwrap() });
+    assert!(!run(&mut twins, 0.4, |nodes| nodes[0].link(3).is_some() || nodes[1].downs > 0));
+}
+
+#[test]
+fn a_cut_link_stalls_in_silence_then_is_dropped_and_redialed() {
+    let mut nodes = pair(host(1, None), host(2, None));
+    assert!(run(&mut nodes, 30.0, linked));
+    nodes[1].faults.apply("isolate on").unwrap();
+    nodes[0].send(2, b"held");
+    assert!(!run(&mut nodes, 0.2, |nodes| !nodes[1].received.is_empty()));
+    nodes[1].faults.apply("isolate off").unwrap();
+    assert!(run(&mut nodes, 30.0, |nodes| nodes[1].received == [b"held"]));
+
+    nodes[1].faults.apply("one_way on").unwrap();
+    assert!(run(&mut nodes, 30.0, |nodes| !nodes[0].roster.is_linked(NodeId(2))));
+    nodes[1].faults.apply("one_way off").unwrap();
+    assert!(run(&mut nodes, 30.0, linked));
+}
+
+#[test]
+fn a_caller_that_talks_nonsense_or_nothing_is_hung_up_on() {
+    for words in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0xff; 64], b"\x01x", b""] {
+        let mut nodes = [host(1, None)];
+        let mut caller = std::net::TcpStream::connect(nodes[0].roster.me().trunk.unwrap()).unwrap();
+        caller.write_all(words).unwrap();
+        caller.set_nonblocking(true).unwrap();
+        assert!(run(&mut nodes, 30.0, |_| caller.read(&mut [0; 64]).is_ok_and(|read| read == 0)));
+        assert!(nodes[0].received.is_empty());
+    }
+}
+
+#[test]
+fn servers_one_stage_apart_in_a_rotation_still_link_and_the_retired_authority_does_not() {
+    let (dir, ahead) = new_keys();
+    let copy = || {
+        let behind = tempfile::tempdir().unwrap();
+        for file in std::fs::read_dir(dir.path()).unwrap().flatten() {
+            std::fs::copy(file.path(), behind.path().join(file.file_name())).unwrap();
+        }
+        (Keys::open(behind.path()).unwrap(), behind)
+    };
+    let (original, _kept) = copy();
+    for stage in [Stage::Add, Stage::Use, Stage::Retire] {
+        let (behind, _kept) = copy();
+        keys::rotate(dir.path(), Kind::Authority, stage).unwrap();
+        ahead.reload().unwrap();
+        assert!(run(&mut pair(host(1, Some(&ahead)), host(2, Some(&behind))), 30.0, linked));
+    }
+    let mut nodes = pair(host(1, Some(&original)), host(2, Some(&ahead)));
+    assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].roster.nodes().len() > 1));
+}
+
+#[test]
+fn callers_that_have_not_said_who_they_are_are_read_one_in_each_pass() {
+    let mut node = host(1, None);
+    let address = node.roster.me().trunk.unwrap();
+    let mut callers: Vec<_> =
+        (0..8).map(|_| std::net::TcpStream::connect(&address).unwrap()).collect();
+    for caller in &mut callers {
+        // This announces a frame that is too long, so a caller is closed as soon as it is read.
+        caller.write_all(&[0xff, 0xff, 0x7f]).unwrap();
+        caller.set_nonblocking(true).unwrap();
+    }
+    let is_open = |mut caller: &std::net::TcpStream| {
+        caller.read(&mut [0; 99]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    for passes in 1.. {
+        node.step();
+        let open = callers.iter().filter(|caller| is_open(caller)).count();
+        assert!(callers.len() - open <= passes, "{open} are left after {passes} passes");
+        if open == 0 {
+            break;
+        }
+    }
+}

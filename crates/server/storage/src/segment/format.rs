@@ -1,0 +1,168 @@
+//! A segment's bytes.
+//!
+//! ```text
+//! "IFSEG001" | directory length u32 | directory checksum u32 | directory | parts
+//! ```
+//!
+//! Each room has two parts, its turns and its reports. They are compressed and checksummed one by
+//! one, so that reading a room costs only that room, and damage to one spoils no other.
+
+use super::{Block, SegmentError, SegmentId};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{MatchId, TurnNumber, frame};
+use serde::{Deserialize, Serialize};
+use std::io::{self, Read};
+use std::ops::Range;
+
+const MAGIC: &[u8; 8] = b"IFSEG001";
+pub const HEADER: usize = 16;
+
+/// Every replica compresses every turn, so speed counts for more than size.
+const LEVEL: i32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Directory {
+    id: SegmentId,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub room: MatchId,
+    pub first: TurnNumber,
+    pub count: u32,
+    pub turns: Part,
+    pub reports: Part,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    /// From the end of the directory.
+    offset: u64,
+    packed_len: u32,
+    len: u32,
+    checksum: u32,
+}
+
+pub fn encode<'a>(
+    id: SegmentId,
+    blocks: impl IntoIterator<Item = Block<&'a [u8]>>,
+) -> io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(LEVEL)?;
+    let mut parts = Vec::new();
+    let mut pack = |bytes: &[u8]| -> io::Result<Part> {
+        let packed = compressor.compress(bytes)?;
+        let offset = parts.len() as u64;
+        parts.extend_from_slice(&packed);
+        Ok(Part {
+            offset,
+            packed_len: length(&packed)?,
+            len: length(bytes)?,
+            checksum: crc32fast::hash(&packed),
+        })
+    };
+    let mut entries = Vec::new();
+    for Block { room, first, count, turns, reports } in blocks {
+        entries.push(Entry { room, first, count, turns: pack(turns)?, reports: pack(reports)? });
+    }
+    let mut directory = Vec::new();
+    frame::put_value(&mut directory, &Directory { id, entries });
+    let (len, checksum) = (length(&directory)?, crc32fast::hash(&directory));
+    Ok([&MAGIC[..], &len.to_le_bytes(), &checksum.to_le_bytes(), &directory, &parts].concat())
+}
+
+fn length(bytes: &[u8]) -> io::Result<u32> {
+    u32::try_from(bytes.len()).map_err(|_| io::ErrorKind::FileTooLarge.into())
+}
+
+fn word(header: &[u8], at: usize) -> Result<u32, SegmentError> {
+    let bytes = header.get(at..).and_then(<[u8]>::first_chunk);
+    bytes.copied().map(u32::from_le_bytes).ok_or(SegmentError::Damaged)
+}
+
+/// Where the directory lies, given the first [`HEADER`] bytes.
+pub fn directory_range(header: &[u8]) -> Result<Range<u64>, SegmentError> {
+    if !header.starts_with(MAGIC) {
+        return Err(SegmentError::Damaged);
+    }
+    Ok(HEADER as u64..HEADER as u64 + u64::from(word(header, 8)?))
+}
+
+/// Where the directory ends by the header's length field, however damaged the rest of it is.
+pub fn claimed_directory_end(header: &[u8]) -> u64 {
+    HEADER as u64 + u64::from(word(header, 8).unwrap_or(0))
+}
+
+fn slice(file: &[u8], range: Range<u64>) -> Result<&[u8], SegmentError> {
+    file.get(range.start as usize..range.end as usize).ok_or(SegmentError::Damaged)
+}
+
+impl Directory {
+    /// The directory at the start of `file`, and where it ends.
+    pub fn of_file(id: SegmentId, file: &[u8]) -> Result<(Directory, u64), SegmentError> {
+        let range = directory_range(file)?;
+        let end = range.end;
+        Ok((Directory::decode(id, file, slice(file, range)?)?, end))
+    }
+
+    pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Directory, SegmentError> {
+        // A header of zeros has the right checksum for an empty directory.
+        if bytes.is_empty() || word(header, 12)? != crc32fast::hash(bytes) {
+            return Err(SegmentError::Damaged);
+        }
+        let directory = Format::FIRST.decode::<Directory>(bytes).map_err(|why| {
+            let what = format_args!("segment {} of group {}", id.number, id.group);
+            SegmentError::Unreadable(why.in_reading(what))
+        })?;
+        (directory.id == id).then_some(directory).ok_or(SegmentError::Damaged)
+    }
+}
+
+impl Part {
+    /// Where it lies in a file whose directory ends at `base`.
+    pub fn range(&self, base: u64) -> Range<u64> {
+        let start = base.saturating_add(self.offset);
+        start..start.saturating_add(self.packed_len.into())
+    }
+
+    pub fn check(&self, packed: &[u8]) -> Result<(), SegmentError> {
+        (crc32fast::hash(packed) == self.checksum).then_some(()).ok_or(SegmentError::Damaged)
+    }
+
+    pub fn unpack(&self, packed: &[u8]) -> Result<Vec<u8>, SegmentError> {
+        self.check(packed)?;
+        let mut bytes = Vec::new();
+        let decoder = zstd::Decoder::with_buffer(packed)?;
+        match decoder.take(u64::from(self.len) + 1).read_to_end(&mut bytes) {
+            Ok(len) if len == self.len as usize => Ok(bytes),
+            _ => Err(SegmentError::Damaged),
+        }
+    }
+}
+
+/// Checks that `file` is the whole of segment `id`, with every checksum right.
+pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
+    let (directory, base) = Directory::of_file(id, file)?;
+    for entry in directory.entries {
+        for part in [entry.turns, entry.reports] {
+            part.check(slice(file, part.range(base))?)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_intact_directory_that_cannot_be_read_is_not_taken_for_damage() {
+    let id = SegmentId { group: Default::default(), number: 1 };
+    let file =
+        |checksum: u32| [MAGIC, &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), b"?"].concat();
+    assert!(matches!(verify(id, &file(crc32fast::hash(b"?"))), Err(SegmentError::Unreadable(_))));
+    assert!(matches!(verify(id, &file(0)), Err(SegmentError::Damaged)));
+}
+
+#[test]
+fn layouts_are_as_recorded() {
+    ironfield_layout_test::check("store", |layouts| {
+        layouts.add::<Directory>("directory of a segment");
+    });
+}

@@ -1,0 +1,214 @@
+//! A blocking client of the HTTP API. Each call is one attempt at one host; a host that does not
+//! answer is passed over for a while, so the caller's next attempt goes to another.
+
+use crate::clock;
+use ironfield_protocol::api::{
+    Cluster, CreateMatch, Created, MatchPage, MatchStatus, NodeStatus, Pass, PassRequest, Passes,
+};
+use ironfield_protocol::{CellId, MatchId, MatchSpec, Time};
+use ironfield_server_net::Trust;
+use reqwest::blocking::{Client, RequestBuilder};
+use reqwest::{Method, StatusCode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// Longer than a failover, which a host may be waiting out on our behalf.
+const ANSWER_TIME: Duration = Duration::from_secs(3);
+/// For a whole log, up or down.
+const TRANSFER_TIME: Duration = Duration::from_secs(30);
+const SHUN_TIME: Duration = Duration::from_secs(3);
+
+/// All that a matchmaker needs to know of a cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Access {
+    /// The base URL of each host's API.
+    pub urls: Vec<String>,
+    pub key: String,
+    pub trust_pem: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error("no answer: {0}")]
+    Silence(#[from] reqwest::Error),
+    #[error("{0}: {1}")]
+    Refused(StatusCode, String),
+    #[error("the answer cannot be read: {0}")]
+    Unreadable(#[from] serde_json::Error),
+}
+
+/// Cheap to clone. It asks the hosts in `among`, beginning with `first`.
+#[derive(Clone)]
+pub struct Api {
+    http: Client,
+    key: Arc<str>,
+    hosts: Arc<[Host]>,
+    among: Range<usize>,
+    first: usize,
+}
+
+struct Host {
+    url: String,
+    cell: OnceLock<CellId>,
+    shunned_until_ns: AtomicU64,
+}
+
+impl ApiError {
+    /// Whether the request itself is at fault, so that repeating it cannot help.
+    pub fn is_final(&self) -> bool {
+        matches!(self, ApiError::Refused(status, _) if matches!(status.as_u16(), 400 | 401 | 413))
+    }
+}
+
+impl Access {
+    pub fn trust(&self) -> anyhow::Result<Trust> {
+        Ok(Trust::from_pem(self.trust_pem.as_bytes())?)
+    }
+}
+
+impl Api {
+    pub fn new(access: &Access) -> anyhow::Result<Api> {
+        anyhow::ensure!(!access.urls.is_empty(), "there is no host to ask");
+        let tls = Arc::unwrap_or_clone(access.trust()?.tls());
+        let builder = Client::builder().use_preconfigured_tls(tls).no_proxy();
+        let http = builder.pool_idle_timeout(Duration::from_secs(4)).build()?;
+        let host = |url: &String| Host {
+            url: url.clone(),
+            cell: OnceLock::new(),
+            shunned_until_ns: AtomicU64::new(0),
+        };
+        let hosts: Arc<[Host]> = access.urls.iter().map(host).collect();
+        Ok(Api { http, key: access.key.as_str().into(), among: 0..hosts.len(), first: 0, hosts })
+    }
+
+    /// Asks only these hosts, by their places in `Access::urls`, beginning with the `first` of them.
+    pub fn among(&self, among: Range<usize>, first: usize) -> Api {
+        Api { first: first % among.len(), among, ..self.clone() }
+    }
+
+    pub fn only(&self, host: usize) -> Api {
+        self.among(host..host + 1, 0)
+    }
+
+    /// The label is the idempotency key too: all who ask for it get the same match.
+    pub fn create(&self, label: &str, spec: &MatchSpec) -> Result<Created, ApiError> {
+        let (spec, cell) = (spec.clone(), Some(self.cell()?));
+        let body = CreateMatch { spec, label: label.into(), cell, ticket_ttl_s: None };
+        self.json(Method::POST, "/v1/matches", |it| it.header("Idempotency-Key", label).json(&body))
+    }
+
+    pub fn create_from(&self, label: &str, replay: Vec<u8>) -> Result<Created, ApiError> {
+        let path = format!("/v1/matches/from-replay?cell={}", self.cell()?);
+        self.json(Method::POST, &path, |it| {
+            it.header("Idempotency-Key", label).timeout(TRANSFER_TIME).body(replay)
+        })
+    }
+
+    /// The matches of this cell whose labels contain `text`, which must be fit for a URL.
+    pub fn search(&self, text: &str) -> Result<Vec<MatchStatus>, ApiError> {
+        let page: MatchPage =
+            self.get(&format!("/v1/matches?cell={}&search={text}", self.cell()?))?;
+        Ok(page.matches)
+    }
+
+    pub fn inspect(&self, id: MatchId) -> Result<MatchStatus, ApiError> {
+        self.get(&format!("/v1/matches/{id}"))
+    }
+
+    pub fn passes(&self, id: MatchId, request: &PassRequest) -> Result<Vec<Pass>, ApiError> {
+        let path = format!("/v1/matches/{id}/passes");
+        Ok(self.json::<Passes>(Method::POST, &path, |it| it.json(request))?.passes)
+    }
+
+    pub fn end(&self, id: MatchId) -> Result<MatchStatus, ApiError> {
+        self.json(Method::POST, &format!("/v1/matches/{id}/end"), |it| it)
+    }
+
+    pub fn replay(&self, id: MatchId) -> Result<Vec<u8>, ApiError> {
+        self.call(Method::GET, &format!("/v1/matches/{id}/replay"), |it| it.timeout(TRANSFER_TIME))
+    }
+
+    pub fn cluster(&self) -> Result<Cluster, ApiError> {
+        self.get("/v1/cluster")
+    }
+
+    pub fn node(&self) -> Result<NodeStatus, ApiError> {
+        self.get("/v1/node")
+    }
+
+    pub fn ready(&self) -> Result<(), ApiError> {
+        self.call(Method::GET, "/readyz", |it| it).map(drop)
+    }
+
+    pub fn metrics(&self) -> Result<String, ApiError> {
+        Ok(String::from_utf8_lossy(&self.call(Method::GET, "/metrics", |it| it)?).into())
+    }
+
+    fn cell(&self) -> Result<CellId, ApiError> {
+        let known = &self.hosts[self.among.start].cell;
+        match known.get() {
+            Some(cell) => Ok(*cell),
+            None => self.node().map(|node| *known.get_or_init(|| node.info.cell)),
+        }
+    }
+
+    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
+        self.json(Method::GET, path, |it| it)
+    }
+
+    fn json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        fill: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ApiError> {
+        Ok(serde_json::from_slice(&self.call(method, path, fill)?)?)
+    }
+
+    fn call(
+        &self,
+        method: Method,
+        path: &str,
+        fill: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Vec<u8>, ApiError> {
+        let host = self.choose(clock::now());
+        let request = self.http.request(method, format!("{}{path}", host.url));
+        let answer = fill(request.bearer_auth(&self.key).timeout(ANSWER_TIME)).send();
+        let answer = answer.and_then(|answer| Ok((answer.status(), answer.bytes()?)));
+        if !answer.as_ref().is_ok_and(|(status, _)| !status.is_server_error()) {
+            host.shunned_until_ns.store((clock::now() + SHUN_TIME).as_nanos(), Ordering::Relaxed);
+        }
+        match answer? {
+            (status, body) if status.is_success() => Ok(body.into()),
+            (status, body) => Err(ApiError::Refused(status, String::from_utf8_lossy(&body).into())),
+        }
+    }
+
+    /// The first host that is not shunned, or else the one that failed longest ago.
+    fn choose(&self, now: Time) -> &Host {
+        let (before, from_first) = self.hosts[self.among.clone()].split_at(self.first);
+        let free_at =
+            |host: &&Host| host.shunned_until_ns.load(Ordering::Relaxed).max(now.as_nanos());
+        from_first.iter().chain(before).min_by_key(free_at).expect("`among` is never empty")
+    }
+}
+
+/// Repeats `attempt` until it succeeds, cannot succeed, or `patience` runs out.
+pub fn persist<T>(
+    patience: Duration,
+    mut attempt: impl FnMut() -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    let deadline = clock::now() + patience;
+    loop {
+        match attempt() {
+            Err(error) if !error.is_final() && clock::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Drives one host's real [`Archiver`] against simulated folders or a simulated bucket.
+//!
+//! A write fails when the archive is down or its host is out of reach. Matches often end after the
+//! planned faults are over, so a host's first few jobs also meet a [`Mishap`] of their own.
+
+use crate::machine::{machine_of, node};
+use crate::sim::World;
+use bytes::Bytes;
+use fastrand::Rng;
+use ironfield_core_archive::{
+    Archiver, Content, Effect, Keeper, Name, RequestId, Storage, WriteId,
+};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::MatchStatus;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Each mishap may cost a retry, and the run has a time limit.
+const MISHAPS_MAX: u32 = 2;
+
+/// The replay is the match's framed turns.
+pub struct Write {
+    id: WriteId,
+    name: Name,
+    content: Content<Bytes>,
+}
+
+/// What the host's driver must do next.
+pub enum Next {
+    /// Call [`ArchiveDriver::perform`] after this long.
+    Write(Duration, Write),
+    /// Tell the replica core how its job went.
+    Finished { room: MatchId, ok: bool },
+}
+
+/// Some writes of one kind of object fail, until a job finishes.
+struct Mishap {
+    hits: fn(Name) -> bool,
+    /// Whether it is this host's own write that fails, or the writes to the others.
+    is_local: bool,
+    /// A host that is spared all the same.
+    spared: Option<usize>,
+    /// Whether the object is stored and only the answer is lost.
+    lands: bool,
+}
+
+pub struct ArchiveDriver {
+    machine: usize,
+    core: Archiver<Bytes>,
+    jobs: BTreeMap<RequestId, MatchId>,
+    mishap: Option<Mishap>,
+    mishaps: u32,
+    rng: Rng,
+}
+
+/// One scenario in four archives to a bucket.
+pub fn storage(seed: u64) -> Storage {
+    if seed % 4 == 3 { Storage::Bucket } else { Storage::Folders }
+}
+
+impl ArchiveDriver {
+    /// `seed` must be new at each start, since it also names the host's stream of the feed.
+    pub fn new(machine: usize, seed: u64, world: &World) -> ArchiveDriver {
+        let core = Archiver::new(node(machine), storage(world.scenario.seed), seed);
+        let (jobs, rng) = (BTreeMap::new(), Rng::with_seed(seed));
+        ArchiveDriver { machine, core, jobs, mishap: None, mishaps: 0, rng }
+    }
+
+    pub fn begin(&mut self, status: MatchStatus, turns: Bytes, world: &World) {
+        let keeper = |at| Keeper { id: node(at), machine: format!("m{at}"), is_suspect: false };
+        self.core.set_keepers((0..world.roster()).map(keeper).collect());
+        if self.mishaps < MISHAPS_MAX && self.rng.bool() {
+            self.mishaps += 1;
+            self.mishap = Some(self.draw_mishap(world.roster()));
+        }
+        let room = status.id;
+        self.jobs.insert(self.core.archive(status, Some(turns)), room);
+    }
+
+    fn draw_mishap(&mut self, hosts: usize) -> Mishap {
+        let kinds: [fn(Name) -> bool; 3] = [
+            |name| matches!(name, Name::Replay(_)),
+            |name| matches!(name, Name::Status(_)),
+            |name| matches!(name, Name::Batch { .. }),
+        ];
+        Mishap {
+            hits: kinds[self.rng.usize(..kinds.len())],
+            is_local: self.rng.u8(..3) == 0,
+            spared: (self.rng.u8(..3) == 0).then(|| self.rng.usize(..hosts)),
+            lands: self.rng.u8(..4) == 0,
+        }
+    }
+
+    pub fn perform(&mut self, Write { id, name, content }: Write, world: &mut World) {
+        let (target, is_local) = (machine_of(id.host), id.host == node(self.machine));
+        let arrives = !world.archive_down && (is_local || world.net.reaches(self.machine, target));
+        let mishap = self.mishap.as_ref().filter(|mishap| {
+            (mishap.hits)(name) && mishap.is_local == is_local && mishap.spared != Some(target)
+        });
+        if arrives && mishap.is_none_or(|mishap| mishap.lands) {
+            world.oracle.on_archive_write(target, name, &content, storage(world.scenario.seed));
+        }
+        self.core.on_written(id, arrives && mishap.is_none());
+    }
+
+    pub fn poll(&mut self, world: &mut World) -> Option<Next> {
+        loop {
+            match self.core.poll()? {
+                Effect::Write { write, name, content } => {
+                    let takes = Duration::from_millis(self.rng.u64(..30));
+                    return Some(Next::Write(takes, Write { id: write, name, content }));
+                }
+                Effect::Stored { .. } => {}
+                Effect::Finished { request, is_safe } => {
+                    let room = self.jobs.remove(&request).expect("a request finishes once");
+                    self.mishap = None;
+                    world.oracle.on_archive_verdict(room, is_safe);
+                    return Some(Next::Finished { room, ok: is_safe });
+                }
+            }
+        }
+    }
+}

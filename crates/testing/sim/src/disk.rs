@@ -1,0 +1,220 @@
+//! A host's disk, as the store shows it to the core: log batches that are intact, or lost with or
+//! without their summaries, and segment files that are missing, or damaged in some of their blocks.
+//! The store's checksums allow nothing else.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use ironfield_core_host::{
+    BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber,
+};
+use ironfield_protocol::{GroupId, MatchId, frame};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// What can happen to a disk while its host is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Wipe,
+    /// It is as it was at some earlier time, and looks healthy.
+    Rollback,
+    /// Some batches and segments fail their checksums, or are gone.
+    Corruption,
+}
+
+#[derive(Clone)]
+pub struct Batch {
+    /// 0 for one from an earlier start.
+    number: BatchNumber,
+    /// `None` if it fails its checksum.
+    pub bytes: Option<Bytes>,
+    /// It is stored with the next batch, or in a receipt if there is none.
+    summary: Bytes,
+}
+
+/// One bit for each place in a block at which it is damaged.
+pub type Flaws = u8;
+
+pub type Segment = Vec<(Block, Flaws)>;
+
+fn is_damaged(segment: &Segment) -> bool {
+    segment.iter().any(|(_, flaws)| *flaws != 0)
+}
+
+#[derive(Clone, Default)]
+pub struct Files {
+    pub log: VecDeque<Batch>,
+    pub segments: BTreeMap<SegmentId, Segment>,
+}
+
+#[derive(Default)]
+pub struct Disk {
+    pub files: Files,
+    /// Written, and waiting for a sync.
+    unsynced: VecDeque<(BatchNumber, Bytes, Bytes)>,
+    backups: Vec<Files>,
+    /// The restart marker. It is in the machine's memory, so no backup has it.
+    pub marker: Option<Marker>,
+    /// The files and the marker that the host left behind when it moved to another machine.
+    left_behind: Option<(Files, Option<Marker>)>,
+    /// How long a sync takes while the disk is slow.
+    pub slow: Option<Duration>,
+    pub full: bool,
+}
+
+/// A segment on its way to a peer.
+type Exported = (SegmentId, Vec<(MatchId, u32, u32, Bytes, Bytes, Flaws)>);
+
+impl Disk {
+    pub fn append(&mut self, number: BatchNumber, bytes: Bytes, summary: Bytes) {
+        self.unsynced.push_back((number, bytes, summary));
+    }
+
+    pub fn newest_unsynced(&self) -> Option<BatchNumber> {
+        self.unsynced.back().map(|(number, ..)| *number)
+    }
+
+    /// Makes the batches up to `last` durable, and shows each to `durable`.
+    pub fn sync(&mut self, last: BatchNumber, mut durable: impl FnMut(&Bytes)) {
+        while let Some((number, bytes, summary)) =
+            self.unsynced.pop_front_if(|(number, ..)| *number <= last)
+        {
+            durable(&bytes);
+            self.files.log.push_back(Batch { number, bytes: Some(bytes), summary });
+        }
+    }
+
+    /// The store deletes whole files, so it may keep more than it has to.
+    pub fn trim(&mut self, before: BatchNumber, rng: &mut Rng) {
+        let obsolete = self.files.log.partition_point(|batch| batch.number < before);
+        self.files.log.drain(..if rng.bool() { obsolete } else { rng.usize(..=obsolete) });
+    }
+
+    /// The process dies. Of its unsynced writes the first few may have reached the disk. If the
+    /// power went one of those may be torn, and the store then reads the log as ending before it.
+    pub fn crash(&mut self, power_lost: bool, rng: &mut Rng, mut durable: impl FnMut(&Bytes)) {
+        let reached = if self.full { 0 } else { rng.usize(..=self.unsynced.len()) };
+        let whole = self.unsynced.drain(..).take(reached).take_while(|_| !power_lost || rng.bool());
+        for (number, bytes, summary) in whole {
+            durable(&bytes);
+            self.files.log.push_back(Batch { number, bytes: Some(bytes), summary });
+        }
+    }
+
+    pub fn restore(&mut self) -> Restored {
+        let mut restored = Restored::default();
+        restored.marker(self.marker);
+        let mut batches = self.files.log.iter_mut().peekable();
+        while let Some(batch) = batches.next() {
+            batch.number = 0;
+            let has_summary = batches.peek().is_none_or(|next| next.bytes.is_some());
+            match &batch.bytes {
+                Some(bytes) => restored.batch(bytes),
+                None if has_summary => restored.summary(&batch.summary),
+                None => restored.gap(),
+            }
+        }
+        self.files.segments.keys().for_each(|&id| restored.segment(id));
+        restored
+    }
+
+    pub fn back_up(&mut self) {
+        self.backups.push(self.files.clone());
+    }
+
+    /// The host goes on from a copy of its files, on a machine that has no marker for them.
+    pub fn move_away(&mut self) {
+        self.left_behind = Some((self.files.clone(), self.marker.take()));
+    }
+
+    /// It returns to the files that it left, which still match the marker beside them.
+    pub fn move_back(&mut self) {
+        (self.files, self.marker) = self.left_behind.take().expect("it has moved away");
+    }
+
+    pub fn suffer(&mut self, damage: Damage, rng: &mut Rng) {
+        match damage {
+            Damage::Wipe => self.files = Files::default(),
+            Damage::Rollback => {
+                let recent = &self.backups[self.backups.len().saturating_sub(5)..];
+                self.files = rng.choice(recent).cloned().unwrap_or_default();
+            }
+            Damage::Corruption => {
+                let one_in = 1 << rng.u32(1..8);
+                for batch in &mut self.files.log {
+                    batch.bytes.take_if(|_| rng.u32(..one_in) == 0);
+                }
+                self.files.segments.retain(|_, _| rng.u32(..6) != 0);
+                self.rot(rng);
+            }
+        }
+    }
+
+    pub fn rot(&mut self, rng: &mut Rng) {
+        for segment in self.files.segments.values_mut().filter(|_| rng.u32(..3) == 0) {
+            segment.iter_mut().for_each(|(_, flaws)| *flaws = Flaws::MAX);
+        }
+    }
+
+    pub fn segment_ids(&self) -> impl Iterator<Item = SegmentId> {
+        self.files.segments.keys().copied()
+    }
+
+    pub fn damaged_segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.files.segments.iter().filter(|(_, segment)| is_damaged(segment)).map(|(&id, _)| id)
+    }
+
+    pub fn write_segment(&mut self, id: SegmentId, blocks: Vec<Block>) {
+        self.files.segments.insert(id, blocks.into_iter().map(|block| (block, 0)).collect());
+    }
+
+    pub fn delete_segment(&mut self, id: SegmentId) {
+        self.files.segments.remove(&id);
+    }
+
+    fn segment(&self, group: GroupId, number: SegmentNumber) -> Option<&Segment> {
+        self.files.segments.get(&SegmentId { group, number })
+    }
+
+    pub fn read(
+        &self,
+        room: MatchId,
+        segments: &[SegmentNumber],
+    ) -> Result<Vec<Block>, SegmentNumber> {
+        let block = |&number: &SegmentNumber| {
+            let mut blocks = self.segment(room.group(), number).into_iter().flatten();
+            let sound = blocks.find(|(block, flaws)| block.room == room && *flaws == 0);
+            sound.map(|(block, _)| block.clone()).ok_or(number)
+        };
+        segments.iter().map(block).collect()
+    }
+
+    pub fn export(&self, id: SegmentId) -> Option<SegmentFile> {
+        let segment = self.segment(id.group, id.number)?;
+        let blocks = segment.iter().cloned();
+        let blocks = blocks.map(|(b, flaws)| (b.room, b.first, b.count, b.turns, b.reports, flaws));
+        let mut bytes = Vec::new();
+        frame::put_value::<Exported>(&mut bytes, &(id, blocks.collect()));
+        Some(SegmentFile { bytes, is_damaged: is_damaged(segment) })
+    }
+
+    pub fn install(&mut self, id: SegmentId, file: &[u8]) -> bool {
+        let exported = frame::decode::<Exported>(file).ok().filter(|(named, _)| *named == id);
+        let Some((_, blocks)) = exported else { return false };
+        let block = |(room, first, count, turns, reports, flaws)| {
+            (Block { room, first, count, turns, reports }, flaws)
+        };
+        let theirs: Segment = blocks.into_iter().map(block).collect();
+        if !is_damaged(&theirs) {
+            self.files.segments.insert(id, theirs);
+            return true;
+        }
+        let Some(own) = self.files.segments.get_mut(&id) else { return false };
+        // As in the store, a block is mended only if the two copies make the whole of it.
+        for ((_, own), (_, theirs)) in own.iter_mut().zip(theirs) {
+            if *own & theirs == 0 {
+                *own = 0;
+            }
+        }
+        !is_damaged(own)
+    }
+}

@@ -1,0 +1,277 @@
+//! Drives one real [`Edge`], as its thread would, and charges it processor time for each task.
+
+use crate::agenda::ms;
+use crate::host::frames;
+use crate::machine::{Chore, Process, machine_of, node};
+use crate::net::{Owner, Packet, Socket};
+use crate::sim::World;
+use ironfield_core_edge::{ConnId, Edge, Settings, Source, Task, TrunkEffect};
+use ironfield_protocol::ticket::TicketKeys;
+use ironfield_protocol::{CellId, EdgeAddress, Time};
+use slab::Slab;
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+const TICK: Duration = ms(20);
+
+/// A client's socket is full with this many writes unread.
+const SOCKET_WRITES: usize = 8;
+
+pub const UNIX_S: u64 = 1_800_000_000;
+
+pub fn ticket_keys() -> TicketKeys {
+    TicketKeys::new([7; 32], Vec::new())
+}
+
+pub fn address(machine: usize) -> EdgeAddress {
+    EdgeAddress { node: node(machine), tcp: Some(String::new()), ..EdgeAddress::default() }
+}
+
+struct Client {
+    /// `None` for one of the flood's callers, which is forgotten after its handshake.
+    socket: Option<Socket>,
+    unread: Vec<Packet>,
+    has_shaken_hands: bool,
+}
+
+pub struct EdgeDriver {
+    process: Process,
+    pub core: Edge,
+    trunks: Vec<Option<Socket>>,
+    /// By `ConnId`. The id that was freed last is used next, to stress their reuse.
+    clients: Slab<Client>,
+    conns: BTreeMap<Socket, ConnId>,
+    blocked: Vec<Socket>,
+    /// The packets that have come since the last pass began.
+    arrived: Vec<(Socket, Packet)>,
+    /// The edge's own clock, which each task moves on by its cost.
+    now: Time,
+    /// The true time at which the last pass ends.
+    busy_until: Time,
+    is_tick_due: bool,
+    is_wake_planned: bool,
+    flood_calls: u64,
+    buffer: Vec<u8>,
+}
+
+impl EdgeDriver {
+    pub fn start(process: Process, world: &mut World) -> EdgeDriver {
+        let mut core = Edge::new(Settings::default(), ticket_keys());
+        core.set_unix_s(UNIX_S);
+        process.later(Duration::ZERO, Chore::TickEdge, world);
+        EdgeDriver {
+            process,
+            core,
+            trunks: vec![None; world.scenario.hosts],
+            clients: Slab::new(),
+            conns: BTreeMap::new(),
+            blocked: Vec::new(),
+            arrived: Vec::new(),
+            now: Time::ZERO,
+            busy_until: Time::ZERO,
+            is_tick_due: false,
+            is_wake_planned: false,
+            flood_calls: 0,
+            buffer: Vec::new(),
+        }
+    }
+
+    pub fn redial(&mut self, world: &mut World) {
+        let me = self.process.machine;
+        for (host, trunk) in self.trunks.iter_mut().enumerate() {
+            if trunk.is_none() && world.net.reaches(me, host) {
+                let (from, to, delay) = (Owner::Trunk(me), Owner::Host(host), world.trunk_delay());
+                *trunk = Some(world.net.dial(from, to, delay, &mut world.agenda));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, world: &mut World) {
+        self.is_tick_due = true;
+        self.work(world);
+        self.process.later(TICK, Chore::TickEdge, world);
+    }
+
+    /// Asks the edge's clients to move to `others`.
+    pub fn drain(&mut self, others: Vec<EdgeAddress>) {
+        self.core.drain(self.now, others);
+    }
+
+    pub fn wake(&mut self, world: &mut World) {
+        self.is_wake_planned = false;
+        self.work(world);
+    }
+
+    pub fn on_packet(&mut self, socket: Socket, packet: Packet, world: &mut World) {
+        self.arrived.push((socket, packet));
+        self.work(world);
+    }
+
+    /// Makes a pass, unless the processor is still busy with the last. What a pass sends leaves at
+    /// its start, which flatters a turn by a few milliseconds at most.
+    fn work(&mut self, world: &mut World) {
+        if world.agenda.now >= self.busy_until {
+            // A clock that runs slow may not have caught up with the last pass yet.
+            self.now = self.now.max(self.process.now(world));
+            let began = self.now;
+            self.report_what_is_ready(world);
+            self.perform_tasks(world);
+            self.write_trunks(began, world);
+            self.busy_until = world.agenda.now + (self.now - began);
+            if !self.core.has_backlog() {
+                return;
+            }
+        }
+        if !self.is_wake_planned {
+            self.is_wake_planned = true;
+            self.process.later(self.busy_until - world.agenda.now, Chore::WakeEdge, world);
+        }
+    }
+
+    fn report_what_is_ready(&mut self, world: &mut World) {
+        for (socket, packet) in std::mem::take(&mut self.arrived) {
+            match world.net.owner(socket.far()) {
+                Owner::Host(host) if self.trunks[host] == Some(socket) => {
+                    self.on_trunk(host, packet, world)
+                }
+                Owner::Bot(bot) => self.on_client(socket, bot, packet, world),
+                // The edge has reset this trunk since the packet came.
+                _ => {}
+            }
+        }
+        self.let_flood_in(world);
+        if std::mem::take(&mut self.is_tick_due) {
+            for socket in self.blocked.extract_if(.., |socket| world.net.unread(*socket) == 0) {
+                if let Some(&conn) = self.conns.get(&socket) {
+                    self.core.unblocked(self.now, conn);
+                }
+            }
+            self.core.tick(self.now);
+        }
+    }
+
+    fn on_trunk(&mut self, host: usize, packet: Packet, world: &mut World) {
+        let now = self.now;
+        match packet {
+            Packet::Opened => {
+                let format = world.builds.between(self.process.machine, host);
+                self.core.trunk_opened(now, node(host), CellId(0), format);
+            }
+            Packet::Bytes(bytes) => {
+                if frames(&bytes).any(|body| self.core.trunk_frame(now, node(host), body).is_err())
+                {
+                    world.oracle.fail("protocol", "an edge refused a host's frame");
+                }
+            }
+            Packet::Closed => {
+                self.trunks[host] = None;
+                self.core.trunk_closed(now, node(host));
+            }
+        }
+    }
+
+    fn on_client(&mut self, socket: Socket, bot: usize, packet: Packet, world: &mut World) {
+        if let Packet::Opened = packet {
+            self.accept(Some(socket), Ipv4Addr::from_bits(bot as u32 + 1), world);
+        } else if let Some(&conn) = self.conns.get(&socket) {
+            if matches!(packet, Packet::Closed) && self.core.hung_up(self.now, conn) {
+                return self.close(conn, world);
+            }
+            self.clients[conn.0].unread.push(packet);
+            self.core.readable(self.now, conn);
+        }
+    }
+
+    /// Takes in the flood's callers that have come since the last pass.
+    fn let_flood_in(&mut self, world: &mut World) {
+        let Some(flood) = &world.scenario.load.flood else { return };
+        let elapsed = (world.agenda.now - Time::ZERO).min(flood.during.end);
+        let lasted = elapsed.saturating_sub(flood.during.start);
+        while self.flood_calls < (lasted * flood.handshakes_per_s).as_secs() {
+            self.flood_calls += 1;
+            let conn = self.accept(None, Ipv4Addr::BROADCAST, world);
+            self.core.readable(self.now, conn);
+        }
+    }
+
+    fn accept(&mut self, socket: Option<Socket>, ip: Ipv4Addr, world: &mut World) -> ConnId {
+        let client = Client { socket, unread: Vec::new(), has_shaken_hands: false };
+        let conn = ConnId(self.clients.insert(client));
+        self.conns.extend(socket.map(|socket| (socket, conn)));
+        if let Some(victim) =
+            self.core.accept(self.now, conn, Source { ip: ip.into(), is_verified: true })
+        {
+            self.close(victim, world);
+        }
+        conn
+    }
+
+    fn close(&mut self, conn: ConnId, world: &mut World) {
+        self.core.closed(self.now, conn);
+        if let Some(socket) = self.clients.remove(conn.0).socket {
+            self.conns.remove(&socket);
+            world.net.close(socket, &mut world.agenda);
+        }
+    }
+
+    fn perform_tasks(&mut self, world: &mut World) {
+        let costs = world.scenario.load.costs;
+        while let Some(task) = self.core.next_task(self.now, &mut self.buffer) {
+            match task {
+                Task::Read(conn) => {
+                    let client = &mut self.clients[conn.0];
+                    let cost = if client.has_shaken_hands { costs.read } else { costs.handshake };
+                    client.has_shaken_hands = true;
+                    self.read(conn, world);
+                    self.now += cost;
+                }
+                Task::Write { conn, is_last } => {
+                    self.write(conn, is_last, world);
+                    self.now += costs.write;
+                }
+                Task::Close(conn) => self.close(conn, world),
+                Task::Job(job) => unreachable!("this driver never asks for {job:?}"),
+            }
+        }
+    }
+
+    fn read(&mut self, conn: ConnId, world: &mut World) {
+        if self.clients[conn.0].socket.is_none() {
+            return self.close(conn, world);
+        }
+        for packet in std::mem::take(&mut self.clients[conn.0].unread) {
+            let Packet::Bytes(bytes) = packet else { return self.close(conn, world) };
+            let (first, rest) = bytes.split_at(world.agenda.rng.usize(..=bytes.len()));
+            for piece in [first, rest] {
+                self.core.receive(self.now, conn, piece.len(), piece);
+            }
+        }
+    }
+
+    fn write(&mut self, conn: ConnId, is_last: bool, world: &mut World) {
+        let Some(socket) = self.clients[conn.0].socket else { return self.close(conn, world) };
+        world.net.send(socket, self.buffer.clone(), &mut world.agenda);
+        if is_last {
+            self.close(conn, world);
+        } else if world.net.unread(socket) >= SOCKET_WRITES {
+            self.core.blocked(self.now, conn);
+            self.blocked.push(socket);
+        }
+    }
+
+    fn write_trunks(&mut self, now: Time, world: &mut World) {
+        let World { net, agenda, .. } = world;
+        while let Some((host, effect)) = self.core.poll_trunk(now, &mut self.buffer) {
+            let trunk = &mut self.trunks[machine_of(host)];
+            let socket = trunk.expect("an edge writes to open trunks");
+            match effect {
+                TrunkEffect::Send => net.send(socket, self.buffer.clone(), agenda),
+                TrunkEffect::Reset => {
+                    net.close(socket, agenda);
+                    *trunk = None;
+                }
+            }
+        }
+    }
+}

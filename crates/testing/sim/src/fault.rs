@@ -1,0 +1,466 @@
+//! The faults, and how each is undone.
+//!
+//! One rule limits them, because no system of three replicas could survive breaking it: a disk is
+//! damaged only while no other is still being made good. `scatter` has the exceptions.
+
+use crate::agenda::{Event, ms};
+use crate::disk::Damage;
+use crate::edge::{self, UNIX_S};
+use crate::host::{Caller, HostChore};
+use crate::machine::node;
+use crate::net::{OUTSIDE, Presence};
+use crate::sim::{Sim, World};
+use ironfield_core_host::Call;
+use ironfield_protocol::format::Format;
+use std::time::Duration;
+
+/// A sync that no turn could wait for.
+const VERY_SLOW_SYNC: Duration = ms(500);
+
+/// A sync or a round trip of up to this long makes turns late, but does not make them fewer.
+const SLOW_BUT_USABLE: Duration = ms(200);
+
+/// How long a host that is asked to leave has before it is stopped.
+pub const DRAIN_TIME: Duration = ms(1500);
+
+/// The last part of that time, in which it says goodbye.
+const GOODBYE_TIME: Duration = ms(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill,
+    PowerLoss,
+    Freeze,
+    Isolate,
+    /// Clients still reach it.
+    IsolateFromServers,
+    /// It hears others, and is not heard.
+    Mute,
+    Deafen,
+    /// Only its way to one other machine is cut.
+    CutOneLink,
+    /// It can dial other servers, but they cannot dial it, as with a wrong `--advertise`.
+    Undiallable,
+    /// Its packets to and from other servers take this much longer, each way.
+    SlowLink(Duration),
+    /// Its path to this machine holds every packet back, both ways, and loses none. No machine has
+    /// failed, so it excuses no late turn.
+    StallPathTo(usize),
+    /// It and about half the machines lose touch with the rest.
+    Split,
+    /// It loses power, and returns with this damage.
+    Damage(Damage),
+    /// It is killed, and its disk suffers this damage while the machine stays up.
+    Swap(Damage),
+    /// It is killed, and started on another machine from a copy of its disk.
+    MoveAway,
+    /// It is killed, and started again on the machine and the disk that it moved away from.
+    MoveBack,
+    /// Segments go bad under a running host.
+    BitRot,
+    SlowDisk,
+    /// Each sync of its disk takes this long.
+    SlowSync(Duration),
+    DiskFull,
+    ClockJump,
+    /// The clocks of all servers leap ahead together, as if the cell had been suspended for this
+    /// long. It brings the timers that run for minutes or hours within reach of a short run.
+    SkipTime(Duration),
+    /// It is asked to leave, is stopped, and returns: a step of a rolling upgrade.
+    Drain,
+    /// From its next start on, it runs the build that speaks formats up to this one.
+    Install(Format),
+    /// The same, but its machine is rebooted, so that only its disk is left.
+    Reboot,
+    /// Not a fault: an operator tells the running hosts, once, that this one is lost.
+    AcceptLoss,
+    /// It loses power and never returns.
+    Destroy,
+    PowerCutOfAll,
+    /// Every host loses power, and returns with a damaged disk. One copy of each piece is spared.
+    Scatter,
+    /// The same, but every copy of a piece may be lost.
+    Ruin,
+    ArchiveDown,
+    /// Connections all over the cell stall or break.
+    PacketLoss,
+    /// P19's experiment. Of the target's group, C is cut off while A and B save turns. Then A
+    /// stops, B returns with this damage, and C is let back in.
+    Ambush(Damage),
+    /// The same, but B's machine stays up, as in [`Fault::Swap`].
+    SwapAmbush(Damage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Machine(usize),
+    /// The next host to win an election, replace a replica or write a segment, at that moment.
+    Busy,
+    /// Of this match's group, 0 is the leader.
+    Replica {
+        room: usize,
+        rank: usize,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Planned {
+    pub at: Duration,
+    pub lasts: Duration,
+    pub target: Target,
+    pub fault: Fault,
+}
+
+impl Planned {
+    /// How long a fault lasts that is never undone, not even at [`Scenario::heal_at`].
+    ///
+    /// [`Scenario::heal_at`]: crate::Scenario::heal_at
+    pub const FOR_EVER: Duration = Duration::MAX;
+}
+
+#[derive(Debug)]
+pub enum Undo {
+    Start(usize),
+    Thaw(usize),
+    Mend(Vec<(usize, usize)>),
+    Unstall([(usize, usize); 2]),
+    Disk(usize),
+    Lag(usize, Duration),
+    Firewall(usize),
+    Archive,
+    /// The end of a drain: the host says goodbye, and then it is stopped.
+    Goodbye(usize),
+    Stop {
+        at: usize,
+        reboot: bool,
+    },
+    Disturb {
+        left: u32,
+    },
+}
+
+impl Fault {
+    /// Whether a host that has this fault can do none of a replica's work.
+    pub(crate) fn disables(self) -> bool {
+        use Fault::*;
+        !matches!(self, SlowDisk | SlowSync(_) | SlowLink(_) | CutOneLink | StallPathTo(_))
+    }
+
+    /// Whether turns would hardly flow if they had to wait for a machine with this fault.
+    fn holds_up_turns(self) -> bool {
+        match self {
+            Fault::SlowSync(sync) => sync > SLOW_BUT_USABLE,
+            Fault::SlowLink(lag) => 2 * lag > SLOW_BUT_USABLE,
+            _ => true,
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Fault::Kill => "faults: kill",
+            Fault::PowerLoss => "faults: power loss",
+            Fault::Freeze => "faults: freeze",
+            Fault::Isolate | Fault::IsolateFromServers | Fault::Split => "faults: partition",
+            Fault::Mute | Fault::Deafen | Fault::CutOneLink => "faults: one-way partition",
+            Fault::StallPathTo(_) => "faults: stalled path",
+            Fault::Damage(Damage::Wipe) => "faults: wipe",
+            Fault::Damage(Damage::Rollback) => "faults: rollback",
+            Fault::Damage(Damage::Corruption) | Fault::BitRot => "faults: corruption",
+            Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => "faults: slow or full disk",
+            Fault::SlowLink(_) => "faults: slow link",
+            Fault::Undiallable => "faults: undiallable host",
+            Fault::SkipTime(_) => "faults: skipped time",
+            Fault::ClockJump => "faults: clock jump",
+            Fault::Drain => "faults: drain",
+            Fault::Install(_) => "builds installed",
+            Fault::Reboot => "faults: reboot",
+            Fault::Swap(_) | Fault::MoveAway | Fault::MoveBack => "faults: disk swapped",
+            Fault::AcceptLoss => "orders in a script",
+            Fault::Destroy => "faults: machine destroyed",
+            Fault::PowerCutOfAll => "faults: power cut of all",
+            Fault::Scatter | Fault::Ruin => "faults: several disks damaged",
+            Fault::ArchiveDown => "faults: archive down",
+            Fault::PacketLoss => "faults: packet loss",
+            Fault::Ambush(_) | Fault::SwapAmbush(_) => "faults: P19's experiment",
+        }
+    }
+}
+
+impl Sim<'_> {
+    fn replicas(&self, target: Target) -> Vec<usize> {
+        let (first, group) = match target {
+            Target::Machine(machine) => (machine, None),
+            Target::Busy => (0, None),
+            Target::Replica { room, .. } => (0, self.matchmakers[room].id.map(|id| id.group())),
+        };
+        let known = group.and_then(|group| self.world.operator.replicas(group));
+        let mut replicas = known.unwrap_or_else(|| vec![first]);
+        replicas.extend((0..3).filter(|host| !replicas.contains(host)).collect::<Vec<_>>());
+        replicas
+    }
+
+    pub fn inject(&mut self, planned: Planned) {
+        let Planned { fault, target, lasts, .. } = planned;
+        if target == Target::Busy {
+            self.world.trap = Some(planned);
+            return;
+        }
+        let replicas = self.replicas(target);
+        let at = replicas[if let Target::Replica { rank, .. } = target { rank } else { 0 }];
+        if let Fault::Install(build) = fault {
+            self.world.oracle.tally.add(fault.name(), 1);
+            return self.world.builds.install(at, build);
+        }
+        let spared = fault == Fault::Destroy && self.is_indispensable(at);
+        let fault = if spared { Fault::PowerLoss } else { fault };
+        // Only scripts stop a machine for ever like this, and they may mean to lose a majority.
+        let is_stop = matches!(fault, Fault::Kill | Fault::PowerLoss);
+        let for_ever = lasts == Planned::FOR_EVER && !is_stop;
+        if for_ever && fault.holds_up_turns() && self.is_indispensable(at) {
+            return;
+        }
+        let disables = for_ever && fault.disables();
+        let harms_disk = disables
+            || matches!(fault, Fault::Damage(_) | Fault::Swap(_) | Fault::BitRot | Fault::Destroy);
+        if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
+            return;
+        }
+        tracing::warn!("{fault:?} on node {} for {lasts:?}", node(at));
+        self.world.oracle.tally.add(fault.name(), 1);
+        if !matches!(fault, Fault::StallPathTo(_)) {
+            self.world
+                .oracle
+                .pace
+                .disturbed(self.world.agenda.now, matches!(fault, Fault::Drain | Fault::Reboot));
+        }
+        self.world.operator.disturbed_at = self.world.agenda.now;
+        self.weigh_need_for_operator(fault, at, lasts);
+        match fault {
+            Fault::Ambush(damage) => return self.ambush(Fault::Damage(damage), &replicas, lasts),
+            Fault::SwapAmbush(damage) => return self.ambush(Fault::Swap(damage), &replicas, lasts),
+            _ => {}
+        }
+        let undo = self.strike(fault, at, lasts);
+        if lasts == Planned::FOR_EVER {
+            self.world.oracle.tally.add("faults that never heal", 1);
+            let machine = &mut self.machines[at];
+            machine.gone |= !machine.is_up() && matches!(undo[..], [Undo::Start(_)]);
+            machine.sickness = Some(fault);
+            // Nobody can tell which end of one cut link is at fault, so either may be left behind.
+            if let (Fault::CutOneLink, [Undo::Mend(links)]) = (fault, &undo[..]) {
+                links.iter().for_each(|&(_, far)| self.machines[far].sickness = Some(fault));
+            }
+        } else {
+            undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
+        }
+    }
+
+    /// Clients need one edge, and turns keep their time only if a majority of replicas is quick.
+    fn is_indispensable(&self, at: usize) -> bool {
+        let scenario = self.world.scenario;
+        let is_out = |machine: usize| {
+            let machine = &self.machines[machine];
+            machine.gone || machine.sickness.is_some_and(Fault::holds_up_turns)
+        };
+        let last_edge = scenario.edges.iter().all(|&edge| edge == at || is_out(edge));
+        last_edge
+            || (at < scenario.hosts && (0..scenario.hosts).any(|host| host != at && is_out(host)))
+    }
+
+    fn undo_after(&mut self, wait: Duration, undo: Undo) {
+        let World { agenda, .. } = &mut self.world;
+        agenda.at((agenda.now + wait).min(self.heal_at), Event::Undo(undo));
+    }
+
+    fn strike(&mut self, fault: Fault, at: usize, lasts: Duration) -> Vec<Undo> {
+        let (machine, world) = (&mut self.machines[at], &mut self.world);
+        match fault {
+            Fault::Kill | Fault::PowerLoss | Fault::Damage(_) | Fault::Destroy => {
+                let loud = fault == Fault::Kill && !machine.gone;
+                machine.stop(if loud { Presence::Empty } else { Presence::Off }, world);
+                if let Fault::Damage(damage) = fault {
+                    machine.disk.suffer(damage, &mut world.agenda.rng);
+                }
+                machine.gone |= fault == Fault::Destroy;
+                vec![Undo::Start(at)]
+            }
+            Fault::Swap(_) | Fault::MoveAway | Fault::MoveBack => {
+                machine.stop(if machine.gone { Presence::Off } else { Presence::Empty }, world);
+                match fault {
+                    Fault::Swap(damage) => machine.disk.suffer(damage, &mut world.agenda.rng),
+                    Fault::MoveAway => machine.disk.move_away(),
+                    _ => machine.disk.move_back(),
+                }
+                vec![Undo::Start(at)]
+            }
+            Fault::AcceptLoss => {
+                self.accept_loss(at);
+                Vec::new()
+            }
+            Fault::PowerCutOfAll => {
+                self.machines.iter_mut().for_each(|machine| machine.stop(Presence::Off, world));
+                for machine in 0..self.machines.len() {
+                    let wait = lasts + self.world.agenda.some_ms(0..2000);
+                    self.undo_after(wait, Undo::Start(machine));
+                }
+                Vec::new()
+            }
+            Fault::Scatter | Fault::Ruin => {
+                let hosts = &mut self.machines[..self.world.scenario.hosts];
+                hosts.iter_mut().for_each(|host| host.stop(Presence::Off, &mut self.world));
+                crate::scatter::damage(hosts, fault, &mut self.world.agenda.rng);
+                (0..hosts.len()).map(Undo::Start).collect()
+            }
+            Fault::Freeze => {
+                machine.freeze(world);
+                vec![Undo::Thaw(at)]
+            }
+            Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => {
+                self.set_disk(at, Some(fault));
+                vec![Undo::Disk(at)]
+            }
+            Fault::SlowLink(lag) => {
+                world.net.lag[at] += lag;
+                vec![Undo::Lag(at, lag)]
+            }
+            Fault::Undiallable => {
+                world.net.raise_firewall(at, &mut world.agenda);
+                vec![Undo::Firewall(at)]
+            }
+            Fault::SkipTime(leap) => {
+                world.skipped += leap;
+                world.oracle.disks.skipped = world.skipped;
+                Vec::new()
+            }
+            Fault::ClockJump => {
+                let unix_s = if world.agenda.one_in(2) { UNIX_S + 3600 } else { UNIX_S - 3600 };
+                machine.edge.iter_mut().for_each(|edge| edge.core.set_unix_s(unix_s));
+                Vec::new()
+            }
+            Fault::Drain | Fault::Reboot => {
+                let others = world.scenario.edges.iter().filter(|&&other| other != at);
+                let others: Vec<_> = others.copied().map(edge::address).collect();
+                machine.edge.iter_mut().for_each(|edge| edge.drain(others.clone()));
+                self.tell(at, Call::Drain(true));
+                self.undo_after(DRAIN_TIME - GOODBYE_TIME, Undo::Goodbye(at));
+                self.undo_after(DRAIN_TIME, Undo::Stop { at, reboot: fault == Fault::Reboot });
+                self.undo_after(DRAIN_TIME + lasts, Undo::Start(at));
+                Vec::new()
+            }
+            Fault::BitRot => {
+                machine.disk.rot(&mut world.agenda.rng);
+                Vec::new()
+            }
+            Fault::ArchiveDown => {
+                world.archive_down = true;
+                vec![Undo::Archive]
+            }
+            Fault::StallPathTo(other) if other == at => Vec::new(),
+            Fault::StallPathTo(other) => {
+                let path = [(at, other), (other, at)];
+                world.net.cut(&path);
+                vec![Undo::Unstall(path)]
+            }
+            Fault::PacketLoss => {
+                self.undo(Undo::Disturb { left: lasts.as_millis() as u32 / 50 });
+                Vec::new()
+            }
+            _ => {
+                let links = self.links(fault, at);
+                self.world.net.cut(&links);
+                vec![Undo::Mend(links)]
+            }
+        }
+    }
+
+    /// The links that a partition cuts, each in one direction.
+    fn links(&mut self, fault: Fault, at: usize) -> Vec<(usize, usize)> {
+        let rng = &mut self.world.agenda.rng;
+        let servers = (0..self.machines.len()).filter(|&other| other != at);
+        let (mut near, mut far): (Vec<_>, Vec<_>) =
+            servers.partition(|_| fault == Fault::Split && rng.bool());
+        near.push(at);
+        match fault {
+            Fault::CutOneLink => far = rng.choice(far).into_iter().collect(),
+            Fault::Isolate | Fault::Mute | Fault::Deafen => far.push(OUTSIDE),
+            _ => {}
+        }
+        let out = near.iter().flat_map(|&from| far.iter().map(move |&to| (from, to)));
+        let back = out.clone().map(|(from, to)| (to, from));
+        match fault {
+            Fault::Mute | Fault::CutOneLink => out.collect(),
+            Fault::Deafen => back.collect(),
+            _ => out.chain(back).collect(),
+        }
+    }
+
+    fn ambush(&mut self, damage: Fault, replicas: &[usize], lasts: Duration) {
+        let (a, b, c) = (replicas[0], replicas[1], replicas[2]);
+        let (head_start, at) = (self.world.agenda.some_ms(500..3000), Duration::ZERO);
+        for (wait, lasts, machine, fault) in [
+            (Duration::ZERO, head_start + ms(100), c, Fault::IsolateFromServers),
+            (head_start, lasts + ms(2000), a, Fault::PowerLoss),
+            (head_start, ms(50), b, damage),
+        ] {
+            let planned = Planned { at, lasts, target: Target::Machine(machine), fault };
+            if self.world.agenda.now + wait < self.heal_at {
+                self.world.agenda.after(wait, Event::Fault(planned));
+            }
+        }
+    }
+
+    /// Makes a disk as slow or as full as this fault says, and otherwise sound.
+    fn set_disk(&mut self, at: usize, fault: Option<Fault>) {
+        let machine = &mut self.machines[at];
+        let full = fault == Some(Fault::DiskFull);
+        let slow = match fault {
+            Some(Fault::SlowDisk) => Some(VERY_SLOW_SYNC),
+            Some(Fault::SlowSync(sync)) => Some(sync),
+            _ => None,
+        };
+        (machine.disk.slow, machine.disk.full) = (slow, full);
+        self.world.a_disk_has_filled |= full;
+        if let Some(host) = &machine.host {
+            host.later(ms(10), HostChore::DiskChanged, &mut self.world);
+        }
+    }
+
+    /// An operator's call to one host, if it is up.
+    pub fn tell(&mut self, at: usize, call: Call) {
+        if let Some(host) = &self.machines[at].host {
+            let caller = Caller::Operator { asked_at: self.world.agenda.now };
+            host.later(Duration::ZERO, HostChore::Call(caller, call), &mut self.world);
+        }
+    }
+
+    pub fn undo(&mut self, undo: Undo) {
+        if !matches!(undo, Undo::Disturb { .. }) {
+            tracing::warn!("{undo:?}");
+        }
+        let world = &mut self.world;
+        world.operator.disturbed_at = world.agenda.now;
+        if !matches!(undo, Undo::Unstall(_)) {
+            world.oracle.pace.undone(world.agenda.now);
+        }
+        match undo {
+            Undo::Start(at) => self.machines[at].start(world),
+            Undo::Goodbye(at) => self.tell(at, Call::Goodbye),
+            Undo::Stop { at, reboot } if self.machines[at].is_up() => {
+                self.machines[at].stop(Presence::Empty, world);
+                self.machines[at].disk.marker.take_if(|_| reboot);
+            }
+            Undo::Thaw(at) => self.machines[at].thaw(world),
+            Undo::Mend(links) => world.net.mend(&links, &mut world.agenda),
+            Undo::Unstall(path) => world.net.release(&path, 1, &mut world.agenda),
+            Undo::Disk(at) => self.set_disk(at, self.machines[at].sickness),
+            Undo::Lag(at, lag) => world.net.lag[at] -= lag,
+            Undo::Firewall(at) => world.net.lower_firewall(at),
+            Undo::Archive => world.archive_down = false,
+            Undo::Disturb { left } if left > 0 && world.agenda.now < self.heal_at => {
+                world.net.disturb(&mut world.agenda);
+                self.undo_after(ms(50), Undo::Disturb { left: left - 1 });
+            }
+            Undo::Disturb { .. } | Undo::Stop { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! Drives one real [`Host`], as its thread, its log writer and its job pool would.
+
+use crate::agenda::{Event, ms};
+use crate::archive::{self, ArchiveDriver, Next};
+use crate::disk::Disk;
+use crate::machine::{Chore, Process, machine_of, node};
+use crate::matchmaker::Errand;
+use crate::net::{MACHINES_MAX, Owner, Packet, Socket};
+use crate::oracle::Checked;
+use crate::sim::World;
+use bytes::Bytes;
+use ironfield_core_host::{
+    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Marker,
+    Member, Recording, Refusal, Reply, SegmentId, Stats,
+};
+use ironfield_protocol::format::Unreadable;
+use ironfield_protocol::{Time, frame};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// Who is waiting for a reply.
+#[derive(Clone, Copy)]
+pub enum Caller {
+    Matchmaker { room: usize, attempt: u32 },
+    Operator { asked_at: Time },
+}
+
+pub enum HostChore {
+    Synced(BatchNumber),
+    /// The oldest job that writes is done.
+    Wrote,
+    Finish(Job),
+    ArchiveWrite(archive::Write),
+    Call(Caller, Call),
+    DiskChanged,
+    Scrub,
+}
+
+pub struct HostDriver {
+    process: Process,
+    core: Host,
+    /// Names this run in its markers.
+    run: u64,
+    archive: ArchiveDriver,
+    /// The connections that this host dialled, to each machine on each lane.
+    peers: Vec<[Option<Socket>; 2]>,
+    /// The newest live connection from each machine. Only its closing says anything of that host.
+    heard_on: [Option<Socket>; MACHINES_MAX],
+    milestones: u64,
+    wake_at: Time,
+    syncing: bool,
+    writes: VecDeque<Job>,
+    callers: BTreeMap<CallId, Caller>,
+    calls: u64,
+    checked: Checked,
+    /// The segments in `writes` that no checkpoint may name yet.
+    unwritten: Vec<SegmentId>,
+}
+
+impl HostDriver {
+    pub fn start(process: Process, disk: &mut Disk, world: &mut World) -> HostDriver {
+        let (id, seed) = (node(process.machine), world.agenda.rng.u64(..));
+        let format_max = world.builds.of(process.machine);
+        let config = Config { id, seed, format_max, ..world.scenario.config.clone() };
+        let now = process.now(world);
+        let mut host = HostDriver {
+            process,
+            core: Host::new(config, disk.restore(), now),
+            run: seed,
+            archive: ArchiveDriver::new(process.machine, seed, world),
+            peers: Vec::new(),
+            heard_on: [None; MACHINES_MAX],
+            milestones: 0,
+            wake_at: Time::NEVER,
+            syncing: false,
+            writes: VecDeque::new(),
+            callers: BTreeMap::new(),
+            calls: 0,
+            checked: Checked::default(),
+            unwritten: Vec::new(),
+        };
+        host.redial(world);
+        host.later(Duration::ZERO, HostChore::DiskChanged, world);
+        host.later(world.agenda.some_ms(0..6000), HostChore::Scrub, world);
+        host
+    }
+
+    pub fn later(&self, wait: Duration, chore: HostChore, world: &mut World) {
+        self.process.later(wait, Chore::Host(Box::new(chore)), world);
+    }
+
+    pub fn halted(&self) -> Option<&Unreadable> {
+        self.core.halted()
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.core.stats()
+    }
+
+    pub fn crash(mut self, power_lost: bool, disk: &mut Disk, world: &mut World) {
+        world.oracle.count(self.stats());
+        let World { agenda, oracle, .. } = world;
+        disk.crash(power_lost, &mut agenda.rng, |batch| oracle.disks.synced(batch));
+        if let Some(job) = self.writes.pop_front().filter(|_| !disk.full && agenda.one_in(2)) {
+            self.perform(job, disk, world);
+        }
+    }
+
+    pub fn redial(&mut self, world: &mut World) {
+        let (me, hosts) = (self.process.machine, world.roster());
+        if self.peers.len() < hosts {
+            self.peers.resize(hosts, [None; 2]);
+            let member =
+                |at| Member { id: node(at), machine: format!("m{at}"), zone: String::new() };
+            self.core
+                .handle(self.process.now(world), Input::Roster((0..hosts).map(member).collect()));
+        }
+        for (peer, sockets) in self.peers.iter_mut().enumerate() {
+            for (socket, lane) in sockets.iter_mut().zip([Lane::Live, Lane::Bulk]) {
+                if socket.is_none() && peer != me && world.net.reaches(me, peer) {
+                    let delay = world.trunk_delay() * (1 + 3 * lane as u32);
+                    let (from, to) = (Owner::Peer(me, lane), Owner::Peer(peer, lane));
+                    *socket = Some(world.net.dial(from, to, delay, &mut world.agenda));
+                }
+            }
+        }
+    }
+
+    pub fn on_packet(
+        &mut self,
+        socket: Socket,
+        packet: Packet,
+        disk: &mut Disk,
+        world: &mut World,
+    ) {
+        let (now, edge) = (self.process.now(world), EdgeId(socket.0 as u64));
+        match (world.net.owner(socket.far()), packet) {
+            (Owner::Peer(peer, _), Packet::Bytes(bytes)) => {
+                for frame in frames(&bytes) {
+                    self.core.handle(now, Input::Peer { from: node(peer), frame });
+                }
+            }
+            (Owner::Peer(peer, lane), Packet::Closed) if socket.is_dialler() => {
+                self.peers[peer][lane as usize] = None;
+            }
+            (Owner::Peer(peer, Lane::Live), Packet::Opened) if !socket.is_dialler() => {
+                self.heard_on[peer] = self.heard_on[peer].max(Some(socket));
+            }
+            (Owner::Peer(peer, _), Packet::Closed) if self.heard_on[peer] == Some(socket) => {
+                self.core.handle(now, Input::PeerClosed(node(peer)));
+            }
+            (Owner::Peer(..), _) => return,
+            (edge_owner, Packet::Opened) => {
+                let format = world.builds.between(self.process.machine, edge_owner.place());
+                self.core.handle(now, Input::EdgeOpened { edge, format, foreign: false });
+            }
+            (_, Packet::Closed) => self.core.handle(now, Input::EdgeClosed(edge)),
+            (_, Packet::Bytes(bytes)) => {
+                frames(&bytes)
+                    .for_each(|frame| self.core.handle(now, Input::Edge { from: edge, frame }));
+            }
+        }
+        self.pass(disk, world);
+    }
+
+    pub fn on_chore(&mut self, chore: HostChore, disk: &mut Disk, world: &mut World) {
+        let now = self.process.now(world);
+        match chore {
+            HostChore::Synced(_) | HostChore::Wrote if disk.full => {
+                return self.later(ms(100), chore, world);
+            }
+            HostChore::Synced(batch) => {
+                self.syncing = false;
+                disk.sync(batch, |batch| world.oracle.disks.synced(batch));
+                disk.marker = Some(Marker { run: self.run, batch });
+                self.core.handle(now, Input::Logged(batch));
+            }
+            HostChore::Wrote => {
+                let job = self.writes.pop_front().expect("one chore for each write");
+                if let Job::WriteSegment { id, .. } = job {
+                    self.unwritten.retain(|&unwritten| unwritten != id);
+                }
+                if !self.writes.is_empty() {
+                    self.later(disk_time(disk, world), HostChore::Wrote, world);
+                }
+                return self.on_chore(HostChore::Finish(job), disk, world);
+            }
+            HostChore::Finish(job) => {
+                if let Some(done) = self.perform(job, disk, world) {
+                    self.core.handle(now, Input::Done(done));
+                }
+            }
+            HostChore::ArchiveWrite(write) => self.archive.perform(write, world),
+            HostChore::Call(caller, call) => {
+                self.calls += 1;
+                self.callers.insert(CallId(self.calls), caller);
+                self.core.handle(now, Input::Call(CallId(self.calls), call));
+            }
+            HostChore::DiskChanged => self.core.handle(now, Input::DiskFailing(disk.full)),
+            HostChore::Scrub => {
+                disk.damaged_segments()
+                    .for_each(|id| self.core.handle(now, Input::SegmentDamaged(id)));
+                self.later(ms(6000), HostChore::Scrub, world);
+            }
+        }
+        self.pass(disk, world);
+    }
+
+    pub fn wake(&mut self, disk: &mut Disk, world: &mut World) {
+        if world.agenda.now >= self.wake_at {
+            self.wake_at = Time::NEVER;
+            self.pass(disk, world);
+        }
+    }
+
+    /// The end of a pass of the driver's loop.
+    fn pass(&mut self, disk: &mut Disk, world: &mut World) {
+        let now = self.process.now(world);
+        while let Some(next) = self.archive.poll(world) {
+            match next {
+                Next::Write(wait, write) => self.later(wait, HostChore::ArchiveWrite(write), world),
+                Next::Finished { room, ok } => {
+                    self.core.handle(now, Input::Done(Done::Archived { room, ok }));
+                }
+            }
+        }
+        self.core.tick(now);
+        world.oracle.on_pass(self.process.machine, &self.core, &mut self.checked);
+        if let Some(unreadable) = self.core.halted() {
+            return world.builds.on_halted(self.process.machine, unreadable, &mut world.oracle);
+        }
+        while let Some(effect) = self.core.poll() {
+            self.carry_out(effect, disk, world);
+        }
+        world.builds.on_used(self.core.format(), self.peers.len(), &mut world.oracle);
+        self.check_checkpoints(world);
+        if let Some(batch) = disk.newest_unsynced().filter(|_| !self.syncing) {
+            self.syncing = true;
+            self.later(disk_time(disk, world), HostChore::Synced(batch), world);
+        }
+        let Stats { elections, handovers, replicas_replaced, segments_repaired, .. } = self.stats();
+        let milestones = elections + handovers + replicas_replaced + segments_repaired;
+        if std::mem::replace(&mut self.milestones, milestones) < milestones {
+            world.spring_trap(self.process.machine);
+        }
+        // A poll's timeout is in whole milliseconds, and now and then the core is busy elsewhere.
+        let due = world.agenda.now + (self.core.next_deadline() - now);
+        if due + ms(1) < self.wake_at {
+            let late_ms = if world.agenda.one_in(100) { 12 } else { 1 };
+            self.wake_at = due + world.agenda.some_ms(0..late_ms);
+            self.process.later(self.wake_at - world.agenda.now, Chore::WakeHost, world);
+        }
+    }
+
+    /// A checkpoint lets go of the entries that its segments were cut from, so a replica must not
+    /// take one while a segment that it names is still on its way to the disk.
+    fn check_checkpoints(&mut self, world: &mut World) {
+        self.unwritten.retain(|id| {
+            let replica = self.core.active_replicas().find(|replica| replica.group == id.group);
+            // One that has gone into recovery may take over a peer's checkpoint.
+            let Some(replica) = replica else { return false };
+            let is_named = replica.log.checkpoint.segments.contains(&id.number);
+            world
+                .oracle
+                .expect("P18", !is_named, || format!("a checkpoint names the unwritten {id:?}"));
+            true
+        });
+    }
+
+    fn carry_out(&mut self, effect: Effect, disk: &mut Disk, world: &mut World) {
+        match effect {
+            Effect::ToPeer { to, lane, frames } => {
+                world.oracle.on_peer_frames(node(self.process.machine), to, &frames);
+                if let Some(socket) =
+                    self.peers.get(machine_of(to)).and_then(|lanes| lanes[lane as usize])
+                {
+                    world.net.send(socket, frames, &mut world.agenda);
+                }
+            }
+            Effect::ToEdge { to, frames } => {
+                world.net.send(Socket(to.0 as usize), frames, &mut world.agenda);
+            }
+            Effect::CloseEdge(_) => world.oracle.fail("protocol", "a host refused an edge's frame"),
+            Effect::Log { batch, bytes, summary } => {
+                let bytes = Bytes::from(bytes);
+                world.oracle.disks.written(world.agenda.now, self.process.machine, bytes.clone());
+                disk.append(batch, bytes, summary.into());
+            }
+            // The file that the store would write is not simulated: the log says the same.
+            Effect::Adopt(format) => {
+                let (machine, hosts) = (self.process.machine, self.peers.len());
+                world.builds.on_adopted(machine, format, hosts, &mut world.oracle);
+            }
+            Effect::Trim { before } => disk.trim(before, &mut world.agenda.rng),
+            Effect::Job(
+                job @ (Job::WriteSegment { .. }
+                | Job::InstallSegment { .. }
+                | Job::DeleteSegment(_)),
+            ) => {
+                if self.writes.is_empty() {
+                    self.later(disk_time(disk, world), HostChore::Wrote, world);
+                }
+                if let Job::WriteSegment { id, .. } = job {
+                    self.unwritten.push(id);
+                }
+                self.writes.push_back(job);
+                if world.agenda.one_in(8) {
+                    world.spring_trap(self.process.machine);
+                }
+            }
+            Effect::Job(job) => {
+                self.later(world.agenda.some_ms(0..30), HostChore::Finish(job), world)
+            }
+            Effect::Reply(id, reply) => self.reply(id, reply, world),
+        }
+    }
+
+    fn reply(&mut self, id: CallId, reply: Result<Reply, Refusal>, world: &mut World) {
+        let machine = self.process.machine;
+        match (self.callers.remove(&id), reply) {
+            (Some(Caller::Matchmaker { room, attempt }), reply) => {
+                let errand = Errand::Reply { attempt, reply: Box::new(reply) };
+                world.agenda.after(ms(1), Event::Matchmaker(room, errand));
+            }
+            (Some(Caller::Operator { asked_at }), Ok(Reply::Overview(overview))) => {
+                let terms = overview.groups.iter().map(|group| group.term);
+                world.oracle.tally.peak("highest term", terms.max().unwrap_or(0));
+                world.oracle.tally.peak("groups held at most", overview.groups.len() as u64);
+                world.operator.on_overview(machine, asked_at, overview);
+            }
+            (Some(Caller::Operator { .. }), _) => {}
+            (None, _) => world.oracle.fail("protocol", "a call was answered twice"),
+        }
+    }
+
+    fn perform(&mut self, job: Job, disk: &mut Disk, world: &mut World) -> Option<Done> {
+        Some(match job {
+            Job::WriteSegment { id, blocks } => {
+                disk.write_segment(id, blocks);
+                Done::SegmentWritten(id)
+            }
+            Job::Read { token, room, segments, .. } => {
+                Done::Read { token, blocks: disk.read(room, &segments) }
+            }
+            Job::Recall { token, job } => {
+                let room = job.room;
+                let read = |number| {
+                    let block = disk.read(room, &[number]).ok()?.pop();
+                    Some(block.map(|block| block.reports).unwrap_or_default())
+                };
+                Done::Recalled { token, answer: job.run(read) }
+            }
+            Job::ExportSegment { id, to } => {
+                Done::SegmentExported { id, to, file: disk.export(id) }
+            }
+            Job::InstallSegment { id, file } => {
+                Done::SegmentInstalled { id, ok: disk.install(id, &file) }
+            }
+            Job::DeleteSegment(id) => {
+                disk.delete_segment(id);
+                return None;
+            }
+            Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
+                token,
+                ok: ironfield_core_room::check_snapshot(&header, &packed),
+            },
+            Job::Archive(recording) => {
+                if recording.status.turns_lost {
+                    world.oracle.fail("P18", "a match was given up though nobody accepted a loss");
+                }
+                let Some(turns) = read_replay(&recording, disk) else {
+                    world.oracle.on_archive_verdict(recording.status.id, false);
+                    return Some(Done::Archived { room: recording.status.id, ok: false });
+                };
+                self.archive.begin(recording.status, turns.into(), world);
+                return None;
+            }
+        })
+    }
+}
+
+/// An ended match's framed turns, unless a segment is damaged.
+pub fn read_replay(recording: &Recording, disk: &Disk) -> Option<Vec<u8>> {
+    let blocks = disk.read(recording.status.id, &recording.segments).ok()?;
+    let parts = blocks.iter().map(|block| &block.turns[..]).chain([&recording.tail[..]]);
+    Some(parts.collect::<Vec<_>>().concat())
+}
+
+fn disk_time(disk: &Disk, world: &mut World) -> Duration {
+    disk.slow.unwrap_or_else(|| world.agenda.about(world.scenario.sync_time))
+}
+
+pub fn frames(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    frame::each(bytes).map(|frame| frame.expect("a core writes whole frames"))
+}

@@ -1,0 +1,338 @@
+//! Sees one match through its life with the calls that the HTTP API makes, retrying at any host.
+//!
+//! It creates the match by driving the server's own [`Creation`]. Now and then it abandons a try
+//! half-way, or tries again after success, as a caller does whose answer was lost.
+
+use crate::agenda::{Event, ms};
+use crate::edge::{self, UNIX_S};
+use crate::host::{Caller, HostChore, read_replay};
+use crate::machine::{Machine, machine_of, node};
+use crate::net::OUTSIDE;
+use crate::scenario::MatchPlan;
+use crate::sim::World;
+use bytes::Bytes;
+use ironfield_core_host::{Call, Creation, NewMatch, Recipient, Refusal, Reply, Step};
+use ironfield_demo_game::Script;
+use ironfield_protocol::api::Pass;
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::turn::{self, Input, TurnWriter};
+use ironfield_protocol::{Digest, Link, MatchId, Seat, SeatSet, Time, frame};
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = ms(2000);
+const LEADER_TIMEOUT: Duration = ms(8000);
+
+/// A key is promised for an hour, so a caller stops retrying a little before that.
+const RETRIES_END_AFTER: Duration = Duration::from_secs(55 * 60);
+
+const TURNS_PER_PRELOAD: usize = 250;
+
+pub enum Errand {
+    /// Make the next call, unless this attempt has been answered meanwhile.
+    Call {
+        attempt: u32,
+    },
+    /// This attempt's call has not been answered in time.
+    Timeout {
+        attempt: u32,
+    },
+    Reply {
+        attempt: u32,
+        reply: Box<Result<Reply, Refusal>>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Create,
+    Preload(MatchId, usize),
+    /// It is inspected now and then.
+    Live(MatchId),
+    End(MatchId),
+    Replay(MatchId),
+    Done,
+}
+
+/// A try at creating the match, and the call that it waits to have answered.
+struct Try {
+    creation: Creation,
+    to: Recipient,
+    call: Call,
+    /// When the API would stop looking for a leader to answer that call.
+    until: Time,
+}
+
+pub struct Matchmaker {
+    room: usize,
+    pub stage: Stage,
+    /// Known once the match can be joined.
+    pub id: Option<MatchId>,
+    /// The match that its idempotency key is tied to.
+    claimed: Option<MatchId>,
+    /// While there is one, it makes the calls.
+    trying: Option<Try>,
+    recorded: Vec<Vec<u8>>,
+    attempt: u32,
+    host: usize,
+    pub end_at: Time,
+}
+
+impl Matchmaker {
+    pub fn new(room: usize, world: &mut World) -> Matchmaker {
+        let plan = &world.scenario.matches[room];
+        let recorded = record_a_log(plan);
+        world.oracle.open_book(&plan.spec, &recorded);
+        world.agenda.after(plan.created_at, Event::Matchmaker(room, Errand::Call { attempt: 0 }));
+        let end_at = plan.end_at.map_or(Time::NEVER, |at| Time::ZERO + at);
+        Matchmaker {
+            room,
+            stage: Stage::Create,
+            id: None,
+            claimed: None,
+            trying: None,
+            recorded,
+            attempt: 0,
+            host: 0,
+            end_at,
+        }
+    }
+
+    pub fn on_errand(&mut self, errand: Errand, machines: &[Machine], world: &mut World) {
+        match errand {
+            Errand::Call { attempt } if attempt == self.attempt => self.call(machines, world),
+            Errand::Timeout { attempt } if attempt == self.attempt => self.on_silence(ms(0), world),
+            Errand::Reply { attempt, reply } if attempt == self.attempt => {
+                let wait = match *reply {
+                    answer if self.trying.is_some() => self.on_creation_answer(answer, world),
+                    Ok(reply) => self.on_reply(reply, machines, world),
+                    Err(refusal) => self.on_refusal(refusal, world),
+                };
+                self.call_after(wait, world);
+            }
+            _ => {}
+        }
+    }
+
+    fn call_after(&mut self, wait: Duration, world: &mut World) {
+        self.attempt += 1;
+        let errand = Errand::Call { attempt: self.attempt };
+        world.agenda.after(wait, Event::Matchmaker(self.room, errand));
+    }
+
+    fn call(&mut self, machines: &[Machine], world: &mut World) {
+        if let (Stage::Live(id), true) = (self.stage, world.agenda.now >= self.end_at) {
+            (self.stage, self.trying) = (Stage::End(id), None);
+        }
+        if self.id.is_some() && world.skipped >= RETRIES_END_AFTER {
+            self.trying = None;
+        }
+        if self.stage == Stage::Create && self.trying.is_none() {
+            self.begin_try(world);
+        }
+        let Some(call) = self.next_call() else { return };
+        match machines[self.host].host.as_ref().filter(|_| world.net.reaches(OUTSIDE, self.host)) {
+            Some(host) => {
+                self.attempt += 1;
+                let timeout = Errand::Timeout { attempt: self.attempt };
+                world.agenda.after(CALL_TIMEOUT, Event::Matchmaker(self.room, timeout));
+                let caller = Caller::Matchmaker { room: self.room, attempt: self.attempt };
+                host.later(ms(1), HostChore::Call(caller, call), world);
+            }
+            None => {
+                self.host = world.agenda.rng.usize(..world.scenario.hosts);
+                self.on_silence(ms(100), world);
+            }
+        }
+    }
+
+    fn on_silence(&mut self, mut wait: Duration, world: &mut World) {
+        if self.trying.is_some() {
+            wait = wait.max(self.on_creation_answer(Err(Refusal::Unavailable), world));
+        }
+        self.call_after(wait, world);
+    }
+
+    fn begin_try(&mut self, world: &mut World) {
+        let key = Digest::of(&self.room.to_le_bytes());
+        let wanted = NewMatch {
+            spec: world.scenario.matches[self.room].spec.clone(),
+            label: String::new(),
+            recorded: !self.recorded.is_empty(),
+            key: Some((key, key)),
+            cell: None,
+        };
+        let (cells, now) = (vec![world.scenario.config.cell], world.agenda.now);
+        let (creation, step) = Creation::begin(wanted, cells, now, &mut world.agenda.rng);
+        self.take_step(creation, step, world);
+    }
+
+    /// Returns how long to wait before the next call.
+    fn on_creation_answer(
+        &mut self,
+        answer: Result<Reply, Refusal>,
+        world: &mut World,
+    ) -> Duration {
+        let mut it = self.trying.take().expect("only a try is answered");
+        if let (Recipient::Leader, Ok(Reply::Id(id))) = (it.to, &answer) {
+            self.expect_one_match(*id, world);
+        }
+        match &answer {
+            Err(refusal) => {
+                let wait = self.on_refusal(refusal.clone(), world);
+                let may_pass = matches!(refusal, Refusal::NotLeader { .. } | Refusal::Unavailable);
+                if it.to == Recipient::Leader && may_pass && world.agenda.now < it.until {
+                    self.trying = Some(it);
+                    return wait;
+                }
+            }
+            // Now and then the caller never hears of it, and starts again.
+            Ok(_) if it.to == Recipient::Leader && world.agenda.one_in(6) => return Duration::ZERO,
+            Ok(_) => {}
+        }
+        let step = it.creation.on_answer(answer, world.agenda.now);
+        self.take_step(it.creation, step, world)
+    }
+
+    fn take_step(&mut self, creation: Creation, step: Step, world: &mut World) -> Duration {
+        match step {
+            Step::Ask { after, to, call, .. } => {
+                if let Recipient::Host(host) = to {
+                    self.host = machine_of(host);
+                }
+                if let Call::Create { id, .. } = call {
+                    self.expect_one_match(id, world);
+                }
+                let until = world.agenda.now + LEADER_TIMEOUT;
+                self.trying = Some(Try { creation, to, call, until });
+                return after;
+            }
+            Step::Created(status) if self.stage == Stage::Create => {
+                self.stage = match self.recorded.is_empty() {
+                    true => self.go_live(status.id, world),
+                    false => Stage::Preload(status.id, 0),
+                };
+            }
+            Step::Created(_) => world.oracle.tally.add("creates retried after success", 1),
+            Step::Archived(_) => {}
+            Step::Refused(_) => return ms(150),
+            Step::ConfirmRetired(cell) => panic!("cell {cell} is not in the simulation"),
+        }
+        Duration::ZERO
+    }
+
+    /// One key makes one match: every claim and every `Create` must name the same id.
+    fn expect_one_match(&mut self, id: MatchId, world: &mut World) {
+        let first = *self.claimed.get_or_insert(id);
+        world.oracle.expect("idempotency", id == first, || "a key was tied to two matches");
+    }
+
+    fn go_live(&mut self, id: MatchId, world: &mut World) -> Stage {
+        tracing::info!("match {} is {id}, on node {}", self.room, node(self.host));
+        self.id = Some(id);
+        world.oracle.books[self.room].id = Some(id);
+        Stage::Live(id)
+    }
+
+    fn next_call(&self) -> Option<Call> {
+        if let Some(it) = &self.trying {
+            return Some(it.call.clone());
+        }
+        Some(match self.stage {
+            Stage::Preload(id, from) => {
+                let (mut turns, rest) = (Vec::new(), &self.recorded[from..]);
+                rest.iter()
+                    .take(TURNS_PER_PRELOAD)
+                    .for_each(|turn| frame::put_bytes(&mut turns, turn));
+                Call::Preload {
+                    id,
+                    turns: Bytes::from(turns),
+                    last: rest.len() <= TURNS_PER_PRELOAD,
+                }
+            }
+            Stage::Live(id) => Call::Inspect(id),
+            Stage::End(id) => Call::End(id),
+            Stage::Replay(id) => Call::Recording(id),
+            Stage::Create | Stage::Done => return None,
+        })
+    }
+
+    /// Returns how long to wait before the next call.
+    fn on_reply(&mut self, reply: Reply, machines: &[Machine], world: &mut World) -> Duration {
+        let recorded = self.recorded.len();
+        self.stage = match (self.stage, reply) {
+            (Stage::Preload(id, from), Reply::Status(_)) if from + TURNS_PER_PRELOAD < recorded => {
+                Stage::Preload(id, from + TURNS_PER_PRELOAD)
+            }
+            (Stage::Preload(id, _), Reply::Status(_)) => self.go_live(id, world),
+            (Stage::Live(_), Reply::Status(_)) => {
+                self.host = world.agenda.rng.usize(..world.scenario.hosts);
+                if world.agenda.one_in(12) && world.skipped < RETRIES_END_AFTER {
+                    self.begin_try(world);
+                }
+                return ms(500);
+            }
+            (Stage::End(id), Reply::Status(_)) => Stage::Replay(id),
+            (Stage::Replay(_), Reply::Recording(recording)) => {
+                let Some(turns) = read_replay(&recording, &machines[self.host].disk) else {
+                    return ms(500);
+                };
+                world.oracle.on_replay(self.room, &turns);
+                Stage::Done
+            }
+            (stage, reply) => panic!("{reply:?} is no answer in {stage:?}"),
+        };
+        Duration::ZERO
+    }
+
+    fn on_refusal(&mut self, refusal: Refusal, world: &mut World) -> Duration {
+        let refuser = node(self.host);
+        self.host = world.agenda.rng.usize(..world.scenario.hosts);
+        match refusal {
+            Refusal::NotLeader { hint: Some(leader) } => {
+                self.host = machine_of(leader);
+                return ms(20);
+            }
+            // No run comes near any other limit.
+            Refusal::Full if !world.a_disk_has_filled => {
+                world.oracle.fail("capacity", format!("node {refuser} is full, but no disk was"));
+            }
+            Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::Full => {}
+            Refusal::LogLost(_) | Refusal::TurnsLost if world.scenario.may_lose_data() => {}
+            Refusal::Archived if world.oracle.books[self.room].archived => self.stage = Stage::Done,
+            refusal => {
+                let what = format!("node {refuser} refused {:?}: {refusal}", self.stage);
+                world.oracle.fail("P18", what);
+            }
+        }
+        ms(150)
+    }
+
+    /// A pass for a seat, or for one more spectator.
+    pub fn pass(&self, seat: Option<Seat>, world: &mut World) -> Option<Pass> {
+        let (room, rng) = (self.id?, &mut world.agenda.rng);
+        let grant = seat.map_or_else(|| Grant::View { serial: rng.u64(..) }, Grant::Seat);
+        let ticket = Ticket { room, grant, expires_unix_s: UNIX_S + 86_400 };
+        let mut edges: Vec<_> = world.scenario.edges.iter().copied().map(edge::address).collect();
+        rng.shuffle(&mut edges);
+        Some(Pass { match_id: room, seat, ticket: edge::ticket_keys().sign(&ticket), edges })
+    }
+}
+
+fn record_a_log(plan: &MatchPlan) -> Vec<Vec<u8>> {
+    let (spec, mut link) = (&plan.spec, Link::genesis(&plan.spec));
+    let mut script = Script::new(spec.seed, Seat(0));
+    let write_turn = |number: u32| {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        if number == 0 {
+            turn.event(turn::Event::Started { present: SeatSet::all(spec.seats) });
+        } else if number.is_multiple_of(spec.snapshot_every_turns) {
+            turn.event(turn::Event::SnapshotDue);
+        }
+        let seat = Seat((number % u32::from(spec.seats)) as u8);
+        turn.input(Input { seat, seq: number, payload: &script.order(12) });
+        link = turn.finish(link);
+        bytes
+    };
+    (0..plan.recorded_turns).map(write_turn).collect()
+}

@@ -1,0 +1,131 @@
+//! What someone watching the cell's overview would know. Faults use it to find a match's leader,
+//! and to destroy no second disk until the first has been made good.
+
+use crate::machine::{Machine, machine_of, node};
+use crate::net::MACHINES_MAX;
+use crate::restart::Need;
+use ironfield_core_host::{GroupView, Overview, Role, SegmentId};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Operator {
+    /// Each host's last overview, and when it was asked for.
+    views: [Option<(Time, Overview)>; MACHINES_MAX],
+    /// No overview from before this says anything about the cell's health.
+    pub disturbed_at: Time,
+    /// The highest term that each group has shown, and when one of those last rose.
+    terms: BTreeMap<GroupId, u64>,
+    pub last_election_at: Time,
+    /// The one machine that may lack something that it once had on disk.
+    pub damaged: Option<usize>,
+    pub need: Need,
+}
+
+impl Operator {
+    pub fn on_overview(&mut self, machine: usize, asked_at: Time, overview: Overview) {
+        for view in &overview.groups {
+            let highest = self.terms.entry(view.id).or_default();
+            if view.term > *highest {
+                (*highest, self.last_election_at) = (view.term, asked_at);
+            }
+        }
+        self.views[machine] = Some((asked_at, overview));
+    }
+
+    /// Whether this machine held a replica of the group when it was last asked.
+    pub fn holds(&self, machine: usize, group: GroupId) -> bool {
+        let mut views = self.views[machine].iter().flat_map(|(_, overview)| &overview.groups);
+        views.any(|view| view.id == group)
+    }
+
+    /// For the story of a run that failed.
+    pub fn describe(&self, machines: &[Machine]) {
+        for (index, view) in self.views.iter().enumerate() {
+            for group in view.iter().flat_map(|(_, overview)| &overview.groups) {
+                tracing::info!("node {}: {group:?}", node(index));
+            }
+        }
+        for (index, machine) in machines.iter().enumerate() {
+            for id in machine.disk.damaged_segments() {
+                tracing::info!("node {}: damaged {id:?}", node(index));
+            }
+        }
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &GroupView> {
+        self.views.iter().flatten().flat_map(|(_, overview)| &overview.groups)
+    }
+
+    /// Whether, since the last fault, some host has said that a group has lost data on every disk.
+    pub fn sees_a_loss(&self) -> bool {
+        let fresh = self.views.iter().flatten().filter(|(at, _)| *at > self.disturbed_at);
+        let mut groups = fresh.flat_map(|(_, overview)| &overview.groups);
+        groups.any(|view| view.log_lost || !view.turns_lost.is_empty())
+    }
+
+    pub fn group_count(&self) -> usize {
+        self.groups().map(|view| view.id).collect::<BTreeSet<_>>().len()
+    }
+
+    /// The machines that hold a group, its leader's first.
+    pub fn replicas(&self, group: GroupId) -> Option<Vec<usize>> {
+        let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);
+        let view = leaders.max_by_key(|view| view.term)?;
+        let mut replicas = view.replicas.clone();
+        replicas.sort_by_key(|&replica| Some(replica) != view.leader);
+        Some(replicas.into_iter().map(machine_of).collect())
+    }
+
+    /// A replaced replica is dismissed only once every member knows that it is out, and a member on
+    /// a slow host may never catch up that far.
+    fn awaits_dismissal(&self, machine: usize, group: GroupId, hosts: &[Machine]) -> bool {
+        let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);
+        let is_slow = |host: &Machine| !host.is_healthy() && !host.is_lost();
+        leaders.max_by_key(|view| view.term).is_some_and(|view| {
+            !view.replicas.contains(&node(machine))
+                && view.waiting_for.iter().any(|&member| is_slow(&hosts[machine_of(member)]))
+        })
+    }
+
+    /// Why the cell is not whole: whole means that every group has a leader and three replicas
+    /// that keep up, or as many as there are hosts left, and that no segment is damaged. A sick
+    /// host may lead or lag, and nothing is asked of it, but one that is lost must be replaced.
+    pub fn ailment(&self, hosts: &[Machine]) -> Option<String> {
+        let (mut groups, mut led) = (Vec::new(), Vec::new());
+        for (index, machine) in hosts.iter().enumerate().filter(|(_, machine)| !machine.is_lost()) {
+            let view = self.views[index].as_ref().filter(|(at, _)| *at > self.disturbed_at);
+            let (Some(host), Some((_, overview))) = (&machine.host, view) else {
+                return Some(format!("machine {index} has not answered"));
+            };
+            let leads = overview.groups.iter().filter(|view| view.role == Role::Leader);
+            led.extend(leads.map(|view| view.id));
+            if !machine.is_healthy() {
+                continue;
+            }
+            // Files of a group that it no longer holds are swept up only after ten minutes.
+            let is_held = |id: SegmentId| overview.groups.iter().any(|view| view.id == id.group);
+            if host.stats().segments_missing > 0 || machine.disk.damaged_segments().any(is_held) {
+                return Some(format!("machine {index} lacks a segment"));
+            }
+            let is_kept = |view: &&GroupView| self.awaits_dismissal(index, view.id, hosts);
+            groups.extend(overview.groups.iter().filter(|view| !is_kept(view)));
+        }
+        let machine = |node: &NodeId| &hosts[machine_of(*node)];
+        // A full disk is as good as any other until there is something to write to it.
+        let is_usable = |machine: &Machine| {
+            let is_idle = machine.disk.full && machine.disk.newest_unsynced().is_none();
+            !machine.is_lost() || (is_idle && !machine.gone)
+        };
+        let usable = hosts.iter().filter(|machine| is_usable(machine)).count();
+        let healthy = hosts.iter().filter(|machine| machine.is_healthy()).count();
+        let is_sound = |view: &GroupView| {
+            let live = view.replicas.iter().filter(|node| is_usable(machine(node))).count();
+            led.contains(&view.id)
+                && view.role != Role::Recovering
+                && (healthy.min(3)..=usable.min(3)).contains(&live)
+                && view.waiting_for.iter().all(|node| !machine(node).is_healthy())
+        };
+        groups.iter().find(|view| !is_sound(view)).map(|view| format!("{view:?}"))
+    }
+}

@@ -1,0 +1,178 @@
+//! Checks the promises, from what clients send and get and from the bytes on disks.
+//!
+//! It keeps its own history and shares no logic with the server, so that one mistake cannot be
+//! made in both. Only the checks in `raft` look inside a host.
+
+mod archive;
+mod book;
+mod bystander;
+mod disks;
+mod flags;
+mod pace;
+mod raft;
+mod snapshots;
+mod witness;
+
+pub use raft::Checked;
+pub use witness::Witness;
+
+use crate::bot::Conduct;
+use crate::host::frames;
+use crate::scenario::Weather;
+use crate::tally::Tally;
+use archive::Archived;
+use book::Book;
+use disks::Disks;
+use ironfield_core_host::{Host, Stats, inspect};
+use ironfield_protocol::{MatchSpec, NodeId, Seat, Time};
+use pace::Pace;
+use raft::Raft;
+use std::fmt;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// As numbered in `audit/PROMISES.md`, or a word for what is not among those.
+    pub promise: &'static str,
+    pub what: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}: {}", self.promise, self.what)
+    }
+}
+
+/// Counts the runs in which every copy of something was destroyed, and the cell said so.
+pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
+
+type Verdict = Result<(), Violation>;
+
+fn require<T: Into<String>>(promise: &'static str, holds: bool, or: impl FnOnce() -> T) -> Verdict {
+    if holds { Ok(()) } else { Err(Violation { promise, what: or().into() }) }
+}
+
+pub struct Oracle {
+    pub now: Time,
+    /// One for each match of the scenario.
+    pub books: Vec<Book>,
+    pub disks: Disks,
+    pub pace: Pace,
+    /// See [`Load::failing_gateway`](crate::Load::failing_gateway).
+    pub failing_gateway: Option<NodeId>,
+    raft: Raft,
+    archived: Archived,
+    pub tally: Tally,
+    witnesses: u32,
+    first_violation: Option<Violation>,
+}
+
+impl Oracle {
+    pub fn new(weather: Weather) -> Oracle {
+        Oracle {
+            now: Time::ZERO,
+            books: Vec::new(),
+            disks: Disks::default(),
+            pace: Pace::new(weather),
+            failing_gateway: None,
+            raft: Raft::default(),
+            archived: Archived::default(),
+            tally: Tally::default(),
+            witnesses: 0,
+            first_violation: None,
+        }
+    }
+
+    pub fn open_book(&mut self, spec: &MatchSpec, recorded: &[Vec<u8>]) {
+        self.books.push(Book::new(spec, recorded));
+    }
+
+    /// Follows one session, from its start.
+    pub fn witness(&mut self, room: usize, seat: Option<Seat>, conduct: Conduct) -> Witness {
+        self.witnesses += 1;
+        let bystander = self.failing_gateway.map(bystander::Bystander::new);
+        Witness::new(self.witnesses, room, seat, conduct, self.now, bystander)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.first_violation.is_some()
+    }
+
+    fn judge(&mut self, verdict: Verdict) {
+        if let (Err(Violation { promise, what }), None) = (verdict, &self.first_violation) {
+            let what = format!("{what} (at {} ms)", (self.now - Time::ZERO).as_millis());
+            self.first_violation = Some(Violation { promise, what });
+        }
+    }
+
+    pub fn fail(&mut self, promise: &'static str, what: impl Into<String>) {
+        self.expect(promise, false, || what);
+    }
+
+    pub fn expect<T: Into<String>>(
+        &mut self,
+        promise: &'static str,
+        holds: bool,
+        or: impl FnOnce() -> T,
+    ) {
+        self.judge(require(promise, holds, or));
+    }
+
+    /// A replay must have every turn that anyone has received, and end with the last (P18).
+    pub fn on_replay(&mut self, room: usize, turns: &[u8]) {
+        let book = &mut self.books[room];
+        let turns: Vec<_> = frames(turns).collect();
+        let read = turns.iter().enumerate().try_for_each(|(at, turn)| {
+            require("P18", book.read(turn, &self.disks)? as usize == at, || "a replay has a gap")
+        });
+        let whole = book.is_complete() && turns.len() == book.turns() as usize;
+        let short = || format!("a replay of match {room} has only {} turns", turns.len());
+        self.judge(read.and(require("P18", whole, short)));
+        self.tally.add("replays checked", 1);
+    }
+
+    /// Frames that one host sends to another, whether or not they arrive.
+    pub fn on_peer_frames(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
+        for (group, message) in frames(bytes).filter_map(inspect::raft_message) {
+            let verdict = self.raft.on_sent(from, to, group, &message);
+            self.judge(verdict);
+        }
+    }
+
+    /// A host's replicas, at the end of a pass of its loop.
+    pub fn on_pass(&mut self, machine: usize, host: &Host, checked: &mut Checked) {
+        self.check_releases(host);
+        for replica in host.active_replicas() {
+            let verdict = self.raft.check(machine, &replica, checked);
+            self.judge(verdict);
+        }
+    }
+
+    /// What a host did, when its process ends.
+    pub fn count(&mut self, stats: Stats) {
+        self.expect("protocol", stats.frames_malformed == 0, || "a host got a malformed frame");
+        self.tally.add("elections", stats.elections);
+        self.tally.add("handovers", stats.handovers);
+        self.tally.add("replicas replaced", stats.replicas_replaced);
+        self.tally.add("segments repaired", stats.segments_repaired);
+        self.tally.add("uploads rejected", stats.snapshots_rejected);
+    }
+
+    /// Makes the checks that need a match's whole history.
+    pub fn verdict(mut self) -> Result<Tally, Violation> {
+        if let Some(violation) = self.first_violation {
+            return Err(violation);
+        }
+        self.tally.peak("directories founded at most", self.raft.directories.len() as u64);
+        for book in &self.books {
+            self.tally.add("turns", book.turns().into());
+            book.check_losses()?;
+            book.check_delay()?;
+            // Reports that are lost with their segment can no longer be compared.
+            if self.tally.get(LOSS_REPORTED) == 0 {
+                flags::check(book, &mut self.tally)?;
+            }
+            snapshots::check(book, &mut self.tally)?;
+        }
+        Ok(self.tally)
+    }
+}

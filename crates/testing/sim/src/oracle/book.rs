@@ -1,0 +1,193 @@
+//! The oracle's own history of one match: each turn as it was first seen, and all that seats sent.
+
+use super::disks::Disks;
+use super::{Verdict, Violation, require};
+use ironfield_demo_game::World as Game;
+use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{
+    Digest, InputSeq, Link, MatchId, MatchSpec, Seat, StateHash, Time, TurnNumber,
+};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How far ahead of its rate a match may get, in all (P9).
+const TIMER_SLACK: Duration = Duration::from_millis(5);
+
+struct Page {
+    bytes: Vec<u8>,
+    closed: Time,
+    hash: StateHash,
+}
+
+pub struct Sent {
+    pub session: u32,
+    pub payload: Vec<u8>,
+}
+
+/// One copy of a hash report, or of a vouch, as it left a client.
+#[derive(Clone, Copy)]
+pub struct Report {
+    pub seat: Seat,
+    pub turn: TurnNumber,
+    pub hash: StateHash,
+    /// The session that sent it, and the highest input number that it had sent by then.
+    pub session: u32,
+    pub after_seq: Option<InputSeq>,
+}
+
+pub struct Book {
+    pub id: Option<MatchId>,
+    pub archived: bool,
+    pub spec: MatchSpec,
+    /// The number of the first turn that was not in a recorded log.
+    pub fresh: TurnNumber,
+    pages: Vec<Page>,
+    link: Link,
+    game: Game,
+    complete: bool,
+    /// The earliest that the next turn may close.
+    next_slot: Time,
+    /// What was sent under each number.
+    pub sent: BTreeMap<(Seat, InputSeq), Vec<Sent>>,
+    /// Where each input is, and which session sent it.
+    pub landed: BTreeMap<(Seat, InputSeq), (TurnNumber, u32)>,
+    newest_seq: BTreeMap<Seat, InputSeq>,
+    /// Each input that a session gave up on, and when.
+    pub lost: Vec<(Time, Seat, InputSeq)>,
+    pub reports: Vec<Report>,
+    pub vouches: Vec<(Seat, SnapshotClaim)>,
+    /// Each snapshot that a client received.
+    pub served: Vec<(TurnNumber, Digest)>,
+    /// Each flagged turn, and the turn that said so.
+    pub flags: Vec<(TurnNumber, TurnNumber)>,
+    /// When a spectator got each turn or snapshot.
+    pub watched: Vec<(Time, TurnNumber)>,
+}
+
+impl Book {
+    pub fn new(spec: &MatchSpec, recorded: &[Vec<u8>]) -> Book {
+        let mut book = Book {
+            id: None,
+            archived: false,
+            spec: spec.clone(),
+            fresh: recorded.len() as TurnNumber,
+            pages: Vec::new(),
+            link: Link::genesis(spec),
+            game: Game::new(spec),
+            complete: false,
+            next_slot: Time::ZERO,
+            sent: BTreeMap::new(),
+            landed: BTreeMap::new(),
+            newest_seq: BTreeMap::new(),
+            lost: Vec::new(),
+            reports: Vec::new(),
+            vouches: Vec::new(),
+            served: Vec::new(),
+            flags: Vec::new(),
+            watched: Vec::new(),
+        };
+        for bytes in recorded {
+            book.add(Turn::parse(bytes).expect("the simulator wrote it"), Time::ZERO);
+        }
+        book
+    }
+
+    pub fn turns(&self) -> TurnNumber {
+        self.pages.len() as TurnNumber
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.complete
+    }
+
+    /// The true hash after a turn.
+    pub fn hash(&self, turn: TurnNumber) -> Option<StateHash> {
+        self.pages.get(turn as usize).map(|page| page.hash)
+    }
+
+    pub fn closed(&self, turn: TurnNumber) -> Time {
+        self.pages.get(turn as usize).map_or(Time::NEVER, |page| page.closed)
+    }
+
+    /// Checks a turn that has left the server, and returns its number.
+    pub fn read(&mut self, bytes: &[u8], disks: &Disks) -> Result<TurnNumber, Violation> {
+        let malformed = |_| Violation { promise: "P2", what: "a turn is malformed".into() };
+        let turn = Turn::parse(bytes).map_err(malformed)?;
+        let n = turn.number();
+        if let Some(page) = self.pages.get(n as usize) {
+            return require("P2", page.bytes == bytes, || format!("turn {n} changed")).map(|()| n);
+        }
+        require("P3", n == self.turns() && !self.complete, || format!("turn {n} is out of place"))?;
+        require("P2", turn.follows(self.link), || format!("turn {n} is from another chain"))?;
+
+        let saved =
+            disks.saved_since(bytes, self.pages.last().map_or(Time::ZERO, |page| page.closed));
+        require("P1", saved.is_some(), || format!("turn {n} was seen before two disks had it"))?;
+        let (closed, on_the_clock) = saved.unwrap_or_default();
+        let early = self.next_slot - on_the_clock;
+        require("P9", early <= TIMER_SLACK, || format!("turn {n} closed {early:?} early"))?;
+        self.next_slot = self.next_slot.max(on_the_clock) + self.spec.period();
+
+        self.check_inputs(turn)?;
+        self.add(turn, closed);
+        Ok(n)
+    }
+
+    fn check_inputs(&mut self, turn: Turn) -> Verdict {
+        for input in turn.inputs() {
+            let (n, key) = (turn.number(), (input.seat, input.seq));
+            require("P4", !self.landed.contains_key(&key), || format!("turn {n} repeats {key:?}"))?;
+            let before = self.newest_seq.insert(input.seat, input.seq);
+            require("P5", before < Some(input.seq), || {
+                format!("turn {n} has {key:?} after {before:?}")
+            })?;
+            let mut copies = self.sent.get(&key).into_iter().flatten();
+            let sender =
+                copies.rfind(|sent| sent.payload == input.payload).map(|sent| sent.session);
+            require("P6", sender.is_some(), || format!("turn {n} has {key:?}, which nobody sent"))?;
+            self.landed.insert(key, (n, sender.unwrap_or_default()));
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, turn: Turn, closed: Time) {
+        self.newest_seq.extend(turn.inputs().map(|input| (input.seat, input.seq)));
+        for event in turn.events() {
+            match event {
+                Event::Diverged(flag) => self.flags.push((flag.turn, turn.number())),
+                Event::Ended { .. } => self.complete = true,
+                _ => {}
+            }
+        }
+        self.game.step(&turn);
+        self.link = turn.link();
+        self.pages.push(Page { bytes: turn.bytes().to_vec(), closed, hash: self.game.hash() });
+    }
+
+    /// A turn by which the room must have had this report: the first with an input that the same
+    /// session sent after it. That holds whatever failed meanwhile, with no allowance for time.
+    pub fn heard_by(&self, report: &Report) -> Option<TurnNumber> {
+        let first = report.after_seq.map_or(0, |seq| seq + 1);
+        let later = self.landed.range((report.seat, first)..=(report.seat, InputSeq::MAX));
+        later.map(|(_, at)| *at).find(|(_, session)| *session == report.session).map(|at| at.0)
+    }
+
+    /// Every input here is valid, so none is given up on until the last turn has closed. Nor may
+    /// the log have gone past it: a session that lags would hear of that only after the end.
+    pub fn check_losses(&self) -> Verdict {
+        self.lost.iter().try_for_each(|&(at, seat, seq)| {
+            let passed_over = self.newest_seq.get(&seat) >= Some(&seq);
+            let fair = at >= self.closed(self.turns() - 1) && !passed_over;
+            require("P7", fair, || format!("input {seq} of {seat:?} was lost at {at:?}"))
+        })
+    }
+
+    /// No spectator got a turn until the match had gone its delay further, or had ended.
+    pub fn check_delay(&self) -> Verdict {
+        self.watched.iter().try_for_each(|&(at, n)| {
+            let needed = (n + self.spec.spectator_delay_turns).min(self.turns() - 1);
+            require("delay", self.closed(needed) <= at, || format!("turn {n} was watched too soon"))
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! Raft's safety invariants, checked across restarts and damaged disks.
+//!
+//! The other checks see only what clients see, and a bug in consensus reaches a client only if
+//! several more rare things happen. These watch the messages between hosts and each replica's log,
+//! so they fail at the first wrong step:
+//!
+//! - A host votes for one candidate in a term, and a term has one leader.
+//! - Replicas agree on every committed entry, and a new leader has them all.
+//! - A replica that takes part again has forgotten no vote, and no committed entry that it
+//!   acknowledged: P19 (stale nodes wait).
+
+use super::{Verdict, require};
+use crate::machine::node;
+use ironfield_core_host::inspect::{
+    ActiveReplica, Entry, Kind, Log, Position, RaftMessage, TERMS_PER_ERA,
+};
+use ironfield_protocol::{GroupId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Everything that has been seen of every group.
+#[derive(Default)]
+pub struct Raft {
+    /// An operator who accepts a loss begins a new era, which owes nothing to the one before.
+    eras: BTreeMap<(GroupId, u64), Era>,
+    /// Every group that was founded as the cell's directory.
+    pub directories: BTreeSet<GroupId>,
+}
+
+#[derive(Default)]
+struct Era {
+    leaders: BTreeMap<u64, NodeId>,
+    /// Whom each host voted for in each term.
+    votes: BTreeMap<(NodeId, u64), NodeId>,
+    /// Each host's newest acknowledgement: the leader's term, and the index up to which it matched.
+    acknowledged: BTreeMap<NodeId, Position>,
+    /// By index, each with the term of the replica that first took it for committed.
+    committed: BTreeMap<u64, (Entry, u64)>,
+}
+
+/// How far the active replicas of one process have been checked: each one's commit index.
+#[derive(Default)]
+pub struct Checked(BTreeMap<GroupId, u64>);
+
+impl Raft {
+    fn era(&mut self, group: GroupId, term: u64) -> &mut Era {
+        self.eras.entry((group, term / TERMS_PER_ERA)).or_default()
+    }
+
+    pub fn on_sent(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        group: GroupId,
+        message: &RaftMessage,
+    ) -> Verdict {
+        let term = message.term;
+        match (message.kind, message.reject) {
+            (Kind::Vote, None) => self.era(group, term).on_vote(from, term, to),
+            (Kind::Appended, None) => {
+                let newest = self.era(group, term).acknowledged.entry(from).or_default();
+                *newest = Position { term, index: message.at.index }.max(*newest);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks one replica at the end of a pass of its host's loop.
+    pub fn check(
+        &mut self,
+        machine: usize,
+        replica: &ActiveReplica,
+        checked: &mut Checked,
+    ) -> Verdict {
+        let (host, ActiveReplica { group, leads, log }) = (node(machine), *replica);
+        let known_commit = checked.0.insert(group, log.ballot.commit);
+        if known_commit.is_none() && log.checkpoint.directory {
+            self.directories.insert(group);
+        }
+        let era = self.era(group, log.ballot.term);
+        if known_commit.is_none() {
+            era.check_memory(host, log)?;
+        }
+        if leads {
+            era.check_leader(host, log)?;
+        }
+        era.check_commits(host, log, known_commit.unwrap_or(0))
+    }
+}
+
+impl Era {
+    fn on_vote(&mut self, voter: NodeId, term: u64, candidate: NodeId) -> Verdict {
+        let first = *self.votes.entry((voter, term)).or_insert(candidate);
+        require("raft", first == candidate, || {
+            format!("node {voter} voted for both {first} and {candidate} in term {term}")
+        })
+    }
+
+    fn check_leader(&mut self, host: NodeId, log: &Log) -> Verdict {
+        let term = log.ballot.term;
+        if let Some(other) = self.leaders.insert(term, host) {
+            let both = || format!("nodes {other} and {host} both led in term {term}");
+            return require("raft", other == host, both);
+        }
+        self.on_vote(host, term, host)?;
+        let mut earlier = self.committed.values().rev().filter(|(_, known_in)| *known_in < term);
+        let Some((newest, _)) = earlier.next() else { return Ok(()) };
+        require("raft", holds(log, newest), || {
+            format!("node {host} leads in term {term} without the committed {:?}", newest.at)
+        })
+    }
+
+    fn check_commits(&mut self, host: NodeId, log: &Log, after: u64) -> Verdict {
+        let indexes = after.max(log.base().index) + 1..=log.ballot.commit;
+        indexes.filter_map(|index| log.get(index)).try_for_each(|entry| {
+            let first = || (entry.clone(), log.ballot.term);
+            let (first, _) = self.committed.entry(entry.at.index).or_insert_with(first);
+            require("raft", first == entry, || {
+                format!("node {host} committed {:?} in place of {:?}", entry.at, first.at)
+            })
+        })
+    }
+
+    /// For a replica that has just begun to take part, after a start.
+    fn check_memory(&self, host: NodeId, log: &Log) -> Verdict {
+        let last_vote = self.votes.range((host, 0)..=(host, u64::MAX)).next_back();
+        // A candidate that has left the group is not asked, and can win nothing.
+        let last_vote =
+            last_vote.filter(|(_, candidate)| log.possible_members().contains(**candidate));
+        if let Some((&(_, term), &candidate)) = last_vote {
+            let is_spent = [candidate, host].iter().any(|to| u64::from(to.0) == log.ballot.vote);
+            require(
+                "P19",
+                log.ballot.term > term || (log.ballot.term == term && is_spent),
+                || format!("node {host} voted in term {term}, and is back with {:?}", log.ballot),
+            )?;
+        }
+        let Some(acknowledged) = self.acknowledged.get(&host) else { return Ok(()) };
+        let newest = self.committed.range(..=acknowledged.index).next_back();
+        match newest.filter(|(_, (entry, _))| entry.at.term == acknowledged.term) {
+            Some((_, (entry, _))) => require("P19", holds(log, entry), || {
+                format!("node {host} acknowledged {:?}, and is back without it", entry.at)
+            }),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Whether the log has this entry, or has compacted it away.
+fn holds(log: &Log, entry: &Entry) -> bool {
+    entry.at.index <= log.base().index || log.get(entry.at.index) == Some(entry)
+}

@@ -1,0 +1,134 @@
+//! Runs that are full of restarts, and when the guarantees allow a cell to wait for `accept-loss`.
+//! In every other run it must mend itself.
+//!
+//! The need for an operator is judged from the faults alone, and never from what the hosts say that they wait for.
+//! Beside a host that is gone for good, an operator is needed only if another host cannot prove its
+//! disk current. Killing, draining, freezing or cutting off a host never brings that about.
+
+use crate::agenda::ms;
+use crate::disk::Damage;
+use crate::fault::{DRAIN_TIME, Fault, Planned, Target};
+use crate::machine::{Machine, node};
+use crate::net::Presence;
+use crate::scenario::{Scenario, Weather};
+use crate::sim::Sim;
+use fastrand::Rng;
+use ironfield_core_host::Call;
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// Faults after which a host can prove its disk current.
+const PROVABLE: [Fault; 6] = [
+    Fault::Kill,
+    Fault::Kill,
+    Fault::Drain,
+    Fault::Reboot,
+    Fault::Freeze,
+    Fault::IsolateFromServers,
+];
+
+/// Faults that put an old disk where a current one is expected.
+const DECEPTIVE: [Fault; 3] = [
+    Fault::Swap(Damage::Rollback),
+    Fault::Ambush(Damage::Rollback),
+    Fault::SwapAmbush(Damage::Rollback),
+];
+
+impl Scenario {
+    /// The seed's cluster and matches, with restarts for faults. In half of the seeds a host has been
+    /// destroyed first. In the others, old disks are mixed in.
+    pub fn with_restarts(seed: u64) -> Scenario {
+        let (rng, drawn) = (&mut Rng::with_seed(!seed).fork(), Scenario::from_seed(seed));
+        let (mut faults, mut kinds, mut at) = (Vec::new(), PROVABLE.to_vec(), ms(4000));
+        let any_replica = |rng: &mut Rng| Target::Replica { room: 0, rank: rng.usize(..3) };
+        if rng.bool() {
+            let target = any_replica(rng);
+            faults.push(Planned { at, lasts: Duration::ZERO, target, fault: Fault::Destroy });
+            // A reboot needs quiet to get by without an operator, so most such seeds go without.
+            let reboots = rng.u32(..3) == 0;
+            kinds.retain(|&kind| reboots || kind != Fault::Reboot);
+        } else {
+            kinds.extend(DECEPTIVE);
+        }
+        let (spacing_ms, longest_ms) = (500 << rng.u32(..5), 100 << rng.u32(..6));
+        loop {
+            at += ms(rng.u64(..spacing_ms));
+            if at >= drawn.heal_at {
+                return Scenario { weather: Weather::Storm, faults, ..drawn };
+            }
+            let (lasts, fault) = (ms(rng.u64(..longest_ms)), kinds[rng.usize(..kinds.len())]);
+            faults.push(Planned { at, lasts, target: any_replica(rng), fault });
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Need {
+    /// The cell has been seen whole since the last fault, so no host is still catching up.
+    is_whole: bool,
+    /// A reboot is under way. Its goodbye needs the other survivor to stay up and in touch.
+    is_rebooting: bool,
+    /// A cell looks whole while a host drains, though that host is about to stop.
+    last_drain_ends: Time,
+    for_accept_loss: bool,
+    /// A script has had the loss accepted. That must be enough, whatever happens afterwards.
+    was_met: bool,
+}
+
+impl Sim<'_> {
+    /// Takes account of a fault that is about to strike the machine `at`.
+    pub fn weigh_need_for_operator(&mut self, fault: Fault, at: usize, lasts: Duration) {
+        use Fault::*;
+        let hosts = &self.machines[..self.world.scenario.hosts];
+        let is_one_gone = hosts.iter().any(Machine::is_lost);
+        let strikes_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
+        // When the faults end, a host that is still draining is stopped at once, with no goodbye.
+        let is_cut_short = self.world.agenda.now + DRAIN_TIME > self.heal_at;
+        let need = &mut self.world.operator.need;
+        let was_whole = std::mem::take(&mut need.is_whole);
+        let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
+        need.for_accept_loss |= match fault {
+            PowerCutOfAll => is_one_gone,
+            _ if need.is_rebooting && is_one_gone => true,
+            _ if !strikes_a_host => false,
+            _ if is_final => is_one_gone || !was_whole,
+            PowerLoss | Damage(_) | Swap(_) | MoveAway | MoveBack | BitRot => is_one_gone,
+            Reboot => is_one_gone && (!was_whole || is_cut_short),
+            _ => false,
+        };
+        need.is_rebooting |= fault == Reboot;
+        need.was_met |= fault == AcceptLoss;
+        if matches!(fault, Drain | Reboot) {
+            need.last_drain_ends = self.world.agenda.now + DRAIN_TIME;
+        }
+        if is_one_gone && strikes_a_host && matches!(fault, Kill | Drain | Reboot) {
+            let unaided = u64::from(!need.for_accept_loss);
+            self.world
+                .oracle
+                .tally
+                .add("restarts beside a dead host that need no operator", unaided);
+        }
+    }
+
+    /// The operator's look at the cell. Once the faults are over, it accepts the losses that it must.
+    pub fn accept_losses_if_needed(&mut self, is_whole: bool, healed: bool) {
+        let need = &mut self.world.operator.need;
+        need.is_whole = is_whole && self.world.agenda.now > need.last_drain_ends;
+        need.is_rebooting &= !need.is_whole;
+        if healed && need.for_accept_loss && !need.was_met {
+            for at in 0..self.world.scenario.hosts {
+                if self.machines[at].is_lost() {
+                    // The runbook has a host stopped before its loss is accepted.
+                    self.machines[at].stop(Presence::Off, &mut self.world);
+                    self.machines[at].gone = true;
+                    self.world.oracle.tally.add("calls for an operator", 1);
+                    self.accept_loss(at);
+                }
+            }
+        }
+    }
+
+    pub fn accept_loss(&mut self, lost: usize) {
+        (0..self.world.scenario.hosts).for_each(|at| self.tell(at, Call::AcceptLoss(node(lost))));
+    }
+}

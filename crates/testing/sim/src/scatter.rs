@@ -1,0 +1,114 @@
+//! Damage to several disks at once.
+//!
+//! [`Fault::Scatter`] leaves one copy of every piece, so the cell must repair itself and keep every
+//! promise. [`Fault::Ruin`] takes no such care, so matches may stop, but no turn may ever change.
+
+use crate::agenda::ms;
+use crate::disk::{Files, Flaws};
+use crate::fault::{Fault, Planned, Target};
+use crate::machine::Machine;
+use crate::scenario::{Scenario, Weather};
+use fastrand::Rng;
+use ironfield_core_host::{Stored, contents};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// These faults lose nothing that was saved, so they may come between two rounds of damage.
+const HARMLESS_TO_DISKS: [Fault; 6] = [
+    Fault::Kill,
+    Fault::PowerLoss,
+    Fault::PowerCutOfAll,
+    Fault::IsolateFromServers,
+    Fault::SlowDisk,
+    Fault::PacketLoss,
+];
+
+impl Scenario {
+    /// The seed's cluster and matches, with all disks damaged again and again. Many of the rounds
+    /// come while the last is still being repaired. In one seed of four, some pieces are lost for good.
+    pub fn with_damage(seed: u64) -> Scenario {
+        let (weather, last_host_at, faults) = (Weather::Storm, Duration::ZERO, Vec::new());
+        let mut scenario = Scenario { weather, last_host_at, faults, ..Scenario::from_seed(seed) };
+        // A replica that is replaced drops its copy, which may be the one that was spared.
+        scenario.config.replace_after = ms(60_000);
+        let (rng, mut at) = (&mut Rng::with_seed(!seed).fork(), ms(4000));
+        let damage = if seed % 4 == 3 { Fault::Ruin } else { Fault::Scatter };
+        let mut fault = damage;
+        while at < scenario.heal_at {
+            let target = Target::Machine(rng.usize(..scenario.hosts));
+            let lasts = ms(rng.u64(..600));
+            scenario.faults.push(Planned { at, lasts, target, fault });
+            at += lasts + ms(if rng.bool() { rng.u64(..700) } else { rng.u64(..5000) });
+            fault = if rng.bool() { damage } else { HARMLESS_TO_DISKS[rng.usize(..6)] };
+        }
+        scenario
+    }
+
+    pub fn may_lose_data(&self) -> bool {
+        self.faults.iter().any(|planned| planned.fault == Fault::Ruin)
+    }
+}
+
+/// Damages the disks of `hosts`, which must all be stopped.
+pub fn damage(hosts: &mut [Machine], fault: Fault, rng: &mut Rng) {
+    let mut disks: Vec<_> = hosts.iter_mut().map(|host| &mut host.disk.files).collect();
+    let is_reckless = fault == Fault::Ruin;
+    damage_logs(&mut disks, is_reckless, rng);
+    damage_segments(&mut disks, is_reckless, rng);
+}
+
+fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
+    // How many intact copies of each entry and checkpoint each disk has.
+    let mut copies: BTreeMap<Stored, Vec<u32>> = BTreeMap::new();
+    let mut batches = Vec::new();
+    for (disk, files) in disks.iter().enumerate() {
+        for (at, batch) in files.log.iter().enumerate() {
+            let Some(stored) = batch.bytes.as_deref().map(contents) else { continue };
+            for &piece in &stored {
+                copies.entry(piece).or_insert_with(|| vec![0; disks.len()])[disk] += 1;
+            }
+            batches.push((disk, at, stored));
+        }
+    }
+    rng.shuffle(&mut batches);
+    let one_in = 1 << rng.u32(1..7);
+    for (disk, at, stored) in batches {
+        let log = &mut disks[disk].log;
+        let is_newest = at + 1 == log.len();
+        if rng.u32(..if is_newest { 2 } else { one_in }) != 0 {
+            continue;
+        }
+        let is_elsewhere =
+            |piece| (0..).zip(&copies[piece]).any(|(other, &n)| other != disk && n > 0);
+        // Damage to two neighbours takes a summary too. If two disks cannot say how much they have
+        // lost, nobody can tell that it was nothing, so that happens to one disk only. Even in a
+        // ruin it spares the third disk: a group that leaves no trace at all cannot be missed.
+        let mut neighbours = [at.wrapping_sub(1), at + 1].into_iter().filter_map(|at| log.get(at));
+        let is_traceable =
+            disk <= usize::from(is_reckless) || neighbours.all(|batch| batch.bytes.is_some());
+        if is_traceable && (is_reckless || stored.iter().all(is_elsewhere)) {
+            log[at].bytes = None;
+            for piece in stored {
+                copies.entry(piece).and_modify(|counts| counts[disk] -= 1);
+            }
+        }
+    }
+}
+
+fn damage_segments(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
+    for disk in 0..disks.len() {
+        for id in disks[disk].segments.keys().copied().collect::<Vec<_>>() {
+            let block = rng.usize(..disks[disk].segments[&id].len());
+            let flaws = |files: &Files| Some(files.segments.get(&id)?.get(block)?.1);
+            let place: Flaws = 1 << rng.u32(..if is_reckless { 2 } else { 8 });
+            let after = flaws(disks[disk]).unwrap_or(0) | place;
+            // Some other copy must be sound wherever this one is not.
+            let mut others = (0..disks.len()).filter(|&other| other != disk);
+            let is_mendable =
+                others.any(|other| flaws(disks[other]).is_some_and(|it| it & after == 0));
+            if rng.bool() && (is_reckless || is_mendable) {
+                disks[disk].segments.entry(id).and_modify(|segment| segment[block].1 = after);
+            }
+        }
+    }
+}

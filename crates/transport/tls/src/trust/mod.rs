@@ -1,0 +1,144 @@
+//! What a client knows of a cluster: whose certificates to believe, and its datagram key.
+//!
+//! Games link this through the SDK, so it is kept apart from the code that makes and holds keys.
+
+mod sessions;
+
+use crate::PROVIDER;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
+use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+/// Every node's certificate bears this name. No public authority may certify one in `.invalid`.
+pub const NODE_NAME: &str = "node.ironfield.invalid";
+
+pub const DATAGRAM_KEY_TAG: &str = "IRONFIELD DATAGRAM KEY";
+
+#[derive(Clone, Debug)]
+pub struct Trust {
+    tls: Arc<ClientConfig>,
+    datagram_key: Option<[u8; 32]>,
+}
+
+impl Trust {
+    pub fn load(path: &Path) -> io::Result<Trust> {
+        let trust = std::fs::read(path).and_then(Trust::from_pem);
+        trust.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+
+    /// Reads a cluster's `trust.pem`. Any bundle of authorities will do for TLS alone.
+    pub fn from_pem(pem: impl AsRef<[u8]>) -> io::Result<Trust> {
+        Trust::from_pem_with_clock(pem.as_ref(), Arc::new(DefaultTimeProvider))
+    }
+
+    /// `clock` decides whether a certificate has expired.
+    pub fn from_pem_with_clock(pem: &[u8], clock: Arc<dyn TimeProvider>) -> io::Result<Trust> {
+        let (mut roots, mut datagram_key) = (RootCertStore::empty(), None);
+        for block in pem::parse_many(pem).map_err(invalid)? {
+            match block.tag() {
+                "CERTIFICATE" => roots.add(block.contents().into()).map_err(invalid)?,
+                DATAGRAM_KEY_TAG => {
+                    datagram_key = Some(block.contents().try_into().map_err(invalid)?);
+                }
+                _ => {}
+            }
+        }
+        Ok(Trust { tls: tls_config(roots, clock)?, datagram_key })
+    }
+
+    pub fn tls(&self) -> Arc<ClientConfig> {
+        self.tls.clone()
+    }
+
+    /// The same trust for one client of one match, which resumes its TLS session from edge to edge.
+    pub fn for_one_client(&self) -> Trust {
+        let mut tls = ClientConfig::clone(&self.tls);
+        tls.resumption = Resumption::store(Arc::new(sessions::Sessions::default()));
+        Trust { tls: Arc::new(tls), ..*self }
+    }
+
+    /// The public X25519 key to which a datagram handshake is addressed.
+    pub fn datagram_key(&self) -> Option<[u8; 32]> {
+        self.datagram_key
+    }
+}
+
+/// The public authorities that browsers believe.
+impl Default for Trust {
+    fn default() -> Trust {
+        static PUBLIC: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
+            let roots = webpki_roots::TLS_SERVER_ROOTS.iter().cloned().collect();
+            tls_config(roots, Arc::new(DefaultTimeProvider)).expect("the list is not empty")
+        });
+        PUBLIC.clone().into()
+    }
+}
+
+impl From<Arc<ClientConfig>> for Trust {
+    fn from(tls: Arc<ClientConfig>) -> Trust {
+        Trust { tls, datagram_key: None }
+    }
+}
+
+fn tls_config(roots: RootCertStore, clock: Arc<dyn TimeProvider>) -> io::Result<Arc<ClientConfig>> {
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
+    let verifier = Arc::new(NodeOrName(verifier.build().map_err(invalid)?));
+    let builder = ClientConfig::builder_with_details(PROVIDER.clone(), clock)
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions");
+    Ok(Arc::new(
+        builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth(),
+    ))
+}
+
+fn invalid(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.to_string())
+}
+
+/// The usual checks, except that a node's certificate is good at any address: servers come and go,
+/// and nobody should have to certify each one.
+#[derive(Debug)]
+struct NodeOrName(Arc<WebPkiServerVerifier>);
+
+impl ServerCertVerifier for NodeOrName {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer,
+        chain: &[CertificateDer],
+        dialed: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let node = ServerName::try_from(NODE_NAME).expect("the constant is a valid name");
+        let claims_node = verify_server_name(&ParsedCertificate::try_from(leaf)?, &node).is_ok();
+        self.0.verify_server_cert(leaf, chain, if claims_node { &node } else { dialed }, ocsp, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        leaf: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.0.verify_tls12_signature(message, leaf, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        leaf: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.0.verify_tls13_signature(message, leaf, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}

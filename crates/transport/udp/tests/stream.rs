@@ -1,0 +1,150 @@
+//! The stream on bad paths. Time is simulated, so the bounds here say nothing of this machine.
+
+mod support;
+
+use ironfield_transport_udp::{Closed, Handle};
+use support::play::{play, quantile};
+use support::*;
+
+fn connected(path: Path, seed: u64) -> Wire {
+    let mut wire = Wire::new(path, seed);
+    assert!(wire.until(ms(5000), |wire| wire.connection.is_some()));
+    wire
+}
+
+#[test]
+fn every_byte_arrives_once_and_in_order_whatever_the_path_and_the_reader_do() {
+    for seed in 0..200 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let path = Path {
+            round_trip: ms(random.u64(0..300)),
+            jitter: ms(random.u64(0..100)),
+            loss: random.f64() * 0.2,
+            duplicates: random.f64() * 0.2,
+            per_packet: ms(random.u64(0..3)),
+        };
+        let mut wire = connected(path, seed);
+        let (mut up, mut down) = (Vec::new(), Vec::new());
+        for _ in 0..40 {
+            let bits = random.u32(0..17);
+            let bytes = wire.noise(random.usize(..1 << bits));
+            let (all, end) = if random.bool() {
+                (&mut up, &mut wire.player)
+            } else {
+                (&mut down, &mut wire.edge)
+            };
+            all.extend(&bytes);
+            end.unsent.extend(bytes);
+            end.deaf = random.u8(..4) == 0;
+            wire.wait(ms(random.u64(0..300)));
+        }
+        (wire.player.deaf, wire.edge.deaf) = (false, false);
+        let all_there = |wire: &Wire| {
+            wire.edge.received.len() >= up.len() && wire.player.received.len() >= down.len()
+        };
+        assert!(wire.until(ms(120_000), all_there), "seed {seed}: {:?}", wire.client.closed());
+        assert!(wire.edge.received == up && wire.player.received == down, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_clean_path_costs_one_packet_for_each_turn_and_each_message_up() {
+    let mut wire = Wire::new(Path::internet(0.0), 1);
+    let played = play(&mut wire, ms(100_000), 0);
+    let (turns, inputs) = (played.gaps.len() as u64, played.commands.len() as u64);
+    assert!(wire.tally[DOWN].packets <= turns + turns / 50, "{:?}", wire.tally);
+    assert!(wire.tally[UP].packets <= inputs + turns / 10 + turns / 50, "{:?}", wire.tally);
+}
+
+#[test]
+fn commands_stay_quick_on_a_lossy_path() {
+    for (loss, bound) in [(0.01, 250), (0.05, 350)] {
+        let session =
+            |seed| play(&mut Wire::new(Path::internet(loss), seed), ms(30_000), 0).commands;
+        let mut commands: Vec<_> = (0..100).flat_map(session).collect();
+        let p99 = quantile(&mut commands, 0.99);
+        assert!(commands.len() > 7000 && p99 <= ms(bound), "{p99:?} at {loss}");
+    }
+}
+
+#[test]
+fn bulk_data_fills_a_slow_path_without_flooding_it() {
+    // 1,000 packets at 5 ms each take 5 s at best.
+    let mut wire = connected(Path { per_packet: ms(5), ..Path::internet(0.0) }, 1);
+    wire.edge.unsent = wire.noise(1_100_000);
+    assert!(wire.until(ms(7000), |wire| wire.player.received.len() == 1_100_000));
+    assert!(wire.tally[DOWN].overflowed < 100, "{:?}", wire.tally);
+}
+
+#[test]
+fn a_reader_that_stops_holds_the_writer_back_and_loses_nothing() {
+    let mut wire = connected(Path::internet(0.05), 1);
+    let bytes = wire.noise(1 << 20);
+    (wire.edge.unsent, wire.player.deaf) = (bytes.clone(), true);
+    wire.wait(ms(60_000));
+    assert!(wire.edge.unsent.len() > 800_000 && wire.tally[DOWN].packets < 250);
+    wire.player.deaf = false;
+    assert!(wire.until(ms(60_000), |wire| wire.player.received.len() == bytes.len()));
+    assert!(wire.player.received == bytes);
+}
+
+#[test]
+fn a_closing_server_delivers_what_it_wrote_and_then_forgets() {
+    for seed in 0..50 {
+        let mut wire = connected(Path::internet(0.2), seed);
+        let (handle, last_words) = (Handle(wire.connection.take().unwrap()), wire.noise(5000));
+        assert_eq!(wire.server.write(handle, &last_words), 5000);
+        wire.server.close(wire.now, handle);
+        assert!(wire.until(ms(20_000), |wire| wire.client.closed().is_some()));
+        assert_eq!((&wire.player.received, wire.server.connections()), (&last_words, 0));
+    }
+}
+
+#[test]
+fn a_client_that_hangs_up_is_heard_out() {
+    let mut wire = connected(Path { jitter: ms(0), ..Path::internet(0.0) }, 1);
+    wire.client.write(b"leave");
+    wire.client.abort(wire.now);
+    wire.wait(ms(100));
+    assert_eq!(wire.edge.received, b"leave");
+    assert_eq!(wire.server.closed(Handle(0)), Some(Closed::Finished));
+}
+
+#[test]
+fn a_quiet_connection_lives_and_a_cut_one_ends_at_both_ends() {
+    let mut wire = connected(Path::internet(0.05), 1);
+    let ends = |wire: &Wire| [wire.client.closed(), wire.server.closed(Handle(0))];
+    wire.wait(ms(120_000));
+    assert_eq!(ends(&wire), [None, None]);
+    wire.path.loss = 1.0;
+    wire.wait(ms(16_000));
+    assert_eq!(ends(&wire), [Some(Closed::TimedOut); 2]);
+}
+
+#[test]
+fn a_restarted_server_is_noticed_in_one_round_trip_and_no_other_can_pose_as_it() {
+    for (node, outcome) in [(1, Some(Closed::Reset)), (2, None)] {
+        let mut wire = connected(Path::internet(0.0), 1);
+        (wire.server, wire.connection) = (server(node), None);
+        wire.player.unsent.push(1);
+        wire.wait(ms(101));
+        assert_eq!(wire.client.closed(), outcome);
+    }
+}
+
+#[test]
+fn the_stream_survives_changes_of_the_clients_address() {
+    for seed in 0..20 {
+        let mut wire = connected(Path::internet(0.05), seed);
+        let (up, down) = (wire.noise(50_000), wire.noise(400_000));
+        (wire.player.unsent, wire.edge.unsent) = (up.clone(), down.clone());
+        for (host, port) in [(1, 1001), (2, 1001), (1, 1000)] {
+            wire.wait(ms(400));
+            wire.client_address = address(host, port);
+        }
+        assert!(wire.until(ms(60_000), |wire| {
+            wire.player.received.len() == down.len() && wire.edge.received.len() == up.len()
+        }));
+        assert!(wire.player.received == down && wire.edge.received == up);
+    }
+}
