@@ -3,7 +3,7 @@
 
 use ironfield_protocol::api::{MatchStatus, Pass};
 use ironfield_protocol::client::{ClientMessage, ServerMessage};
-use ironfield_protocol::trunk::{ToEdge, ToHost};
+use ironfield_protocol::upstream::{ToEdge, ToHost};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchSpec, NodeInfo, frame};
 use ironfield_core_host::{Call, Refusal, Reply};

@@ -6,7 +6,7 @@ use ironfield_fuzz::Edit;
 use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::TurnWriter;
 use ironfield_protocol::{MatchSpec, Seat, Time, client::Action, frame};
-use ironfield_core_room::{Referee, Room, UploadPolicy};
+use ironfield_core_room::{Sequencer, Room, UploadPolicy};
 use std::time::Duration;
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Vec<u8>>, Vec<Edit>)| {
@@ -41,21 +41,21 @@ fn resume(replay: &Replay) {
         return;
     }
     room.finish_loading();
-    let mut referee = Referee::new(&room, Time::ZERO, UploadPolicy::Periodic);
+    let mut sequencer = Sequencer::new(&room, Time::ZERO, UploadPolicy::Periodic);
     let (mut now, mut link, mut record) = (Time::ZERO, replay.link(), Vec::new());
-    let seq = referee.attach(now, Seat(0));
-    referee.act(now, Seat(0), Action::Ready);
-    referee.act(now, Seat(0), Action::Input { seq, payload: b"move" });
+    let seq = sequencer.attach(now, Seat(0));
+    sequencer.act(now, Seat(0), Action::Ready);
+    sequencer.act(now, Seat(0), Action::Input { seq, payload: b"move" });
     for _ in 0..8 {
         now += Duration::from_millis(500);
         record.clear();
-        if referee.close(now, &mut record)
+        if sequencer.close(now, &mut record)
             && let Some(turn) = room.apply(&record).unwrap()
         {
             let turn = ironfield_protocol::turn::Turn::parse(turn).expect("a room's own turn");
             assert!(turn.follows(std::mem::replace(&mut link, turn.link())));
         }
-        while referee.poll(now, &room).is_some() {}
+        while sequencer.poll(now, &room).is_some() {}
     }
     room.status();
 }

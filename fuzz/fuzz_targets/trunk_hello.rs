@@ -1,15 +1,15 @@
-//! A caller on the trunk port of a host that runs without TLS: its hello, and the gossip after it.
+//! A caller on the peer connection port of a host that runs without TLS: its hello, and the gossip after it.
 #![no_main]
 
 use ironfield_fuzz::Edit;
-use ironfield_server_net::{Faults, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock};
+use ironfield_server_net::{Faults, Purpose, Roster, PeerConfig, PeerEvent, PeerConnections, clock};
 use ironfield_protocol::{NodeId, NodeInfo, frame};
 use std::io::Write;
 use std::time::Duration;
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let node =
-        |id| NodeInfo { id: NodeId(id), trunk: Some("[::1]:1".into()), ..Default::default() };
+        |id| NodeInfo { id: NodeId(id), peer_address: Some("[::1]:1".into()), ..Default::default() };
     let mut bytes = vec![0];
     frame::put(&mut bytes, &(4u8, (1u8, 1u8), Purpose::Edge, node(2)));
     bytes.push(0);
@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     caller.write_all(&bytes).unwrap();
     let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(4));
     let (roster, listener, faults) = (Roster::new(node(1)), Some(listener), Faults::none());
-    let config = TrunkConfig {
+    let config = PeerConfig {
         roster: roster.clone(),
         keys: None,
         faults,
@@ -32,17 +32,17 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
         listener,
         first_token: 0,
     };
-    let mut trunks = Trunks::new(poll.registry(), config).unwrap();
+    let mut peer_connections = PeerConnections::new(poll.registry(), config).unwrap();
     let mut up = false;
     for _ in 0..3 {
         poll.poll(&mut events, Some(Duration::ZERO)).ok();
-        events.iter().for_each(|event| _ = trunks.ready(event));
-        trunks.poll(clock::now(), |event| match event {
-            TrunkEvent::Up { .. } => assert!(!std::mem::replace(&mut up, true)),
-            TrunkEvent::Frame { body, .. } => assert!(up && !body.is_empty()),
-            TrunkEvent::Down { .. } => assert!(up),
+        events.iter().for_each(|event| _ = peer_connections.ready(event));
+        peer_connections.poll(clock::now(), |event| match event {
+            PeerEvent::Up { .. } => assert!(!std::mem::replace(&mut up, true)),
+            PeerEvent::Frame { body, .. } => assert!(up && !body.is_empty()),
+            PeerEvent::Down { .. } => assert!(up),
         });
-        trunks.flush(clock::now());
+        peer_connections.flush(clock::now());
     }
     assert!(up || roster.nodes() == [node(1)]);
     drop(caller);

@@ -1,10 +1,10 @@
 //! Three real hosts, an edge, three players and two spectators, through one short match that uses
-//! nearly every message: a snapshot, seals, a stall, restarts, a wiped disk, an election and the end.
+//! nearly every message: a snapshot, compactions, a stall, restarts, a wiped disk, an election and the end.
 
 use crate::player::Player;
 use crate::tamper::{Hop, Tamperer};
 use ironfield_client::Effect as ClientEffect;
-use ironfield_core_edge::{ConnId, Edge, Source, Task, TrunkEffect};
+use ironfield_core_edge::{ConnId, Edge, Source, Task, UpstreamEffect};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::{Grant, Ticket, TicketKeys};
@@ -23,7 +23,7 @@ const SUSPECT: usize = 0;
 #[derive(Default)]
 struct Machine {
     host: Option<Host>,
-    trunk: Option<EdgeId>,
+    upstream: Option<EdgeId>,
     /// While its path to the edge is stalled, what waits on it.
     held: Option<Vec<Effect>>,
     log: Vec<Vec<u8>>,
@@ -113,7 +113,7 @@ impl Cell {
     }
 
     fn stop(&mut self, id: NodeId) {
-        self.cut_trunk(id);
+        self.cut_upstream(id);
         self.machine(id).host = None;
     }
 
@@ -125,14 +125,14 @@ impl Cell {
         }
         self.machines[&id].segments.keys().for_each(|&segment| restored.segment(segment));
         let config = Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0));
-        let config = Config { seal_every: Duration::from_secs(1), ..config };
+        let config = Config { compact_every: Duration::from_secs(1), ..config };
         self.machine(id).host = Some(Host::new(config, restored, self.now));
         let member = |id: NodeId| Member { id, machine: id.to_string(), zone: String::new() };
         self.give(id, Input::Roster(HOSTS.map(member).into()));
     }
 
     fn restart_edge(&mut self) {
-        HOSTS.into_iter().for_each(|id| self.cut_trunk(id));
+        HOSTS.into_iter().for_each(|id| self.cut_upstream(id));
         self.edge = Edge::new(Default::default(), keys());
         for (index, conn) in self.conns.drain(..).flatten() {
             self.players[index].session.closed(self.now, conn);
@@ -156,10 +156,10 @@ impl Cell {
         }
     }
 
-    fn cut_trunk(&mut self, id: NodeId) {
-        if let Some(trunk) = self.machine(id).trunk.take() {
-            self.give(id, Input::EdgeClosed(trunk));
-            self.edge.trunk_closed(self.now, id);
+    fn cut_upstream(&mut self, id: NodeId) {
+        if let Some(upstream) = self.machine(id).upstream.take() {
+            self.give(id, Input::EdgeClosed(upstream));
+            self.edge.upstream_closed(self.now, id);
         }
     }
 
@@ -209,27 +209,27 @@ impl Cell {
                 session.closed(now, conn);
             }
         }
-        while let Some((id, effect)) = self.edge.poll_trunk(now, &mut out) {
-            match (effect, self.machine(id).trunk) {
-                (TrunkEffect::Send, Some(from)) => {
+        while let Some((id, effect)) = self.edge.poll_upstream(now, &mut out) {
+            match (effect, self.machine(id).upstream) {
+                (UpstreamEffect::Send, Some(from)) => {
                     for frame in &self.tamperer.pass(Hop::EdgeToHost, &out) {
                         self.give(id, Input::Edge { from, frame });
                     }
                 }
-                _ => self.cut_trunk(id),
+                _ => self.cut_upstream(id),
             }
         }
     }
 
     fn step_host(&mut self, id: NodeId) {
         let now = self.now;
-        let Machine { host: Some(host), trunk, .. } = self.machines.get_mut(&id).unwrap() else {
+        let Machine { host: Some(host), upstream, .. } = self.machines.get_mut(&id).unwrap() else {
             return;
         };
-        if trunk.is_none() {
-            let edge = *trunk.insert(EdgeId(now.as_nanos()));
+        if upstream.is_none() {
+            let edge = *upstream.insert(EdgeId(now.as_nanos()));
             host.handle(now, Input::EdgeOpened { edge, format: Format::NEWEST, foreign: false });
-            self.edge.trunk_opened(now, id, CellId(0), Format::NEWEST);
+            self.edge.upstream_opened(now, id, CellId(0), Format::NEWEST);
         }
         host.tick(now);
         let effects: Vec<Effect> = std::iter::from_fn(|| host.poll()).collect();
@@ -248,13 +248,13 @@ impl Cell {
             }
             Effect::ToEdge { to, frames } => {
                 for body in self.tamperer.pass(Hop::HostToEdge, &frames) {
-                    let is_open = self.machine(from).trunk == Some(to);
-                    if is_open && self.edge.trunk_frame(self.now, from, &body).is_err() {
-                        self.cut_trunk(from);
+                    let is_open = self.machine(from).upstream == Some(to);
+                    if is_open && self.edge.upstream_frame(self.now, from, &body).is_err() {
+                        self.cut_upstream(from);
                     }
                 }
             }
-            Effect::CloseEdge(_) => self.cut_trunk(from),
+            Effect::CloseEdge(_) => self.cut_upstream(from),
             Effect::Log { batch, bytes, .. } => {
                 self.machine(from).log.push(bytes);
                 self.give(from, Input::Logged(batch));

@@ -107,7 +107,7 @@ pub enum ServerMessage<'a> {
     },
     /// Always last.
     Bye {
-        why: Farewell,
+        why: CloseReason,
         detail: &'a str,
     },
 }
@@ -136,7 +136,7 @@ pub enum Refusal {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Farewell {
+pub enum CloseReason {
     #[error("the match is over and every turn was sent")]
     Ended,
     #[error("this edge cannot reach the match; try another")]
@@ -159,9 +159,9 @@ pub enum Farewell {
     NoSuchMatch,
 }
 
-impl Farewell {
+impl CloseReason {
     /// Whether connecting again, here or elsewhere, can help.
     pub fn is_temporary(self) -> bool {
-        matches!(self, Farewell::Unreachable | Farewell::Overloaded | Farewell::TimedOut)
+        matches!(self, CloseReason::Unreachable | CloseReason::Overloaded | CloseReason::TimedOut)
     }
 }

@@ -8,7 +8,7 @@ pub struct EdgeOrder([u8; 16]);
 
 impl EdgeOrder {
     /// A match's players share one, so that they stay together even after their edge has died. A
-    /// turn then crosses one trunk, and a failover opens one feed.
+    /// turn then crosses one upstream connection, and a failover opens one feed.
     pub fn for_players_of(id: MatchId) -> EdgeOrder {
         EdgeOrder(id.0)
     }

@@ -17,8 +17,8 @@ pub mod replay;
 mod spec;
 pub mod ticket;
 mod time;
-pub mod trunk;
 pub mod turn;
+pub mod upstream;
 
 pub use edge_order::EdgeOrder;
 pub use ids::{CellId, Digest, GroupId, Link, MatchId, NodeId, Seat, SeatSet, StateHash};

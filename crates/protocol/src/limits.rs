@@ -28,4 +28,4 @@ pub const CLIENT_FRAME_MAX: usize = CHUNK_BYTES_MAX + 64;
 pub const SERVER_FRAME_MAX: usize = TURN_BYTES_MAX + 64;
 
 /// A frame between an edge and a host.
-pub const TRUNK_FRAME_MAX: usize = 1024 * 1024;
+pub const UPSTREAM_FRAME_MAX: usize = 1024 * 1024;

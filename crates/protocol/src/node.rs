@@ -10,8 +10,9 @@ pub struct NodeInfo {
     pub machine: String,
     /// Nor a zone, where there are enough of them. Empty if there are none.
     pub zone: String,
-    /// `host:port` for trunks. A gateway has none.
-    pub trunk: Option<String>,
+    /// `host:port` for peer connections. A gateway has none.
+    #[serde(rename = "trunk")]
+    pub peer_address: Option<String>,
     /// The base URL of its HTTP API.
     pub api: Option<String>,
     pub edge: EdgeAddress,

@@ -1,7 +1,7 @@
 //! Tickets: the matchmaker's signed, expiring word that the bearer may have one seat, or one view,
 //! of one match. To a client a ticket is an opaque string.
 
-use crate::client::Farewell;
+use crate::client::CloseReason;
 use crate::{MatchId, Seat, frame};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
@@ -43,16 +43,20 @@ impl TicketKeys {
         BASE64.encode(bytes)
     }
 
-    pub fn verify(&self, text: &str, now_unix_s: u64) -> Result<Ticket, Farewell> {
-        let bytes = BASE64.decode(text).map_err(|_| Farewell::BadTicket)?;
-        let (claims, mac) = bytes.split_last_chunk::<32>().ok_or(Farewell::BadTicket)?;
+    pub fn verify(&self, text: &str, now_unix_s: u64) -> Result<Ticket, CloseReason> {
+        let bytes = BASE64.decode(text).map_err(|_| CloseReason::BadTicket)?;
+        let (claims, mac) = bytes.split_last_chunk::<32>().ok_or(CloseReason::BadTicket)?;
         let mut keys = std::iter::once(&self.signing).chain(&self.also_accepted);
         // Comparing with a `blake3::Hash` takes constant time.
         if !keys.any(|key| blake3::keyed_hash(key, claims) == *mac) {
-            return Err(Farewell::BadTicket);
+            return Err(CloseReason::BadTicket);
         }
-        let ticket: Ticket = frame::decode(claims).map_err(|_| Farewell::BadTicket)?;
-        if now_unix_s < ticket.expires_unix_s { Ok(ticket) } else { Err(Farewell::ExpiredTicket) }
+        let ticket: Ticket = frame::decode(claims).map_err(|_| CloseReason::BadTicket)?;
+        if now_unix_s < ticket.expires_unix_s {
+            Ok(ticket)
+        } else {
+            Err(CloseReason::ExpiredTicket)
+        }
     }
 }
 
@@ -68,8 +72,8 @@ mod tests {
         let text = TicketKeys::new([1; 32], vec![]).sign(&TICKET);
         let rotated = TicketKeys::new([2; 32], vec![[1; 32]]);
         assert_eq!(rotated.verify(&text, 99), Ok(TICKET));
-        assert_eq!(rotated.verify(&text, 100), Err(Farewell::ExpiredTicket));
-        assert_eq!(TicketKeys::new([2; 32], vec![]).verify(&text, 0), Err(Farewell::BadTicket));
+        assert_eq!(rotated.verify(&text, 100), Err(CloseReason::ExpiredTicket));
+        assert_eq!(TicketKeys::new([2; 32], vec![]).verify(&text, 0), Err(CloseReason::BadTicket));
     }
 
     #[test]
@@ -79,7 +83,7 @@ mod tests {
         for at in 0..bytes.len() {
             let mut forged = bytes.clone();
             forged[at] ^= 1;
-            assert_eq!(keys.verify(&BASE64.encode(forged), 0), Err(Farewell::BadTicket));
+            assert_eq!(keys.verify(&BASE64.encode(forged), 0), Err(CloseReason::BadTicket));
         }
     }
 }

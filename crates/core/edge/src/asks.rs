@@ -1,7 +1,7 @@
 //! The pages and snapshot parts that an edge wants from one host. Only a few are asked for at once,
-//! because live turns share the trunk and would queue behind the answers.
+//! because live turns share the upstream connection and would queue behind the answers.
 
-use ironfield_protocol::trunk::{FeedId, ToHost, Urgency};
+use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{Time, TurnNumber};
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;

@@ -6,7 +6,7 @@ use crate::meter::{Meter, Rates};
 use crate::scheduler::{Class, Scheduler, Work};
 use crate::unsaved::Unsaved;
 use ironfield_protocol::client::{ServerMessage, Start};
-use ironfield_protocol::trunk::{Epoch, Urgency};
+use ironfield_protocol::upstream::{Epoch, Urgency};
 use ironfield_protocol::{Seat, Time, TurnNumber, frame};
 
 pub struct Conn {

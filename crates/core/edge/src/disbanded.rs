@@ -5,8 +5,8 @@
 
 use crate::Edge;
 use crate::feed::{FeedKey, Supply};
-use ironfield_protocol::client::Farewell;
-use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::client::CloseReason;
+use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, GroupId, Time};
 use std::time::Duration;
 
@@ -26,9 +26,9 @@ impl Edge {
     /// Asks once for each group in each sweep, however many of its matches are wanted.
     pub(crate) fn ask_about_leaderless_groups(&mut self, now: Time) {
         for (cell, group) in std::mem::take(&mut self.leaderless) {
-            let working = self.trunks.values_mut().filter(|it| it.failing_since(now).is_none());
-            for trunk in working.filter(|trunk| trunk.cell == cell) {
-                trunk.send(&ToHost::CheckGroup { group });
+            let working = self.upstreams.values_mut().filter(|it| it.failing_since(now).is_none());
+            for upstream in working.filter(|upstream| upstream.cell == cell) {
+                upstream.send(&ToHost::CheckGroup { group });
             }
         }
     }
@@ -38,7 +38,7 @@ impl Edge {
         for key in self.feeds.of_group(cell, group) {
             cov_mark::hit!(feed_of_a_disbanded_group_refused);
             self.close_feed(now, key);
-            self.feeds.unroute(now, key, Supply::Refused(Farewell::NoSuchMatch));
+            self.feeds.unroute(now, key, Supply::Refused(CloseReason::NoSuchMatch));
         }
     }
 }

@@ -1,14 +1,14 @@
-//! All that an edge knows of one room. It outlives the trunks and leaders that it is fed by.
+//! All that an edge knows of one room. It outlives the upstream connections and leaders that it is fed by.
 
 use crate::ConnId;
 use crate::ring::Ring;
 use crate::scheduler::TURN_WAIT_MAX;
 use crate::searches::Searches;
 use crate::unsaved::Seen;
-use ironfield_protocol::client::Farewell;
+use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::limits::SEATS_MAX;
-use ironfield_protocol::trunk::{FeedId, Urgency};
 use ironfield_protocol::turn::{Event, Item, Turn};
+use ironfield_protocol::upstream::{FeedId, Urgency};
 use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId};
 use ironfield_protocol::{Seat, Time, TurnNumber};
 use rustc_hash::FxHashMap;
@@ -22,7 +22,7 @@ const SEATS: usize = SEATS_MAX as usize;
 const RING_TURNS: usize = 32;
 const RING_BYTES: usize = 32 * 1024;
 
-/// A watched room's ring spans the spectators' delay as well, so each turn crosses the trunk once.
+/// A watched room's ring spans the spectators' delay as well, so each turn crosses the upstream connection once.
 const WATCHED_RING_TURNS_MAX: usize = 8192;
 const WATCHED_RING_BYTES: usize = 512 * 1024;
 
@@ -58,7 +58,7 @@ pub enum Supply {
     },
     Opening(Route),
     Open(Route),
-    Refused(Farewell),
+    Refused(CloseReason),
 }
 
 pub struct Feed {

@@ -7,10 +7,12 @@ use crate::scheduler::{Class, Work};
 use crate::unsaved::Unsaved;
 use crate::upkeep::alive_after;
 use crate::{ConnId, Edge};
-use ironfield_protocol::client::{Action, ClientMessage, Farewell, ServerMessage, Start, VERSION};
+use ironfield_protocol::client::{
+    Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION,
+};
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, SEATS_MAX};
 use ironfield_protocol::ticket::{Grant, Ticket};
-use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{EdgeAddress, MatchId, Time, frame};
 use std::time::Duration;
 
@@ -22,7 +24,7 @@ const FIRST_ALIVE_AFTER: Duration = Duration::from_millis(40);
 /// Spectators stop at this share of `clients_max`, which leaves room for players who fail over.
 const SPECTATORS_STOP_AT_PERCENT: usize = 85;
 
-/// Each costs a trunk to every one of its hosts.
+/// Each costs an upstream connection to every one of its hosts.
 const FOREIGN_CELLS_MAX: usize = 16;
 
 /// The players of one room resume from nearly the same turn. Opening the feed a little before the
@@ -30,7 +32,7 @@ const FOREIGN_CELLS_MAX: usize = 16;
 const RESUME_MARGIN_TURNS: u32 = 8;
 
 /// Why a client is sent away, and a line for the person who reads its log.
-type Dismissal = (Farewell, &'static str);
+type Dismissal = (CloseReason, &'static str);
 
 impl Edge {
     /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
@@ -57,7 +59,7 @@ impl Edge {
             let outcome = match frame::take(&mut stream, frame_max) {
                 Ok(Some(body)) => self.on_frame(now, id, body),
                 Ok(None) => return conn.partial.extend_from_slice(stream),
-                Err(_) => Err((Farewell::Malformed, "a frame's length is invalid or too great")),
+                Err(_) => Err((CloseReason::Malformed, "a frame's length is invalid or too great")),
             };
             if let Err((why, detail)) = outcome {
                 return self.dismiss(now, id, why, detail);
@@ -88,8 +90,8 @@ impl Edge {
                     self.on_hello(now, id, ticket, start)
                 }
                 // Whatever else another version changes, its `Hello` starts with these two bytes.
-                (_, [0, version, ..]) if *version != VERSION => Err((Farewell::BadVersion, "")),
-                _ => Err((Farewell::Malformed, "the first message must be Hello")),
+                (_, [0, version, ..]) if *version != VERSION => Err((CloseReason::BadVersion, "")),
+                _ => Err((CloseReason::Malformed, "the first message must be Hello")),
             };
         };
         match (message, guest.role.player()) {
@@ -106,9 +108,9 @@ impl Edge {
                 conn.notify(&ServerMessage::Pong { token });
                 Ok(())
             }
-            (Ok(ClientMessage::Act(_)), None) => Err((Farewell::Malformed, "only players act")),
-            (Ok(ClientMessage::Hello { .. }), _) => Err((Farewell::Malformed, "a second Hello")),
-            (Err(_), _) => Err((Farewell::Malformed, "a frame holds no valid message")),
+            (Ok(ClientMessage::Act(_)), None) => Err((CloseReason::Malformed, "only players act")),
+            (Ok(ClientMessage::Hello { .. }), _) => Err((CloseReason::Malformed, "a second Hello")),
+            (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
         }
     }
 
@@ -122,7 +124,7 @@ impl Edge {
             (Ok(true), _) => {
                 self.counts.inputs_taken += u64::from(matches!(action, Action::Input { .. }));
                 if let Some(route) = feed.route() {
-                    self.trunk(route).send(&ToHost::Act { feed: route.id, seat, action });
+                    self.upstream(route).send(&ToHost::Act { feed: route.id, seat, action });
                 }
             }
             (Err(why), Action::Input { seq, .. }) => {
@@ -190,10 +192,10 @@ impl Edge {
     /// Decides whether the ticket's bearer may come in, and sends away whoever must go for it.
     fn make_room(&mut self, now: Time, ticket: Ticket) -> Result<(), Dismissal> {
         if matches!(ticket.grant, Grant::Seat(seat) if seat.0 >= SEATS_MAX) {
-            return Err((Farewell::BadTicket, "no match has that seat"));
+            return Err((CloseReason::BadTicket, "no match has that seat"));
         }
         if self.draining {
-            return Err((Farewell::Unreachable, "this edge is about to stop"));
+            return Err((CloseReason::Unreachable, "this edge is about to stop"));
         }
         self.reach(now, ticket.room)?;
         let feed = self.feeds.of_room(ticket.room).map(|key| &self.feeds[key]);
@@ -208,19 +210,20 @@ impl Edge {
             Grant::View { serial } => feed.views.get(&serial).copied(),
         });
         if let Some(holder) = holder {
-            self.dismiss(now, holder, Farewell::Displaced, "");
+            self.dismiss(now, holder, CloseReason::Displaced, "");
             return Ok(());
         }
         let clients = self.players + self.spectators.len();
         let spectators_stop_at = self.settings.clients_max * SPECTATORS_STOP_AT_PERCENT / 100;
         match ticket.grant {
             Grant::View { .. } if clients >= spectators_stop_at || self.short_of_memory => {
-                Err((Farewell::Overloaded, "this edge has room left only for players"))
+                Err((CloseReason::Overloaded, "this edge has room left only for players"))
             }
             Grant::Seat(_) if clients >= self.settings.clients_max => {
                 let newest = self.spectators.last_key_value().map(|(_, &conn)| conn);
-                let shed = newest.ok_or((Farewell::Overloaded, "this edge is full of players"))?;
-                self.dismiss(now, shed, Farewell::Overloaded, "a player needed this place");
+                let shed =
+                    newest.ok_or((CloseReason::Overloaded, "this edge is full of players"))?;
+                self.dismiss(now, shed, CloseReason::Overloaded, "a player needed this place");
                 Ok(())
             }
             Grant::Seat(_) | Grant::View { .. } => Ok(()),
@@ -231,11 +234,11 @@ impl Edge {
         let cell = room.cell();
         if cell == self.settings.cell {
             let detail = "this edge is cut off from its cell";
-            return if self.in_touch { Ok(()) } else { Err((Farewell::Unreachable, detail)) };
+            return if self.in_touch { Ok(()) } else { Err((CloseReason::Unreachable, detail)) };
         }
         if self.foreign_cells.len() >= FOREIGN_CELLS_MAX && !self.foreign_cells.contains_key(&cell)
         {
-            return Err((Farewell::Overloaded, "this edge serves too many other cells"));
+            return Err((CloseReason::Overloaded, "this edge serves too many other cells"));
         }
         self.foreign_cells.insert(cell, now);
         Ok(())
@@ -266,15 +269,15 @@ impl Edge {
     }
 
     /// Says `Bye`, after whatever the client has been sent already.
-    pub(crate) fn dismiss(&mut self, now: Time, id: ConnId, why: Farewell, detail: &str) {
+    pub(crate) fn dismiss(&mut self, now: Time, id: ConnId, why: CloseReason, detail: &str) {
         self.release(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         conn.notify(&ServerMessage::Bye { why, detail });
         self.scheduler.push(Class::Turn, Work::Write(id), now);
         match why {
-            Farewell::Ended | Farewell::Displaced => {}
-            Farewell::Unreachable => self.counts.unreachable += 1,
-            Farewell::Overloaded => self.counts.overloaded += 1,
+            CloseReason::Ended | CloseReason::Displaced => {}
+            CloseReason::Unreachable => self.counts.unreachable += 1,
+            CloseReason::Overloaded => self.counts.overloaded += 1,
             _ => self.counts.rejected += 1,
         }
     }
@@ -295,7 +298,7 @@ impl Edge {
                 feed.players[player.seat.index()] = None;
                 if let Some(route) = feed.route() {
                     let (seat, conn) = (player.seat, guest.serial);
-                    self.trunk(route).send(&ToHost::Detach { feed: route.id, seat, conn });
+                    self.upstream(route).send(&ToHost::Detach { feed: route.id, seat, conn });
                 }
             }
             Role::Spectator { view, .. } => {

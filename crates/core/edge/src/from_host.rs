@@ -5,10 +5,10 @@ use crate::conn::{Cursor, Guest};
 use crate::feed::{FeedKey, Route, Supply};
 use crate::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
-use ironfield_protocol::client::{Farewell, ServerMessage};
+use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::frame::{self, Malformed};
-use ironfield_protocol::trunk::{Closure, FeedId, ToEdge};
 use ironfield_protocol::turn::Turn;
+use ironfield_protocol::upstream::{Closure, FeedId, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
@@ -16,26 +16,31 @@ use std::time::Duration;
 const REOPEN_AFTER: Duration = Duration::from_millis(200);
 
 impl Edge {
-    /// Takes one frame's body from `host`. After an error the driver must close that trunk.
-    pub fn trunk_frame(&mut self, now: Time, host: NodeId, body: &[u8]) -> Result<(), Malformed> {
-        let format = self.trunks.get(&host).map(|trunk| trunk.format).unwrap_or_default();
+    /// Takes one frame's body from `host`. After an error the driver must close that upstream connection.
+    pub fn upstream_frame(
+        &mut self,
+        now: Time,
+        host: NodeId,
+        body: &[u8],
+    ) -> Result<(), Malformed> {
+        let format = self.upstreams.get(&host).map(|upstream| upstream.format).unwrap_or_default();
         let message = format.scope(|| frame::decode(body))?;
-        self.trunks.entry(host).and_modify(|trunk| trunk.heard_at = now);
+        self.upstreams.entry(host).and_modify(|upstream| upstream.heard_at = now);
         let id = match message {
             ToEdge::Leads { group, term } => {
-                if self.trunks.contains_key(&host) {
+                if self.upstreams.contains_key(&host) {
                     self.on_leads(now, host, group, term);
                 }
                 return Ok(());
             }
             ToEdge::Disbanded { group } => {
-                if let Some(cell) = self.trunks.get(&host).map(|trunk| trunk.cell) {
+                if let Some(cell) = self.upstreams.get(&host).map(|upstream| upstream.cell) {
                     self.on_disbanded(now, cell, group);
                 }
                 return Ok(());
             }
             ToEdge::Pong { connected } => {
-                self.trunks.entry(host).and_modify(|trunk| trunk.pong(now, connected));
+                self.upstreams.entry(host).and_modify(|upstream| upstream.pong(now, connected));
                 return Ok(());
             }
             ToEdge::Relayed { feed, bytes } => {
@@ -90,12 +95,12 @@ impl Edge {
             }
             ToEdge::Displaced { seat, conn, .. } => {
                 if let Some((id, _)) = self.seated(key, seat, conn) {
-                    self.dismiss(now, id, Farewell::Displaced, "");
+                    self.dismiss(now, id, CloseReason::Displaced, "");
                 }
             }
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
-                self.trunk(route).asks.answered(Ask::Page { feed, from });
+                self.upstream(route).asks.answered(Ask::Page { feed, from });
                 // After an empty page, its waiters ask again at their next sweep.
                 if !turns.is_empty() {
                     self.pages.insert(now, self.feeds[key].room, from, turns)?;
@@ -147,12 +152,12 @@ impl Edge {
     fn on_closed(&mut self, now: Time, key: FeedKey, why: Closure) {
         let supply = match why {
             Closure::NotLeader { .. } => Supply::Unrouted { retry_at: now + REOPEN_AFTER },
-            Closure::NoSuchMatch => Supply::Refused(Farewell::NoSuchMatch),
+            Closure::NoSuchMatch => Supply::Refused(CloseReason::NoSuchMatch),
             // The player may have come after the feed was asked for in the name of spectators.
             Closure::Overloaded if self.feeds[key].has_players() => {
                 Supply::Unrouted { retry_at: now + REOPEN_AFTER }
             }
-            Closure::Overloaded => Supply::Refused(Farewell::Overloaded),
+            Closure::Overloaded => Supply::Refused(CloseReason::Overloaded),
         };
         self.feeds.unroute(now, key, supply);
     }
@@ -208,11 +213,11 @@ impl Edge {
         bytes: &[u8],
     ) {
         let feed = route.id;
-        let urgency = self.trunk(route).asks.answered(Ask::Part { feed, turn, offset });
+        let urgency = self.upstream(route).asks.answered(Ask::Part { feed, turn, offset });
         if let Some(offset) =
             self.snapshots.add_part((self.feeds[key].room, turn), feed, offset, bytes)
         {
-            return self.trunk(route).asks.add(Ask::Part { feed, turn, offset }, urgency);
+            return self.upstream(route).asks.add(Ask::Part { feed, turn, offset }, urgency);
         }
         if bytes.is_empty() {
             self.feeds[key].searches.withdraw(turn);

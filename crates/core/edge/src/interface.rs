@@ -1,6 +1,6 @@
 //! The types that pass between an [`Edge`](crate::Edge) and its driver.
 
-use ironfield_protocol::client::{Farewell, ServerMessage};
+use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::{CellId, frame};
 use std::net::IpAddr;
 use std::time::Duration;
@@ -41,7 +41,7 @@ pub enum Task {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Job {
     /// Forward the inputs that have been read so far to their leaders.
-    FlushTrunks,
+    FlushUpstreams,
     /// Accept one batch of the connections that wait at the listening sockets.
     Accept,
     /// Send one batch of the packets that a transport still holds.
@@ -52,15 +52,15 @@ pub enum Job {
 pub fn refusal() -> Vec<u8> {
     let mut bytes = Vec::new();
     let detail = "too many connections have shown no ticket";
-    frame::put(&mut bytes, &ServerMessage::Bye { why: Farewell::Overloaded, detail });
+    frame::put(&mut bytes, &ServerMessage::Bye { why: CloseReason::Overloaded, detail });
     bytes
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TrunkEffect {
+pub enum UpstreamEffect {
     /// Send the frames in the caller's buffer.
     Send,
-    /// The host has stopped answering, and the edge has forgotten the trunk. Close it and dial again.
+    /// The host has stopped answering, and the edge has forgotten the upstream connection. Close it and dial again.
     Reset,
 }
 
@@ -73,8 +73,8 @@ pub struct Settings {
     pub clients_max: usize,
     /// Connections that have shown no ticket yet.
     pub unauthenticated_max: usize,
-    /// The least time between two writes of players' actions to one trunk.
-    pub trunk_batch: Duration,
+    /// The least time between two writes of players' actions to one upstream connection.
+    pub upstream_batch: Duration,
     pub page_cache_bytes: usize,
     pub snapshot_cache_bytes: usize,
     /// Whether live turns go before other work. Turning this off is only of use to measure it.
@@ -88,7 +88,7 @@ impl Default for Settings {
             connections_max: 20_000,
             clients_max: 16_384,
             unauthenticated_max: 4096,
-            trunk_batch: Duration::from_millis(7),
+            upstream_batch: Duration::from_millis(7),
             page_cache_bytes: 16 << 20,
             snapshot_cache_bytes: 64 << 20,
             budgets: true,
@@ -102,7 +102,7 @@ pub struct Stats {
     pub spectators: usize,
     pub unauthenticated: usize,
     pub feeds: usize,
-    pub trunks: usize,
+    pub upstreams: usize,
     pub cache_bytes: usize,
     /// Whether some host of this edge's own cell answers, and hears from the others.
     pub in_touch: bool,

@@ -7,7 +7,7 @@
 //!
 //! There is no I/O, clock or randomness in this crate. A driver reports what its sockets have ready,
 //! calls [`Edge::tick`] every few milliseconds, and then performs each [`Edge::next_task`] and
-//! drains [`Edge::poll_trunk`]. Three modules control load: `scheduler` orders the work, `meter`
+//! drains [`Edge::poll_upstream`]. Three modules control load: `scheduler` orders the work, `meter`
 //! limits each connection, and `gate` limits callers that have shown no ticket.
 
 mod asks;
@@ -28,11 +28,11 @@ mod second_path;
 mod snapshots;
 mod tasks;
 mod to_client;
-mod trunk;
 mod unsaved;
 mod upkeep;
+mod upstream;
 
-pub use interface::{ConnId, Job, Settings, Source, Stats, Task, TrunkEffect, refusal};
+pub use interface::{ConnId, Job, Settings, Source, Stats, Task, UpstreamEffect, refusal};
 
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
@@ -59,7 +59,7 @@ pub struct Edge {
     pages: pages::Pages,
     snapshots: snapshots::Snapshots,
 
-    trunks: BTreeMap<NodeId, trunk::Trunk>,
+    upstreams: BTreeMap<NodeId, upstream::Upstream>,
     leaders: BTreeMap<(CellId, GroupId), routing::Leader>,
     /// The groups that this sweep has found to be wanted, and long without a leader.
     leaderless: BTreeSet<(CellId, GroupId)>,
@@ -91,7 +91,7 @@ impl Edge {
             feeds: feed::Feeds::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
-            trunks: BTreeMap::new(),
+            upstreams: BTreeMap::new(),
             leaders: BTreeMap::new(),
             leaderless: BTreeSet::new(),
             followers_ahead: BTreeMap::new(),
@@ -120,7 +120,7 @@ impl Edge {
         self.short_of_memory = short;
     }
 
-    /// The cells whose hosts the driver should keep trunks to.
+    /// The cells whose hosts the driver should keep upstream connections to.
     pub fn cells(&self) -> impl Iterator<Item = CellId> {
         std::iter::once(self.settings.cell).chain(self.foreign_cells.keys().copied())
     }
@@ -131,7 +131,7 @@ impl Edge {
             spectators: self.spectators.len(),
             unauthenticated: self.gate.len(),
             feeds: self.feeds.len(),
-            trunks: self.trunks.len(),
+            upstreams: self.upstreams.len(),
             cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
             turns_overdue: self.scheduler.turns_overdue,
             in_touch: self.in_touch,

@@ -1,11 +1,11 @@
-//! Keeps every feed open at its room's leader, as trunks and leaders come and go.
+//! Keeps every feed open at its room's leader, as upstream connections and leaders come and go.
 
 use crate::feed::{FeedKey, Route, Supply};
 use crate::second_path::Asked;
-use crate::trunk::Trunk;
-use crate::{ConnId, Edge, TrunkEffect};
+use crate::upstream::Upstream;
+use crate::{ConnId, Edge, UpstreamEffect};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::trunk::{ToHost, Urgency};
+use ironfield_protocol::upstream::{ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
 #[derive(Clone, Copy)]
@@ -16,41 +16,45 @@ pub struct Leader {
 }
 
 impl Edge {
-    pub fn trunk_opened(&mut self, now: Time, host: NodeId, cell: CellId, format: Format) {
-        self.trunk_closed(now, host);
-        self.trunks.insert(host, Trunk::new(now, cell, format));
+    pub fn upstream_opened(&mut self, now: Time, host: NodeId, cell: CellId, format: Format) {
+        self.upstream_closed(now, host);
+        self.upstreams.insert(host, Upstream::new(now, cell, format));
         self.in_touch |= cell == self.settings.cell;
     }
 
-    pub fn trunk_closed(&mut self, now: Time, host: NodeId) {
-        let Some(trunk) = self.trunks.remove(&host) else { return };
+    pub fn upstream_closed(&mut self, now: Time, host: NodeId) {
+        let Some(upstream) = self.upstreams.remove(&host) else { return };
         self.leaders.retain(|_, leader| leader.host != host);
         for key in self.feeds.of_host(host) {
             self.feeds.unroute(now, key, Supply::Unrouted { retry_at: now });
-            self.feeds[key].supply_since = trunk.failing_since(now).unwrap_or(now);
+            self.feeds[key].supply_since = upstream.failing_since(now).unwrap_or(now);
         }
     }
 
-    /// The next thing to do to a trunk. For `Send`, `out` is replaced with the frames.
-    pub fn poll_trunk(&mut self, now: Time, out: &mut Vec<u8>) -> Option<(NodeId, TrunkEffect)> {
+    /// The next thing to do to an upstream connection. For `Send`, `out` is replaced with the frames.
+    pub fn poll_upstream(
+        &mut self,
+        now: Time,
+        out: &mut Vec<u8>,
+    ) -> Option<(NodeId, UpstreamEffect)> {
         let is_open = |id| self.feeds.of_id(id).is_some();
-        for (&host, trunk) in &mut self.trunks {
-            if trunk.is_dead(now) {
-                self.trunk_closed(now, host);
-                return Some((host, TrunkEffect::Reset));
+        for (&host, upstream) in &mut self.upstreams {
+            if upstream.is_dead(now) {
+                self.upstream_closed(now, host);
+                return Some((host, UpstreamEffect::Reset));
             }
-            while let Some(ask) = trunk.asks.next(now, self.settings.budgets, is_open) {
-                trunk.send_now(&ask);
+            while let Some(ask) = upstream.asks.next(now, self.settings.budgets, is_open) {
+                upstream.send_now(&ask);
             }
-            if trunk.flush(now, self.settings.trunk_batch, out) {
-                return Some((host, TrunkEffect::Send));
+            if upstream.flush(now, self.settings.upstream_batch, out) {
+                return Some((host, UpstreamEffect::Send));
             }
         }
         None
     }
 
     pub(crate) fn on_leads(&mut self, now: Time, host: NodeId, group: GroupId, term: u64) {
-        let cell = self.trunks[&host].cell;
+        let cell = self.upstreams[&host].cell;
         let known = self.leaders.get(&(cell, group)).map(|leader| leader.term);
         if known > Some(term) {
             return;
@@ -66,7 +70,7 @@ impl Edge {
             self.close_feed(now, key);
             self.open_feed(now, key);
             // A leader that answers is worth waiting for afresh. One that does not is not.
-            let is_heard = self.trunks[&host].failing_since(now).is_none();
+            let is_heard = self.upstreams[&host].failing_since(now).is_none();
             self.feeds[key].supply_since = if is_heard { now } else { waiting_since };
         }
     }
@@ -75,7 +79,7 @@ impl Edge {
     pub(crate) fn starved_since(&self, now: Time, key: FeedKey) -> Option<Time> {
         let feed = &self.feeds[key];
         match feed.supply {
-            Supply::Open(route) => self.trunks[&route.host].failing_since(now),
+            Supply::Open(route) => self.upstreams[&route.host].failing_since(now),
             _ => Some(feed.supply_since),
         }
     }
@@ -86,9 +90,9 @@ impl Edge {
         let Some(&Leader { host, .. }) = self.leaders.get(&(room.cell(), room.group())) else {
             return;
         };
-        // What is written to a stalled trunk may arrive much later, and unseat a player that has
+        // What is written to a stalled upstream connection may arrive much later, and unseat a player that has
         // moved on by then.
-        if self.trunks[&host].failing_since(now).is_some() {
+        if self.upstreams[&host].failing_since(now).is_some() {
             return;
         }
         let route = self.feeds.route(key, host);
@@ -96,7 +100,7 @@ impl Edge {
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
         let players = feed.players;
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
-        self.trunk(route).send_now(&ToHost::Open { feed: route.id, room, from, urgency });
+        self.upstream(route).send_now(&ToHost::Open { feed: route.id, room, from, urgency });
         self.counts.feeds_opened += 1;
         players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
     }
@@ -106,21 +110,21 @@ impl Edge {
         let Some(guest) = self.conns.guest(conn) else { return };
         let feed = &self.feeds[guest.feed];
         let (Some(player), Some(route)) = (guest.role.player(), feed.route()) else { return };
-        let trunk = self.trunks.get_mut(&route.host).expect("a route ends with its trunk");
+        let upstream = self.upstreams.get_mut(&route.host).expect("a route ends with its trunk");
         let (seat, epoch) = (player.seat, player.epoch);
-        trunk.send_now(&ToHost::Attach { feed: route.id, seat, conn: guest.serial, epoch });
+        upstream.send_now(&ToHost::Attach { feed: route.id, seat, conn: guest.serial, epoch });
         player.unsaved.resend(now, feed.seen(seat), |action| {
-            trunk.send(&ToHost::Act { feed: route.id, seat, action });
+            upstream.send(&ToHost::Act { feed: route.id, seat, action });
         });
     }
 
     pub(crate) fn close_feed(&mut self, now: Time, key: FeedKey) {
         if let Some(route) = self.feeds.unroute(now, key, Supply::Unrouted { retry_at: now }) {
-            self.trunk(route).send(&ToHost::Close { feed: route.id });
+            self.upstream(route).send(&ToHost::Close { feed: route.id });
         }
     }
 
-    pub(crate) fn trunk(&mut self, route: Route) -> &mut Trunk {
-        self.trunks.get_mut(&route.host).expect("a route ends with its trunk")
+    pub(crate) fn upstream(&mut self, route: Route) -> &mut Upstream {
+        self.upstreams.get_mut(&route.host).expect("a route ends with its trunk")
     }
 }

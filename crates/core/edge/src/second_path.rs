@@ -1,4 +1,4 @@
-//! A second path for turns: while the trunk to a leader is stalled, a follower relays them.
+//! A second path for turns: while the upstream connection to a leader is stalled, a follower relays them.
 //!
 //! Most late turns are late at the leader, or the leader is dead, and then no follower has them
 //! either. So an alarm asks for just one room of the group, from every other host. Only a host that
@@ -9,13 +9,13 @@
 
 use crate::Edge;
 use crate::feed::{Feed, FeedKey};
-use crate::trunk::Trunk;
-use ironfield_protocol::trunk::{FeedId, RELAY_LEASE, ToHost};
+use crate::upstream::Upstream;
 use ironfield_protocol::turn::Turn;
+use ironfield_protocol::upstream::{FeedId, RELAY_LEASE, ToHost};
 use ironfield_protocol::{NodeId, Time, TurnNumber};
 use std::time::Duration;
 
-/// How late a turn must be, and for how long its trunk silent. With a sweep and two round trips on
+/// How late a turn must be, and for how long its upstream connection silent. With a sweep and two round trips on
 /// top, the turn is still well within the 250 ms of P10.
 const ALARM_AFTER: Duration = Duration::from_millis(50);
 
@@ -37,7 +37,7 @@ pub enum Asked {
 }
 
 impl Edge {
-    /// Looks for a follower that has the feed's next turn, if a stalled trunk may be keeping it.
+    /// Looks for a follower that has the feed's next turn, if a stalled upstream connection may be keeping it.
     pub(crate) fn seek_overdue_turn(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
         let Some(due) = feed.next_turn_due() else { return };
@@ -50,15 +50,15 @@ impl Edge {
             leader.asked,
             Asked::OneRoom(at) | Asked::AllRooms(at) if now - at < ASK_AGAIN_AFTER
         );
-        if is_recent || !is_silent(now, &self.trunks[&leader.host]) {
+        if is_recent || !is_silent(now, &self.upstreams[&leader.host]) {
             return;
         }
         let Some(ask) = relay(feed) else { return };
         leader.asked = Asked::OneRoom(now);
         self.counts.relays_sought += 1;
-        for (&host, trunk) in &mut self.trunks {
-            if host != leader.host && trunk.can_relay(room) {
-                trunk.send_now(&ask);
+        for (&host, upstream) in &mut self.upstreams {
+            if host != leader.host && upstream.can_relay(room) {
+                upstream.send_now(&ask);
             }
         }
     }
@@ -68,7 +68,8 @@ impl Edge {
         let Some(key) = self.feeds.of_id(id) else { return };
         let feed = &mut self.feeds[key];
         let is_next = turn.number() == feed.ring.next() && turn.number() < TurnNumber::MAX;
-        let can_relay = self.trunks.get(&host).is_some_and(|trunk| trunk.can_relay(feed.room));
+        let can_relay =
+            self.upstreams.get(&host).is_some_and(|upstream| upstream.can_relay(feed.room));
         if !is_next || !can_relay || feed.spec.is_none() {
             return;
         }
@@ -79,27 +80,27 @@ impl Edge {
     }
 
     /// Asks each follower that has been ahead of a silent leader for its whole group. This waits for
-    /// a tick, when every trunk has been read: an edge that was held up may read the follower first.
+    /// a tick, when every upstream connection has been read: an edge that was held up may read the follower first.
     pub(crate) fn follow_those_ahead(&mut self, now: Time) {
         while let Some(((cell, group), follower)) = self.followers_ahead.pop_first() {
             let Some(leader) = self.leaders.get_mut(&(cell, group)) else { continue };
             let is_recent =
                 matches!(leader.asked, Asked::AllRooms(at) if now - at < ASK_AGAIN_AFTER);
-            if is_recent || !is_silent(now, &self.trunks[&leader.host]) {
+            if is_recent || !is_silent(now, &self.upstreams[&leader.host]) {
                 continue;
             }
-            let Some(trunk) = self.trunks.get_mut(&follower) else { continue };
+            let Some(upstream) = self.upstreams.get_mut(&follower) else { continue };
             leader.asked = Asked::AllRooms(now);
             let feeds = self.feeds.of_group(cell, group);
             for ask in feeds.into_iter().filter_map(|key| relay(&self.feeds[key])) {
-                trunk.send_now(&ask);
+                upstream.send_now(&ask);
             }
         }
     }
 }
 
 /// A leader that is late but says anything at all is busy, and its followers are later still.
-fn is_silent(now: Time, leader: &Trunk) -> bool {
+fn is_silent(now: Time, leader: &Upstream) -> bool {
     now - leader.heard_at >= ALARM_AFTER
 }
 

@@ -4,7 +4,7 @@
 //! leaders must never be joined, and a client cannot be told to forget half a snapshot.
 
 use ironfield_protocol::client::SnapshotHeader;
-use ironfield_protocol::trunk::FeedId;
+use ironfield_protocol::upstream::FeedId;
 use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::collections::BTreeMap;
 use std::time::Duration;

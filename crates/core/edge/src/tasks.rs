@@ -77,7 +77,7 @@ impl Edge {
     /// Asks for a [`Task::Job`] for work of the driver's own that has been waiting since `since`.
     pub fn request(&mut self, job: Job, since: Time) {
         let class = match job {
-            Job::FlushTrunks => Class::Input,
+            Job::FlushUpstreams => Class::Input,
             Job::Accept => Class::Resume,
             // What is left to send may be the rest of a long turn, so it cannot wait for snapshots.
             Job::Transmit => Class::Spectator,

@@ -8,13 +8,13 @@ use crate::pages::Pages;
 use crate::scheduler::{Class, Work};
 use crate::searches::Search;
 use crate::snapshots::{Holding, Snapshots};
-use crate::trunk::Trunk;
 use crate::upkeep::{alive_after, silence_max};
+use crate::upstream::Upstream;
 use crate::{ConnId, Edge, Task};
-use ironfield_protocol::client::{Farewell, ServerMessage, Start, Welcome};
+use ironfield_protocol::client::{CloseReason, ServerMessage, Start, Welcome};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
-use ironfield_protocol::trunk::{FeedId, ToHost};
 use ironfield_protocol::turn::Turn;
+use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{InputSeq, NodeId, Time, TurnNumber, frame};
 use std::collections::BTreeMap;
 
@@ -31,7 +31,7 @@ enum Stop {
     More,
     /// The host has been asked for what comes next.
     Waiting,
-    Over(Farewell, &'static str),
+    Over(CloseReason, &'static str),
 }
 
 impl Edge {
@@ -107,9 +107,9 @@ impl Edge {
             out.extend(std::mem::take(&mut conn.notices));
         }
         let feed = &mut self.feeds[guest.feed];
-        let (pages, snapshots, trunks) = (&self.pages, &mut self.snapshots, &mut self.trunks);
+        let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
         let is_bulk = class.is_bulk();
-        let stop = Writer { now, is_bulk, guest, feed, pages, snapshots, trunks, out }.run();
+        let stop = Writer { now, is_bulk, guest, feed, pages, snapshots, upstreams, out }.run();
         if out.is_empty() && now - conn.wrote_at >= alive_after(feed.period()) {
             frame::put(out, &ServerMessage::Alive);
         }
@@ -134,7 +134,7 @@ struct Writer<'a> {
     feed: &'a mut Feed,
     pages: &'a Pages,
     snapshots: &'a mut Snapshots,
-    trunks: &'a mut BTreeMap<NodeId, Trunk>,
+    upstreams: &'a mut BTreeMap<NodeId, Upstream>,
     out: &'a mut Vec<u8>,
 }
 
@@ -166,7 +166,7 @@ impl Writer<'_> {
         let (feed, out_max) = (&*self.feed, self.out_max());
         let visible = feed.visible(self.guest.role.urgency());
         if feed.ended && next >= feed.head {
-            return Err(Stop::Over(Farewell::Ended, ""));
+            return Err(Stop::Over(CloseReason::Ended, ""));
         }
         if next >= visible || next >= feed.ring.next() {
             return Err(Stop::Level);
@@ -208,7 +208,7 @@ impl Writer<'_> {
             Search::Wait => return Err(Stop::Waiting),
             Search::Ask => {
                 let find = ToHost::FindSnapshot { feed: route.id, before };
-                self.trunks.entry(route.host).and_modify(|trunk| trunk.send_now(&find));
+                self.upstreams.entry(route.host).and_modify(|upstream| upstream.send_now(&find));
                 return Err(Stop::Waiting);
             }
         };
@@ -228,7 +228,7 @@ impl Writer<'_> {
             return Err(Stop::More);
         }
         let lost =
-            Stop::Over(Farewell::Overloaded, "the snapshot left the cache while it was sent");
+            Stop::Over(CloseReason::Overloaded, "the snapshot left the cache while it was sent");
         let packed = self.snapshots.read(self.now, (self.feed.room, turn), copy).ok_or(lost)?;
         let end = packed.len().min(offset + CHUNK_BYTES_MAX);
         frame::put(self.out, &ServerMessage::Chunk(&packed[offset..end]));
@@ -238,9 +238,9 @@ impl Writer<'_> {
 
     fn ask(&mut self, ask: impl FnOnce(FeedId) -> Ask) -> Stop {
         if let Supply::Open(route) = self.feed.supply
-            && let Some(trunk) = self.trunks.get_mut(&route.host)
+            && let Some(upstream) = self.upstreams.get_mut(&route.host)
         {
-            trunk.asks.add(ask(route.id), self.guest.role.urgency());
+            upstream.asks.add(ask(route.id), self.guest.role.urgency());
         }
         Stop::Waiting
     }

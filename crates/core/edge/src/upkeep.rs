@@ -9,7 +9,7 @@ use crate::feed::{FeedKey, Supply};
 use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
-use ironfield_protocol::client::Farewell;
+use ironfield_protocol::client::CloseReason;
 use std::time::Duration;
 
 const SWEEP: Duration = Duration::from_millis(50);
@@ -55,13 +55,13 @@ pub struct Sweep {
 }
 
 impl Edge {
-    /// Call this every 25 ms or more often, after reporting whatever has come up the trunks.
+    /// Call this every 25 ms or more often, after reporting whatever has come up the upstream connections.
     pub fn tick(&mut self, now: Time) {
         let elapsed = (now - self.sweep.started_at).min(SWEEP);
         let share = |span: usize| (span as u128 * elapsed.as_nanos() / SWEEP.as_nanos()) as usize;
         let home = self.settings.cell;
         self.in_touch =
-            self.trunks.values().any(|t| t.cell == home && t.failing_since(now).is_none());
+            self.upstreams.values().any(|t| t.cell == home && t.failing_since(now).is_none());
         self.follow_those_ahead(now);
         while self.sweep.next_feed < share(self.feeds.span()) {
             self.visit_feed(now, FeedKey(self.sweep.next_feed));
@@ -86,8 +86,8 @@ impl Edge {
         self.pages.expire(now);
         self.snapshots.expire(now);
         self.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);
-        for trunk in self.trunks.values_mut() {
-            trunk.asks.give_up(now, |id| self.feeds.of_id(id).is_some());
+        for upstream in self.upstreams.values_mut() {
+            upstream.asks.give_up(now, |id| self.feeds.of_id(id).is_some());
         }
     }
 
@@ -116,7 +116,7 @@ impl Edge {
         self.seek_overdue_turn(now, key);
     }
 
-    fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), (Farewell, &'static str)> {
+    fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), (CloseReason, &'static str)> {
         if self.conns.get(id).is_some_and(|conn| conn.is_readable) {
             self.readable(now, id);
         }
@@ -124,7 +124,7 @@ impl Edge {
         let guest = match &conn.stage {
             Stage::Admitted(guest) => guest,
             Stage::Unauthenticated { since } if now - *since >= UNAUTHENTICATED_FOR_MAX => {
-                return Err((Farewell::TimedOut, "no Hello came"));
+                return Err((CloseReason::TimedOut, "no Hello came"));
             }
             Stage::Lingering { since } if now - *since >= LINGER => {
                 self.scheduler.push(Class::Replay, Work::Close(id), now);
@@ -139,20 +139,23 @@ impl Edge {
         }
         if needs_host && let Some(since) = self.starved_since(now, guest.feed) {
             if !self.in_touch && feed.room.cell() == self.settings.cell {
-                return Err((Farewell::Unreachable, "this edge is cut off from its cell"));
+                return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));
             }
             let patience = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { STARVED_FOR_MAX };
             if now - since.max(guest.since) >= patience {
-                return Err((Farewell::Unreachable, "this edge hears from no leader of the match"));
+                return Err((
+                    CloseReason::Unreachable,
+                    "this edge hears from no leader of the match",
+                ));
             }
         }
         let is_player = matches!(guest.role, Role::Player(_));
         if is_player && now - conn.heard_at >= PLAYER_SILENT_FOR_MAX {
-            return Err((Farewell::TimedOut, "a player must send something every 5 s"));
+            return Err((CloseReason::TimedOut, "a player must send something every 5 s"));
         }
         match conn.blocked_since {
             Some(since) if now - since >= BLOCKED_FOR_MAX => {
-                return Err((Farewell::TimedOut, "the client stopped reading"));
+                return Err((CloseReason::TimedOut, "the client stopped reading"));
             }
             Some(_) => {}
             None => self.schedule(now, id),

@@ -157,7 +157,9 @@ pub enum Health {
     Up,
     Draining,
     /// Its disk is slow or full.
-    Ailing,
+    /// The API has always called this `ailing`, and operators' scripts may depend on that.
+    #[serde(rename = "ailing")]
+    Degraded,
     Silent,
     GivenUp,
 }

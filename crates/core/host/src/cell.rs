@@ -29,7 +29,7 @@ const SYNC_TIME_MAX: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub draining: bool,
-    pub ailing: bool,
+    pub degraded: bool,
     pub full: bool,
     /// Its log has taken no write for so long that the host should be replaced.
     pub disk_dead: bool,
@@ -113,7 +113,7 @@ impl Cell {
         self.note_directory(status.directory);
         let was_silent = self.is_silent(now, from);
         if let Some(peer) = self.hosts.get_mut(&from) {
-            if was_silent || status.draining || status.ailing || status.groups_recovering > 0 {
+            if was_silent || status.draining || status.degraded || status.groups_recovering > 0 {
                 peer.troubled = now;
             }
             (peer.status, peer.heard, peer.ever_heard) = (status, now, true);
@@ -292,8 +292,8 @@ impl Cell {
             Health::GivenUp
         } else if peer.status.draining {
             Health::Draining
-        } else if peer.status.ailing {
-            Health::Ailing
+        } else if peer.status.degraded {
+            Health::Degraded
         } else {
             Health::Up
         }

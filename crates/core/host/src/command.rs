@@ -35,7 +35,7 @@ pub enum Command<'a> {
         candidate: MatchId,
     },
     /// Every replica cuts its rooms' turns into a segment here, and takes a checkpoint.
-    Seal {
+    Compact {
         elapsed_s: u32,
     },
     /// Nothing. Once it is saved, its leader knows that it still led when it was proposed.

@@ -23,7 +23,7 @@ const BLOCK_CACHE_BYTES: usize = 32 << 20;
 const SLOW_SYNC: Duration = Duration::from_millis(300);
 
 /// And the mark stays for this long, since a slow disk looks well just after each sync.
-const AILING_FOR: Duration = Duration::from_secs(1);
+const DEGRADED_FOR: Duration = Duration::from_secs(1);
 
 /// Hosts that share a disk all stall together. This is time to hear of it before handing over.
 const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
@@ -57,7 +57,7 @@ pub struct Context {
     pub unsure_until: Time,
     pub draining: bool,
     /// Since when, and until when, the disk or the network counts as bad.
-    ailing: Option<(Time, Time)>,
+    degraded: Option<(Time, Time)>,
 }
 
 impl Context {
@@ -82,7 +82,7 @@ impl Context {
             next_handover: now,
             unsure_until: now,
             draining: false,
-            ailing: None,
+            degraded: None,
             config,
         }
     }
@@ -98,26 +98,26 @@ impl Context {
     pub fn check_disk(&mut self) {
         let now = self.now;
         if self.wal.failing || now >= self.unsure_until && self.wal.stalled_for(now) >= SLOW_SYNC {
-            self.mark_ailing();
+            self.mark_degraded();
         }
-        self.ailing = self.ailing.filter(|&(_, until)| now < until);
+        self.degraded = self.degraded.filter(|&(_, until)| now < until);
     }
 
     /// A host behind a slow network is treated like one with a slow disk: it gets no new work.
     pub fn check_links(&mut self) {
         if self.now >= self.unsure_until && self.cell.has_slow_links(self.now) {
             cov_mark::hit!(host_found_its_links_slow);
-            self.mark_ailing();
+            self.mark_degraded();
         }
     }
 
-    fn mark_ailing(&mut self) {
-        let since = self.ailing.map_or(self.now, |(since, _)| since);
-        self.ailing = Some((since, self.now + AILING_FOR));
+    fn mark_degraded(&mut self) {
+        let since = self.degraded.map_or(self.now, |(since, _)| since);
+        self.degraded = Some((since, self.now + DEGRADED_FOR));
     }
 
-    pub fn is_ailing(&self) -> bool {
-        self.ailing.is_some()
+    pub fn is_degraded(&self) -> bool {
+        self.degraded.is_some()
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -127,6 +127,6 @@ impl Context {
     /// Whether another host should lead in this one's place, if any can.
     pub fn should_not_lead(&self) -> bool {
         self.is_leaving()
-            || self.ailing.is_some_and(|(since, _)| self.now - since >= HAND_OVER_AFTER)
+            || self.degraded.is_some_and(|(since, _)| self.now - since >= HAND_OVER_AFTER)
     }
 }

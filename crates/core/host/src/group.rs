@@ -1,6 +1,7 @@
 //! A replica that takes part in its group: it saves entries, applies them, and may lead.
 
 use crate::command::Command;
+use crate::compaction::Compaction;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::leader::{Leader, Leading};
@@ -9,7 +10,6 @@ use crate::lost_majority;
 use crate::members::Members;
 use crate::pace::Closings;
 use crate::relays::{Relays, Wish};
-use crate::sealing::Sealing;
 use crate::segments::Loss;
 use crate::state::{Outcome, SavedTurn, State};
 use crate::wire::{self, RaftMessage};
@@ -25,11 +25,11 @@ const APPLY_BYTES_MAX: usize = 128 << 10;
 pub struct Group {
     pub consensus: Consensus,
     pub state: State,
-    pub sealing: Sealing,
+    pub compaction: Compaction,
     applied: Position,
     closings: Closings,
-    /// The size of the commands applied since the last `Seal`.
-    unsealed_bytes: usize,
+    /// The size of the commands applied since the last `Compact`.
+    uncompacted_bytes: usize,
     /// Present once this replica leads and has applied everything from earlier terms.
     leader: Option<Box<Leader>>,
     relays: Relays,
@@ -59,8 +59,8 @@ impl Group {
             consensus: Consensus::new(id, log, cx),
             closings: Closings::new(cx.now),
             state,
-            sealing: Sealing::default(),
-            unsealed_bytes: 0,
+            compaction: Compaction::default(),
+            uncompacted_bytes: 0,
             leader: None,
             relays: Relays::default(),
             elections_won: VecDeque::new(),
@@ -99,14 +99,14 @@ impl Group {
             let (group, index) = (self.consensus.group, self.applied.index);
             return cx.out.halt(why.in_reading(format_args!("entry {index} of group {group}")));
         }
-        if !lost_majority::is_unconfirmed(self.consensus.log()) || self.sealing.is_backed_up() {
-            self.sealing.tick(&mut self.consensus, &mut self.state, cx);
+        if !lost_majority::is_unconfirmed(self.consensus.log()) || self.compaction.is_backed_up() {
+            self.compaction.tick(&mut self.consensus, &mut self.state, cx);
         }
         self.consensus.tick(cx);
         self.check_role(cx);
-        let unsealed_bytes = self.unsealed_bytes;
+        let uncompacted_bytes = self.uncompacted_bytes;
         if let Some(mut leading) = self.leading(cx) {
-            leading.tick(unsealed_bytes);
+            leading.tick(uncompacted_bytes);
         }
         self.consensus.flush(cx);
     }
@@ -142,7 +142,7 @@ impl Group {
     }
 
     fn can_apply(&self) -> bool {
-        self.applied.index < self.consensus.committed() && !self.sealing.is_backed_up()
+        self.applied.index < self.consensus.committed() && !self.compaction.is_backed_up()
     }
 
     /// An entry that cannot be read is never skipped: the replicas that can read it would differ.
@@ -162,7 +162,7 @@ impl Group {
                 Body::Command(command) if command.is_empty() => Outcome::Nothing,
                 Body::Command(command) => {
                     bytes += command.len();
-                    self.unsealed_bytes += command.len();
+                    self.uncompacted_bytes += command.len();
                     let (its_format, command) = cx.formats.newest.read_tagged(&command)?;
                     format = its_format;
                     let outcome = format.scope(|| self.run(command, cx));
@@ -178,11 +178,11 @@ impl Group {
             if let Some(mut leading) = self.leading(cx) {
                 leading.on_applied(at.index, &outcome);
             }
-            if let Outcome::Sealed { number, blocks } = outcome {
-                self.unsealed_bytes = 0;
-                // In the format of the `Seal`, so that every replica writes the same checkpoint.
+            if let Outcome::Compacted { number, blocks } = outcome {
+                self.uncompacted_bytes = 0;
+                // In the format of the `Compact`, so that every replica writes the same checkpoint.
                 format.scope(|| {
-                    self.sealing.begin(at, (number, blocks), &self.consensus, &self.state, cx)
+                    self.compaction.begin(at, (number, blocks), &self.consensus, &self.state, cx)
                 });
             }
         }

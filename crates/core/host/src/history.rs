@@ -5,15 +5,15 @@ use bytes::Bytes;
 use ironfield_protocol::{MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
-/// A checkpoint is taken just after a seal, so it need only hold where the sealed turns are.
+/// A checkpoint is taken just after a compaction, so it need only hold where the compacted turns are.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     /// Each segment with a block of this room, and that block's first turn: 1 KB an hour.
-    sealed: Vec<(SegmentNumber, TurnNumber)>,
+    compacted: Vec<(SegmentNumber, TurnNumber)>,
     open_first: TurnNumber,
     /// The size of all its turns.
     bytes: u64,
-    /// The blocks of the last few of `sealed`, so that resuming players never wait for the disk.
+    /// The blocks of the last few of `compacted`, so that resuming players never wait for the disk.
     #[serde(skip)]
     recent: Vec<Block>,
     /// Framed turns from `open_first` on.
@@ -44,14 +44,19 @@ impl History {
         self.open_count += 1;
     }
 
-    pub fn seal(&mut self, number: SegmentNumber, room: MatchId, reports: Bytes) -> Option<Block> {
+    pub fn compact(
+        &mut self,
+        number: SegmentNumber,
+        room: MatchId,
+        reports: Bytes,
+    ) -> Option<Block> {
         if self.open.is_empty() && reports.is_empty() {
             return None;
         }
         let turns = std::mem::take(&mut self.open).into_boxed_slice().into();
         let count = std::mem::take(&mut self.open_count);
         let block = Block { room, first: self.open_first, count, turns, reports };
-        self.sealed.push((number, self.open_first));
+        self.compacted.push((number, self.open_first));
         self.open_first += count;
         self.recent.push(block.clone());
         Some(block)
@@ -59,30 +64,31 @@ impl History {
 
     /// Lets go of the blocks of segments below `number`, which are on disk.
     pub fn cool(&mut self, number: SegmentNumber) {
-        let stay = self.sealed.iter().rev().take_while(|sealed| sealed.0 >= number).count();
+        let stay =
+            self.compacted.iter().rev().take_while(|compacted| compacted.0 >= number).count();
         self.recent.drain(..self.recent.len().saturating_sub(stay));
     }
 
     pub fn segments(&self) -> impl Iterator<Item = SegmentNumber> + '_ {
-        self.sealed.iter().map(|sealed| sealed.0)
+        self.compacted.iter().map(|compacted| compacted.0)
     }
 
     fn cold_blocks(&self) -> usize {
-        self.sealed.len() - self.recent.len()
+        self.compacted.len() - self.recent.len()
     }
 
-    /// The position in `sealed` of the block with this turn, or its length if the turn is unsealed.
+    /// The position in `compacted` of the block with this turn, or its length if the turn is uncompacted.
     fn block_of(&self, turn: TurnNumber) -> usize {
         if turn >= self.open_first {
-            return self.sealed.len();
+            return self.compacted.len();
         }
-        self.sealed.partition_point(|sealed| sealed.1 <= turn).saturating_sub(1)
+        self.compacted.partition_point(|compacted| compacted.1 <= turn).saturating_sub(1)
     }
 
     pub fn find(&self, turn: TurnNumber) -> Found<'_> {
         let block = self.block_of(turn);
         match block.checked_sub(self.cold_blocks()).map(|warm| self.recent.get(warm)) {
-            None => Found::Segment(self.sealed[block].0),
+            None => Found::Segment(self.compacted[block].0),
             Some(Some(block)) => Found::Memory(skip(&block.turns, turn - block.first)),
             Some(None) => Found::Memory(skip(&self.open, turn.saturating_sub(self.open_first))),
         }
@@ -95,7 +101,7 @@ impl History {
         (segments, &self.recent[first.saturating_sub(cold)..])
     }
 
-    pub fn unsealed(&self) -> &[u8] {
+    pub fn uncompacted(&self) -> &[u8] {
         &self.open
     }
 }
@@ -134,10 +140,10 @@ mod tests {
     fn a_turn_is_found_before_and_after_it_leaves_memory() {
         let (mut history, room) = (History::default(), MatchId::default());
         (0..3).for_each(|turn| history.push(&[turn]));
-        history.seal(4, room, Bytes::new());
-        history.seal(5, room, "only reports".into());
+        history.compact(4, room, Bytes::new());
+        history.compact(5, room, "only reports".into());
         (3..5).for_each(|turn| history.push(&[turn]));
-        history.seal(7, room, Bytes::new());
+        history.compact(7, room, Bytes::new());
         history.push(&[5]);
         let all = |history: &History| (0..6).map(|n| first_byte(history, n)).collect::<Vec<_>>();
 

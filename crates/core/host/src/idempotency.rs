@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A key is remembered for at least this long.
 pub const KEY_LIFE_S: u32 = 3600;
 
-/// A group's age advances only when it seals, so a key may be this much older than it seems.
+/// A group's age advances only when it compactions, so a key may be this much older than it seems.
 const AGE_SLACK_S: u32 = 300;
 
 /// Keys that a cell remembers: an hour of matches in the largest cell, several times over.

@@ -8,7 +8,7 @@ use crate::call::{Call, CallId, Recording, Refusal, Reply};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::trunk::Urgency;
+use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, TurnNumber};
 use std::time::Duration;
 
@@ -27,8 +27,8 @@ pub struct Config {
     pub rooms_max: usize,
     /// A host that has been silent this long is given up, and its replicas are made elsewhere.
     pub replace_after: Duration,
-    /// How long turns stay in the shared log before they are sealed into a segment.
-    pub seal_every: Duration,
+    /// How long turns stay in the shared log before they are compacted into a segment.
+    pub compact_every: Duration,
     /// How long an ended match stays, even once archived, so that every client gets its last turns.
     pub linger: Duration,
     /// A group that has had no match for this long is disbanded. If it is less than the hour for
@@ -55,7 +55,7 @@ impl Config {
             rooms_per_group: 100,
             rooms_max: 30_000,
             replace_after: Duration::from_secs(60),
-            seal_every: Duration::from_secs(30),
+            compact_every: Duration::from_secs(30),
             linger: Duration::from_secs(60),
             disband_after: Duration::from_secs(2 * 3600),
             match_bytes_max: ironfield_protocol::replay::MATCH_BYTES_MAX as u64,
@@ -75,7 +75,7 @@ pub struct Member {
     pub zone: String,
 }
 
-/// The driver's name for one trunk from an edge. It is never used twice.
+/// The driver's name for one upstream connection from an edge. It is never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct EdgeId(pub u64);
 
@@ -101,7 +101,7 @@ pub enum Input<'a> {
     },
     /// The live connection from that host was closed or reset: it has probably died.
     PeerClosed(NodeId),
-    /// The trunk speaks `format`. `foreign`: the edge belongs to another cell.
+    /// The upstream connection speaks `format`. `foreign`: the edge belongs to another cell.
     EdgeOpened {
         edge: EdgeId,
         format: Format,
@@ -135,12 +135,12 @@ pub enum Effect {
         lane: Lane,
         frames: Vec<u8>,
     },
-    /// Whole frames. If they cannot be queued, the trunk must be closed.
+    /// Whole frames. If they cannot be queued, the upstream connection must be closed.
     ToEdge {
         to: EdgeId,
         frames: Vec<u8>,
     },
-    /// This edge broke the protocol. Close its trunk; the core has already forgotten it.
+    /// This edge broke the protocol. Close its upstream connection; the core has already forgotten it.
     CloseEdge(EdgeId),
     /// Append and sync, in order, retrying for as long as it takes. Answered by `Input::Logged`.
     Log {

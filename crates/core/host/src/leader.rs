@@ -2,10 +2,10 @@
 //! next leader rebuilds it from the group's state and from what edges send again.
 
 mod calls;
-mod duties;
 mod feeds;
 mod handover;
 mod pending;
+mod room_effects;
 mod upkeep;
 
 pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
@@ -21,9 +21,9 @@ use crate::state::{Hosted, Outcome, SavedTurn, State};
 use crate::wire::PeerMessage;
 use calls::Waiters;
 use feeds::Audience;
-use ironfield_core_room::{Referee, UploadPolicy};
-use ironfield_protocol::trunk::{Closure, ToEdge};
+use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::upstream::{Closure, ToEdge};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -61,7 +61,7 @@ pub struct Leader {
 /// One room, as its leader sees it.
 struct Led {
     /// `None` while its recorded log is loading.
-    referee: Option<Referee>,
+    sequencer: Option<Sequencer>,
     audience: Audience,
     retirement: Retirement,
 }
@@ -121,17 +121,17 @@ impl Leader {
         let led = self.rooms[index].get_or_insert_with(|| {
             self.live_rooms += usize::from(!hosted.room.is_ended());
             Led {
-                referee: None,
+                sequencer: None,
                 audience: Audience::default(),
                 retirement: Retirement::Loading(cx.now),
             }
         });
         if hosted.loading {
             led.retirement = Retirement::Loading(cx.now);
-        } else if led.referee.is_none() {
+        } else if led.sequencer.is_none() {
             let periodic = cx.config.periodic_uploads;
             let policy = if periodic { UploadPolicy::Periodic } else { UploadPolicy::OnDemand };
-            led.referee = Some(Referee::new(&hosted.room, cx.now, policy));
+            led.sequencer = Some(Sequencer::new(&hosted.room, cx.now, policy));
             led.retirement = Retirement::Live;
             let spec = hosted.room.spec();
             self.paces.entry(spec.turn_hz).or_insert(Pace::after(
@@ -188,10 +188,10 @@ impl Leader {
 }
 
 impl Leading<'_> {
-    pub fn tick(&mut self, unsealed_bytes: usize) {
+    pub fn tick(&mut self, uncompacted_bytes: usize) {
         self.close_turns();
         self.tick_calls();
-        self.tick_upkeep(unsealed_bytes);
+        self.tick_upkeep(uncompacted_bytes);
     }
 
     /// Closes the next turn of every room whose time has come, all in one entry.
@@ -212,15 +212,16 @@ impl Leading<'_> {
             let turn_hz = hosted.room.spec().turn_hz;
             if due_rates & 1 << turn_hz != 0
                 && !hosted.room.is_ended()
-                && let Some(referee) = self.leader.led(slot).and_then(|led| led.referee.as_mut())
+                && let Some(sequencer) =
+                    self.leader.led(slot).and_then(|led| led.sequencer.as_mut())
             {
-                command::put_record(&mut records, slot, |out| referee.close(now, out));
-                self.do_duties(slot);
+                command::put_record(&mut records, slot, |out| sequencer.close(now, out));
+                self.perform_room_effects(slot);
                 rooms_by_rate[usize::from(turn_hz)] += 1;
             }
         }
         if !records.is_empty() {
-            // The referees have moved on, so these records must not be dropped.
+            // The sequencers have moved on, so these records must not be dropped.
             let index = self.consensus.propose(&Command::Records(&records), now);
             self.leader.unsaved.push_back((index.expect("a leader that may propose"), now));
         }

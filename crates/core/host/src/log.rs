@@ -27,7 +27,7 @@ impl Position {
     /// Where every group's log begins.
     pub const FOUNDING: Position = Position { term: 1, index: 1 };
 
-    /// The least number of a segment sealed here. An era has room for 15 years of them.
+    /// The least number of a segment compacted here. An era has room for 15 years of them.
     pub fn first_segment_of_era(self) -> SegmentNumber {
         u8::try_from(self.term / TERMS_PER_ERA).map_or(0, |era| SegmentNumber::from(era) << 24)
     }
@@ -54,7 +54,7 @@ pub enum Body {
     Members(Change),
 }
 
-/// The group's state as of a `Seal`, when every turn so far is in a segment.
+/// The group's state as of a `Compact`, when every turn so far is in a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub at: Position,
@@ -63,7 +63,7 @@ pub struct Checkpoint {
     pub directory: bool,
     /// The segments that its rooms have turns in, in order.
     pub segments: Vec<SegmentNumber>,
-    /// A tagged `State`, in the format of that `Seal`.
+    /// A tagged `State`, in the format of that `Compact`.
     pub state: Bytes,
 }
 

@@ -3,7 +3,7 @@
 use crate::wire::{GroupMessage, PeerMessage};
 use crate::{CallId, EdgeId, Effect, Job, Lane, Refusal, Reply};
 use ironfield_protocol::format::{Format, Unreadable};
-use ironfield_protocol::trunk::ToEdge;
+use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, NodeId, frame};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,7 +12,7 @@ pub struct Outbox {
     peers: BTreeMap<(Lane, NodeId), Vec<u8>>,
     edges: BTreeMap<EdgeId, Vec<u8>>,
     others: VecDeque<Effect>,
-    /// The format of each open trunk from an edge.
+    /// The format of each open upstream connection from an edge.
     pub edge_formats: BTreeMap<EdgeId, Format>,
     halted: Option<Unreadable>,
 }

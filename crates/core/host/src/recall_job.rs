@@ -10,7 +10,7 @@ use std::sync::Arc;
 pub struct RecallJob {
     pub room: MatchId,
     pub(crate) segments: Vec<SegmentNumber>,
-    /// The sealed reports that were still in memory. They follow those in `segments`.
+    /// The compacted reports that were still in memory. They follow those in `segments`.
     pub(crate) warm: Vec<Bytes>,
     pub(crate) request: Arc<RecallRequest>,
 }

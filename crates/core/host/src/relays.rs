@@ -10,8 +10,8 @@ use crate::context::Context;
 use crate::leader::{FEEDS_PER_ROOM_MAX, turns_in_memory};
 use crate::state::{SavedTurn, State};
 use ironfield_protocol::limits::TURN_BYTES_MAX;
-use ironfield_protocol::trunk::{FeedId, RELAY_LEASE, ToEdge};
 use ironfield_protocol::turn::Turn;
+use ironfield_protocol::upstream::{FeedId, RELAY_LEASE, ToEdge};
 use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::collections::BTreeMap;
 

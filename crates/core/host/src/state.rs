@@ -48,7 +48,7 @@ pub enum Outcome {
     Refused(Refusal),
     /// The answer to a command about an idempotency key.
     Answered(Reply),
-    Sealed {
+    Compacted {
         number: SegmentNumber,
         blocks: Vec<Block>,
     },
@@ -150,7 +150,7 @@ impl State {
                 answered(self.keys.claim_at_home(&asking, candidate, &asked, self.age_s))
             }
             Command::FindKey(asking) => answered(self.keys.find_for_home(&asking, self.age_s)),
-            Command::Seal { elapsed_s } => self.seal(elapsed_s),
+            Command::Compact { elapsed_s } => self.compact(elapsed_s),
             Command::Barrier => Outcome::Nothing,
             Command::Disband => {
                 self.disbanded = self.slots.is_empty();
@@ -213,7 +213,7 @@ impl State {
         Outcome::Released(slot)
     }
 
-    fn seal(&mut self, elapsed_s: u32) -> Outcome {
+    fn compact(&mut self, elapsed_s: u32) -> Outcome {
         self.age_s = self.age_s.saturating_add(elapsed_s);
         let age_s = self.age_s;
         self.keys.expire(age_s, elapsed_s);
@@ -222,9 +222,9 @@ impl State {
         let number = self.next_segment;
         self.next_segment += 1;
         let blocks = self.rooms.iter_mut().flatten().filter_map(|hosted| {
-            hosted.history.seal(number, hosted.id, hosted.room.take_reports().into())
+            hosted.history.compact(number, hosted.id, hosted.room.take_reports().into())
         });
-        Outcome::Sealed { number, blocks: blocks.collect() }
+        Outcome::Compacted { number, blocks: blocks.collect() }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p ironfield-core-room --example turn_cost
 
-use ironfield_core_room::{Referee, Room, UploadPolicy};
+use ironfield_core_room::{Room, Sequencer, UploadPolicy};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::{MatchSpec, Seat, Time};
 use std::time::Instant;
@@ -26,18 +26,18 @@ fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
     let began = Instant::now();
     for turn in 0..turns {
         now += spec.period();
-        for (referee, replicas) in &mut matches {
+        for (sequencer, replicas) in &mut matches {
             for seat in (0..SEATS).map(Seat) {
                 if (turn + u32::from(seat.0)) % 4 == 0 {
-                    referee.act(now, seat, Action::Input { seq: turn, payload: &[0; 24] });
+                    sequencer.act(now, seat, Action::Input { seq: turn, payload: &[0; 24] });
                 }
                 if reports && turn % 10 == 1 {
-                    referee.act(now, seat, Action::Report { turn: turn - 1, hash: 7.into() });
+                    sequencer.act(now, seat, Action::Report { turn: turn - 1, hash: 7.into() });
                 }
             }
             record.clear();
-            referee.close(now, &mut record);
-            assert_eq!(referee.poll(now, &replicas[0]), None);
+            sequencer.close(now, &mut record);
+            assert_eq!(sequencer.poll(now, &replicas[0]), None);
             for room in replicas {
                 assert!(room.apply(&record).unwrap().is_some());
                 if turn % 300 == 0 {
@@ -49,12 +49,12 @@ fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
     began.elapsed().as_nanos() / u128::from(rooms * turns)
 }
 
-fn started(spec: &MatchSpec) -> (Referee, [Room; 3]) {
+fn started(spec: &MatchSpec) -> (Sequencer, [Room; 3]) {
     let room = Room::new(spec.clone(), false);
-    let mut referee = Referee::new(&room, Time::ZERO, UploadPolicy::OnDemand);
+    let mut sequencer = Sequencer::new(&room, Time::ZERO, UploadPolicy::OnDemand);
     for seat in (0..SEATS).map(Seat) {
-        referee.attach(Time::ZERO, seat);
-        referee.act(Time::ZERO, seat, Action::Ready);
+        sequencer.attach(Time::ZERO, seat);
+        sequencer.act(Time::ZERO, seat, Action::Ready);
     }
-    (referee, [room.clone(), room.clone(), room])
+    (sequencer, [room.clone(), room.clone(), room])
 }

@@ -1,6 +1,6 @@
 //! Where a replica keeps hash reports. It only copies bytes: comparing them is the leader's work.
 //!
-//! Reports leave for a segment at each seal, so memory does not grow with a match's age. The
+//! Reports leave for a segment at each compaction, so memory does not grow with a match's age. The
 //! newest are also kept here, so that a new leader can judge prompt reports without the disk.
 
 use crate::record::{self, Filing};
@@ -18,8 +18,8 @@ pub(crate) fn window_turns(spec: &MatchSpec) -> TurnNumber {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     #[serde(with = "serde_bytes")]
-    pub unsealed: Vec<u8>,
-    /// Filings ever made. The referee compares it with its own count to see what is saved.
+    pub uncompacted: Vec<u8>,
+    /// Filings ever made. The sequencer compares it with its own count to see what is saved.
     pub filed: u64,
     pub unjudged: Option<TurnNumber>,
     older: Page,
@@ -45,7 +45,7 @@ impl Ledger {
         }
         let start = self.newer.filings.len();
         frame::put_value(&mut self.newer.filings, &filing);
-        self.unsealed.extend_from_slice(&self.newer.filings[start..]);
+        self.uncompacted.extend_from_slice(&self.newer.filings[start..]);
         self.filed += 1;
     }
 

@@ -1,7 +1,7 @@
 //! One match's rules, with no clock, I/O or randomness.
 //!
 //! They come in two halves. A [`Room`] is what every replica knows: it changes only by applying
-//! saved *records*, and never decides anything. A [`Referee`] exists only on the leader: it hears
+//! saved *records*, and never decides anything. A [`Sequencer`] exists only on the leader: it hears
 //! the players, makes every decision and writes it into the next record. So a new leader needs
 //! nothing but its `Room` to carry on.
 //!
@@ -11,12 +11,12 @@ mod ballot;
 mod ledger;
 mod life;
 mod record;
-mod referee;
 mod room;
+mod sequencer;
 mod snapshot;
 
-pub use referee::{Duty, RecallRequest, Recalled, Referee, UploadPolicy};
 pub use room::{PreloadError, Room};
+pub use sequencer::{RecallRequest, Recalled, RoomEffect, Sequencer, UploadPolicy};
 pub use snapshot::check_snapshot;
 
 const SEATS: usize = ironfield_protocol::limits::SEATS_MAX as usize;

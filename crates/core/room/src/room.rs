@@ -103,7 +103,7 @@ impl Room {
         }
     }
 
-    /// Applies a saved record of [`Referee::close`](crate::Referee::close), and returns the bytes
+    /// Applies a saved record of [`Sequencer::close`](crate::Sequencer::close), and returns the bytes
     /// of its turn if it has one. After an error the room is half changed, and must not be used.
     pub fn apply<'a>(&mut self, mut record: &'a [u8]) -> Result<Option<&'a [u8]>, Malformed> {
         let mut notes = frame::take(&mut record, usize::MAX)?.ok_or(Malformed::BadLength)?;
@@ -122,7 +122,7 @@ impl Room {
         self.add_turn(record).map(|()| Some(record))
     }
 
-    /// Our own referee wrote `turn`, or `check_recorded` passed it, so this is its only reading.
+    /// Our own sequencer wrote `turn`, or `check_recorded` passed it, so this is its only reading.
     fn add_turn(&mut self, turn: &[u8]) -> Result<(), Malformed> {
         let (mut items, link) = turn.split_last_chunk().ok_or(Malformed::BadMessage)?;
         frame::take_value::<TurnNumber>(&mut items)?;
@@ -139,13 +139,13 @@ impl Room {
         Ok(())
     }
 
-    /// The hash reports since the last call, to be sealed beside the turns.
+    /// The hash reports since the last call, to be compacted beside the turns.
     pub fn take_reports(&mut self) -> Vec<u8> {
-        std::mem::take(&mut self.ledger.unsealed)
+        std::mem::take(&mut self.ledger.uncompacted)
     }
 
-    pub fn unsealed_reports(&self) -> &[u8] {
-        &self.ledger.unsealed
+    pub fn uncompacted_reports(&self) -> &[u8] {
+        &self.ledger.uncompacted
     }
 
     pub fn spec(&self) -> &MatchSpec {

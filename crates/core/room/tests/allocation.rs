@@ -1,6 +1,6 @@
 //! An ordinary turn touches the heap on no replica. It has a binary to itself, for the allocator.
 
-use ironfield_core_room::{Referee, Room, UploadPolicy};
+use ironfield_core_room::{Room, Sequencer, UploadPolicy};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::{MatchSpec, Seat, Time};
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -31,20 +31,20 @@ static ALLOCATOR: Counting = Counting;
 fn a_turn_with_inputs_allocates_nothing() {
     let mut room = Room::new(MatchSpec { seats: 8, ..MatchSpec::default() }, false);
     let (mut now, mut record) = (Time::ZERO, Vec::new());
-    let mut referee = Referee::new(&room, now, UploadPolicy::OnDemand);
+    let mut sequencer = Sequencer::new(&room, now, UploadPolicy::OnDemand);
     for seat in (0..8).map(Seat) {
-        referee.attach(now, seat);
-        referee.act(now, seat, Action::Ready);
+        sequencer.attach(now, seat);
+        sequencer.act(now, seat, Action::Ready);
     }
     for seq in 0..500 {
         if seq == 100 {
             ALLOCATIONS.set(0);
         }
         now += room.spec().period();
-        referee.act(now, Seat(seq as u8 % 8), Action::Input { seq, payload: &[0; 24] });
+        sequencer.act(now, Seat(seq as u8 % 8), Action::Input { seq, payload: &[0; 24] });
         record.clear();
-        assert!(referee.close(now, &mut record) && room.apply(&record).unwrap().is_some());
-        assert_eq!(referee.poll(now, &room), None);
+        assert!(sequencer.close(now, &mut record) && room.apply(&record).unwrap().is_some());
+        assert_eq!(sequencer.poll(now, &room), None);
     }
     assert_eq!(ALLOCATIONS.get(), 0);
 }

@@ -1,6 +1,6 @@
 //! Duties and turns as flat structs, which every engine's bindings can read.
 
-use ironfield_client::Duty;
+use ironfield_client::Request;
 use ironfield_protocol::turn::{Event, Item};
 use ironfield_protocol::{Seat, SeatSet};
 
@@ -77,19 +77,19 @@ pub struct IronfieldItem {
 }
 
 /// The result points into `duty` and `items`.
-pub(crate) fn flatten(duty: &Duty, items: &mut Vec<IronfieldItem>) -> IronfieldDuty {
+pub(crate) fn flatten(duty: &Request, items: &mut Vec<IronfieldItem>) -> IronfieldDuty {
     use IronfieldDutyKind as Kind;
     items.clear();
     let (kind, turn, bytes) = match duty {
-        Duty::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
-        Duty::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
-        Duty::Play(saved) => {
+        Request::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
+        Request::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
+        Request::Play(saved) => {
             let turn = saved.turn();
             items.extend(turn.items().map(flatten_item));
             (Kind::Play, turn.number(), saved.bytes())
         }
-        Duty::Hash { turn } => (Kind::Hash, *turn, &[][..]),
-        Duty::Save { turn } => (Kind::Save, *turn, &[][..]),
+        Request::Hash { turn } => (Kind::Hash, *turn, &[][..]),
+        Request::Save { turn } => (Kind::Save, *turn, &[][..]),
     };
     IronfieldDuty {
         kind,

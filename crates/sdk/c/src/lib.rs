@@ -8,7 +8,7 @@ mod notice;
 pub use duty::{IronfieldDuty, IronfieldDutyKind, IronfieldItem, IronfieldItemKind};
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
 
-use ironfield_client::{Client, Config, Duty, Notice, Options, Transport, Trust};
+use ironfield_client::{Client, Config, Notice, Options, Request, Transport, Trust};
 use ironfield_protocol::api::Pass;
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char};
@@ -22,7 +22,7 @@ thread_local! {
 pub struct IronfieldClient {
     client: Client,
     /// What the last duty's pointers point into.
-    duty: Option<Duty>,
+    duty: Option<Request>,
     items: Vec<IronfieldItem>,
 }
 
@@ -142,7 +142,7 @@ pub extern "C" fn ironfield_next_duty(
     client: &mut IronfieldClient,
     duty: &mut MaybeUninit<IronfieldDuty>,
 ) -> bool {
-    client.duty = client.client.next_duty();
+    client.duty = client.client.next_request();
     let (Some(next), Some(spec)) = (&client.duty, client.client.session().spec()) else {
         return false;
     };

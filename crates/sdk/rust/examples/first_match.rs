@@ -4,7 +4,7 @@ use ironfield_client::protocol::api::Pass;
 use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_client::protocol::turn::Turn;
 use ironfield_client::protocol::{MatchSpec, StateHash};
-use ironfield_client::{Client, Duty, Game, Notice, Options, check_determinism};
+use ironfield_client::{Client, Game, Notice, Options, Request, check_determinism};
 use std::error::Error;
 use std::time::Duration;
 
@@ -53,20 +53,20 @@ pub fn play(pass: Pass) -> Result<StateHash, Box<dyn Error>> {
     let mut world = Tug::default();
     while !client.is_over() {
         client.wait(Duration::from_millis(16)); // A real game draws a frame here instead.
-        while let Some(duty) = client.next_duty() {
-            match duty {
-                Duty::Begin { spec } => world = Tug::begin(&spec),
-                Duty::Restore { state, .. } => {
+        while let Some(request) = client.next_request() {
+            match request {
+                Request::Begin { spec } => world = Tug::begin(&spec),
+                Request::Restore { state, .. } => {
                     let loaded = Tug::load(&state);
                     client.restored(loaded.as_ref().map(Tug::hash));
                     world = loaded.unwrap_or_default();
                 }
-                Duty::Play(saved) => {
+                Request::Play(saved) => {
                     world.step(&saved.turn());
                     decide(&mut client, &world);
                 }
-                Duty::Hash { turn } => client.report(turn, world.hash()),
-                Duty::Save { turn } => client.save(turn, world.hash(), world.save()),
+                Request::Hash { turn } => client.report(turn, world.hash()),
+                Request::Save { turn } => client.save(turn, world.hash(), world.save()),
             }
         }
         while let Some(notice) = client.next_notice() {

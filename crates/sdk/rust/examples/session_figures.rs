@@ -1,7 +1,7 @@
 //! Prints what a session costs, and what its jitter buffer does on simulated links:
 //! `cargo run --release -p ironfield-client --example session_figures`.
 
-use ironfield_client::{Config, ConnId, Duty, Effect, Session};
+use ironfield_client::{Config, ConnId, Effect, Request, Session};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{ServerMessage, Welcome};
 use ironfield_protocol::turn::{Input, TurnWriter};
@@ -46,11 +46,11 @@ fn play(log: &[Vec<u8>], arrivals: &[Time], jitter_buffer: bool) -> Vec<Time> {
     let ((mut session, conn), mut played) = (joined(jitter_buffer), Vec::new());
     for (number, (turn, &arrival)) in log.iter().zip(arrivals).enumerate() {
         session.received(arrival, conn, turn);
-        while session.next_duty_at() < arrivals.get(number + 1).copied().unwrap_or(Time::NEVER) {
-            let now = arrival.max(session.next_duty_at());
-            match session.next_duty(now) {
-                Some(Duty::Play(_)) => played.push(now),
-                Some(Duty::Hash { turn }) => session.report(now, turn, StateHash::default()),
+        while session.next_request_at() < arrivals.get(number + 1).copied().unwrap_or(Time::NEVER) {
+            let now = arrival.max(session.next_request_at());
+            match session.next_request(now) {
+                Some(Request::Play(_)) => played.push(now),
+                Some(Request::Hash { turn }) => session.report(now, turn, StateHash::default()),
                 _ => {}
             }
         }

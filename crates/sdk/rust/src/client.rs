@@ -1,7 +1,7 @@
 //! A session with its own sockets and clock: all that a game needs.
 
 use crate::{
-    Config, Dialer, Duty, Notice, SavedState, SendError, Session, Sockets, Transport, Trust,
+    Config, Dialer, Notice, Request, SavedState, SendError, Session, Sockets, Transport, Trust,
 };
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
@@ -9,7 +9,7 @@ use mio::{Events, Poll, Token};
 use std::io;
 use std::time::{Duration, Instant};
 
-/// While duties keep coming, as in a long replay, the network still gets a look this often.
+/// While requests keep coming, as in a long replay, the network still gets a look this often.
 const NETWORK_EVERY: Duration = Duration::from_millis(5);
 
 /// A wrong address or certificate must not pass in silence.
@@ -22,7 +22,7 @@ pub struct Options {
     pub config: Config,
 }
 
-/// It works only inside its calls, so call `next_duty` every frame, in menus and pauses too.
+/// It works only inside its calls, so call `next_request` every frame, in menus and pauses too.
 /// Only `wait` ever blocks.
 pub struct Client {
     session: Session,
@@ -54,17 +54,17 @@ impl Client {
         Ok(client)
     }
 
-    /// Call it until it gives `None`, and do each duty before asking for the next.
-    pub fn next_duty(&mut self) -> Option<Duty> {
+    /// Call it until it gives `None`, and do each request before asking for the next.
+    pub fn next_request(&mut self) -> Option<Request> {
         let now = self.now();
-        if now < self.session.next_duty_at() || now >= self.polled + NETWORK_EVERY {
+        if now < self.session.next_request_at() || now >= self.polled + NETWORK_EVERY {
             self.turn_over(Duration::ZERO);
         }
-        let duty = self.session.next_duty(self.now());
-        if duty.is_none() && self.session.has_effects() {
+        let request = self.session.next_request(self.now());
+        if request.is_none() && self.session.has_effects() {
             self.turn_over(Duration::ZERO);
         }
-        duty
+        request
     }
 
     pub fn next_notice(&mut self) -> Option<Notice> {
@@ -75,9 +75,9 @@ impl Client {
         self.session.next_notice()
     }
 
-    /// Sleeps until there may be a duty or a notice, or for `timeout`. For loops with no frames.
+    /// Sleeps until there may be a request or a notice, or for `timeout`. For loops with no frames.
     pub fn wait(&mut self, timeout: Duration) {
-        let due = self.sockets.deadline(&self.session).min(self.session.next_duty_at());
+        let due = self.sockets.deadline(&self.session).min(self.session.next_request_at());
         self.turn_over(timeout.min(due - self.now()));
     }
 
@@ -86,12 +86,12 @@ impl Client {
         self.with_session(|session, now| session.send(now, payload))
     }
 
-    /// The answer to [`Duty::Hash`].
+    /// The answer to [`Request::Hash`].
     pub fn report(&mut self, turn: TurnNumber, hash: impl Into<StateHash>) {
         self.with_session(|session, now| session.report(now, turn, hash.into()));
     }
 
-    /// The answer to [`Duty::Save`].
+    /// The answer to [`Request::Save`].
     pub fn save(
         &mut self,
         turn: TurnNumber,
@@ -101,7 +101,7 @@ impl Client {
         self.with_session(|session, now| session.save(now, turn, hash.into(), state));
     }
 
-    /// The answer to [`Duty::Restore`]: the loaded world's hash, or `None` if it did not load.
+    /// The answer to [`Request::Restore`]: the loaded world's hash, or `None` if it did not load.
     pub fn restored(&mut self, hash: Option<StateHash>) {
         self.with_session(|session, now| session.restored(now, hash));
     }

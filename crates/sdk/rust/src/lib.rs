@@ -1,6 +1,6 @@
 //! Ironfield's SDK. The game keeps its loop: nothing here blocks a frame or calls back.
 //!
-//! A game uses [`Client`]. It does what each [`Duty`] says, in order, and may show each [`Notice`].
+//! A game uses [`Client`]. It does what each [`Request`] says, in order, and may show each [`Notice`].
 //! When an edge dies the client moves to another, resumes at its turn and resends what was not
 //! saved, and the game sees only a late turn. `docs/guide.md` walks through a first match.
 //!
@@ -10,12 +10,12 @@
 mod client;
 mod determinism;
 mod download;
-mod duty;
 mod jitter;
 mod notice;
 mod outbox;
 mod outlet;
 mod playback;
+mod request;
 mod route;
 mod session;
 mod socket;
@@ -24,11 +24,11 @@ mod vault;
 
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
-pub use duty::{Duty, SavedTurn};
 pub use ironfield_protocol as protocol;
 pub use ironfield_transport_tls::trust::Trust;
 pub use notice::{Failure, Notice, SendError, Stats, Trace};
 pub use outlet::{ConnId, Effect};
+pub use request::{Request, SavedTurn};
 pub use session::{Config, Session};
 pub use socket::{Dialer, Sockets, Transport};
 pub use vault::{SavedState, claim};

@@ -1,7 +1,7 @@
 //! What a session tells its owner. A game may ignore all of it and still stay in step.
 
 use crate::SavedTurn;
-use ironfield_protocol::client::{Farewell, Refusal};
+use ironfield_protocol::client::{CloseReason, Refusal};
 use ironfield_protocol::{Digest, InputSeq, NodeId, SeatSet, StateHash, TurnNumber};
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ pub enum Notice {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error(transparent)]
-    Dismissed(Farewell),
+    Dismissed(CloseReason),
     #[error("no edge has sent a turn {turn} that follows from the turns before it")]
     BrokenChain { turn: TurnNumber },
     #[error("the pass lists no edge")]

@@ -1,6 +1,6 @@
 //! What has arrived and been checked, waiting for the game; and the hashes that the game gave back.
 
-use crate::duty::{Duty, SavedTurn};
+use crate::request::{Request, SavedTurn};
 use crate::vault::useful_turns;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::turn::{Event, Turn};
@@ -52,7 +52,7 @@ pub(crate) enum World {
 pub(crate) struct Playback {
     pub world: World,
     /// It comes before the next turn.
-    duty: Option<Duty>,
+    request: Option<Request>,
     turns: VecDeque<Waiting>,
     waiting_bytes: usize,
     /// The number of the next turn to play.
@@ -71,12 +71,12 @@ pub(crate) struct Playback {
 
 impl Playback {
     pub fn begin(&mut self, spec: &MatchSpec) {
-        (self.world, self.duty) = (World::Seeded, Some(Duty::Begin { spec: spec.clone() }));
+        (self.world, self.request) = (World::Seeded, Some(Request::Begin { spec: spec.clone() }));
     }
 
     pub fn restore(&mut self, SnapshotClaim { turn, hash, .. }: SnapshotClaim, state: Vec<u8>) {
         self.world = World::Loading { turn, hash };
-        self.duty = Some(Duty::Restore { turn, state });
+        self.request = Some(Request::Restore { turn, state });
         self.played = turn.saturating_add(1);
     }
 
@@ -91,7 +91,7 @@ impl Playback {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.duty.is_none() && self.turns.is_empty()
+        self.request.is_none() && self.turns.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
@@ -102,14 +102,14 @@ impl Playback {
         self.waiting_bytes > WAITING_BYTES_MAX
     }
 
-    /// Whether the game has a world, and has been given every duty up to its next turn.
+    /// Whether the game has a world, and has been given every request up to its next turn.
     pub fn is_between_turns(&self) -> bool {
-        self.duty.is_none() && matches!(self.world, World::Seeded | World::Restored { .. })
+        self.request.is_none() && matches!(self.world, World::Seeded | World::Restored { .. })
     }
 
     pub fn next_at(&self) -> Time {
         match self.turns.front() {
-            _ if self.duty.is_some() => Time::ZERO,
+            _ if self.request.is_some() => Time::ZERO,
             Some(_) if !self.is_between_turns() => Time::NEVER,
             Some(_) if self.turns.len() > BEHIND_TURNS => Time::ZERO,
             Some(waiting) => waiting.release,
@@ -117,10 +117,10 @@ impl Playback {
         }
     }
 
-    /// The next duty that is due. `seat` is `None` for a spectator.
-    pub fn next(&mut self, now: Time, spec: &MatchSpec, seat: Option<Seat>) -> Option<Duty> {
-        if let Some(duty) = self.duty.take() {
-            return Some(duty);
+    /// The next request that is due. `seat` is `None` for a spectator.
+    pub fn next(&mut self, now: Time, spec: &MatchSpec, seat: Option<Seat>) -> Option<Request> {
+        if let Some(request) = self.request.take() {
+            return Some(request);
         }
         if now < self.next_at() {
             return None;
@@ -132,7 +132,7 @@ impl Playback {
         }
         self.played = number.saturating_add(1);
         if number.is_multiple_of(spec.hash_every_turns) {
-            self.duty = Some(Duty::Hash { turn: number });
+            self.request = Some(Request::Hash { turn: number });
         }
         if has_events {
             let worth_saving =
@@ -141,15 +141,15 @@ impl Playback {
                 self.witness(number, event, seat, worth_saving);
             }
         }
-        Some(Duty::Play(turn))
+        Some(Request::Play(turn))
     }
 
     fn witness(&mut self, turn: TurnNumber, event: Event, seat: Option<Seat>, worth_saving: bool) {
         match event {
-            Event::SnapshotDue if worth_saving => self.duty = Some(Duty::Save { turn }),
-            Event::SnapshotDue => _ = self.duty.get_or_insert(Duty::Hash { turn }),
+            Event::SnapshotDue if worth_saving => self.request = Some(Request::Save { turn }),
+            Event::SnapshotDue => _ = self.request.get_or_insert(Request::Hash { turn }),
             Event::Ending { .. } => {
-                self.duty.get_or_insert(Duty::Hash { turn });
+                self.request.get_or_insert(Request::Hash { turn });
                 self.ending = Some(turn);
             }
             Event::Lagging { seats } => self.lagging = seats,

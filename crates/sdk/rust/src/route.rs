@@ -6,7 +6,7 @@
 
 use crate::outlet::{ConnId, Effect, Outlet};
 use crate::{Notice, Trace};
-use ironfield_protocol::client::{ClientMessage, Farewell, Start, VERSION};
+use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::time::Duration;
 
@@ -209,12 +209,12 @@ impl Route {
         }
     }
 
-    /// Returns whether the farewell is final.
-    pub fn dismissed(&mut self, now: Time, id: ConnId, why: Farewell, out: &mut Outlet) -> bool {
+    /// Returns whether the close reason is final.
+    pub fn dismissed(&mut self, now: Time, id: ConnId, why: CloseReason, out: &mut Outlet) -> bool {
         let Some(node) = self.conn(id).map(|conn| conn.node) else { return false };
         let was_current = self.is_current(id);
         self.drop_conn(now, id, out);
-        if why == Farewell::Displaced {
+        if why == CloseReason::Displaced {
             return was_current && self.attempts.is_empty() && !self.blame_a_stray(now);
         }
         if why.is_temporary() || self.current.as_ref().is_some_and(|conn| now < self.due(conn)) {
@@ -222,7 +222,7 @@ impl Route {
         }
         self.edges.iter_mut().for_each(|edge| edge.dismissed |= edge.address.node == node);
         let since = *self.first_dismissal.get_or_insert(now);
-        (was_current && why == Farewell::Malformed)
+        (was_current && why == CloseReason::Malformed)
             || self.edges.iter().all(|edge| edge.dismissed)
             || now >= since + APPEAL
     }

@@ -4,8 +4,8 @@
 use ironfield_client::claim;
 use ironfield_demo_game::{Script, World, setup};
 use ironfield_protocol::client::{
-    Action, ClientMessage, Farewell, Refusal, ServerMessage, SnapshotClaim, SnapshotHeader, Start,
-    VERSION, Welcome,
+    Action, ClientMessage, CloseReason, Refusal, ServerMessage, SnapshotClaim, SnapshotHeader,
+    Start, VERSION, Welcome,
 };
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Input, Item, Turn, TurnWriter};
@@ -71,7 +71,7 @@ fn client_messages() -> Vec<Value> {
 }
 
 fn server_messages(turn: &[u8]) -> Vec<Value> {
-    use Farewell::*;
+    use CloseReason::*;
     let welcome = |seat| {
         ServerMessage::Welcome(Welcome {
             spec: spec(),
@@ -101,7 +101,7 @@ fn server_messages(turn: &[u8]) -> Vec<Value> {
     ];
     let refusals = [Refusal::TooLarge, Refusal::WindowFull, Refusal::OutOfOrder];
     messages.extend(refusals.map(|why| ServerMessage::Refused { seq: 300, why }));
-    let farewells = [
+    let close_reasons = [
         Ended,
         Unreachable,
         Overloaded,
@@ -113,7 +113,7 @@ fn server_messages(turn: &[u8]) -> Vec<Value> {
         ExpiredTicket,
         NoSuchMatch,
     ];
-    messages.extend(farewells.map(|why| ServerMessage::Bye { why, detail: "why" }));
+    messages.extend(close_reasons.map(|why| ServerMessage::Bye { why, detail: "why" }));
     messages
         .iter()
         .map(|message| json!({"message": message, "frame": hex_of(|out| frame::put(out, message))}))

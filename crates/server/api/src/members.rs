@@ -109,7 +109,7 @@ impl Node {
             None if cell == self.info.cell => self.own_members(),
             None => Vec::new(),
         };
-        nodes.retain(|node| node.trunk.is_some());
+        nodes.retain(|node| node.peer_address.is_some());
         nodes
     }
 

@@ -127,7 +127,7 @@ impl Node {
         cells.truncate(wanted.div_ceil(GUESTS_PER_CELL_MAX).min(GUEST_CELLS_MAX));
         let cells = join_all(cells.into_iter().map(|cell| self.members(cell))).await;
         let of_cell = |members: &[Member]| {
-            let gateways = members.iter().filter(|m| m.serving && m.info.trunk.is_none());
+            let gateways = members.iter().filter(|m| m.serving && m.info.peer_address.is_none());
             let mut edges: Vec<_> = gateways.map(|member| member.info.edge.clone()).collect();
             edges.sort_by_cached_key(|edge| rendezvous(&id.0, &edge.node.0.to_be_bytes()));
             edges.into_iter().take(GUESTS_PER_CELL_MAX)
@@ -151,7 +151,8 @@ impl Node {
 /// failover; then one edge on the leader's machine, which saves a hop; then the rest in `order`, so
 /// that a dead machine's clients spread over the cell. Among equals, each thread has the same chance.
 pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<EdgeAddress> {
-    let hosts = || members.iter().map(|member| &member.info).filter(|node| node.trunk.is_some());
+    let hosts =
+        || members.iter().map(|member| &member.info).filter(|node| node.peer_address.is_some());
     let home = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
     let mut members: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
     members.sort_by_cached_key(|member| order.rank(member.info.id, member.edge_threads));
@@ -181,9 +182,10 @@ mod tests {
 
     /// Ids below 10 are hosts.
     fn member(id: u32, machine: &str, serving: bool) -> Member {
-        let (id, trunk) = (NodeId(id), (id < 10).then(String::new));
+        let (id, peer_address) = (NodeId(id), (id < 10).then(String::new));
         let edge = EdgeAddress { node: id, tcp: Some(String::new()), ..EdgeAddress::default() };
-        let info = NodeInfo { id, machine: machine.into(), trunk, edge, ..NodeInfo::default() };
+        let info =
+            NodeInfo { id, machine: machine.into(), peer_address, edge, ..NodeInfo::default() };
         Member { info, serving, edge_threads: 1 }
     }
 

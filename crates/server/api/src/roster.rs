@@ -21,7 +21,7 @@ impl Node {
                 listed.clone_from(&nodes);
                 roster.set_registered(nodes);
             }
-            // Trunks spread names too, and may bring back one that was removed.
+            // Peer connections spread names too, and may bring back one that was removed.
             if is_news || roster.version() != roster_version {
                 self.removed_members().into_iter().for_each(|id| roster.forget(id));
                 roster_version = roster.version();

@@ -95,7 +95,7 @@ fn print(cluster: &Cluster) {
         println!(
             "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<14}  {:<6}  {:<12}  {:<8}  {}",
             info.id,
-            if info.trunk.is_some() { "host" } else { "gateway" },
+            if info.peer_address.is_some() { "host" } else { "gateway" },
             format!("{:?}", node.state).to_lowercase(),
             node.rooms_led,
             node.rooms_held,

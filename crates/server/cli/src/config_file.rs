@@ -26,7 +26,8 @@ pub fn expand(program: &clap::Command, mut arguments: Vec<OsString>) -> Result<V
 }
 
 fn flag<'a>(command: &'a clap::Command, long: &str) -> Option<&'a clap::Arg> {
-    command.get_arguments().find(|argument| argument.get_long() == Some(long))
+    let has_alias = |flag: &clap::Arg| flag.get_all_aliases().is_some_and(|it| it.contains(&long));
+    command.get_arguments().find(|flag| flag.get_long() == Some(long) || has_alias(flag))
 }
 
 fn flags(command: &clap::Command, text: &str) -> Result<Vec<OsString>> {

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 #[derive(Clone)]
 pub struct Config {
-    /// Says who this node is, and which hosts to keep trunks to.
+    /// Says who this node is, and which hosts to keep upstream connections to.
     pub roster: Roster,
     pub keys: Keys,
     pub faults: Faults,
     pub threads: usize,
     pub listen: Addresses,
-    /// Whether trunks and WebSockets go without TLS.
+    /// Whether upstream connections and WebSockets go without TLS.
     pub plaintext: bool,
     pub tuning: Tuning,
 }
@@ -22,8 +22,8 @@ pub struct Config {
 pub struct Tuning {
     /// A busy thread wakes this often, and not for each packet: the most that a turn waits here.
     pub tick: Duration,
-    /// The least time between two writes of inputs to one trunk.
-    pub trunk_batch: Duration,
+    /// The least time between two writes of inputs to one upstream connection.
+    pub upstream_batch: Duration,
     /// Client sockets in all. The process's limit on descriptors may lower it.
     pub connections_max: usize,
     /// For all threads together: caches of old turns and snapshots, and bytes for full sockets.
@@ -36,7 +36,7 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             tick: Duration::from_millis(4),
-            trunk_batch: Settings::default().trunk_batch,
+            upstream_batch: Settings::default().upstream_batch,
             connections_max: 200_000,
             memory_bytes: 512 << 20,
             budgets: true,
@@ -61,7 +61,7 @@ impl Config {
             connections_max: sockets_max,
             // The rest are for those who have yet to say who they are, or are being turned away.
             clients_max: sockets_max - sockets_max.div_ceil(32),
-            trunk_batch: self.tuning.trunk_batch,
+            upstream_batch: self.tuning.upstream_batch,
             page_cache_bytes: (memory_bytes / 8).min(Settings::default().page_cache_bytes),
             snapshot_cache_bytes: memory_bytes * 3 / 8,
             budgets: self.tuning.budgets,

@@ -1,7 +1,7 @@
 //! Gives [`ironfield_core_edge`] its threads and sockets. Every host runs this, and a gateway runs
 //! nothing else.
 //!
-//! Each thread is a whole edge with its own listeners, clients and trunks. The kernel deals new
+//! Each thread is a whole edge with its own listeners, clients and upstream connections. The kernel deals new
 //! connections out among them, and they share nothing on a turn's path.
 
 mod carrier;

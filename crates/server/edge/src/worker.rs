@@ -10,10 +10,10 @@ use crate::datagrams::Datagrams;
 use crate::handle::{Order, Shared};
 use crate::listeners::Listener;
 use crate::{Config, Tuning};
-use ironfield_core_edge::{Edge, Job, Task, TrunkEffect};
+use ironfield_core_edge::{Edge, Job, Task, UpstreamEffect};
 use ironfield_protocol::Time;
 use ironfield_server_net::{
-    Purpose, TrunkConfig, TrunkEvent, Trunks, UDP_BATCH, clock, wait_for_events,
+    PeerConfig, PeerConnections, PeerEvent, Purpose, UDP_BATCH, clock, wait_for_events,
 };
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -26,7 +26,7 @@ use std::time::Duration;
 // A client's token is its id. These tokens are far above any id.
 const UDP_TOKEN: usize = 1 << 27;
 const FIRST_LISTENER_TOKEN: usize = 1 << 28;
-const TRUNKS_TOKEN: usize = 1 << 29;
+const UPSTREAMS_TOKEN: usize = 1 << 29;
 
 const EVENTS_MAX: usize = 8192;
 
@@ -38,12 +38,12 @@ pub struct Worker {
     shared: Arc<Shared>,
     poll: Poll,
     /// A poller within `poll`, so that the thread can wait for hosts alone.
-    trunk_poll: Poll,
-    trunk_events: Events,
+    upstream_poll: Poll,
+    upstream_events: Events,
     edge: Edge,
     listeners: Vec<Listener>,
     clients: Clients,
-    trunks: Trunks,
+    upstreams: PeerConnections,
     out: Vec<u8>,
     maintenance_due: Time,
     keys_version: u64,
@@ -58,14 +58,14 @@ impl Worker {
         udp: Option<Datagrams>,
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
-        let (poll, trunk_poll) = (Poll::new()?, Poll::new()?);
-        let nested = &mut SourceFd(&trunk_poll.as_raw_fd());
-        poll.registry().register(nested, Token(TRUNKS_TOKEN), Interest::READABLE)?;
+        let (poll, upstream_poll) = (Poll::new()?, Poll::new()?);
+        let nested = &mut SourceFd(&upstream_poll.as_raw_fd());
+        poll.registry().register(nested, Token(UPSTREAMS_TOKEN), Interest::READABLE)?;
         for (index, listener) in listeners.iter_mut().enumerate() {
             let token = Token(FIRST_LISTENER_TOKEN + index);
             poll.registry().register(&mut listener.socket, token, Interest::READABLE)?;
         }
-        let trunks = TrunkConfig {
+        let upstreams = PeerConfig {
             roster: config.roster.clone(),
             keys: (!config.plaintext).then(|| config.keys.clone()),
             faults: config.faults.clone(),
@@ -78,14 +78,14 @@ impl Worker {
             faults_version: config.faults.version(),
             clients: Clients::new(poll.registry().try_clone()?, &share, udp),
             edge: Edge::new(share.edge, config.keys.tickets()),
-            trunks: Trunks::new(trunk_poll.registry(), trunks)?,
-            trunk_events: Events::with_capacity(EVENTS_MAX),
+            upstreams: PeerConnections::new(upstream_poll.registry(), upstreams)?,
+            upstream_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
             maintenance_due: Time::ZERO,
             config,
             shared,
             poll,
-            trunk_poll,
+            upstream_poll,
             listeners,
         })
     }
@@ -109,7 +109,7 @@ impl Worker {
             let has_unread = self.report_what_is_ready(began, &events);
             self.perform_tasks(began);
             self.shared.note_pass(clock::now() - began);
-            if !has_unread && !self.edge.has_backlog() && self.trunks.deadline() > began {
+            if !has_unread && !self.edge.has_backlog() && self.upstreams.deadline() > began {
                 self.sleep(began, self.edge.stats().turns_received > turns_before);
             }
         }
@@ -119,18 +119,18 @@ impl Worker {
     /// they are taken a tick's worth at a time. Otherwise the next turn wakes the thread at once,
     /// and until then it need only wake to forward inputs.
     fn sleep(&mut self, began: Time, had_turns: bool) {
-        let Tuning { tick, trunk_batch, .. } = self.config.tuning;
+        let Tuning { tick, upstream_batch, .. } = self.config.tuning;
         if had_turns {
             std::thread::sleep(clock::until(began + tick));
         } else {
-            self.poll_trunks(clock::until(began + trunk_batch.max(tick)));
+            self.poll_upstreams(clock::until(began + upstream_batch.max(tick)));
         }
     }
 
-    fn poll_trunks(&mut self, timeout: Duration) {
-        wait_for_events(&mut self.trunk_poll, &mut self.trunk_events, Some(timeout));
-        for event in &self.trunk_events {
-            self.trunks.ready(event);
+    fn poll_upstreams(&mut self, timeout: Duration) {
+        wait_for_events(&mut self.upstream_poll, &mut self.upstream_events, Some(timeout));
+        for event in &self.upstream_events {
+            self.upstreams.ready(event);
         }
     }
 
@@ -138,7 +138,7 @@ impl Worker {
     fn report_what_is_ready(&mut self, now: Time, events: &Events) -> bool {
         for event in events {
             match event.token().0 {
-                TRUNKS_TOKEN => self.poll_trunks(Duration::ZERO),
+                UPSTREAMS_TOKEN => self.poll_upstreams(Duration::ZERO),
                 token @ FIRST_LISTENER_TOKEN.. => {
                     self.listeners[token - FIRST_LISTENER_TOKEN].called_at.get_or_insert(now);
                 }
@@ -151,9 +151,9 @@ impl Worker {
             self.clients.retry_all(now, &mut self.edge);
         }
         let has_unread = self.clients.receive_datagrams(now, &mut self.edge);
-        self.read_trunks(now);
+        self.read_upstreams(now);
         self.edge.tick(now);
-        self.edge.request(Job::FlushTrunks, now);
+        self.edge.request(Job::FlushUpstreams, now);
         if let Some(called_at) = self.listeners.iter().filter_map(|it| it.called_at).min() {
             self.edge.request(Job::Accept, called_at);
         }
@@ -176,7 +176,7 @@ impl Worker {
                     }
                 }
                 Some(Task::Close(conn)) => self.clients.close(conn),
-                Some(Task::Job(Job::FlushTrunks)) => self.write_trunks(began),
+                Some(Task::Job(Job::FlushUpstreams)) => self.write_upstreams(began),
                 Some(Task::Job(Job::Accept)) => {
                     for listener in &mut self.listeners {
                         self.clients.accept(listener, &self.config, &mut self.edge);
@@ -191,9 +191,9 @@ impl Worker {
                 None => break self.send_datagrams(now),
             }
         }
-        // Trunks go by the time at which they were last read. Otherwise a stall of this thread
+        // Upstream connections go by the time at which they were last read. Otherwise a stall of this thread
         // would be taken for the silence of every host.
-        self.write_trunks(began);
+        self.write_upstreams(began);
     }
 
     /// Sends each client's first packet, and asks for a task to send the rest.
@@ -205,31 +205,31 @@ impl Worker {
         }
     }
 
-    fn read_trunks(&mut self, now: Time) {
+    fn read_upstreams(&mut self, now: Time) {
         let mut malformed = Vec::new();
-        self.trunks.poll(now, |event| match event {
-            TrunkEvent::Up { node, format, .. } => self.edge.trunk_opened(now, node.id, node.cell, format),
-            TrunkEvent::Down { node, .. } => self.edge.trunk_closed(now, node),
-            TrunkEvent::Frame { link, node, body, .. } => {
-                if let Err(error) = self.edge.trunk_frame(now, node, body) {
+        self.upstreams.poll(now, |event| match event {
+            PeerEvent::Up { node, format, .. } => self.edge.upstream_opened(now, node.id, node.cell, format),
+            PeerEvent::Down { node, .. } => self.edge.upstream_closed(now, node),
+            PeerEvent::Frame { link, node, body, .. } => {
+                if let Err(error) = self.edge.upstream_frame(now, node, body) {
                     tracing::warn!(%node, %error, "closing the connection to a host that sent a malformed message");
-                    self.edge.trunk_closed(now, node);
+                    self.edge.upstream_closed(now, node);
                     malformed.push(link);
                 }
             }
         });
-        malformed.into_iter().for_each(|link| self.trunks.close(link));
+        malformed.into_iter().for_each(|link| self.upstreams.close(link));
     }
 
-    fn write_trunks(&mut self, now: Time) {
-        while let Some((node, effect)) = self.edge.poll_trunk(now, &mut self.out) {
-            let Some(link) = self.trunks.link_to(node, Purpose::Edge) else { continue };
+    fn write_upstreams(&mut self, now: Time) {
+        while let Some((node, effect)) = self.edge.poll_upstream(now, &mut self.out) {
+            let Some(link) = self.upstreams.link_to(node, Purpose::Edge) else { continue };
             match effect {
-                TrunkEffect::Send => self.trunks.send(link, &self.out),
-                TrunkEffect::Reset => self.trunks.close(link),
+                UpstreamEffect::Send => self.upstreams.send(link, &self.out),
+                UpstreamEffect::Reset => self.upstreams.close(link),
             }
         }
-        self.trunks.flush(now);
+        self.upstreams.flush(now);
     }
 
     /// Picks up new keys and orders, and publishes metrics.
@@ -247,7 +247,7 @@ impl Worker {
         }
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
-        self.trunks.dial_cells(self.edge.cells().skip(1));
+        self.upstreams.dial_cells(self.edge.cells().skip(1));
         self.shared.report(self.edge.stats(), self.edge.cells().skip(1).collect());
         match self.shared.take_order() {
             Some(Order::Drain(edges)) => self.edge.drain(now, edges),

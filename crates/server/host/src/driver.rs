@@ -9,7 +9,8 @@ use crossbeam_channel::Receiver;
 use ironfield_core_host::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Lane, Member};
 use ironfield_protocol::{NodeId, Time};
 use ironfield_server_net::{
-    Faults, Keys, LinkId, Purpose, Roster, TrunkConfig, TrunkEvent, Trunks, clock, wait_for_events,
+    Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, Purpose, Roster, clock,
+    wait_for_events,
 };
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 pub const WAKER: Token = Token(0);
 const TIMER: Token = Token(1);
-const FIRST_TRUNK_TOKEN: usize = 2;
+const FIRST_PEER_TOKEN: usize = 2;
 
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 
@@ -49,7 +50,7 @@ pub struct Driver {
     core: Host,
     poll: Poll,
     timer: Timer,
-    trunks: Trunks,
+    peer_connections: PeerConnections,
     faults: Faults,
     roster: Roster,
     roster_version: u64,
@@ -67,19 +68,19 @@ pub struct Driver {
 impl Driver {
     pub fn new(core: Host, poll: Poll, network: Network, helpers: Helpers) -> io::Result<Driver> {
         let Network { listener, roster, keys, faults } = network;
-        let trunks = TrunkConfig {
+        let peer_connections = PeerConfig {
             roster: roster.clone(),
             keys,
             faults: faults.clone(),
             dial: vec![Purpose::PeerLive, Purpose::PeerBulk],
             listener: Some(listener),
-            first_token: FIRST_TRUNK_TOKEN,
+            first_token: FIRST_PEER_TOKEN,
         };
-        let trunks = Trunks::new(poll.registry(), trunks)?;
+        let peer_connections = PeerConnections::new(poll.registry(), peer_connections)?;
         Ok(Driver {
             core,
             timer: Timer::new(poll.registry(), TIMER)?,
-            trunks,
+            peer_connections,
             poll,
             faults,
             roster,
@@ -102,7 +103,7 @@ impl Driver {
             self.faults.freeze_if_powered_off();
             let now = clock::now();
             self.follow_roster(now);
-            self.read_trunks(now);
+            self.read_peers(now);
             if self.read_letters(now).is_break() {
                 return;
             }
@@ -115,7 +116,7 @@ impl Driver {
             while let Some(effect) = self.core.poll() {
                 self.perform(effect);
             }
-            self.trunks.flush(now);
+            self.peer_connections.flush(now);
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.roster.versions().advance_to(self.core.format());
@@ -127,12 +128,12 @@ impl Driver {
 
     fn wait(&mut self, events: &mut Events) {
         let deadline = match self.helpers.inbox.is_empty() {
-            true => self.core.next_deadline().min(self.trunks.deadline()),
+            true => self.core.next_deadline().min(self.peer_connections.deadline()),
             false => Time::ZERO,
         };
         wait_for_events(&mut self.poll, events, self.timer.timeout_for(deadline));
         for event in events.iter() {
-            self.trunks.ready(event);
+            self.peer_connections.ready(event);
         }
     }
 
@@ -153,32 +154,30 @@ impl Driver {
         }
     }
 
-    fn read_trunks(&mut self, now: Time) {
-        let Driver { core, trunks, heard_on, roster, .. } = self;
-        trunks.poll(now, |event| {
+    fn read_peers(&mut self, now: Time) {
+        let Driver { core, peer_connections, heard_on, roster, .. } = self;
+        peer_connections.poll(now, |event| {
             let input = match event {
-                TrunkEvent::Frame { link, purpose: Purpose::Edge, body, .. } => {
+                PeerEvent::Frame { link, purpose: Purpose::Edge, body, .. } => {
                     Input::Edge { from: EdgeId(link.0), frame: body }
                 }
-                TrunkEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
-                TrunkEvent::Up { link, node, purpose: Purpose::Edge, format, .. } => {
+                PeerEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
+                PeerEvent::Up { link, node, purpose: Purpose::Edge, format, .. } => {
                     let foreign = node.cell != roster.me().cell;
                     Input::EdgeOpened { edge: EdgeId(link.0), format, foreign }
                 }
-                TrunkEvent::Down { link, purpose: Purpose::Edge, .. } => {
+                PeerEvent::Down { link, purpose: Purpose::Edge, .. } => {
                     Input::EdgeClosed(EdgeId(link.0))
                 }
-                TrunkEvent::Up {
-                    link, node, purpose: Purpose::PeerLive, dialed: false, ..
-                } => {
+                PeerEvent::Up { link, node, purpose: Purpose::PeerLive, dialed: false, .. } => {
                     heard_on.insert(node.id, link);
                     return;
                 }
-                TrunkEvent::Down { link, node, .. } if heard_on.get(&node) == Some(&link) => {
+                PeerEvent::Down { link, node, .. } if heard_on.get(&node) == Some(&link) => {
                     heard_on.remove(&node);
                     Input::PeerClosed(node)
                 }
-                TrunkEvent::Up { .. } | TrunkEvent::Down { .. } => return,
+                PeerEvent::Up { .. } | PeerEvent::Down { .. } => return,
             };
             core.handle(now, input);
         });
@@ -226,12 +225,12 @@ impl Driver {
                     Lane::Live => Purpose::PeerLive,
                     Lane::Bulk => Purpose::PeerBulk,
                 };
-                if let Some(link) = self.trunks.link_to(to, purpose) {
-                    self.trunks.send(link, &frames);
+                if let Some(link) = self.peer_connections.link_to(to, purpose) {
+                    self.peer_connections.send(link, &frames);
                 }
             }
-            Effect::ToEdge { to, frames } => self.trunks.send(LinkId(to.0), &frames),
-            Effect::CloseEdge(edge) => self.trunks.close(LinkId(edge.0)),
+            Effect::ToEdge { to, frames } => self.peer_connections.send(LinkId(to.0), &frames),
+            Effect::CloseEdge(edge) => self.peer_connections.close(LinkId(edge.0)),
             Effect::Log { batch, bytes, summary } => {
                 self.last_batch += 1;
                 assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");

@@ -97,7 +97,7 @@ impl Handle {
         false
     }
 
-    /// Closes the trunks, finishes the writes under way and unlocks the data directory. It blocks.
+    /// Closes the peer connections, finishes the writes under way and unlocks the data directory. It blocks.
     pub fn stop(&self) {
         self.mailbox.post(Letter::Stop);
         if let Some(thread) = self.thread.lock().expect("no holder panics").take() {

@@ -1,7 +1,7 @@
 //! Runs a host's core, [`ironfield_core_host::Host`], on real sockets, a real disk and a real clock.
 //!
 //! ```text
-//! peers, edges <--trunks--> replica thread <--> log thread      one sync for all groups
+//! peers, edges <--peer connections--> replica thread <--> log thread      one sync for all groups
 //!        HTTP API <--Handle--^     ^----------> job threads     segments, snapshots, archive, repair
 //! ```
 //!
@@ -41,7 +41,7 @@ pub struct Config {
     /// Where peers and edges connect.
     pub listener: std::net::TcpListener,
     pub roster: Roster,
-    /// With keys, trunks are mutual TLS.
+    /// With keys, peer connections are mutual TLS.
     pub keys: Option<Keys>,
     pub faults: Faults,
     pub tuning: Tuning,

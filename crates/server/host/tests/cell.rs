@@ -19,12 +19,13 @@ struct Running {
 
 fn start(root: &Path, id: u32, knows: &[&Running]) -> Running {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let seed = Seed { id: NodeId(id), trunk: listener.local_addr().unwrap().to_string() };
-    let (machine, trunk) = (format!("machine-{id}"), Some(seed.trunk.clone()));
-    let roster = Roster::new(NodeInfo { id: seed.id, machine, trunk, ..NodeInfo::default() });
+    let seed = Seed { id: NodeId(id), peer_address: listener.local_addr().unwrap().to_string() };
+    let (machine, peer_address) = (format!("machine-{id}"), Some(seed.peer_address.clone()));
+    let roster =
+        Roster::new(NodeInfo { id: seed.id, machine, peer_address, ..NodeInfo::default() });
     knows.iter().for_each(|other| roster.seed(other.seed.clone()));
     let mut replica = ironfield_core_host::Config::new(seed.id, CellId(0), 0);
-    replica.seal_every = Duration::from_millis(200);
+    replica.compact_every = Duration::from_millis(200);
     let (data, faults, tuning) = (root.join(id.to_string()), Faults::none(), Tuning::default());
     let config =
         Config { replica, data, listener, roster: roster.clone(), keys: None, faults, tuning };

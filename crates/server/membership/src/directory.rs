@@ -74,7 +74,7 @@ impl Directory {
 
     /// Whether this node's own cell has hosts enough to be published.
     pub fn is_cell_grown(&self) -> bool {
-        let hosts = self.members().into_iter().filter(|node| node.trunk.is_some());
+        let hosts = self.members().into_iter().filter(|node| node.peer_address.is_some());
         hosts.count() >= crate::follow::HOSTS_MIN
     }
 

@@ -134,7 +134,7 @@ impl Published {
     /// A list to publish, and how long to leave it to others. Every node of the cluster hears of a
     /// new list, so one that is merely incomplete stands.
     fn better_contacts(&self, directory: &Directory) -> Option<(Contacts, Duration)> {
-        let hosts = directory.members().into_iter().filter(|member| member.trunk.is_some());
+        let hosts = directory.members().into_iter().filter(|member| member.peer_address.is_some());
         let contacts: Contacts = hosts.filter_map(|host| host.api).collect();
         let rank = contacts.iter().position(|url| Some(url) == directory.me().info.api.as_ref())?;
         let standing = self.contacts.iter().filter(|url| contacts.contains(url)).count();

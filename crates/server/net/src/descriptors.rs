@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 pub struct Descriptors {
     /// Connections to the HTTP API.
     pub api: usize,
-    /// Callers on the trunk port that have not yet said who they are.
-    pub trunk_strangers: usize,
+    /// Callers on the peer connection port that have not yet said who they are.
+    pub unauthenticated_peers: usize,
     /// Sockets of players and spectators.
     pub clients: usize,
 }
@@ -31,10 +31,10 @@ impl Descriptors {
     /// A limit of 20,000 gives 625, 156 and 18,707.
     fn out_of(limit: usize) -> Descriptors {
         let api = (limit / 32).clamp(32, 2048);
-        let trunk_strangers = (limit / 128).clamp(24, 512);
-        // For files, trunks, pollers, and requests to other servers.
+        let unauthenticated_peers = (limit / 128).clamp(24, 512);
+        // For files, peer connections, pollers, and requests to other servers.
         let own = (limit / 4).min(512);
-        let clients = limit.saturating_sub(api + trunk_strangers + own);
-        Descriptors { api, trunk_strangers, clients }
+        let clients = limit.saturating_sub(api + unauthenticated_peers + own);
+        Descriptors { api, unauthenticated_peers, clients }
     }
 }

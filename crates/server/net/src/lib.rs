@@ -6,12 +6,12 @@ mod descriptors;
 pub mod faults;
 pub mod keys;
 mod lookup;
+mod peers;
 mod polling;
 mod roster;
 #[cfg(target_os = "linux")]
 mod socket_option;
 mod stream;
-mod trunk;
 mod udp;
 mod versions;
 
@@ -19,10 +19,10 @@ pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
+pub use peers::{LinkId, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent, Purpose};
 pub use polling::wait_for_events;
 pub use roster::{Roster, Seed};
 pub use stream::{Stream, listen};
-pub use trunk::{LinkId, PEER_FRAME_MAX, Purpose, TrunkConfig, TrunkEvent, Trunks};
 pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
 pub use versions::Versions;
 

@@ -15,20 +15,23 @@ const REMEMBER: Duration = Duration::from_secs(600);
 /// Gossip adds no nodes past this many. The league's peak is a few hundred.
 const NODES_MAX: usize = 8192;
 
-/// A host's id and trunk address, written `ID@ADDR`: enough to dial it and learn the rest.
+/// A host's id and peer connection address, written `ID@ADDR`: enough to dial it and learn the rest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seed {
     pub id: NodeId,
-    pub trunk: String,
+    pub peer_address: String,
 }
 
 impl std::str::FromStr for Seed {
     type Err = String;
     fn from_str(text: &str) -> Result<Seed, String> {
         let parse = || {
-            let (id, trunk) = text.split_once('@')?;
-            trunk.rsplit_once(':')?.1.parse::<u16>().ok()?;
-            Some(Seed { id: id.parse().ok().filter(|&id| id != NodeId(0))?, trunk: trunk.into() })
+            let (id, peer_address) = text.split_once('@')?;
+            peer_address.rsplit_once(':')?.1.parse::<u16>().ok()?;
+            Some(Seed {
+                id: id.parse().ok().filter(|&id| id != NodeId(0))?,
+                peer_address: peer_address.into(),
+            })
         };
         parse().ok_or_else(|| format!("`{text}` is not ID@HOST:PORT with an id above 0"))
     }
@@ -36,7 +39,7 @@ impl std::str::FromStr for Seed {
 
 impl std::fmt::Display for Seed {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(f, "{}@{}", self.id, self.trunk)
+        write!(f, "{}@{}", self.id, self.peer_address)
     }
 }
 
@@ -58,7 +61,7 @@ struct Book {
 
 struct Entry {
     info: NodeInfo,
-    /// How many trunks this process has up with it.
+    /// How many peer connections this process has up with it.
     links: usize,
     registered: bool,
     heard_of: Time,
@@ -113,7 +116,9 @@ impl Roster {
 
     /// Adds a host of this cell for good. It is dialed here, whatever address it advertises.
     pub fn seed(&self, seed: Seed) {
-        self.change(|book| book.seeds.insert(seed.id, seed.trunk.clone()) != Some(seed.trunk));
+        self.change(|book| {
+            book.seeds.insert(seed.id, seed.peer_address.clone()) != Some(seed.peer_address)
+        });
     }
 
     /// Takes the registry's whole list, of every cell.
@@ -135,7 +140,7 @@ impl Roster {
         });
     }
 
-    /// Stops dialing a node that has left for good. One that still has a trunk up stays listed.
+    /// Stops dialing a node that has left for good. One that still has a peer connection up stays listed.
     pub fn forget(&self, id: NodeId) {
         self.change(|book| {
             book.others.retain(|&other, entry| other != id || entry.links > 0);
@@ -149,7 +154,7 @@ impl Roster {
         self.nodes_where(|_| true)
     }
 
-    /// This node, and those that it has a trunk up with.
+    /// This node, and those that it has a peer connection up with.
     pub fn linked(&self) -> Vec<NodeInfo> {
         self.nodes_where(|entry| entry.links > 0)
     }
@@ -177,19 +182,21 @@ impl Roster {
     pub fn hosts(&self) -> Vec<Seed> {
         let book = lock(&self.0.book);
         let known = book.others.values().map(|entry| &entry.info).chain([&self.0.me]);
-        let mut trunks: BTreeMap<_, _> = known
+        let mut peer_connections: BTreeMap<_, _> = known
             .filter(|node| node.cell == self.0.me.cell)
-            .filter_map(|node| Some((node.id, node.trunk.clone()?)))
+            .filter_map(|node| Some((node.id, node.peer_address.clone()?)))
             .collect();
-        trunks.extend(book.seeds.clone());
-        trunks.into_iter().map(|(id, trunk)| Seed { id, trunk }).collect()
+        peer_connections.extend(book.seeds.clone());
+        peer_connections.into_iter().map(|(id, peer_address)| Seed { id, peer_address }).collect()
     }
 
     /// Where to dial each known host of another cell.
     pub fn hosts_of(&self, cell: CellId) -> Vec<Seed> {
         let nodes = self.nodes_where(|entry| entry.info.cell == cell).into_iter();
         let foreign = nodes.filter(|node| node.cell == cell && cell != self.0.me.cell);
-        foreign.filter_map(|node| Some(Seed { id: node.id, trunk: node.trunk? })).collect()
+        foreign
+            .filter_map(|node| Some(Seed { id: node.id, peer_address: node.peer_address? }))
+            .collect()
     }
 
     pub(crate) fn link_up(&self, info: &NodeInfo) {
@@ -238,8 +245,8 @@ impl Roster {
 mod tests {
     use super::*;
 
-    fn host(id: u32, trunk: &str) -> NodeInfo {
-        NodeInfo { id: NodeId(id), trunk: Some(trunk.into()), ..NodeInfo::default() }
+    fn host(id: u32, peer_address: &str) -> NodeInfo {
+        NodeInfo { id: NodeId(id), peer_address: Some(peer_address.into()), ..NodeInfo::default() }
     }
 
     #[test]

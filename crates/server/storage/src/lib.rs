@@ -5,7 +5,7 @@
 //! DATA/lock        held while a host runs
 //! DATA/identity    the id of the host that owns the directory
 //! DATA/wal/        the write-ahead log, shared by all groups
-//! DATA/segments/   sealed turns, one file for each group and seal
+//! DATA/segments/   compacted turns, one file for each group and compaction
 //! ```
 
 mod blob;

@@ -22,7 +22,7 @@ pub enum Event {
     },
     Bot(usize),
     Matchmaker(usize, Errand),
-    /// The rounds: trunks are redialled and timed out, and the operator looks at the cell.
+    /// The rounds: upstream connections are redialled and timed out, and the operator looks at the cell.
     Rounds,
     Fault(Planned),
     Undo(Undo),

@@ -5,10 +5,10 @@ use crate::machine::machine_of;
 use crate::net::{Owner, Packet, Socket};
 use crate::oracle::Witness;
 use crate::sim::World;
-use ironfield_client::{Config, ConnId, Duty, Effect, Failure, Notice, Session, claim};
+use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session, claim};
 use ironfield_demo_game::{Script, World as Game};
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::client::Farewell;
+use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::{Seat, Time, TurnNumber};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ pub enum Conduct {
     /// Its state goes wrong, and it reports and uploads that state. Two such seats collude.
     Diverging,
     /// It follows some true reports with a false one, about any turn however old.
-    Fickle,
+    Equivocating,
     /// It vouches truly, and uploads other bytes.
     BadBytes,
     Silent,
@@ -123,16 +123,17 @@ impl Bot {
         self.session.tick(now);
         self.testify(world);
         while now >= self.next_play
-            && let Some(duty) = self.session.next_duty(now)
+            && let Some(request) = self.session.next_request(now)
         {
             self.testify(world);
-            self.do_duty(duty, world);
+            self.do_request(request, world);
         }
         self.act(world);
         self.testify(world);
         self.use_network(world);
 
-        let mut due = self.session.deadline().min(self.session.next_duty_at().max(self.next_play));
+        let mut due =
+            self.session.deadline().min(self.session.next_request_at().max(self.next_play));
         if !self.session.is_over() {
             due = due.min(self.next_input).min(self.next_mischief);
         }
@@ -146,19 +147,19 @@ impl Bot {
         self.conduct == conduct && now >= self.mischief_at
     }
 
-    fn do_duty(&mut self, duty: Duty, world: &mut World) {
+    fn do_request(&mut self, request: Request, world: &mut World) {
         let now = world.agenda.now;
-        match (duty, self.game.take()) {
-            (Duty::Begin { spec }, _) => {
+        match (request, self.game.take()) {
+            (Request::Begin { spec }, _) => {
                 self.game = Some(Game::new(&spec));
                 self.witness.began(0);
             }
-            (Duty::Restore { turn, state }, _) => {
+            (Request::Restore { turn, state }, _) => {
                 self.game = Game::decode(&state).ok();
                 self.witness.began(turn + 1);
                 self.session.restored(now, self.game.as_ref().map(Game::hash));
             }
-            (Duty::Play(saved), Some(mut game)) => {
+            (Request::Play(saved), Some(mut game)) => {
                 let turn = saved.turn();
                 game.step(&turn);
                 if self.conduct == Conduct::Diverging && turn.number() == self.wrong_from {
@@ -171,27 +172,29 @@ impl Bot {
                         now + 2 * world.scenario.matches[self.witness.room].spec.period();
                 }
             }
-            (duty, Some(game)) => {
-                self.speak_for(&game, duty, world);
+            (request, Some(game)) => {
+                self.speak_for(&game, request, world);
                 self.game = Some(game);
             }
-            (duty, None) => world.oracle.fail("P3", format!("{duty:?} came before any world")),
+            (request, None) => {
+                world.oracle.fail("P3", format!("{request:?} came before any world"))
+            }
         }
     }
 
-    fn speak_for(&mut self, game: &Game, duty: Duty, world: &mut World) {
+    fn speak_for(&mut self, game: &Game, request: Request, world: &mut World) {
         let now = world.agenda.now;
-        match duty {
+        match request {
             _ if self.is(Conduct::Silent, now) => {}
-            Duty::Hash { turn } => {
+            Request::Hash { turn } => {
                 self.session.report(now, turn, game.hash());
-                if self.is(Conduct::Fickle, now) && world.agenda.one_in(8) {
+                if self.is(Conduct::Equivocating, now) && world.agenda.one_in(8) {
                     let every = world.scenario.matches[self.witness.room].spec.hash_every_turns;
                     let turn = world.agenda.rng.u32(..=turn) / every * every;
                     self.session.report(now, turn, world.agenda.rng.u64(..).into());
                 }
             }
-            Duty::Save { turn } => {
+            Request::Save { turn } => {
                 let mut state = game.encode();
                 let claim = claim(turn, game.hash(), &state);
                 if self.conduct == Conduct::BadBytes {
@@ -252,9 +255,9 @@ impl Bot {
             }
             match notice {
                 // Its own garbage, or a `Hello` of its former self that a frozen edge passed on late.
-                Notice::Failed(Failure::Dismissed(Farewell::Malformed | Farewell::Displaced))
-                    if matches!(self.conduct, Conduct::Garbling | Conduct::Restarting) =>
-                {
+                Notice::Failed(Failure::Dismissed(
+                    CloseReason::Malformed | CloseReason::Displaced,
+                )) if matches!(self.conduct, Conduct::Garbling | Conduct::Restarting) => {
                     self.session.renew(world.agenda.now, self.pass.clone());
                 }
                 _ => self.witness.heard(notice, &mut world.oracle),

@@ -5,7 +5,7 @@ use crate::host::frames;
 use crate::machine::{Chore, Process, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
-use ironfield_core_edge::{ConnId, Edge, Settings, Source, Task, TrunkEffect};
+use ironfield_core_edge::{ConnId, Edge, Settings, Source, Task, UpstreamEffect};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, EdgeAddress, Time};
 use slab::Slab;
@@ -38,7 +38,7 @@ struct Client {
 pub struct EdgeDriver {
     process: Process,
     pub core: Edge,
-    trunks: Vec<Option<Socket>>,
+    upstreams: Vec<Option<Socket>>,
     /// By `ConnId`. The id that was freed last is used next, to stress their reuse.
     clients: Slab<Client>,
     conns: BTreeMap<Socket, ConnId>,
@@ -63,7 +63,7 @@ impl EdgeDriver {
         EdgeDriver {
             process,
             core,
-            trunks: vec![None; world.scenario.hosts],
+            upstreams: vec![None; world.scenario.hosts],
             clients: Slab::new(),
             conns: BTreeMap::new(),
             blocked: Vec::new(),
@@ -79,10 +79,11 @@ impl EdgeDriver {
 
     pub fn redial(&mut self, world: &mut World) {
         let me = self.process.machine;
-        for (host, trunk) in self.trunks.iter_mut().enumerate() {
-            if trunk.is_none() && world.net.reaches(me, host) {
-                let (from, to, delay) = (Owner::Trunk(me), Owner::Host(host), world.trunk_delay());
-                *trunk = Some(world.net.dial(from, to, delay, &mut world.agenda));
+        for (host, upstream) in self.upstreams.iter_mut().enumerate() {
+            if upstream.is_none() && world.net.reaches(me, host) {
+                let (from, to, delay) =
+                    (Owner::Upstream(me), Owner::Host(host), world.upstream_delay());
+                *upstream = Some(world.net.dial(from, to, delay, &mut world.agenda));
             }
         }
     }
@@ -117,7 +118,7 @@ impl EdgeDriver {
             let began = self.now;
             self.report_what_is_ready(world);
             self.perform_tasks(world);
-            self.write_trunks(began, world);
+            self.write_upstreams(began, world);
             self.busy_until = world.agenda.now + (self.now - began);
             if !self.core.has_backlog() {
                 return;
@@ -132,11 +133,11 @@ impl EdgeDriver {
     fn report_what_is_ready(&mut self, world: &mut World) {
         for (socket, packet) in std::mem::take(&mut self.arrived) {
             match world.net.owner(socket.far()) {
-                Owner::Host(host) if self.trunks[host] == Some(socket) => {
-                    self.on_trunk(host, packet, world)
+                Owner::Host(host) if self.upstreams[host] == Some(socket) => {
+                    self.on_upstream(host, packet, world)
                 }
                 Owner::Bot(bot) => self.on_client(socket, bot, packet, world),
-                // The edge has reset this trunk since the packet came.
+                // The edge has reset this upstream connection since the packet came.
                 _ => {}
             }
         }
@@ -151,22 +152,23 @@ impl EdgeDriver {
         }
     }
 
-    fn on_trunk(&mut self, host: usize, packet: Packet, world: &mut World) {
+    fn on_upstream(&mut self, host: usize, packet: Packet, world: &mut World) {
         let now = self.now;
         match packet {
             Packet::Opened => {
                 let format = world.builds.between(self.process.machine, host);
-                self.core.trunk_opened(now, node(host), CellId(0), format);
+                self.core.upstream_opened(now, node(host), CellId(0), format);
             }
             Packet::Bytes(bytes) => {
-                if frames(&bytes).any(|body| self.core.trunk_frame(now, node(host), body).is_err())
+                if frames(&bytes)
+                    .any(|body| self.core.upstream_frame(now, node(host), body).is_err())
                 {
                     world.oracle.fail("protocol", "an edge refused a host's frame");
                 }
             }
             Packet::Closed => {
-                self.trunks[host] = None;
-                self.core.trunk_closed(now, node(host));
+                self.upstreams[host] = None;
+                self.core.upstream_closed(now, node(host));
             }
         }
     }
@@ -260,16 +262,16 @@ impl EdgeDriver {
         }
     }
 
-    fn write_trunks(&mut self, now: Time, world: &mut World) {
+    fn write_upstreams(&mut self, now: Time, world: &mut World) {
         let World { net, agenda, .. } = world;
-        while let Some((host, effect)) = self.core.poll_trunk(now, &mut self.buffer) {
-            let trunk = &mut self.trunks[machine_of(host)];
-            let socket = trunk.expect("an edge writes to open trunks");
+        while let Some((host, effect)) = self.core.poll_upstream(now, &mut self.buffer) {
+            let upstream = &mut self.upstreams[machine_of(host)];
+            let socket = upstream.expect("an edge writes to open trunks");
             match effect {
-                TrunkEffect::Send => net.send(socket, self.buffer.clone(), agenda),
-                TrunkEffect::Reset => {
+                UpstreamEffect::Send => net.send(socket, self.buffer.clone(), agenda),
+                UpstreamEffect::Reset => {
                     net.close(socket, agenda);
-                    *trunk = None;
+                    *upstream = None;
                 }
             }
         }

@@ -118,7 +118,7 @@ impl HostDriver {
         for (peer, sockets) in self.peers.iter_mut().enumerate() {
             for (socket, lane) in sockets.iter_mut().zip([Lane::Live, Lane::Bulk]) {
                 if socket.is_none() && peer != me && world.net.reaches(me, peer) {
-                    let delay = world.trunk_delay() * (1 + 3 * lane as u32);
+                    let delay = world.upstream_delay() * (1 + 3 * lane as u32);
                     let (from, to) = (Owner::Peer(me, lane), Owner::Peer(peer, lane));
                     *socket = Some(world.net.dial(from, to, delay, &mut world.agenda));
                 }

@@ -13,7 +13,7 @@ pub const MACHINES_MAX: usize = 8;
 /// Where all the bots are, as far as cut links go.
 pub const OUTSIDE: usize = MACHINES_MAX;
 
-/// A trunk that has carried nothing for this long is dropped, as the real keepalive would.
+/// An upstream connection that has carried nothing for this long is dropped, as the real keepalive would.
 const KEEPALIVE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub enum Owner {
     /// The host on this machine, serving an edge.
     Host(usize),
     /// The edge on this machine, towards a host.
-    Trunk(usize),
+    Upstream(usize),
     /// The edge on this machine, serving a client.
     Edge(usize),
     Bot(usize),
@@ -32,7 +32,7 @@ pub enum Owner {
 impl Owner {
     pub fn place(self) -> usize {
         match self {
-            Owner::Peer(at, _) | Owner::Host(at) | Owner::Trunk(at) | Owner::Edge(at) => at,
+            Owner::Peer(at, _) | Owner::Host(at) | Owner::Upstream(at) | Owner::Edge(at) => at,
             Owner::Bot(_) => OUTSIDE,
         }
     }
@@ -246,7 +246,7 @@ impl Net {
         self.retransmit(1, agenda);
     }
 
-    /// The trunk ends whose keepalive has run out.
+    /// The upstream connection ends whose keepalive has run out.
     pub fn timed_out(&mut self, now: Time) -> Vec<Socket> {
         self.open.retain(|socket| self.ends[socket.0].open);
         let mut silent = Vec::new();

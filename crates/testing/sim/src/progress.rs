@@ -30,7 +30,7 @@ const ELECTIONS_STOP_WITHIN: Duration = Duration::from_secs(30);
 const PLACES_PER_MATCH: usize = 3;
 const SPARE_GROUPS_PER_HOST: usize = 4;
 
-/// Time is skipped a minute at a time, because a group counts at most that long between two seals.
+/// Time is skipped a minute at a time, because a group counts at most that long between two compactions.
 const LEAP: Duration = Duration::from_secs(60);
 
 impl Sim<'_> {

@@ -1,7 +1,7 @@
 //! What a seed stands for: a cluster, its matches and their players, and a list of faults.
 //!
 //! A seed picks the mix of faults as well as the faults, so that some runs hammer on one thing.
-//! Timers that are a minute long in production are seconds here, so that a short run seals
+//! Timers that are a minute long in production are seconds here, so that a short run compactions
 //! segments, replaces hosts and lets go of archived matches.
 
 use crate::agenda::ms;
@@ -98,7 +98,7 @@ pub struct Scenario {
     /// The machines with an edge. One that is not a host is a gateway.
     pub edges: Vec<usize>,
     pub config: Config,
-    pub trunk_delay: Duration,
+    pub upstream_delay: Duration,
     pub sync_time: Duration,
     pub load: Load,
     pub matches: Vec<MatchPlan>,
@@ -153,13 +153,13 @@ impl Scenario {
             config: Config {
                 rooms_per_group: pick(rng, &[1, 2, 100]),
                 replace_after: ms(pick(rng, &[2000, 4000, 60_000])),
-                seal_every: ms(pick(rng, &[700, 2000, 5000, 30_000])),
+                compact_every: ms(pick(rng, &[700, 2000, 5000, 30_000])),
                 linger: ms(pick(rng, &[4000, 60_000])),
                 snapshot_cache_bytes: pick(rng, &[50_000, 1 << 20]),
                 periodic_uploads: rng.u32(..4) == 0,
                 ..Config::new(NodeId(1), CellId(0), 0)
             },
-            trunk_delay: Duration::from_micros(pick(rng, &[100, 500, 2000, 8000])),
+            upstream_delay: Duration::from_micros(pick(rng, &[100, 500, 2000, 8000])),
             sync_time: Duration::from_micros(pick(rng, &[200, 2000, 15_000])),
             load: Load { costs: Costs::REAL, ..Load::default() },
             matches: (0..crowd + rng.usize(1..=3))
@@ -220,8 +220,8 @@ impl Scenario {
             let (target, fault) = (self.draw_host(rng), draw_sickness(rng, &LASTING));
             if let Fault::SlowLink(lag) = fault {
                 // A late joiner gets one segment's turns for each round trip. It could never catch up
-                // if the seals, shrunk from 30 s, came as often as those.
-                self.config.seal_every = self.config.seal_every.max(10 * lag);
+                // if the compactions, shrunk from 30 s, came as often as those.
+                self.config.compact_every = self.config.compact_every.max(10 * lag);
             }
             if fault == Fault::CutOneLink {
                 // It affects two hosts, so one more fault could cost a group its majority.
@@ -319,8 +319,17 @@ fn draw_players(rng: &mut Rng) -> Vec<Conduct> {
         0 => vec![Honest, Honest, Diverging, Diverging],
         1 | 2 => vec![Honest, Honest],
         _ => {
-            let odd =
-                [Diverging, Fickle, BadBytes, Silent, Slow, Flaky, Restarting, Flooding, Garbling];
+            let odd = [
+                Diverging,
+                Equivocating,
+                BadBytes,
+                Silent,
+                Slow,
+                Flaky,
+                Restarting,
+                Flooding,
+                Garbling,
+            ];
             vec![Honest, pick(rng, &odd)]
         }
     };

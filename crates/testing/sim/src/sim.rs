@@ -48,10 +48,11 @@ impl World<'_> {
     }
 
     /// For a new connection. A few are slow in a storm, so that messages overtake each other.
-    pub fn trunk_delay(&mut self) -> Duration {
+    pub fn upstream_delay(&mut self) -> Duration {
         let stormy = self.scenario.weather == Weather::Storm;
         let slow = stormy && self.agenda.one_in(12);
-        self.scenario.trunk_delay + if slow { self.agenda.some_ms(0..60) } else { Duration::ZERO }
+        self.scenario.upstream_delay
+            + if slow { self.agenda.some_ms(0..60) } else { Duration::ZERO }
     }
 
     pub fn spring_trap(&mut self, machine: usize) {

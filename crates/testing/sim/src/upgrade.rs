@@ -47,7 +47,7 @@ impl Builds {
         self.running[machine]
     }
 
-    /// The format of a trunk between these two.
+    /// The format of an upstream connection between these two.
     pub fn between(&self, one: usize, other: usize) -> Format {
         self.of(one).min(self.of(other))
     }

@@ -20,7 +20,7 @@ fn a_leader_behind_a_slow_network_hands_its_matches_over() {
 fn segments_of_a_group_that_a_host_has_lost_track_of_are_swept_up_in_time() {
     cov_mark::check!(orphaned_segments_swept);
     sweep(4, 12, |cell, _| {
-        (cell.config.seal_every, cell.config.replace_after) = (ms(700), ms(2000));
+        (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(2000));
         cell.faults = vec![fault(5000, Fault::Damage(Damage::Corruption), FOLLOWER, 7000)];
         cell.skip = Duration::from_secs(11 * 60);
     });

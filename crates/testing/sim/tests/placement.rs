@@ -67,7 +67,7 @@ fn a_group_founded_by_two_gets_its_third_copy_and_then_outlives_its_founder() {
     cov_mark::check!(founded_with_an_absent_voter);
     for out in [Fault::PowerLoss, Fault::DiskFull, Fault::Undiallable] {
         sweep(3, 4, |cell, _| {
-            (cell.matches, cell.config.seal_every) = (vec![duel_created_at(3000)], ms(700));
+            (cell.matches, cell.config.compact_every) = (vec![duel_created_at(3000)], ms(700));
             let third_is_out = fault(2000, out, Target::Machine(2), 4000);
             cell.faults = vec![third_is_out, fault(10_000, Fault::Destroy, LEADER, 0)];
             cell.edges = vec![2, 3];

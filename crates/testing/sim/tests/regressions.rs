@@ -59,7 +59,7 @@ fn a_directory_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
 fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote_it() {
     cov_mark::check!(lent_log_grafted);
     sweep(3, 30, |cell, step| {
-        cell.config.seal_every = ms(700);
+        cell.config.compact_every = ms(700);
         let at = 6000 + 25 * step;
         cell.faults = vec![
             fault(5000, Fault::IsolateFromServers, OTHER_FOLLOWER, 4000),
@@ -76,7 +76,7 @@ fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote
 fn a_group_does_not_go_on_without_the_only_replica_that_can_cut_a_segment_again() {
     cov_mark::check!(segment_awaited_from_an_absent_host);
     sweep(3, 30, |cell, step| {
-        cell.config.seal_every = ms(700);
+        cell.config.compact_every = ms(700);
         let at = 6000 + 25 * step;
         let mut faults = vec![fault(at + 100, Fault::BitRot, LEADER, 0); 4];
 
@@ -91,7 +91,7 @@ fn a_group_does_not_go_on_without_the_only_replica_that_can_cut_a_segment_again(
 fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
     cov_mark::check!(commit_learned_from_a_recovering_peer);
     sweep(3, 60, |cell, step| {
-        cell.config.seal_every = ms(700);
+        cell.config.compact_every = ms(700);
         let at = 6000 + 25 * step;
         let mut faults = vec![fault(at, Fault::BitRot, LEADER, 0); 4];
         faults.push(fault(2000, Fault::IsolateFromServers, OTHER_FOLLOWER, at - 2000));
@@ -109,7 +109,7 @@ fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it(
     cov_mark::check!(client_keeps_a_report_after_a_stalled_turn);
     sweep(3, 20, |cell, step| {
         cell.matches[0].spec.hash_every_turns = 1;
-        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.matches[0].players[1] = Conduct::Equivocating;
         cell.edges = vec![0, 1];
         let at = 5000 + 5 * step;
         cell.faults = vec![
@@ -122,7 +122,7 @@ fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it(
     sweep(3, 40, |cell, step| {
         cell.matches = vec![duel(60)];
         cell.matches[0].spec.hash_every_turns = 1;
-        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.matches[0].players[1] = Conduct::Equivocating;
         cell.edges = vec![3];
         let (at, gateway) = (3000 + 5 * step, Target::Machine(3));
         cell.faults = vec![
@@ -167,9 +167,9 @@ fn a_leader_hands_over_though_its_turns_take_longer_to_save_than_a_period() {
 fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged() {
     cov_mark::check!(recall_probes_for_more_damage);
     sweep(3, 10, |cell, _| {
-        (cell.config.seal_every, cell.trunk_delay) = (ms(700), ms(8));
+        (cell.config.compact_every, cell.upstream_delay) = (ms(700), ms(8));
         cell.matches = vec![MatchPlan { mischief_at: ms(20_000), ..duel(60) }];
-        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.matches[0].players[1] = Conduct::Equivocating;
         cell.faults = vec![fault(20_000, Fault::BitRot, LEADER, 0); 3];
         cell.heal_at = ms(23_000);
     });
@@ -190,7 +190,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
     cov_mark::check!(segment_fetch_timed_out);
     for (at, target) in [(9500, LEADER), (10_500, OTHER_FOLLOWER)] {
         sweep(3, 6, |cell, _| {
-            (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
+            (cell.weather, cell.config.compact_every) = (Weather::Calm, ms(700));
             let blink = fault(5000, Fault::Damage(Damage::Wipe), LEADER, 1500);
             cell.faults = vec![blink, fault(at, Fault::Kill, target, 13_900 - at)];
         });
@@ -201,7 +201,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
 fn a_host_that_fell_far_behind_is_not_forgotten_by_a_busy_group() {
     cov_mark::check!(follower_told_that_it_is_behind);
     sweep(3, 30, |cell, step| {
-        (cell.weather, cell.config.seal_every) = (Weather::Calm, ms(700));
+        (cell.weather, cell.config.compact_every) = (Weather::Calm, ms(700));
         let away = fault(2000, Fault::IsolateFromServers, LEADER, 7000 + 31 * step);
         cell.faults = vec![away];
     });
@@ -230,7 +230,7 @@ fn old_lies_are_flagged_in_time_at_a_high_rate() {
     sweep(3, 8, |cell, _| {
         cell.matches = vec![duel(30)];
         cell.matches[0].spec.hash_every_turns = 1;
-        cell.matches[0].players[1] = Conduct::Fickle;
+        cell.matches[0].players[1] = Conduct::Equivocating;
         cell.heal_at = ms(40_000);
     });
 }
@@ -256,7 +256,7 @@ fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group(
 fn a_host_elected_with_its_own_removal_in_its_log_steps_down() {
     cov_mark::check!(leader_applied_its_own_removal);
     sweep(4, 40, |cell, step| {
-        (cell.trunk_delay, cell.sync_time) = (ms(1) / 10, ms(1) / 5);
+        (cell.upstream_delay, cell.sync_time) = (ms(1) / 10, ms(1) / 5);
         cell.config.replace_after = ms(2000);
         // It hears of its removal, but not that the removal was saved, and is then first in line.
         let unheard = fault(3000, Fault::Mute, FOLLOWER, 2600 + 20 * step);
@@ -266,10 +266,10 @@ fn a_host_elected_with_its_own_removal_in_its_log_steps_down() {
 }
 
 #[test]
-fn segments_are_deleted_though_seals_fall_in_step_with_their_cooling() {
-    cov_mark::check!(seal_cooled_while_a_newer_one_was_unsaved);
+fn segments_are_deleted_though_compactions_fall_in_step_with_their_cooling() {
+    cov_mark::check!(compact_cooled_while_a_newer_one_was_unsaved);
     sweep(3, 10, |cell, _| {
-        (cell.config.seal_every, cell.config.linger) = (ms(5000), ms(4000));
+        (cell.config.compact_every, cell.config.linger) = (ms(5000), ms(4000));
         cell.matches[0].end_at = Some(ms(6000));
         // Only a file that is damaged shows: the cell is not whole while it is there.
         cell.faults = vec![fault(13_900, Fault::BitRot, FOLLOWER, 0); 4];
@@ -304,7 +304,7 @@ fn a_match_stays_on_its_hosts_for_as_long_as_the_archive_is_down() {
 fn a_player_who_moves_during_a_handover_keeps_its_old_connection_until_it_is_welcomed() {
     cov_mark::check!(displacement_waits_for_the_welcome);
     sweep(3, 60, |cell, step| {
-        (cell.weather, cell.trunk_delay, cell.sync_time) = (Weather::Calm, ms(8), ms(15));
+        (cell.weather, cell.upstream_delay, cell.sync_time) = (Weather::Calm, ms(8), ms(15));
         cell.edges = vec![0, 1, 2];
         let spec = MatchSpec { seats: 6, turn_hz: [20, 60][step as usize % 2], ..duel(10).spec };
         cell.matches = vec![MatchPlan { spec, players: vec![Conduct::Honest; 6], ..duel(10) }];

@@ -32,7 +32,7 @@ fn the_fixed_seeds_full_of_restarts_keep_every_promise() {
 /// A cell of three loses A for good, and then B restarts twice in this way.
 fn restart_twice(restart: Fault) -> Tally {
     sweep(3, 6, |cell, step| {
-        cell.config.seal_every = ms(700);
+        cell.config.compact_every = ms(700);
         cell.faults = vec![
             fault(3000, Fault::Destroy, A, 0),
             fault(6000 + 17 * step, restart, B, 300 * step),
@@ -194,7 +194,7 @@ fn groups_go_on_when_two_of_five_hosts_are_accepted_as_lost() {
     cov_mark::check!(members_were_forced);
     cov_mark::check!(replica_was_stranded);
     sweep(5, 12, |cell, step| {
-        cell.config.seal_every = ms(700);
+        cell.config.compact_every = ms(700);
         cell.edges = vec![5];
         let (first, second) = (replica(step as usize % 3), replica((step as usize + 1) % 3));
         cell.faults =

@@ -15,7 +15,7 @@ const SEEDS: u64 = 25;
 fn restart_in_turn(steps: &[(usize, Format)]) -> Tally {
     sweep(3, 2, |scenario, _| {
         scenario.weather = Weather::Calm;
-        scenario.config.seal_every = ms(1000);
+        scenario.config.compact_every = ms(1000);
         for (&(machine, build), at) in steps.iter().zip((5000..).step_by(7000)) {
             let faults = [Fault::Install(build), Fault::Drain];
             scenario.faults.extend(faults.map(|it| fault(at, it, Target::Machine(machine), 100)));

@@ -1,6 +1,6 @@
 use crate::rig::*;
 
-fn byes<const N: usize>(rig: &mut Rig, clients: [usize; N]) -> [Option<Farewell>; N] {
+fn byes<const N: usize>(rig: &mut Rig, clients: [usize; N]) -> [Option<CloseReason>; N] {
     rig.wait_ms(100);
     clients.map(|client| rig.clients[client].bye())
 }
@@ -19,7 +19,7 @@ fn each_bad_hello_is_told_why() {
     rig.edge.set_unix_s(1000);
     let expired = rig.player(0, 0);
 
-    use Farewell::*;
+    use CloseReason::*;
     assert_eq!(
         byes(&mut rig, [forged, future, rude, huge, lost, ninth, expired]),
         [BadTicket, BadVersion, Malformed, Malformed, NoSuchMatch, BadTicket, ExpiredTicket]
@@ -32,7 +32,7 @@ fn a_spectator_cannot_act() {
     let mut rig = Rig::new();
     let viewer = rig.spectator(Start::Turn(0));
     rig.acts(viewer, Action::Report { turn: 0, hash: 1.into() });
-    assert_eq!(byes(&mut rig, [viewer]), [Some(Farewell::Malformed)]);
+    assert_eq!(byes(&mut rig, [viewer]), [Some(CloseReason::Malformed)]);
     assert_eq!(rig.hosts[0].actions(), []);
 }
 
@@ -42,7 +42,7 @@ fn a_ticket_is_good_for_one_connection_at_a_time() {
     let view = |rig: &mut Rig| rig.hello(room(), Grant::View { serial: 1 }, Start::Turn(0));
     let clients = [rig.player(0, 0), rig.player(0, 0), view(&mut rig), view(&mut rig)];
     rig.acts(clients[0], input(1));
-    let displaced = Some(Farewell::Displaced);
+    let displaced = Some(CloseReason::Displaced);
     assert_eq!(byes(&mut rig, clients), [displaced, None, displaced, None]);
     assert_eq!(rig.hosts[0].actions(), []);
 }
@@ -51,9 +51,9 @@ fn a_ticket_is_good_for_one_connection_at_a_time() {
 fn strangers_are_limited_in_number_and_time() {
     let mut rig = Rig::with(Settings { unauthenticated_max: 2, ..Settings::default() });
     let strangers = [(); 3].map(|()| rig.connect());
-    assert_eq!(byes(&mut rig, strangers), [Some(Farewell::Overloaded), None, None]);
+    assert_eq!(byes(&mut rig, strangers), [Some(CloseReason::Overloaded), None, None]);
     rig.wait_ms(5000);
-    assert_eq!(byes(&mut rig, strangers)[1..], [Some(Farewell::TimedOut); 2]);
+    assert_eq!(byes(&mut rig, strangers)[1..], [Some(CloseReason::TimedOut); 2]);
 }
 
 #[test]
@@ -64,14 +64,14 @@ fn a_silent_player_is_timed_out_but_a_spectator_is_not() {
         rig.play(50);
         rig.says(clients[1], &ClientMessage::Ping { token });
     }
-    assert_eq!(byes(&mut rig, clients), [Some(Farewell::TimedOut), None, None]);
+    assert_eq!(byes(&mut rig, clients), [Some(CloseReason::TimedOut), None, None]);
 }
 
 #[test]
 fn a_full_edge_turns_spectators_away_first_and_then_out() {
     let mut rig = Rig::with(Settings { clients_max: 4, ..Settings::default() });
     let viewers = [(); 4].map(|()| rig.spectator(Start::Turn(0)));
-    let full = Some(Farewell::Overloaded);
+    let full = Some(CloseReason::Overloaded);
     assert_eq!(byes(&mut rig, viewers), [None, None, None, full]);
     let players = [0, 1].map(|seat| rig.player(seat, 0));
     assert_eq!(byes(&mut rig, viewers), [None, None, full, full]);
@@ -87,7 +87,7 @@ fn a_draining_edge_asks_clients_to_move_and_serves_them_meanwhile() {
     rig.edge.drain(rig.now, Vec::new());
     rig.play(2);
     let late = rig.player(1, 0);
-    assert_eq!(byes(&mut rig, [player, late]), [None, Some(Farewell::Unreachable)]);
+    assert_eq!(byes(&mut rig, [player, late]), [None, Some(CloseReason::Unreachable)]);
     assert!(rig.clients[player].messages().contains(&ServerMessage::Move { edges: Vec::new() }));
     assert_eq!(rig.clients[player].turns(), [0, 1]);
 }
@@ -110,7 +110,7 @@ fn a_crowd_that_keeps_trying_does_not_keep_a_leaders_refusal_alive() {
     rig.spectator(Start::Turn(0));
     rig.wait_ms(100);
     let feed = rig.hosts[0].feed.unwrap();
-    let why = ironfield_protocol::trunk::Closure::Overloaded;
+    let why = ironfield_protocol::upstream::Closure::Overloaded;
     rig.host_says(0, &ToEdge::Closed { feed, why });
     for _ in 0..100 {
         rig.spectator(Start::Turn(0));
@@ -138,5 +138,5 @@ fn a_player_gets_in_when_spectators_have_used_up_the_rooms_feeds() {
     rig.hosts[0].full = true;
     let spectator = rig.spectator(Start::Turn(0));
     rig.wait_ms(400);
-    assert_eq!(rig.clients[spectator].bye(), Some(Farewell::Overloaded));
+    assert_eq!(rig.clients[spectator].bye(), Some(CloseReason::Overloaded));
 }

@@ -79,11 +79,11 @@ fn a_deposed_leader_is_not_believed() {
 }
 
 #[test]
-fn a_reopened_trunk_gets_its_feeds_back_in_the_same_term() {
+fn a_reopened_upstream_gets_its_feeds_back_in_the_same_term() {
     let (mut rig, player) = playing();
-    rig.edge.trunk_closed(rig.now, node(0));
+    rig.edge.upstream_closed(rig.now, node(0));
     rig.acts(player, input(1));
-    rig.edge.trunk_opened(rig.now, node(0), CellId(0), Format::NEWEST);
+    rig.edge.upstream_opened(rig.now, node(0), CellId(0), Format::NEWEST);
     rig.host_says(0, &ToEdge::Leads { group: GROUP, term: 1 });
     rig.wait_ms(20);
     assert_eq!(rig.hosts[0].actions(), [input(1)]);
@@ -103,7 +103,7 @@ fn clients_are_sent_elsewhere_when_no_leader_comes() {
     let (mut rig, player) = playing();
     rig.hosts[0].silent = true;
     rig.wait_ms(1400);
-    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
+    assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn hearing_of_a_leader_that_cannot_hear_the_edge_buys_no_time() {
     rig.wait_ms(1000);
     rig.elect(0);
     rig.wait_ms(400);
-    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
+    assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
 }
 
 #[test]
@@ -123,8 +123,8 @@ fn an_edge_cut_off_with_its_host_says_so_sooner_and_admits_nobody() {
     rig.wait_ms(750);
     let late = rig.player(1, 0);
     rig.wait_ms(5);
-    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
-    assert_eq!(rig.clients[late].bye(), Some(Farewell::Unreachable));
+    assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
+    assert_eq!(rig.clients[late].bye(), Some(CloseReason::Unreachable));
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn a_hosts_garbage_is_an_error_at_worst() {
         rig.wait_ms(random.u64(..15));
         for _ in 0..100 {
             let body = [&[random.u8(..11), 1], &noise(&mut random)[..]].concat();
-            understood += usize::from(rig.edge.trunk_frame(rig.now, node(0), &body).is_ok());
+            understood += usize::from(rig.edge.upstream_frame(rig.now, node(0), &body).is_ok());
         }
         rig.wait_ms(100);
     }

@@ -4,8 +4,8 @@ pub use ironfield_core_edge::*;
 pub use ironfield_protocol::client::*;
 use ironfield_protocol::format::Format;
 pub use ironfield_protocol::ticket::*;
-pub use ironfield_protocol::trunk::*;
 pub use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
+pub use ironfield_protocol::upstream::*;
 pub use ironfield_protocol::*;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -94,7 +94,7 @@ impl Client {
         chunks.concat()
     }
 
-    pub fn bye(&self) -> Option<Farewell> {
+    pub fn bye(&self) -> Option<CloseReason> {
         match self.messages().last() {
             Some(ServerMessage::Bye { why, .. }) => Some(*why),
             _ => None,
@@ -137,8 +137,9 @@ impl Rig {
             leader: 0,
             term: 0,
         };
-        (0..2)
-            .for_each(|host| rig.edge.trunk_opened(rig.now, node(host), CellId(0), Format::NEWEST));
+        (0..2).for_each(|host| {
+            rig.edge.upstream_opened(rig.now, node(host), CellId(0), Format::NEWEST)
+        });
         rig.elect(0);
         rig
     }
@@ -151,7 +152,7 @@ impl Rig {
     pub fn host_says(&mut self, host: usize, message: &ToEdge) {
         let mut body = Vec::new();
         frame::put_value(&mut body, message);
-        self.edge.trunk_frame(self.now, node(host), &body).unwrap();
+        self.edge.upstream_frame(self.now, node(host), &body).unwrap();
     }
 
     pub fn connect(&mut self) -> usize {
@@ -247,9 +248,9 @@ impl Rig {
                     Task::Job(_) => {}
                 }
             }
-            while let Some((node, effect)) = self.edge.poll_trunk(self.now, &mut out) {
+            while let Some((node, effect)) = self.edge.poll_upstream(self.now, &mut out) {
                 let host = node.0 as usize - 1;
-                for body in frame::each(&out).filter(|_| effect == TrunkEffect::Send) {
+                for body in frame::each(&out).filter(|_| effect == UpstreamEffect::Send) {
                     if !self.hosts[host].silent {
                         frame::put_bytes(&mut self.hosts[host].received, body.unwrap());
                         self.answer(host, frame::decode(body.unwrap()).unwrap());

@@ -173,7 +173,7 @@ fn an_edge_that_was_held_up_and_reads_the_follower_first_asks_for_no_more() {
 #[test]
 fn a_host_of_another_cell_is_neither_asked_nor_believed() {
     let (mut rig, player) = playing();
-    rig.edge.trunk_opened(rig.now, node(FOLLOWER), CellId(1), Format::NEWEST);
+    rig.edge.upstream_opened(rig.now, node(FOLLOWER), CellId(1), Format::NEWEST);
     rig.hosts[LEADER].silent = true;
     rig.wait_ms(200);
     play_relayed(&mut rig, 2);
@@ -238,7 +238,7 @@ fn a_relayed_player_sits_out_a_long_stall_but_not_a_lasting_cut() {
     play_relayed(&mut rig, 13);
     assert_eq!(rig.clients[player].bye(), None);
     play_relayed(&mut rig, 3);
-    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
+    assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
 }
 
 #[test]
@@ -247,5 +247,5 @@ fn a_relay_that_stops_buys_no_time() {
     rig.hosts[LEADER].silent = true;
     play_relayed(&mut rig, 5);
     rig.wait_ms(800);
-    assert_eq!(rig.clients[player].bye(), Some(Farewell::Unreachable));
+    assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
 }

@@ -138,7 +138,7 @@ fn a_crowd_gets_the_delayed_turns_a_few_at_a_time_when_the_match_ends() {
     assert!(viewers.iter().all(|&viewer| (12..=81).contains(&has(&rig, viewer).len())));
     rig.wait_ms(600);
     assert!(viewers.iter().all(|&viewer| has(&rig, viewer) == run(0..111)));
-    assert!(viewers.iter().all(|&viewer| rig.clients[viewer].bye() == Some(Farewell::Ended)));
+    assert!(viewers.iter().all(|&viewer| rig.clients[viewer].bye() == Some(CloseReason::Ended)));
 }
 
 /// A crowd that has had every turn that the delay allows, when the match ends.
@@ -157,7 +157,7 @@ fn a_long_delay_is_lifted_in_seconds_however_large_the_crowd() {
     let (mut rig, viewers) = crowd_at_the_end(1500);
     rig.wait_ms(6000);
     for client in viewers.into_iter().map(|viewer| &rig.clients[viewer]) {
-        assert!(client.turns() == run(0..1511) && client.bye() == Some(Farewell::Ended));
+        assert!(client.turns() == run(0..1511) && client.bye() == Some(CloseReason::Ended));
     }
 }
 
@@ -169,9 +169,9 @@ fn a_crowd_gets_the_end_of_a_match_that_its_host_has_let_go() {
     rig.host_says(0, &ToEdge::Closed { feed, why: Closure::NoSuchMatch });
     let latecomer = rig.spectator(NEWEST);
     rig.wait_ms(4000);
-    assert_eq!(rig.clients[latecomer].bye(), Some(Farewell::NoSuchMatch));
+    assert_eq!(rig.clients[latecomer].bye(), Some(CloseReason::NoSuchMatch));
     for client in viewers.into_iter().map(|viewer| &rig.clients[viewer]) {
-        assert!(client.turns() == run(0..311) && client.bye() == Some(Farewell::Ended));
+        assert!(client.turns() == run(0..311) && client.bye() == Some(CloseReason::Ended));
     }
 }
 

@@ -39,7 +39,7 @@ fn the_end_comes_after_every_turn_even_for_one_who_joins_after_it() {
     let late = rig.player(1, 0);
     rig.wait_ms(100);
     for client in [early, late].map(|client| &rig.clients[client]) {
-        assert_eq!((client.turns(), client.bye()), (run(0..301), Some(Farewell::Ended)));
+        assert_eq!((client.turns(), client.bye()), (run(0..301), Some(CloseReason::Ended)));
     }
 }
 

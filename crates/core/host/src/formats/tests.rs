@@ -55,14 +55,14 @@ fn start_on(batch: &[u8]) -> Host {
 
 #[test]
 fn a_committed_entry_that_cannot_be_read_stops_the_host() {
-    let seal = wire::encode(&Command::Seal { elapsed_s: 1 });
+    let compact = wire::encode(&Command::Compact { elapsed_s: 1 });
     for (command, why) in [
         (vec![OLD.0, 99], FormatError::Mismatch(OLD)),
         (wire::encode(&Command::Records(&[0, 5, 0])), FormatError::Mismatch(OLD)),
         (NEW.tagged(&Command::Barrier), FormatError::TooNew { found: NEW, newest: OLD }),
     ] {
         let (mut cx, state) = (context(), wire::encode(&State::default()));
-        let log = log(state, &[wire::encode(&Command::Barrier), command, seal.clone()]);
+        let log = log(state, &[wire::encode(&Command::Barrier), command, compact.clone()]);
         let mut group = Group::resume(GROUP, log, &mut cx).unwrap();
         group.tick(&mut cx);
         assert_eq!(cx.out.halted(), Some(&why.in_reading(format!("entry 3 of group {GROUP}"))));

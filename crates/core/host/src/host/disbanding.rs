@@ -6,7 +6,7 @@
 use super::Host;
 use crate::wire::PeerMessage;
 use ironfield_protocol::GroupId;
-use ironfield_protocol::trunk::ToEdge;
+use ironfield_protocol::upstream::ToEdge;
 
 impl Host {
     /// Acts on the `Disband` entries that this host's replicas have just applied.

@@ -5,7 +5,7 @@ use super::replicas::Replica;
 use crate::relays::Wish;
 use crate::{EdgeId, Effect};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::trunk::{Closure, FeedId, ToEdge, ToHost};
+use ironfield_protocol::upstream::{Closure, FeedId, ToEdge, ToHost};
 
 impl Host {
     pub(super) fn on_edge_opened(&mut self, edge: EdgeId, format: Format, foreign: bool) {

@@ -4,7 +4,7 @@ use super::Host;
 use super::replicas::Replica;
 use crate::leader::{self, Purpose};
 use crate::{Block, Done, SegmentId, SegmentNumber};
-use ironfield_core_room::{Recalled, Referee};
+use ironfield_core_room::{Recalled, Sequencer};
 use ironfield_protocol::{MatchId, Time};
 
 impl Host {
@@ -14,7 +14,7 @@ impl Host {
             Done::SegmentWritten(id) => {
                 cx.segments.on_stored(id);
                 if let Some(Replica::Active(group)) = self.replicas.wake(id.group) {
-                    group.sealing.on_written(id.number);
+                    group.compaction.on_written(id.number);
                 }
             }
             Done::SegmentExported { id, to, file } => {
@@ -74,7 +74,9 @@ impl Host {
         };
         match answer {
             Ok(answer) => {
-                self.tell_referee(room, Some(term), |referee, now| referee.recalled(now, answer));
+                self.tell_sequencer(room, Some(term), |sequencer, now| {
+                    sequencer.recalled(now, answer)
+                });
             }
             Err(number) => {
                 let was_missing = self.cx.segments.missing();
@@ -85,7 +87,7 @@ impl Host {
                     let unread = self.segments_after(room, number);
                     self.cx.pending.probe(room, &unread, &mut self.cx.out);
                 }
-                self.tell_referee(room, Some(term), Referee::recall_failed);
+                self.tell_sequencer(room, Some(term), Sequencer::recall_failed);
             }
         }
     }
@@ -112,27 +114,27 @@ impl Host {
             self.cx.stats.snapshots_accepted += 1;
             let bytes = packed.len() + size_of_val(&header);
             for (room, turn) in self.cx.snapshots.insert((room, turn), (header, packed), bytes) {
-                self.tell_referee(room, None, |referee, _| referee.snapshot_evicted(turn));
+                self.tell_sequencer(room, None, |sequencer, _| sequencer.snapshot_evicted(turn));
             }
         } else {
             self.cx.stats.snapshots_rejected += 1;
         }
-        self.tell_referee(room, Some(term), |referee, now| {
-            referee.snapshot_checked(now, turn, seat, ok)
+        self.tell_sequencer(room, Some(term), |sequencer, now| {
+            sequencer.snapshot_checked(now, turn, seat, ok)
         });
     }
 
     /// If the room is led from here, and in `term` where one is given.
-    fn tell_referee(
+    fn tell_sequencer(
         &mut self,
         room: MatchId,
         term: Option<u64>,
-        tell: impl FnOnce(&mut Referee, Time),
+        tell: impl FnOnce(&mut Sequencer, Time),
     ) {
         if let Some(mut leading) = self.replicas.leading(room.group(), &mut self.cx)
             && term.is_none_or(|term| term == leading.leader.term)
         {
-            leading.tell_referee(room, tell);
+            leading.tell_sequencer(room, tell);
         }
     }
 }

@@ -104,7 +104,7 @@ impl Host {
 
         let status = Status {
             draining: self.cx.draining,
-            ailing: self.cx.is_ailing(),
+            degraded: self.cx.is_degraded(),
             least_round_trip: self.cx.cell.least_round_trip(self.cx.now),
             full: self.is_full(),
             disk_dead: self.cx.wal.stalled_for(self.cx.now) > self.cx.config.replace_after,
@@ -171,7 +171,7 @@ impl Host {
     fn tidy_disk(&mut self) {
         let cx = &mut self.cx;
         // A group that is idle or stuck takes no checkpoints, and would hold the shared log back.
-        let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.seal_every).collect();
+        let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.compact_every).collect();
         for id in stale {
             if let Some(replica) = self.replicas.get(id) {
                 cx.wal.remains(cx.now, id, replica.log(), replica.damage());
@@ -186,7 +186,7 @@ impl Host {
             cx.wal.set_may_lack_groups(false);
         }
         cx.wal.take_inventory();
-        if cx.wal.has_tombstones_before(cx.now - 3 * cx.config.seal_every) {
+        if cx.wal.has_tombstones_before(cx.now - 3 * cx.config.compact_every) {
             cx.wal.renew_tombstones(cx.now, cx.cell.tombstones().all());
         }
         cx.wal.plan_trim();

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::state::{Hosted, Outcome};
 use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::trunk::{Closure, ToEdge, ToHost};
+use ironfield_protocol::upstream::{Closure, ToEdge, ToHost};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -122,7 +122,7 @@ impl Leading<'_> {
                 (Some(Command::Preload { id, turns, last }), Question::Status(id))
             }
             Call::End(id) => {
-                self.tell_referee(id, |referee, _| referee.request_end());
+                self.tell_sequencer(id, |sequencer, _| sequencer.request_end());
                 (None, Question::Ended(id))
             }
             Call::Inspect(id) => (None, Question::Status(id)),
@@ -250,7 +250,7 @@ impl Leading<'_> {
 
     pub(super) fn recording(&self, hosted: &Hosted) -> Box<Recording> {
         let (segments, warm) = hosted.history.blocks_from(0);
-        let tail = warm.iter().map(|block| &block.turns[..]).chain([hosted.history.unsealed()]);
+        let tail = warm.iter().map(|block| &block.turns[..]).chain([hosted.history.uncompacted()]);
         let tail = tail.collect::<Vec<_>>().concat().into();
         Box::new(Recording { status: self.status(hosted), segments, tail })
     }

@@ -1,4 +1,4 @@
-//! The leader's side of a trunk: which edges want each room, and which connection holds each seat.
+//! The leader's side of an upstream connection: which edges want each room, and which connection holds each seat.
 
 use super::{Leading, Led};
 use crate::EdgeId;
@@ -8,7 +8,7 @@ use crate::history::{self, Found, History};
 use crate::state::SavedTurn;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::SEATS_MAX;
-use ironfield_protocol::trunk::{Closure, Epoch, FeedId, ToEdge, ToHost, Urgency};
+use ironfield_protocol::upstream::{Closure, Epoch, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{GroupId, MatchId, Seat, TurnNumber, frame};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -26,7 +26,7 @@ pub struct Feed {
     pub id: FeedId,
 }
 
-/// Every open trunk and feed of the host.
+/// Every open upstream connection and feed of the host.
 #[derive(Default)]
 pub struct Feeds {
     edges: BTreeSet<EdgeId>,
@@ -72,7 +72,7 @@ struct Place {
 
 #[derive(Default)]
 pub struct Audience {
-    /// Each with a name by which the referee can refer to it.
+    /// Each with a name by which the sequencer can refer to it.
     feeds: Vec<(Feed, u64)>,
     places: [Place; SEATS_MAX as usize],
 }
@@ -135,8 +135,9 @@ impl Leading<'_> {
         {
             led.audience.make_room_for_a_player(self.cx);
         }
-        let has_place =
-            |led: &&mut Led| led.referee.is_some() && led.audience.feeds.len() < FEEDS_PER_ROOM_MAX;
+        let has_place = |led: &&mut Led| {
+            led.sequencer.is_some() && led.audience.feeds.len() < FEEDS_PER_ROOM_MAX
+        };
         let Some(led) = self.leader.led(slot).filter(has_place) else {
             return self.cx.out.edge(edge, &ToEdge::Closed { feed: id, why: Closure::Overloaded });
         };
@@ -159,12 +160,12 @@ impl Leading<'_> {
     pub fn on_feed(&mut self, edge: EdgeId, id: FeedId, slot: Slot, message: ToHost) {
         let (feed, now) = (Feed { edge, id }, self.cx.now);
         let Some(hosted) = self.state.get(slot) else { return };
-        let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot) else {
+        let Some(Led { sequencer: Some(sequencer), audience, .. }) = self.leader.led(slot) else {
             return;
         };
         match message {
             ToHost::Act { seat, action, .. } if audience.holder(seat) == Some(feed) => {
-                referee.act(now, seat, action);
+                sequencer.act(now, seat, action);
                 if matches!(action, Action::Input { .. } | Action::Report { .. }) {
                     return;
                 }
@@ -181,7 +182,7 @@ impl Leading<'_> {
                     .and_then(|place| place.holder.take_if(|h| *h == Holder { feed, conn }))
                     .is_some()
                 {
-                    referee.detach(now, seat);
+                    sequencer.detach(now, seat);
                 }
             }
             ToHost::Close { .. } => {
@@ -189,7 +190,7 @@ impl Leading<'_> {
                 audience.feeds.retain(|(other, _)| *other != feed);
                 for (seat, place) in (0..).zip(&mut audience.places) {
                     if place.holder.take_if(|holder| holder.feed == feed).is_some() {
-                        referee.detach(now, Seat(seat));
+                        sequencer.detach(now, Seat(seat));
                     }
                 }
             }
@@ -198,7 +199,7 @@ impl Leading<'_> {
             }
             ToHost::FindSnapshot { before, .. } => {
                 if let Some(&(_, name)) = audience.feeds.iter().find(|(other, _)| *other == feed) {
-                    referee.find_snapshot(now, &hosted.room, name, before);
+                    sequencer.find_snapshot(now, &hosted.room, name, before);
                 }
             }
             ToHost::FetchSnapshot { turn, offset, .. } => {
@@ -214,22 +215,22 @@ impl Leading<'_> {
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => {}
         }
-        self.do_duties(slot);
+        self.perform_room_effects(slot);
     }
 
     fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
         self.leader.serial += 1;
         let epoch = epoch.unwrap_or(Epoch { term: self.leader.term, count: self.leader.serial });
         let mut welcome = None;
-        let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot) else {
+        let Some(Led { sequencer: Some(sequencer), audience, .. }) = self.leader.led(slot) else {
             return;
         };
         let place = &mut audience.places[seat.index()];
         let loser = if Some(epoch) < place.epoch {
             Some(holder)
         } else {
-            let first_seq = referee.attach(self.cx.now, seat);
-            let out_of_numbers = referee.is_out_of_input_numbers(seat);
+            let first_seq = sequencer.attach(self.cx.now, seat);
+            let out_of_numbers = sequencer.is_out_of_input_numbers(seat);
             let Holder { feed, conn } = holder;
             welcome = Some(ToEdge::Attached {
                 feed: feed.id,

@@ -36,7 +36,7 @@ enum Reason {
     /// This host is draining, or has been given up.
     Leaving,
     /// Its disk is slow or full, or its network is slow.
-    Ailing,
+    Degraded,
     /// The host that should lead the group is able to again.
     Homecoming,
 }
@@ -98,7 +98,7 @@ impl Leading<'_> {
         if self.cx.is_leaving() {
             Reason::Leaving
         } else if self.cx.should_not_lead() {
-            Reason::Ailing
+            Reason::Degraded
         } else {
             Reason::Homecoming
         }

@@ -6,7 +6,7 @@ use crate::outbox::Outbox;
 use crate::{Block, Job, SegmentNumber, history};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
-use ironfield_protocol::trunk::Urgency;
+use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{MatchId, Seat, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! A leader's slow chores: sealing, retiring ended matches, replacing replicas and disbanding.
+//! A leader's slow chores: compaction, retiring ended matches, replacing replicas and disbanding.
 
 use super::Leading;
 use crate::command::{Command, Slot};
@@ -7,15 +7,15 @@ use crate::members::{Change, REPLICAS};
 use crate::segments::Loss;
 use crate::state::Hosted;
 use crate::{Health, Job, placement};
-use ironfield_core_room::Referee;
+use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
-/// A group seals early with this much in its log, which bounds its memory and its segments.
-const SEAL_BYTES: usize = 4 << 20;
+/// A group compactions early with this much in its log, which bounds its memory and its segments.
+const COMPACT_BYTES: usize = 4 << 20;
 
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
@@ -38,10 +38,10 @@ pub enum Retirement {
 
 pub struct Upkeep {
     next_review: Time,
-    last_seal: Time,
-    next_seal: Time,
-    /// The index of a `Seal` that is not yet saved.
-    sealing: u64,
+    last_compact: Time,
+    next_compact: Time,
+    /// The index of a `Compact` that is not yet saved.
+    compaction: u64,
     pub unarchived: usize,
     /// When the group last had a room or an id given out, or else when this term began.
     last_used: Time,
@@ -53,10 +53,10 @@ impl Upkeep {
     pub fn new(cx: &mut Context) -> Upkeep {
         Upkeep {
             next_review: cx.now,
-            last_seal: cx.now,
+            last_compact: cx.now,
             // At a random phase, or a host's groups would all write their segments at once.
-            next_seal: cx.now + cx.config.seal_every * cx.rng.u32(100..1000) / 1000,
-            sealing: 0,
+            next_compact: cx.now + cx.config.compact_every * cx.rng.u32(100..1000) / 1000,
+            compaction: 0,
             unarchived: 0,
             last_used: cx.now,
             disbanding: false,
@@ -75,8 +75,8 @@ impl super::Leader {
 }
 
 impl Leading<'_> {
-    pub(super) fn tick_upkeep(&mut self, unsealed_bytes: usize) {
-        self.seal_if_due(unsealed_bytes);
+    pub(super) fn tick_upkeep(&mut self, uncompacted_bytes: usize) {
+        self.compact_if_due(uncompacted_bytes);
         self.tick_handover();
         if self.cx.now >= self.leader.upkeep.next_review {
             self.leader.upkeep.next_review = self.cx.now + REVIEW_EVERY;
@@ -91,22 +91,22 @@ impl Leading<'_> {
         }
     }
 
-    fn seal_if_due(&mut self, unsealed_bytes: usize) {
+    fn compact_if_due(&mut self, uncompacted_bytes: usize) {
         let (upkeep, now) = (&mut self.leader.upkeep, self.cx.now);
-        let due = now >= upkeep.next_seal || unsealed_bytes >= SEAL_BYTES;
-        let is_idle = unsealed_bytes == 0 && self.state.is_empty();
-        if !due || is_idle || self.consensus.committed() < upkeep.sealing {
+        let due = now >= upkeep.next_compact || uncompacted_bytes >= COMPACT_BYTES;
+        let is_idle = uncompacted_bytes == 0 && self.state.is_empty();
+        if !due || is_idle || self.consensus.committed() < upkeep.compaction {
             return;
         }
         // Time spent idle must not age what has only just arrived.
-        let elapsed = (now - upkeep.last_seal).min(2 * self.cx.config.seal_every);
+        let elapsed = (now - upkeep.last_compact).min(2 * self.cx.config.compact_every);
         if let Some(format) = Needs::met_by(Format::current()) {
             self.consensus.propose(&Command::Rehearse(format), now);
         }
-        let seal = Command::Seal { elapsed_s: elapsed.as_secs() as u32 };
-        if let Some(index) = self.consensus.propose(&seal, now) {
-            upkeep.sealing = index;
-            (upkeep.last_seal, upkeep.next_seal) = (now, now + self.cx.config.seal_every);
+        let compact = Command::Compact { elapsed_s: elapsed.as_secs() as u32 };
+        if let Some(index) = self.consensus.propose(&compact, now) {
+            upkeep.compaction = index;
+            (upkeep.last_compact, upkeep.next_compact) = (now, now + self.cx.config.compact_every);
         }
     }
 
@@ -130,10 +130,10 @@ impl Leading<'_> {
         for (slot, hosted) in self.state.rooms() {
             if hosted.room.is_ended() {
                 // It closes no more turns, but a joiner may still be waiting for a snapshot.
-                self.do_duties(slot);
+                self.perform_room_effects(slot);
             } else {
                 if hosted.history.bytes() > self.cx.config.match_bytes_max {
-                    self.tell_referee(hosted.id, |referee, _| referee.request_end());
+                    self.tell_sequencer(hosted.id, |sequencer, _| sequencer.request_end());
                 }
                 let hz = hosted.room.spec().turn_hz;
                 (live, turns_per_s, rates) =
@@ -147,8 +147,8 @@ impl Leading<'_> {
         let leader = &mut *self.leader;
         (leader.live_rooms, leader.turns_per_s, leader.upkeep.unarchived) =
             (live, turns_per_s, unarchived);
-        let referees = leader.rooms.iter().flatten().filter_map(|led| led.referee.as_ref());
-        leader.uploading = referees.map(Referee::upload_len).fold(0, u32::saturating_add);
+        let sequencers = leader.rooms.iter().flatten().filter_map(|led| led.sequencer.as_ref());
+        leader.uploading = sequencers.map(Sequencer::upload_len).fold(0, u32::saturating_add);
         leader.paces.retain(|hz, _| rates & 1 << hz != 0);
         leader.reserved.retain(|_, until| now < *until);
     }

@@ -2,7 +2,7 @@
 
 use crate::cell::Cell;
 use ironfield_core_host::{Call, CallId, Input, Refusal, Reply};
-use ironfield_protocol::trunk::{FeedId, ToHost};
+use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId, Seat};
 
 const ASK_AGAIN: Result<Reply, Refusal> = Err(Refusal::NotLeader { hint: None });

@@ -2,7 +2,7 @@
 
 use ironfield_core_host::*;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::trunk::{FeedId, ToEdge, ToHost, Urgency};
+use ironfield_protocol::upstream::{FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId, Time, frame};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -66,7 +66,7 @@ impl Cell {
         }
         disk.segments.keys().for_each(|&segment| restored.segment(segment));
         let config = Config {
-            seal_every: Duration::from_secs(2),
+            compact_every: Duration::from_secs(2),
             match_bytes_max: MATCH_BYTES_MAX as u64,
             replace_after: Duration::from_secs(30),
             disband_after: Duration::from_millis(DISBAND_AFTER_MS.into()),

@@ -2,7 +2,7 @@
 
 use crate::cell::Cell;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::trunk::{FeedId, ToHost, Urgency};
+use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, Seat};
 
 fn attach(feed: u64, seat: u8) -> ToHost<'static> {

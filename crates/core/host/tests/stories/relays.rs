@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::ms;
 use ironfield_core_host::{Call, Reply};
-use ironfield_protocol::trunk::RELAY_LEASE;
+use ironfield_protocol::upstream::RELAY_LEASE;
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, Time};
 
 fn bytes(turns: &[(Time, Vec<u8>)]) -> Vec<&[u8]> {

@@ -1,4 +1,4 @@
-use crate::table::{SEAL_EVERY_TICKS, TRUE, Table, seats, spec};
+use crate::table::{COMPACT_EVERY_TICKS, TRUE, Table, seats, spec};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, frame};
@@ -148,7 +148,7 @@ fn a_flag_still_owed_goes_into_the_last_turn() {
     let mut table = Table::playing(spec(3));
     table.vanish(2);
     table.run(40);
-    table.referee.request_end();
+    table.sequencer.request_end();
     table.run(1);
     table.report(0, 41, TRUE);
     table.report(1, 41, WRONG);
@@ -159,12 +159,12 @@ fn a_flag_still_owed_goes_into_the_last_turn() {
 #[test]
 fn a_flood_of_reports_neither_fills_the_disk_nor_hides_a_divergence() {
     let mut table = all_but_the_last_report(2);
-    table.run_through(10 * SEAL_EVERY_TICKS - 1);
-    for tick in 0..SEAL_EVERY_TICKS - 1 {
+    table.run_through(10 * COMPACT_EVERY_TICKS - 1);
+    for tick in 0..COMPACT_EVERY_TICKS - 1 {
         (0..2000).for_each(|n| table.report(1, (tick * 7 + n) % 2500, (tick + n).into()));
         table.run(1);
     }
-    assert!(table.room.unsealed_reports().len() < 200_000);
+    assert!(table.room.uncompacted_reports().len() < 200_000);
     assert!(table.recalls <= 20, "{} recalls in 30 s", table.recalls);
     table.run_through(3330);
     table.report(1, 3330, WRONG);
@@ -179,7 +179,7 @@ fn a_room_is_no_larger_after_two_hours_than_after_six_minutes() {
         table.run_through(turn);
         let mut checkpoint = Vec::new();
         frame::put_value(&mut checkpoint, &table.room);
-        (checkpoint.len(), format!("{:?}", table.referee).len())
+        (checkpoint.len(), format!("{:?}", table.sequencer).len())
     };
     let (young, old) = (size_at(3599), size_at(71_999));
     assert!(old.0 < young.0 * 5 / 4 && old.1 < young.1 * 5 / 4, "{young:?} became {old:?}");
@@ -203,7 +203,7 @@ fn a_seat_that_has_left_is_heard_only_about_the_turns_that_it_played() {
 }
 
 #[test]
-fn late_reports_give_the_referee_no_more_to_do_in_an_old_match_than_in_a_young_one() {
+fn late_reports_give_the_sequencer_no_more_to_do_in_an_old_match_than_in_a_young_one() {
     let answer_size = |age| {
         let mut table = all_but_the_last_report(3);
         table.run_through(age);

@@ -96,7 +96,7 @@ fn a_player_with_no_memory_numbers_clear_of_its_earlier_selves() {
     send(&mut table, 0, 9, 8);
     table.run(1);
     table.fail_over();
-    let second = table.referee.attach(table.now, Seat(0));
-    let third = table.referee.attach(table.now, Seat(0));
+    let second = table.sequencer.attach(table.now, Seat(0));
+    let third = table.sequencer.attach(table.now, Seat(0));
     assert!(second > 9 + WINDOW_INPUTS as u32 && third > second + WINDOW_INPUTS as u32);
 }

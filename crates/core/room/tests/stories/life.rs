@@ -20,7 +20,7 @@ fn story(table: &Table) -> Vec<Event> {
 fn a_match_starts_when_the_last_seat_is_ready() {
     let mut table = Table::waiting(spec(2));
     table.join(0);
-    table.referee.attach(table.now, Seat(1));
+    table.sequencer.attach(table.now, Seat(1));
     table.run(50);
     assert_eq!(table.room.turns(), 0);
     table.act(1, Action::Ready);
@@ -34,7 +34,7 @@ fn the_start_timeout_runs_on_through_a_failover_and_a_latecomer_joins() {
     table.join(0);
     table.run(50);
     table.fail_over();
-    table.referee.attach(table.now, Seat(0));
+    table.sequencer.attach(table.now, Seat(0));
     table.run(49);
     assert_eq!(table.room.turns(), 0);
     table.run(1);
@@ -166,7 +166,7 @@ fn the_pause_limit_holds_across_failovers_and_is_for_the_whole_match() {
 fn the_last_turn_has_the_final_hashes_of_those_who_answered() {
     let mut table = prompt(spec(3));
     table.act(0, Action::Input { seq: 1, payload: b"in time" });
-    table.referee.request_end();
+    table.sequencer.request_end();
     table.run(1);
     table.act(0, Action::Input { seq: 2, payload: b"too late" });
     table.report(1, 1, TRUE);
@@ -184,7 +184,7 @@ fn the_last_turn_has_the_final_hashes_of_those_who_answered() {
 #[test]
 fn a_match_ends_though_no_leader_lasts_as_long_as_the_wait_for_final_hashes() {
     let mut table = prompt(spec(2));
-    table.referee.request_end();
+    table.sequencer.request_end();
     for _ in 0..6 {
         table.run(10);
         table.fail_over();
@@ -199,7 +199,7 @@ fn a_match_can_be_ended_before_it_starts_and_while_paused() {
     (0..2).for_each(|seat| paused.act(seat, Action::WantPause(true)));
     for mut table in [Table::waiting(spec(2)), paused] {
         table.run(5);
-        table.referee.request_end();
+        table.sequencer.request_end();
         table.run(25);
         assert!(table.room.is_ended());
     }

@@ -10,7 +10,7 @@ fn log() -> Vec<Vec<u8>> {
     let mut table = Table::playing(spec(3));
     table.act(0, Action::Input { seq: 5000, payload: b"old" });
     table.run_through(1300);
-    table.referee.request_end();
+    table.sequencer.request_end();
     table.run(30);
     table.turns
 }
@@ -38,7 +38,7 @@ fn its_ballots_stay_open_while_the_players_replay_it() {
     for seat in 0..3 {
         table.run(100);
         assert_eq!(table.room.status().snapshots, []);
-        table.referee.attach(table.now, Seat(seat));
+        table.sequencer.attach(table.now, Seat(seat));
         (0..=130).for_each(|n| table.report(seat, n * 10, TRUE));
         table.act(seat, Action::Vouch(claim(1200, TRUE, b"state")));
     }

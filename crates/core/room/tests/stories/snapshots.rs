@@ -136,7 +136,7 @@ fn wrong_bytes_get_nowhere_and_their_sender_is_not_asked_again() {
     let liar = upload(&mut table, FORGED);
     assert_eq!(table.found, []);
     assert_ne!(upload(&mut table, STATE), liar);
-    table.referee.snapshot_evicted(600);
+    table.sequencer.snapshot_evicted(600);
     table.find_snapshot(NEWEST);
     assert_ne!(upload(&mut table, STATE), liar);
     assert_eq!(table.found, [Some(600), Some(600)]);
@@ -229,10 +229,10 @@ fn a_snapshot_that_the_host_has_no_memory_for_is_asked_for_once_it_has() {
 
     table.upload_len_max += 1;
     table.run(1);
-    assert_eq!(table.referee.upload_len(), STATE.len() as u32);
+    assert_eq!(table.sequencer.upload_len(), STATE.len() as u32);
     upload(&mut table, STATE);
     table.find_snapshot(NEWEST);
-    assert_eq!((table.referee.upload_len(), &table.found[..]), (0, &[None, Some(600)][..]));
+    assert_eq!((table.sequencer.upload_len(), &table.found[..]), (0, &[None, Some(600)][..]));
 }
 
 /// Every seat that is asked uploads just above the least rate allowed, until `honest` is asked.
@@ -263,10 +263,10 @@ fn seats_that_upload_slowly_are_overtaken_and_then_asked_last() {
         table.find_snapshot(NEWEST);
         crawl_until_asked(&mut table, honest);
         let overtaken = table.asked.len() - 1;
-        assert_eq!(table.referee.upload_len() as usize, (overtaken + 1) * state.len());
+        assert_eq!(table.sequencer.upload_len() as usize, (overtaken + 1) * state.len());
         upload(&mut table, state);
         table.find_snapshot(NEWEST);
-        assert_eq!((table.found.last(), table.referee.upload_len()), (Some(&Some(600)), 0));
+        assert_eq!((table.found.last(), table.sequencer.upload_len()), (Some(&Some(600)), 0));
 
         let slow: Vec<_> = table.asked[..overtaken].iter().map(|&(seat, _)| seat).collect();
         for turn in (1200..=4800).step_by(600) {

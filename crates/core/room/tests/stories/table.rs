@@ -1,26 +1,28 @@
-//! One room with its referee, and as little of a host around them as the stories need.
+//! One room with its sequencer, and as little of a host around them as the stories need.
 
-use ironfield_core_room::{Duty, RecallRequest, Referee, Room, UploadPolicy, check_snapshot};
+use ironfield_core_room::{
+    RecallRequest, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot,
+};
 use ironfield_protocol::client::{Action, SnapshotClaim};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
 use std::sync::Arc;
 
-pub const SEAL_EVERY_TICKS: u32 = 300;
+pub const COMPACT_EVERY_TICKS: u32 = 300;
 
 pub struct Table {
     pub room: Room,
-    pub referee: Referee,
+    pub sequencer: Sequencer,
     pub now: Time,
     pub turns: Vec<Vec<u8>>,
-    /// The room's length at each seal, and the reports that went into it.
-    sealed: Vec<(TurnNumber, Vec<u8>)>,
+    /// The room's length at each compaction, and the reports that went into it.
+    compacted: Vec<(TurnNumber, Vec<u8>)>,
     ticks: u32,
     pub recalls: u32,
     pub disk_answers: bool,
     /// The last request that was made while the disk did not answer.
     pub unanswered: Option<Arc<RecallRequest>>,
-    /// A measure of the most that one recall has given the referee to do.
+    /// A measure of the most that one recall has given the sequencer to do.
     pub answer_size_max: usize,
     pub upload_len_max: u32,
     pub asked: Vec<(u8, TurnNumber)>,
@@ -46,11 +48,11 @@ pub fn claim(turn: TurnNumber, hash: u64, state: &[u8]) -> SnapshotClaim {
 impl Table {
     pub fn around(room: Room, policy: UploadPolicy) -> Table {
         Table {
-            referee: Referee::new(&room, Time::ZERO, policy),
+            sequencer: Sequencer::new(&room, Time::ZERO, policy),
             room,
             now: Time::ZERO,
             turns: Vec::new(),
-            sealed: Vec::new(),
+            compacted: Vec::new(),
             ticks: 0,
             recalls: 0,
             disk_answers: true,
@@ -80,18 +82,18 @@ impl Table {
     }
 
     pub fn join(&mut self, seat: u8) {
-        self.referee.attach(self.now, Seat(seat));
+        self.sequencer.attach(self.now, Seat(seat));
         self.act(seat, Action::Ready);
     }
 
     pub fn vanish(&mut self, seat: u8) {
-        self.referee.detach(self.now, Seat(seat));
+        self.sequencer.detach(self.now, Seat(seat));
         self.reporting.remove(Seat(seat));
     }
 
     pub fn act(&mut self, seat: u8, action: Action) {
-        self.referee.act(self.now, Seat(seat), action);
-        self.do_duties();
+        self.sequencer.act(self.now, Seat(seat), action);
+        self.perform_room_effects();
     }
 
     pub fn report(&mut self, seat: u8, turn: TurnNumber, hash: u64) {
@@ -103,14 +105,14 @@ impl Table {
         let mut checkpoint = Vec::new();
         frame::put_value(&mut checkpoint, &self.room);
         self.room = frame::decode(&checkpoint).unwrap();
-        self.referee = Referee::new(&self.room, self.now, UploadPolicy::OnDemand);
+        self.sequencer = Sequencer::new(&self.room, self.now, UploadPolicy::OnDemand);
     }
 
     pub fn run(&mut self, ticks: u32) {
         for _ in 0..ticks {
             self.now += self.room.spec().period();
             let mut record = Vec::new();
-            if self.referee.close(self.now, &mut record)
+            if self.sequencer.close(self.now, &mut record)
                 && let Some(turn) = self.room.apply(&record).unwrap()
             {
                 self.turns.push(turn.to_vec());
@@ -120,10 +122,10 @@ impl Table {
                 }
             }
             self.ticks += 1;
-            if self.ticks.is_multiple_of(SEAL_EVERY_TICKS) {
-                self.sealed.push((self.room.turns(), self.room.take_reports()));
+            if self.ticks.is_multiple_of(COMPACT_EVERY_TICKS) {
+                self.compacted.push((self.room.turns(), self.room.take_reports()));
             }
-            self.do_duties();
+            self.perform_room_effects();
         }
     }
 
@@ -133,31 +135,33 @@ impl Table {
     }
 
     pub fn find_snapshot(&mut self, before: TurnNumber) {
-        self.referee.find_snapshot(self.now, &self.room, 0, before);
-        self.do_duties();
+        self.sequencer.find_snapshot(self.now, &self.room, 0, before);
+        self.perform_room_effects();
     }
 
-    fn do_duties(&mut self) {
-        while let Some(duty) = self.referee.poll_within(self.now, &self.room, self.upload_len_max) {
-            match duty {
-                Duty::AskUpload { seat, turn, .. } => self.asked.push((seat.0, turn)),
-                Duty::Found { turn, .. } => self.found.push(turn),
-                Duty::Check { seat, header, packed } => {
+    fn perform_room_effects(&mut self) {
+        while let Some(room_effect) =
+            self.sequencer.poll_within(self.now, &self.room, self.upload_len_max)
+        {
+            match room_effect {
+                RoomEffect::AskUpload { seat, turn, .. } => self.asked.push((seat.0, turn)),
+                RoomEffect::Found { turn, .. } => self.found.push(turn),
+                RoomEffect::Check { seat, header, packed } => {
                     let ok = check_snapshot(&header, &packed);
-                    self.referee.snapshot_checked(self.now, header.claim.turn, seat, ok);
+                    self.sequencer.snapshot_checked(self.now, header.claim.turn, seat, ok);
                 }
-                Duty::Recall(request) if self.disk_answers => self.answer(&request),
-                Duty::Recall(request) => self.unanswered = Some(request),
+                RoomEffect::Recall(request) if self.disk_answers => self.answer(&request),
+                RoomEffect::Recall(request) => self.unanswered = Some(request),
             }
         }
     }
 
     pub fn answer(&mut self, request: &RecallRequest) {
         self.recalls += 1;
-        let sealed = self.sealed.iter().filter(|(turns, _)| *turns > request.first_turn());
-        let answer = request.judge(sealed.map(|(_, reports)| reports));
+        let compacted = self.compacted.iter().filter(|(turns, _)| *turns > request.first_turn());
+        let answer = request.judge(compacted.map(|(_, reports)| reports));
         self.answer_size_max = self.answer_size_max.max(format!("{answer:?}").len());
-        self.referee.recalled(self.now, answer);
+        self.sequencer.recalled(self.now, answer);
     }
 
     fn parsed(&self) -> impl Iterator<Item = Turn<'_>> {

@@ -1,10 +1,10 @@
-//! The side of a session that faces the game: duties out; inputs, hashes and wishes in.
+//! The side of a session that faces the game: requests out; inputs, hashes and wishes in.
 
 use super::{Position, Session, Stage};
 use crate::outbox::Report;
 use crate::playback::{Desync, Playback, World};
 use crate::vault::claim;
-use crate::{Duty, Notice, SavedState, SendError, Trace};
+use crate::{Notice, Request, SavedState, SendError, Trace};
 use ironfield_protocol::client::{SnapshotClaim, Start};
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::time::Duration;
@@ -22,7 +22,7 @@ const REJECTIONS_MAX: u8 = 3;
 
 impl Session {
     /// Call it until it gives `None`, once a frame. A game that is behind may stop early.
-    pub fn next_duty(&mut self, now: Time) -> Option<Duty> {
+    pub fn next_request(&mut self, now: Time) -> Option<Request> {
         if let Some(Desync { turn, is_outvoted }) = self.playback.desync.take()
             && !(is_outvoted && self.distrust_snapshot(now))
         {
@@ -43,8 +43,8 @@ impl Session {
         self.playback.next(now, self.spec.as_ref()?, self.seat)
     }
 
-    /// When `next_duty` should next be called, unless bytes arrive first.
-    pub fn next_duty_at(&self) -> Time {
+    /// When `next_request` should next be called, unless bytes arrive first.
+    pub fn next_request_at(&self) -> Time {
         let at_once =
             self.playback.desync.is_some() || self.is_newly_level() || self.is_played_out();
         if at_once { Time::ZERO } else { self.playback.next_at() }
@@ -67,7 +67,7 @@ impl Session {
         self.playback.final_hash
     }
 
-    /// The answer to `Duty::Restore`: the hash of the loaded world, or `None` if it did not load.
+    /// The answer to `Request::Restore`: the hash of the loaded world, or `None` if it did not load.
     pub fn restored(&mut self, now: Time, loaded: Option<StateHash>) {
         let World::Loading { turn, hash } = self.playback.world else { return };
         self.out.loaded(loaded);
@@ -107,7 +107,7 @@ impl Session {
         self.reconnect(now);
     }
 
-    /// The answer to `Duty::Hash`.
+    /// The answer to `Request::Hash`.
     pub fn report(&mut self, now: Time, turn: TurnNumber, hash: StateHash) {
         self.playback.remember(turn, hash);
         let Some(spec) = self.seat.and(self.spec.as_ref()) else { return };
@@ -120,7 +120,7 @@ impl Session {
         }
     }
 
-    /// The answer to `Duty::Save`. The state is kept, in case the room asks for it.
+    /// The answer to `Request::Save`. The state is kept, in case the room asks for it.
     pub fn save(
         &mut self,
         now: Time,

@@ -5,7 +5,7 @@ use crate::download::Download;
 use crate::outlet::ConnId;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn, Trace};
-use ironfield_protocol::client::{Farewell, ServerMessage, SnapshotHeader, Start, Welcome};
+use ironfield_protocol::client::{CloseReason, ServerMessage, SnapshotHeader, Start, Welcome};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
@@ -77,7 +77,7 @@ impl Session {
             }
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
             ServerMessage::Move { edges } => self.route.moved(now, conn, edges, &mut self.out),
-            ServerMessage::Bye { why: Farewell::Ended, .. } if welcomed => self.complete(),
+            ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => self.complete(),
             ServerMessage::Bye { why, .. } => {
                 if self.route.dismissed(now, conn, why, &mut self.out) {
                     self.fail(Failure::Dismissed(why));

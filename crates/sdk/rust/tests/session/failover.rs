@@ -1,6 +1,6 @@
 use crate::rig::{Rig, SEAT, SILENCE_MS, edge, pass};
 use ironfield_client::{Failure, Notice, Trace};
-use ironfield_protocol::client::{Action, Farewell, ServerMessage, Start};
+use ironfield_protocol::client::{Action, CloseReason, ServerMessage, Start};
 use ironfield_protocol::turn::Event;
 
 #[test]
@@ -30,7 +30,7 @@ fn a_false_alarm_costs_no_turn_and_plays_none_twice() {
     rig.wait(500);
     rig.live(0, 3);
     assert_eq!((rig.conns.len(), rig.played.len()), (2, 8));
-    rig.bye(0, Farewell::Displaced);
+    rig.bye(0, CloseReason::Displaced);
     rig.welcome(1);
     rig.deliver(1, 5);
     rig.live(1, 2);
@@ -50,14 +50,17 @@ fn a_frozen_edge_is_raced_and_its_late_hello_is_not_fatal() {
     assert!(!rig.conns[1].open);
 
     rig.live(2, 200);
-    rig.bye(2, Farewell::Displaced);
+    rig.bye(2, CloseReason::Displaced);
     rig.welcome(3);
     rig.live(3, 5);
     assert_eq!(rig.played.len(), 605);
 
     // No abandoned attempt is left to blame, so this is a real rival.
-    rig.bye(3, Farewell::Displaced);
-    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::Dismissed(Farewell::Displaced))));
+    rig.bye(3, CloseReason::Displaced);
+    assert_eq!(
+        rig.notices.last(),
+        Some(&Notice::Failed(Failure::Dismissed(CloseReason::Displaced)))
+    );
     rig.wait(5000);
     assert_eq!(rig.conns.len(), 4);
 }
@@ -132,9 +135,9 @@ fn a_ticket_is_given_up_only_when_every_edge_refuses_it() {
     let mut rig = Rig::new(Some(SEAT));
     for conn in 0..3 {
         assert!(!rig.session.is_over());
-        rig.bye(conn, Farewell::ExpiredTicket);
+        rig.bye(conn, CloseReason::ExpiredTicket);
     }
-    assert_eq!(rig.notices, [Notice::Failed(Failure::Dismissed(Farewell::ExpiredTicket))]);
+    assert_eq!(rig.notices, [Notice::Failed(Failure::Dismissed(CloseReason::ExpiredTicket))]);
 
     rig.session.renew(rig.now, pass(Some(SEAT)));
     rig.settle();

@@ -1,9 +1,11 @@
 //! Plays the network, the edges and the game around one session.
 
-use ironfield_client::{Config, ConnId, Duty, Effect, Notice, Session, Trace};
+use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::client::{Action, ClientMessage, Farewell, ServerMessage, Start, Welcome};
+use ironfield_protocol::client::{
+    Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
+};
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use std::time::Duration;
@@ -58,7 +60,7 @@ pub struct Rig {
     pub played: Vec<u32>,
     pub notices: Vec<Notice>,
     pub traces: Vec<Trace>,
-    /// Whether the game does its duties.
+    /// Whether the game does its requests.
     pub playing: bool,
 }
 
@@ -112,9 +114,9 @@ impl Rig {
 
     /// Lets the game work, and collects all that the session has to give.
     pub fn settle(&mut self) {
-        while self.playing && self.now >= self.session.next_duty_at() {
-            if let Some(duty) = self.session.next_duty(self.now) {
-                self.perform(duty);
+        while self.playing && self.now >= self.session.next_request_at() {
+            if let Some(request) = self.session.next_request(self.now) {
+                self.perform(request);
             }
         }
         while let Some(effect) = self.session.next_effect() {
@@ -141,22 +143,24 @@ impl Rig {
         self.conns.iter_mut().find(|conn| conn.id == id && conn.open).expect("it is open")
     }
 
-    fn perform(&mut self, duty: Duty) {
-        match (duty, &mut self.world) {
-            (Duty::Begin { spec }, world) => *world = Some(World::new(&spec)),
-            (Duty::Restore { state, .. }, world) => {
+    fn perform(&mut self, request: Request) {
+        match (request, &mut self.world) {
+            (Request::Begin { spec }, world) => *world = Some(World::new(&spec)),
+            (Request::Restore { state, .. }, world) => {
                 *world = World::decode(&state).ok();
                 self.session.restored(self.now, world.as_ref().map(World::hash));
             }
-            (Duty::Play(turn), Some(world)) => {
+            (Request::Play(turn), Some(world)) => {
                 world.step(&turn.turn());
                 self.played.push(turn.turn().number());
             }
-            (Duty::Hash { turn }, Some(world)) => self.session.report(self.now, turn, world.hash()),
-            (Duty::Save { turn }, Some(world)) => {
+            (Request::Hash { turn }, Some(world)) => {
+                self.session.report(self.now, turn, world.hash())
+            }
+            (Request::Save { turn }, Some(world)) => {
                 self.session.save(self.now, turn, world.hash(), world.encode());
             }
-            (duty, None) => panic!("{duty:?} with no world"),
+            (request, None) => panic!("{request:?} with no world"),
         }
     }
 
@@ -186,7 +190,7 @@ impl Rig {
         self.feed(conn, &bytes);
     }
 
-    pub fn bye(&mut self, conn: usize, why: Farewell) {
+    pub fn bye(&mut self, conn: usize, why: CloseReason) {
         self.say(conn, ServerMessage::Bye { why, detail: "" });
     }
 

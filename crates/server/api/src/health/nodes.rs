@@ -17,7 +17,7 @@ pub fn all_are_ready(evidence: &Evidence) -> Vec<String> {
 }
 
 fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
-    let (id, is_host) = (report.status.info.id, report.status.info.trunk.is_some());
+    let (id, is_host) = (report.status.info.id, report.status.info.peer_address.is_some());
     let unable = unable_to_reach(id, evidence);
     if !unable.is_empty() {
         return Some(format!(
@@ -36,7 +36,7 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
         _ if is_seen_as(Health::GivenUp) => "has been given up",
         NodeState::Unreachable => "does not answer",
         NodeState::Draining => "is draining",
-        _ if is_seen_as(Health::Ailing) => "has a slow or full disk, or a slow network",
+        _ if is_seen_as(Health::Degraded) => "has a slow or full disk, or a slow network",
         NodeState::Unready => "is not ready: it is catching up, or hears too few hosts",
         NodeState::Ready => return None,
     };

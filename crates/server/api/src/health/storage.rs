@@ -1,4 +1,4 @@
-//! The checks on what hosts keep outside their logs: sealed segments, and the archive's copies.
+//! The checks on what hosts keep outside their logs: compacted segments, and the archive's copies.
 
 use super::Evidence;
 

@@ -34,7 +34,7 @@ fn sound_cell() -> Evidence {
             turns_lost: Vec::new(),
             waiting_for: vec![],
         };
-        let info = NodeInfo { id, trunk: Some("host:7001".into()), ..NodeInfo::default() };
+        let info = NodeInfo { id, peer_address: Some("host:7001".into()), ..NodeInfo::default() };
         NodeReport {
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {

@@ -1,6 +1,6 @@
 //! A bot that plays the reference game through the SDK, as a game would.
 
-use ironfield_client::{Client, Duty, Options};
+use ironfield_client::{Client, Options, Request};
 use ironfield_demo_game::{Script, World};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::turn::Event;
@@ -61,14 +61,14 @@ fn play(mut client: Client, seat: Seat, length: TurnNumber, shared: &Arc<Shared>
     let mut script = Script::new(fastrand::u64(..), seat);
     let (mut world, mut is_wrong, mut played_at) = (None, false, None::<Instant>);
     while !client.is_over() && Arc::strong_count(shared) > 1 {
-        while let Some(duty) = client.next_duty() {
-            match (duty, &mut world) {
-                (Duty::Begin { spec }, world) => *world = Some(World::new(&spec)),
-                (Duty::Restore { state, .. }, world) => {
+        while let Some(request) = client.next_request() {
+            match (request, &mut world) {
+                (Request::Begin { spec }, world) => *world = Some(World::new(&spec)),
+                (Request::Restore { state, .. }, world) => {
                     *world = World::decode(&state).ok();
                     client.restored(world.as_ref().map(World::hash));
                 }
-                (Duty::Play(saved), Some(world)) => {
+                (Request::Play(saved), Some(world)) => {
                     let turn = saved.turn();
                     world.step(&turn);
                     if !is_wrong && shared.diverge.load(Relaxed) {
@@ -87,8 +87,8 @@ fn play(mut client: Client, seat: Seat, length: TurnNumber, shared: &Arc<Shared>
                         client.send(&script.order(fastrand::usize(8..=24))).ok();
                     }
                 }
-                (Duty::Hash { turn }, Some(world)) => client.report(turn, world.hash()),
-                (Duty::Save { turn }, Some(world)) => {
+                (Request::Hash { turn }, Some(world)) => client.report(turn, world.hash()),
+                (Request::Save { turn }, Some(world)) => {
                     client.save(turn, world.hash(), world.encode())
                 }
                 (_, None) => unreachable!("the SDK has a world made before it is used"),

@@ -57,7 +57,7 @@ pub struct NodeArgs {
     /// The same for clients alone, if it differs
     #[arg(long, value_name = "HOST", help_heading = "Listening")]
     pub advertise_clients: Option<String>,
-    /// No TLS on trunks, the API and WebSockets. Anyone on the network can then read and forge them
+    /// No TLS on peer connections, the API and WebSockets. Anyone on the network can then read and forge them
     #[arg(long, help_heading = "Listening")]
     pub plaintext: bool,
 
@@ -98,9 +98,9 @@ pub struct NodeArgs {
     /// How often a busy edge thread wakes [default: 4000]
     #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
     pub edge_tick_us: Option<u64>,
-    /// The least time between two writes of inputs to one trunk [default: 7000]
-    #[arg(long, value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
-    pub trunk_batch_us: Option<u64>,
+    /// The least time between two writes of inputs to one peer connection [default: 7000]
+    #[arg(long, alias = "trunk-batch-us", value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
+    pub upstream_batch_us: Option<u64>,
 
     /// Let catching up compete with live turns, in order to measure what that costs
     #[arg(long, help_heading = "Testing")]
@@ -113,8 +113,8 @@ pub struct NodeArgs {
 #[derive(clap::Args)]
 pub struct ReplicaArgs {
     /// For other hosts and gateways
-    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
-    pub trunk: SocketAddr,
+    #[arg(long, alias = "trunk", value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    pub peer_address: SocketAddr,
 
     /// A folder, or s3://bucket/prefix with the usual AWS_* variables [default: DATA.archive]
     #[arg(long, value_name = "PLACE", help_heading = "Storage")]
@@ -136,8 +136,8 @@ pub struct ReplicaArgs {
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub replace_after_s: Option<Duration>,
     /// How long turns stay in the shared log [default: 30]
-    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
-    pub seal_every_s: Option<Duration>,
+    #[arg(long, alias = "seal-every-s", value_parser = seconds, help_heading = "Tuning")]
+    pub compact_every_s: Option<Duration>,
     /// How long an ended match stays on its replicas [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub linger_s: Option<Duration>,
@@ -165,7 +165,7 @@ pub enum LogFormat {
 pub struct Peer {
     pub id: NodeId,
     /// `None` for a gateway.
-    pub trunk: Option<String>,
+    pub peer_address: Option<String>,
     pub api: String,
 }
 
@@ -176,9 +176,11 @@ impl FromStr for Peer {
         let has_port =
             |text: &str| text.rsplit_once(':').is_some_and(|(_, p)| p.parse::<u16>().is_ok());
         match text.split('@').collect::<Vec<_>>()[..] {
-            [id, trunk, api] if (trunk.is_empty() || has_port(trunk)) && has_port(api) => {
-                let trunk = (!trunk.is_empty()).then(|| trunk.into());
-                Ok(Peer { id: node_id(id)?, trunk, api: api.into() })
+            [id, peer_address, api]
+                if (peer_address.is_empty() || has_port(peer_address)) && has_port(api) =>
+            {
+                let peer_address = (!peer_address.is_empty()).then(|| peer_address.into());
+                Ok(Peer { id: node_id(id)?, peer_address, api: api.into() })
             }
             _ => {
                 Err("expected an id and two addresses, such as 2@10.0.0.2:7001@10.0.0.2:7000"

@@ -84,7 +84,9 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let faults = faults.context("cannot open the fault socket")?;
     let roster = Roster::speaking(me.clone(), args.format_max());
     for peer in args.peers() {
-        peer.trunk.into_iter().for_each(|trunk| roster.seed(Seed { id: peer.id, trunk }));
+        peer.peer_address
+            .into_iter()
+            .for_each(|peer_address| roster.seed(Seed { id: peer.id, peer_address }));
     }
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
@@ -171,7 +173,7 @@ fn start_host(
     let config = ironfield_server_host::Config {
         replica: host.replica(node),
         data,
-        listener: listen("trunk", host.trunk)?,
+        listener: listen("trunk", host.peer_address)?,
         roster: roster.clone(),
         keys: (!node.plaintext).then(|| keys.clone()),
         faults: faults.clone(),

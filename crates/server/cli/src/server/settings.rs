@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-/// Each edge thread keeps a trunk to every host, so more than this should be asked for.
+/// Each edge thread keeps a peer connection to every host, so more than this should be asked for.
 const THREADS_DEFAULT_MAX: usize = 16;
 
 impl NodeArgs {
@@ -31,7 +31,9 @@ impl NodeArgs {
             cell: self.cell,
             machine: self.machine.clone().unwrap_or_else(|| format!("node-{}", self.id)),
             zone: self.zone.clone().unwrap_or_default(),
-            trunk: host.map(|host| advertised(host.trunk, for_servers)).transpose()?,
+            peer_address: host
+                .map(|host| advertised(host.peer_address, for_servers))
+                .transpose()?,
             api: Some(self.url("http", &advertised(self.api, for_servers)?)),
             edge,
         })
@@ -81,7 +83,7 @@ impl NodeArgs {
         let describe = |peer: &Peer| NodeInfo {
             id: peer.id,
             cell: self.cell,
-            trunk: peer.trunk.clone(),
+            peer_address: peer.peer_address.clone(),
             api: Some(self.url("http", &peer.api)),
             edge: EdgeAddress { node: peer.id, ..EdgeAddress::default() },
             ..NodeInfo::default()
@@ -122,7 +124,7 @@ impl NodeArgs {
     pub fn edge_tuning(&self) -> ironfield_server_edge::Tuning {
         let mut tuning = ironfield_server_edge::Tuning::default();
         set(&mut tuning.tick, self.edge_tick_us.map(Duration::from_micros));
-        set(&mut tuning.trunk_batch, self.trunk_batch_us.map(Duration::from_micros));
+        set(&mut tuning.upstream_batch, self.upstream_batch_us.map(Duration::from_micros));
         set(&mut tuning.connections_max, self.connections_max.map(|count| count as usize));
         set(&mut tuning.memory_bytes, self.edge_memory_mib.map(|mib| (mib as usize) << 20));
         tuning.budgets = !self.no_budgets;
@@ -136,7 +138,7 @@ impl ReplicaArgs {
         set(&mut config.rooms_per_group, self.rooms_per_group.map(|count| count as usize));
         set(&mut config.rooms_max, self.rooms_max.map(|count| count as usize));
         set(&mut config.replace_after, self.replace_after_s);
-        set(&mut config.seal_every, self.seal_every_s);
+        set(&mut config.compact_every, self.compact_every_s);
         set(&mut config.linger, self.linger_s);
         set(&mut config.disband_after, self.disband_after_s);
         config.periodic_uploads = self.periodic_uploads;

@@ -2,7 +2,7 @@
 //! and print the same lines, so each checks the other.
 
 use crate::{Running, in_repository, start};
-use ironfield_client::{Client, Duty, Options};
+use ironfield_client::{Client, Options, Request};
 use ironfield_loadtest::workload::Transport;
 use ironfield_protocol::api::{Pass, PassRequest};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
@@ -200,8 +200,8 @@ fn c_and_python_are_both_told_when_their_opponent_plays_another_game() {
         let opponent = std::thread::spawn(move || {
             while !opponent.is_over() {
                 opponent.wait(Duration::from_millis(10));
-                while let Some(duty) = opponent.next_duty() {
-                    if let Duty::Hash { turn } = duty {
+                while let Some(request) = opponent.next_request() {
+                    if let Request::Hash { turn } = request {
                         opponent.report(turn, 0);
                     }
                 }

@@ -1,7 +1,7 @@
 //! Every disk is damaged at once. What is left on any of them is put together again, and what is
 //! left on none is reported and never made up.
 
-use crate::harness::{Cell, SEAL_OFTEN, ask, until};
+use crate::harness::{COMPACT_OFTEN, Cell, ask, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::{MatchId, NodeId};
 use ironfield_server_storage::segment::{self, SegmentId};
@@ -95,7 +95,7 @@ fn a_turn_that_is_damaged_in_every_log_stops_its_match_until_that_is_accepted() 
 
 #[test]
 fn a_segment_is_mended_from_three_damaged_copies_and_a_lost_one_is_owned_up_to() {
-    let cell = Cell::start(3, &[SEAL_OFTEN, "--rooms-per-group=1", "--linger-s=1"]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN, "--rooms-per-group=1", "--linger-s=1"]);
     let (mended, lost) = (cell.play(), cell.play());
     let copies = |id| cell.hosts().into_iter().map(|host| first_segment(&cell, host, id)).collect();
     until("there are segments", || Option::<Vec<_>>::is_some(&copies(lost.id)));

@@ -1,6 +1,6 @@
 //! Nothing saved is lost (P18): not with the power, and not with a disk's bits.
 
-use crate::harness::{Cell, SEAL_OFTEN, ask, until};
+use crate::harness::{COMPACT_OFTEN, Cell, ask, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_server_storage::segment::{self, SegmentId};
 use std::path::{Path, PathBuf};
@@ -29,7 +29,7 @@ fn cut_all_power(cell: &Cell) {
 
 #[test]
 fn matches_resume_after_power_cuts_of_every_host() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
     cut_all_power(&cell);
     game.advance();
@@ -49,7 +49,7 @@ fn matches_resume_after_power_cuts_of_every_host() {
 
 #[test]
 fn a_corrupt_log_and_corrupt_segments_are_repaired_from_peers() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
     let (hurt, others) = game.replicas();
     until("there are segments", || segments(&cell.data(hurt)).len() >= 4);

@@ -1,8 +1,8 @@
 //! Running out of something is a refusal for newcomers, never a crash, and live matches go on.
 
-use crate::harness::{Cell, SEAL_OFTEN, Wire, ask, spec, until};
+use crate::harness::{COMPACT_OFTEN, Cell, Wire, ask, spec, until};
 use ironfield_loadtest::api::ApiError;
-use ironfield_protocol::client::Farewell;
+use ironfield_protocol::client::CloseReason;
 use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -38,7 +38,7 @@ fn refuses_matches(cell: &Cell) -> bool {
 
 #[test]
 fn a_host_out_of_descriptors_turns_spectators_away_and_keeps_saving() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
     restart_each(&cell, limit_descriptors);
     game.advance();
@@ -52,11 +52,11 @@ fn a_host_out_of_descriptors_turns_spectators_away_and_keeps_saving() {
             Err(why) => break why,
         }
     };
-    assert_eq!(refusal, Farewell::Overloaded);
+    assert_eq!(refusal, CloseReason::Overloaded);
     assert!((1..DESCRIPTORS as usize).contains(&admitted.len()));
 
     // Callers that never say a word, on every port: more than there are descriptors left.
-    let ports = [leader.edge, leader.api_address, leader.trunk].into_iter().cycle();
+    let ports = [leader.edge, leader.api_address, leader.peer_address].into_iter().cycle();
     let mutes: Vec<_> = ports.take(DESCRIPTORS as usize).map(TcpStream::connect).collect();
     game.advance();
     game.advance();
@@ -71,7 +71,7 @@ fn a_host_out_of_descriptors_turns_spectators_away_and_keeps_saving() {
 
 #[test]
 fn nearly_full_disks_refuse_new_matches_and_keep_the_live_one() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
 
     // A reserve that no disk has.
@@ -84,7 +84,7 @@ fn nearly_full_disks_refuse_new_matches_and_keep_the_live_one() {
 
 #[test]
 fn full_disks_stop_nothing_for_good() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
 
     cell.switch(&cell.hosts(), "disk_full on");

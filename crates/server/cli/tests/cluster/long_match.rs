@@ -1,11 +1,11 @@
 //! Seed and log, or snapshot and log, give the live players' world (P14), however old the match.
 
-use crate::harness::{Bot, Cell, SEAL_OFTEN, recorded_log, spec, until};
+use crate::harness::{Bot, COMPACT_OFTEN, Cell, recorded_log, spec, until};
 use ironfield_protocol::MatchSpec;
 
 #[test]
 fn seed_and_snapshot_both_reach_the_live_hash_after_72000_turns() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let setup = ironfield_demo_game::setup(100_000);
     let spec = MatchSpec { snapshot_every_turns: 60, setup, ..spec(3) };
     let mut game = cell.create_from(&recorded_log(&spec, 71_950));

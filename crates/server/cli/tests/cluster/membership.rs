@@ -1,11 +1,11 @@
 //! A match outlives every host that it began on.
 
-use crate::harness::{Bot, Cell, SEAL_OFTEN, until};
+use crate::harness::{Bot, COMPACT_OFTEN, Cell, until};
 use ironfield_loadtest::cluster::disk;
 
 #[test]
 fn every_replica_is_replaced_one_at_a_time() {
-    let cell = Cell::start(6, &[SEAL_OFTEN, "--replace-after-s=2"]);
+    let cell = Cell::start(6, &[COMPACT_OFTEN, "--replace-after-s=2"]);
     let mut game = cell.play();
     let founders = game.status().replicas;
 
@@ -24,7 +24,7 @@ fn every_replica_is_replaced_one_at_a_time() {
 
 #[test]
 fn a_rolling_restart_hands_leadership_over_and_ends_no_match() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
     let mut waiting = cell.hosts();
 

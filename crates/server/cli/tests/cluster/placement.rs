@@ -1,6 +1,6 @@
 //! One sick host stops no new match, and groups that stay empty go away.
 
-use crate::harness::{Cell, SEAL_OFTEN, ask, until};
+use crate::harness::{COMPACT_OFTEN, Cell, ask, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::GroupStatus;
 use std::ffi::{OsStr, OsString};
@@ -25,10 +25,10 @@ fn a_host_that_cannot_be_dialled_is_named_and_holds_up_no_restart() {
     let cell = Cell::start(4, &[]);
     let (deaf, api) = (cell.hosts()[3], cell.api_of(cell.hosts()[0]));
     // It listens for other servers on an address that none of them has been told of.
-    let trunk = cell.cluster.node(deaf).trunk.to_string();
+    let peer_address = cell.cluster.node(deaf).peer_address.to_string();
     let listen_elsewhere = |command: &mut Command| {
-        let moved = |arg: &OsStr| match arg == &*trunk {
-            true => trunk.replace("127.0.0.1", "127.0.0.8").into(),
+        let moved = |arg: &OsStr| match arg == &*peer_address {
+            true => peer_address.replace("127.0.0.1", "127.0.0.8").into(),
             false => arg.to_owned(),
         };
         let args: Vec<OsString> = command.get_args().map(moved).collect();
@@ -53,7 +53,7 @@ fn a_host_that_cannot_be_dialled_is_named_and_holds_up_no_restart() {
 
 #[test]
 fn a_match_made_while_a_host_is_down_gets_its_third_copy_and_outlives_its_leader() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let down = cell.hosts()[2];
     cell.cluster.kill(down);
     let game = cell.play();

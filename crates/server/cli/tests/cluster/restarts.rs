@@ -1,6 +1,6 @@
 //! A host that restarts beside a dead one resumes by itself if its disk is provably current.
 
-use crate::harness::{Cell, SEAL_OFTEN, until};
+use crate::harness::{COMPACT_OFTEN, Cell, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::NodeId;
 
@@ -17,7 +17,7 @@ fn clear_memory(cell: &Cell, host: NodeId) {
 
 #[test]
 fn beside_a_dead_host_a_kill_a_clean_stop_and_a_reboot_need_no_operator() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
     let (dead, survivors) = game.replicas();
     cell.await_health();
@@ -44,7 +44,7 @@ fn beside_a_dead_host_a_kill_a_clean_stop_and_a_reboot_need_no_operator() {
 
 #[test]
 fn a_copy_from_the_end_of_an_earlier_run_does_not_pass_as_current() {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
     let (a, followers) = game.replicas();
     let (b, c) = (followers[0], followers[1]);

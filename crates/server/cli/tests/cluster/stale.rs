@@ -1,6 +1,6 @@
 //! A host that comes back knowing less than it did must not be believed (P19).
 
-use crate::harness::{Cell, SEAL_OFTEN, Wire, ask, spec};
+use crate::harness::{COMPACT_OFTEN, Cell, Wire, ask, spec};
 use ironfield_loadtest::api::ApiError;
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::Seat;
@@ -19,7 +19,7 @@ fn a_rolled_back_host_and_a_lagging_one_are_no_majority() {
 }
 
 fn b_returns_to_c_without_a(spoil: impl Fn(&Path, &Path)) {
-    let cell = Cell::start(3, &[SEAL_OFTEN]);
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
     // So that the ended match is on the replicas and nowhere else.
     cell.switch(&cell.hosts(), "archive_down on");
     let (live, ended) = (cell.play(), cell.play());

@@ -2,7 +2,7 @@
 
 use crate::lab::Lab;
 use crate::openapi::Api;
-use ironfield_client::{Client, Duty, Options};
+use ironfield_client::{Client, Options, Request};
 use ironfield_layout_test::{folder, is_frozen};
 use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus, Passes};
 use ironfield_protocol::format::Format;
@@ -59,13 +59,13 @@ fn play_first_turns(api: &Api, id: MatchId) -> Vec<u8> {
     let mut client = Client::connect(passes[0].clone(), Options::default()).unwrap();
     let (mut world, mut turns) = (ironfield_demo_game::World::new(&Default::default()), Vec::new());
     while turns.len() < LIVE_TURNS {
-        match client.next_duty() {
-            Some(Duty::Begin { spec }) => world = ironfield_demo_game::World::new(&spec),
-            Some(Duty::Play(saved)) => {
+        match client.next_request() {
+            Some(Request::Begin { spec }) => world = ironfield_demo_game::World::new(&spec),
+            Some(Request::Play(saved)) => {
                 world.step(&saved.turn());
                 turns.push(saved.turn().bytes().to_vec());
             }
-            Some(Duty::Hash { turn }) => client.report(turn, world.hash()),
+            Some(Request::Hash { turn }) => client.report(turn, world.hash()),
             _ => client.wait(Duration::from_millis(20)),
         }
     }

@@ -45,7 +45,7 @@ pub fn until<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 
 pub struct Server {
     pub api: SocketAddr,
-    pub trunk: SocketAddr,
+    pub peer_address: SocketAddr,
     pub arguments: Vec<String>,
     pub process: Option<Tethered>,
 }
@@ -88,19 +88,19 @@ impl Lab {
     }
 
     pub fn plan(&mut self, id: u32, role: &str, flags: &str) {
-        let [api, trunk, tcp] = [(); 3].map(|()| self.ports.claim().unwrap());
+        let [api, peer_address, tcp] = [(); 3].map(|()| self.ports.claim().unwrap());
         let mut line = format!("{role} --id {id} --api {api} --tcp {tcp} --threads 1 --keys keys");
         line += &format!(" --data data-{id} --fault-socket faults-{id} {flags}");
         if role == "host" {
-            line += &format!(" --trunk {trunk}");
+            line += &format!(" --trunk {peer_address}");
         }
         let arguments = line.split_whitespace().chain((!self.tls).then_some("--plaintext"));
         let arguments = arguments.map(String::from).collect();
-        self.servers.insert(id, Server { api, trunk, arguments, process: None });
+        self.servers.insert(id, Server { api, peer_address, arguments, process: None });
     }
 
     pub fn as_peer(&self, id: u32) -> String {
-        format!("--peer={id}@{}@{}", self.servers[&id].trunk, self.servers[&id].api)
+        format!("--peer={id}@{}@{}", self.servers[&id].peer_address, self.servers[&id].api)
     }
 
     pub fn spawn(&self, mut command: Command, name: &str) -> Tethered {

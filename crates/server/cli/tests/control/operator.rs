@@ -201,7 +201,7 @@ fn dev_plays_through_a_killed_host_and_leaves_nothing_running() {
     dev.signal(libc::SIGINT);
     assert!(until("dev has stopped", || dev.0.try_wait().unwrap()).success());
     for host in hosts {
-        assert!(std::net::TcpStream::connect(host.info.trunk.unwrap()).is_err());
+        assert!(std::net::TcpStream::connect(host.info.peer_address.unwrap()).is_err());
     }
     assert!(!std::path::Path::new(after("hosts in ").next().unwrap()).exists());
 }

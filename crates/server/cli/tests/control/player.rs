@@ -1,6 +1,6 @@
 //! The least client that can play, or watch, the reference game.
 
-use ironfield_client::{Client, Duty, Notice, Options};
+use ironfield_client::{Client, Notice, Options, Request};
 use ironfield_demo_game::World;
 use ironfield_protocol::api::Pass;
 use std::thread::JoinHandle;
@@ -12,20 +12,20 @@ pub fn play(pass: &Pass, is_honest: bool) -> JoinHandle<World> {
     std::thread::spawn(move || {
         let mut world = World::new(&Default::default());
         while !client.is_over() {
-            match client.next_duty() {
-                Some(Duty::Begin { spec }) => {
+            match client.next_request() {
+                Some(Request::Begin { spec }) => {
                     world = World::new(&spec);
                     if !is_honest {
                         world.corrupt();
                     }
                 }
-                Some(Duty::Restore { state, .. }) => {
+                Some(Request::Restore { state, .. }) => {
                     world = World::decode(&state).unwrap();
                     client.restored(Some(world.hash()));
                 }
-                Some(Duty::Play(saved)) => world.step(&saved.turn()),
-                Some(Duty::Hash { turn }) => client.report(turn, world.hash()),
-                Some(Duty::Save { turn }) => client.save(turn, world.hash(), world.encode()),
+                Some(Request::Play(saved)) => world.step(&saved.turn()),
+                Some(Request::Hash { turn }) => client.report(turn, world.hash()),
+                Some(Request::Save { turn }) => client.save(turn, world.hash(), world.encode()),
                 None => client.wait(Duration::from_millis(50)),
             }
         }

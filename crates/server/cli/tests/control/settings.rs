@@ -15,9 +15,9 @@ fn assert_refused(lab: &Lab, line: &str, words: &str) {
 #[test]
 fn wrong_settings_are_refused_in_words() {
     let mut lab = Lab::new(false);
-    let [api, trunk, taken] = [(); 3].map(|()| lab.ports.claim().unwrap());
+    let [api, peer_address, taken] = [(); 3].map(|()| lab.ports.claim().unwrap());
     let _occupant = std::net::TcpListener::bind(taken).unwrap();
-    let alone = format!("host --id 1 --data data --api {api} --trunk {trunk}");
+    let alone = format!("host --id 1 --data data --api {api} --trunk {peer_address}");
     assert_refused(&lab, &alone, "--keys");
     assert_refused(&lab, &format!("{alone} --keys keys"), "name the others with --peer");
     std::fs::write(lab.path("typo.toml"), "rooms_per_grup = 3").unwrap();

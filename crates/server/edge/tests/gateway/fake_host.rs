@@ -1,10 +1,12 @@
 //! A host on real sockets with no replicas: it leads one match, and puts each input in a turn.
 
 use ironfield_protocol::client::Action;
-use ironfield_protocol::trunk::{Epoch, FeedId, ToEdge, ToHost};
 use ironfield_protocol::turn::{Event, Input, TurnWriter};
+use ironfield_protocol::upstream::{Epoch, FeedId, ToEdge, ToHost};
 use ironfield_protocol::*;
-use ironfield_server_net::{Faults, Keys, LinkId, Roster, TrunkConfig, TrunkEvent, Trunks, clock};
+use ironfield_server_net::{
+    Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, Roster, clock,
+};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +21,7 @@ pub struct FakeHost {
 }
 
 struct Leader {
-    trunks: Trunks,
+    peer_connections: PeerConnections,
     feeds: Vec<(LinkId, FeedId)>,
     log: Vec<Vec<u8>>,
 }
@@ -27,11 +29,11 @@ struct Leader {
 impl FakeHost {
     pub fn start(cell: CellId, keys: Option<Keys>) -> FakeHost {
         let listener = ironfield_server_net::listen(([127, 0, 0, 1], 0).into(), false).unwrap();
-        let trunk = Some(listener.local_addr().unwrap().to_string());
+        let peer_address = Some(listener.local_addr().unwrap().to_string());
         let id = NodeId(100 + u32::from(cell.0));
-        let info = NodeInfo { id, cell, trunk, ..NodeInfo::default() };
+        let info = NodeInfo { id, cell, peer_address, ..NodeInfo::default() };
         let mut poll = mio::Poll::new().unwrap();
-        let config = TrunkConfig {
+        let config = PeerConfig {
             roster: Roster::new(info.clone()),
             keys,
             faults: Faults::none(),
@@ -39,8 +41,8 @@ impl FakeHost {
             listener: Some(listener),
             first_token: 0,
         };
-        let trunks = Trunks::new(poll.registry(), config).unwrap();
-        let mut leader = Leader { trunks, feeds: Vec::new(), log: Vec::new() };
+        let peer_connections = PeerConnections::new(poll.registry(), config).unwrap();
+        let mut leader = Leader { peer_connections, feeds: Vec::new(), log: Vec::new() };
         let old = Input { seat: Seat(7), seq: 0, payload: &[5; 1000] };
         (0..OLD_TURNS).for_each(|_| leader.save(|turn| turn.input(old)));
         let alive = Arc::new(());
@@ -49,7 +51,7 @@ impl FakeHost {
             let mut events = mio::Events::with_capacity(64);
             while owner.strong_count() > 0 {
                 poll.poll(&mut events, Some(Duration::from_millis(10))).ok();
-                events.iter().for_each(|event| _ = leader.trunks.ready(event));
+                events.iter().for_each(|event| _ = leader.peer_connections.ready(event));
                 leader.step();
             }
         });
@@ -64,10 +66,10 @@ impl FakeHost {
 impl Leader {
     fn step(&mut self) {
         let mut heard = Vec::new();
-        self.trunks.poll(clock::now(), |event| match event {
-            TrunkEvent::Up { link, .. } => heard.push((link, None)),
-            TrunkEvent::Frame { link, body, .. } => heard.push((link, Some(body.to_vec()))),
-            TrunkEvent::Down { .. } => {}
+        self.peer_connections.poll(clock::now(), |event| match event {
+            PeerEvent::Up { link, .. } => heard.push((link, None)),
+            PeerEvent::Frame { link, body, .. } => heard.push((link, Some(body.to_vec()))),
+            PeerEvent::Down { .. } => {}
         });
         for (link, body) in heard {
             match body {
@@ -75,7 +77,7 @@ impl Leader {
                 Some(body) => self.answer(link, frame::decode(&body).unwrap()),
             }
         }
-        self.trunks.flush(clock::now());
+        self.peer_connections.flush(clock::now());
     }
 
     fn answer(&mut self, link: LinkId, message: ToHost) {
@@ -128,7 +130,7 @@ impl Leader {
     }
 
     fn say(&mut self, link: LinkId, message: &ToEdge) {
-        if let Some(out) = self.trunks.out(link) {
+        if let Some(out) = self.peer_connections.out(link) {
             frame::put(out, message);
         }
     }

@@ -5,7 +5,7 @@ mod peer;
 mod udp;
 
 use fake_host::{FakeHost, OLD_TURNS};
-use ironfield_protocol::client::{Action, ClientMessage, Farewell, Start, VERSION};
+use ironfield_protocol::client::{Action, ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo, Seat};
 use ironfield_server_edge::{Addresses, Config, Handle, Tuning};
@@ -84,7 +84,7 @@ impl Site {
                 (0..3).for_each(|token| slow.say(&ClientMessage::Ping { token }));
             }
         }
-        assert_eq!(slow.get(), Got::Bye(Farewell::Ended));
+        assert_eq!(slow.get(), Got::Bye(CloseReason::Ended));
     }
 }
 
@@ -134,16 +134,16 @@ fn strangers_that_fill_every_socket_make_way_for_a_player() {
     let site = site(|config| (config.threads, config.tuning.connections_max) = (1, 16));
     let mut strangers: Vec<Peer> = (0..24).map(|_| site.tcp()).collect();
     site.player(site.tcp(), 0, OLD_TURNS);
-    assert_eq!(strangers[0].get(), Got::Bye(Farewell::Overloaded));
+    assert_eq!(strangers[0].get(), Got::Bye(CloseReason::Overloaded));
 }
 
 #[test]
-fn a_match_of_another_cell_is_served_over_a_trunk_made_for_it() {
+fn a_match_of_another_cell_is_served_over_a_peer_made_for_it() {
     let site = site(|config| config.threads = 1);
     let far = FakeHost::start(CellId(3), None);
     site.config.roster.set_registered(vec![site.host.info.clone(), far.info.clone()]);
     std::thread::sleep(Duration::from_millis(200));
-    assert_eq!(site.gateway.stats().trunks, 1);
+    assert_eq!(site.gateway.stats().upstreams, 1);
 
     let mut viewer = site.join(site.tcp(), far.room(), Grant::View { serial: 0 }, 5);
     assert_eq!([viewer.get(), viewer.get()], [Got::Welcome, Got::Turn(5)]);
@@ -155,7 +155,7 @@ fn an_edge_cut_off_from_its_hosts_sends_its_clients_elsewhere() {
     let site = site(|_| {});
     let mut player = site.player(site.tcp(), 0, OLD_TURNS);
     site.config.faults.apply("isolate_peers on").unwrap();
-    assert_eq!(player.get(), Got::Bye(Farewell::Unreachable));
+    assert_eq!(player.get(), Got::Bye(CloseReason::Unreachable));
     until("not ready", || !site.gateway.is_ready());
     site.config.faults.apply("isolate_peers off").unwrap();
     until("ready again", || site.gateway.is_ready());

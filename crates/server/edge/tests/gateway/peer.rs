@@ -1,6 +1,6 @@
 //! A blocking client, on each transport, that owes nothing to the SDK.
 
-use ironfield_protocol::client::{ClientMessage, Farewell, ServerMessage};
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{TurnNumber, frame};
 use ironfield_server_net::Keys;
@@ -25,7 +25,7 @@ pub struct Peer {
 pub enum Got {
     Welcome,
     Turn(TurnNumber),
-    Bye(Farewell),
+    Bye(CloseReason),
 }
 
 impl Peer {

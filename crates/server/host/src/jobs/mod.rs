@@ -17,7 +17,7 @@ use crate::mailbox::{Caller, Download, Letter, Mailbox};
 use budget::Class;
 use crossbeam_channel::Sender;
 use ironfield_core_host::{Done, Job, Recording, Refusal, SegmentId};
-use ironfield_protocol::trunk::Urgency;
+use ironfield_protocol::upstream::Urgency;
 use ironfield_server_storage::segment::{self, Segments};
 use reader::Reader;
 use std::io;
@@ -34,7 +34,7 @@ const fn class(name: &'static str, nice: i32, mib_per_second: Option<u64>) -> Cl
 }
 
 const PLAYERS: Class = class("read-players", 3, None);
-/// Unsealed turns fill memory and the log for as long as this falls behind.
+/// Uncompacted turns fill memory and the log for as long as this falls behind.
 const WRITER: Class = class("write-segments", 5, None);
 /// Any seat can cause this work, so it holds up no other. It has no rate, since flags have a deadline.
 const LATE_REPORTS: Class = class("late-reports", 6, None);

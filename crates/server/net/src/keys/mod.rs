@@ -205,12 +205,12 @@ impl Keys {
         lock(&self.0.loaded).trust.clone()
     }
 
-    pub(crate) fn trunk_server(&self) -> Arc<ServerConfig> {
-        lock(&self.0.loaded).tls.trunk_server.clone()
+    pub(crate) fn peer_server(&self) -> Arc<ServerConfig> {
+        lock(&self.0.loaded).tls.peer_server.clone()
     }
 
-    pub(crate) fn trunk_client(&self) -> (Arc<ClientConfig>, &'static str) {
-        (lock(&self.0.loaded).tls.trunk_client.clone(), NODE_NAME)
+    pub(crate) fn peer_client(&self) -> (Arc<ClientConfig>, &'static str) {
+        (lock(&self.0.loaded).tls.peer_client.clone(), NODE_NAME)
     }
 }
 

@@ -18,8 +18,8 @@ use std::sync::Arc;
 pub(super) struct Configs {
     pub public: Arc<ServerConfig>,
     pub resumable: Arc<ServerConfig>,
-    pub trunk_server: Arc<ServerConfig>,
-    pub trunk_client: Arc<ClientConfig>,
+    pub peer_server: Arc<ServerConfig>,
+    pub peer_client: Arc<ClientConfig>,
 }
 
 impl Configs {
@@ -31,9 +31,9 @@ impl Configs {
         let nodes_only = nodes_only.build().map_err(at(&authority))?;
 
         let (chain, key) = identity(&node, &node)?;
-        let trunk_client = client_builder().with_root_certificates(roots);
-        let mut trunk_client = trunk_client.with_client_auth_cert(chain, key).map_err(at(&node))?;
-        trunk_client.resumption = rustls::client::Resumption::disabled();
+        let peer_client = client_builder().with_root_certificates(roots);
+        let mut peer_client = peer_client.with_client_auth_cert(chain, key).map_err(at(&node))?;
+        peer_client.resumption = rustls::client::Resumption::disabled();
 
         let (shown, shown_key) = match dir.join(PUBLIC_FILE) {
             own if own.exists() => (own, dir.join(PUBLIC_KEY_FILE)),
@@ -48,8 +48,8 @@ impl Configs {
         Ok(Configs {
             public: Arc::new(server(DEFAULT_VERSIONS, anyone(), &shown, &shown_key)?),
             resumable: Arc::new(resumable),
-            trunk_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, &node, &node)?),
-            trunk_client: Arc::new(trunk_client),
+            peer_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, &node, &node)?),
+            peer_client: Arc::new(peer_client),
         })
     }
 }

@@ -1,6 +1,6 @@
-//! Sealed turns: one immutable file for each group and seal, with a block for each room.
+//! Compacted turns: one immutable file for each group and compaction, with a block for each room.
 //!
-//! A file for each room would cost a host thousands of syncs at every seal; this costs two a group.
+//! A file for each room would cost a host thousands of syncs at every compaction; this costs two a group.
 
 mod format;
 mod mend;

@@ -11,7 +11,7 @@ use crate::workload::Vice;
 use fastrand::Rng;
 use ironfield_client::{Failure, SavedState, Session, claim};
 use ironfield_demo_game::World;
-use ironfield_protocol::client::{Action, ClientMessage, Farewell};
+use ironfield_protocol::client::{Action, ClientMessage, CloseReason};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{Digest, Time, TurnNumber, frame};
@@ -135,7 +135,7 @@ impl Mischief {
     /// Whether it brought this failure on itself, and should simply connect again.
     pub fn earned(&self, failure: Failure) -> bool {
         let sends_garbage = self.spells.iter().any(|spell| spell.what == Vice::Garbage);
-        sends_garbage && failure == Failure::Dismissed(Farewell::Malformed)
+        sends_garbage && failure == Failure::Dismissed(CloseReason::Malformed)
     }
 
     pub fn played(&mut self, now: Time, turn: &Turn, world: &mut World, counts: &mut Counts) {
@@ -162,7 +162,7 @@ impl Mischief {
         }
     }
 
-    /// Answers `Duty::Save`.
+    /// Answers `Request::Save`.
     pub fn save(
         &mut self,
         now: Time,

@@ -20,7 +20,7 @@ use hands::Hands;
 use ironfield_client::{Config, Dialer, Failure, Notice, Session, Sockets};
 use ironfield_demo_game::World;
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::client::Farewell;
+use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::{MatchId, Seat, Time};
 use meter::Meter;
 use mischief::Mischief;
@@ -157,8 +157,8 @@ impl Bot {
         if self.caught_up { 0 } else { self.session.played_turns() }
     }
 
-    /// Does whatever is due, playing at most `duties_max` of the SDK's duties.
-    pub fn step(&mut self, duties_max: usize, around: &mut Surroundings) -> Next {
+    /// Does whatever is due, playing at most `requests_max` of the SDK's requests.
+    pub fn step(&mut self, requests_max: usize, around: &mut Surroundings) -> Next {
         let mut now = clock::now();
         self.misbehave(now, around.stage);
         if let Some(hands) = self.hands.as_mut().filter(|_| self.meter.is_live()) {
@@ -166,7 +166,7 @@ impl Bot {
         }
         now = self.exchange(now, around.dialer);
         self.heed(now, around);
-        let finished = self.play(now, duties_max, around);
+        let finished = self.play(now, requests_max, around);
         self.heed(now, around);
         if self.session.has_effects() {
             now = self.exchange(clock::now(), around.dialer);
@@ -228,7 +228,7 @@ impl Bot {
     }
 
     fn failed(&mut self, failure: Failure, around: &mut Surroundings) {
-        let gone = failure == Failure::Dismissed(Farewell::NoSuchMatch);
+        let gone = failure == Failure::Dismissed(CloseReason::NoSuchMatch);
         if gone && self.seat.is_some() {
             around.stage.post(Job::Enter(self.game.key.next()));
         }

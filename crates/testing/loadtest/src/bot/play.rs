@@ -1,9 +1,9 @@
-//! A bot's game loop: the SDK's duties, and what the league learns from each turn.
+//! A bot's game loop: the SDK's requests, and what the league learns from each turn.
 
 use super::{Bot, Surroundings};
 use crate::history::ClientLine;
 use crate::shard::{Finished, Job};
-use ironfield_client::{Duty, SavedState};
+use ironfield_client::{Request, SavedState};
 use ironfield_demo_game::World;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::{Time, TurnNumber};
@@ -13,26 +13,31 @@ const END_STAGGER_S: u32 = 2;
 
 impl Bot {
     /// Returns whether it has done all that it can for now.
-    pub(super) fn play(&mut self, now: Time, duties_max: usize, around: &mut Surroundings) -> bool {
-        for _ in 0..duties_max {
+    pub(super) fn play(
+        &mut self,
+        now: Time,
+        requests_max: usize,
+        around: &mut Surroundings,
+    ) -> bool {
+        for _ in 0..requests_max {
             if self.mischief.as_ref().is_some_and(|mischief| mischief.dawdles(now)) {
                 return true;
             }
-            match self.session.next_duty(now) {
+            match self.session.next_request(now) {
                 None => return true,
-                Some(Duty::Begin { spec }) => {
+                Some(Request::Begin { spec }) => {
                     self.world = Some(World::new(&spec));
                     self.chain.resume_at(0);
                 }
-                Some(Duty::Restore { turn, state }) => {
+                Some(Request::Restore { turn, state }) => {
                     self.world = World::decode(&state).ok();
                     self.session.restored(now, self.world.as_ref().map(World::hash));
                     self.chain.resume_at(turn + 1);
                     self.meter.restored(self.session.head().saturating_sub(turn + 1));
                 }
-                Some(Duty::Play(saved)) => self.play_turn(now, &saved.turn(), around),
-                Some(Duty::Hash { turn }) => self.report(now, turn, false),
-                Some(Duty::Save { turn }) => self.report(now, turn, true),
+                Some(Request::Play(saved)) => self.play_turn(now, &saved.turn(), around),
+                Some(Request::Hash { turn }) => self.report(now, turn, false),
+                Some(Request::Save { turn }) => self.report(now, turn, true),
             }
         }
         false

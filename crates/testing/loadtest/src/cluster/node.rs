@@ -26,7 +26,7 @@ pub struct Node {
     /// A base URL.
     pub api: String,
     pub api_address: SocketAddr,
-    pub trunk: SocketAddr,
+    pub peer_address: SocketAddr,
     /// Where clients connect, with the cluster's transport.
     pub edge: SocketAddr,
     pub for_browsers: Option<SocketAddr>,
@@ -52,7 +52,7 @@ pub fn lay_out(launch: &Launch, ports: &mut Ports, sockets: &Path) -> Result<Vec
             machine: machine.unwrap_or(id),
             api: format!("{}://{api_address}", if plain { "http" } else { "https" }),
             api_address,
-            trunk: ports.claim()?,
+            peer_address: ports.claim()?,
             edge: ports.claim()?,
             for_browsers: launch.browsers.then(|| ports.claim()).transpose()?,
             data: launch.dir.join("data").join(&name),
@@ -77,7 +77,7 @@ impl Node {
     fn server(&self, launch: &Launch, nodes: &[Node]) -> Command {
         let mut command = Command::new(&launch.binary);
         if self.role == Role::Host {
-            command.args(["host", "--trunk", &self.trunk.to_string()]);
+            command.args(["host", "--trunk", &self.peer_address.to_string()]);
             command.arg("--archive").arg(launch.dir.join("archive"));
         } else {
             command.arg("gateway");
@@ -98,7 +98,7 @@ impl Node {
         command.args(nodes.iter().filter_map(|it| match it.role {
             Role::Registry => Some(format!("--etcd={}", it.api)),
             Role::Host if !launch.etcd => {
-                Some(format!("--peer={}@{}@{}", it.id, it.trunk, it.api_address))
+                Some(format!("--peer={}@{}@{}", it.id, it.peer_address, it.api_address))
             }
             _ => None,
         }));
@@ -108,7 +108,7 @@ impl Node {
     }
 
     fn etcd(&self) -> Command {
-        let peer = format!("http://{}", self.trunk);
+        let peer = format!("http://{}", self.peer_address);
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data);
         command.args(["--listen-client-urls", &self.api, "--advertise-client-urls", &self.api]);

@@ -24,9 +24,9 @@ const PLACES_RESERVED: usize = 20_000;
 const EVENTS_MAX: usize = 4096;
 const ADMISSIONS_PER_PASS_MAX: usize = 32;
 /// A failover's worth of turns and their hashes.
-const LIVE_DUTIES_MAX: usize = 64;
+const LIVE_REQUESTS_MAX: usize = 64;
 /// About a fifth of a millisecond, so that the budget below is kept.
-const BACKLOG_DUTIES_MAX: usize = 256;
+const BACKLOG_REQUESTS_MAX: usize = 256;
 /// The thread does not sleep while any bot is reconnecting, so those get whatever time is spare.
 const QUEUE_TIME_PER_PASS: Duration = Duration::from_millis(1);
 /// On a full machine that is none. After this long, those who reconnect get as much as the rest took.
@@ -167,7 +167,7 @@ impl<'a> Crowd<'a> {
         while let Some(key) = self.queues[queue as usize].pop_front() {
             if let Some(place) = self.places.get_mut(key).filter(|place| place.in_backlog) {
                 place.in_backlog = false;
-                self.step(key, BACKLOG_DUTIES_MAX);
+                self.step(key, BACKLOG_REQUESTS_MAX);
             }
             if clock::now() >= until {
                 break;
@@ -181,7 +181,7 @@ impl<'a> Crowd<'a> {
         if bot.is_adrift() || bot.is_catching_up() {
             self.defer(key)
         } else {
-            self.step(key, LIVE_DUTIES_MAX)
+            self.step(key, LIVE_REQUESTS_MAX)
         }
     }
 
@@ -193,12 +193,12 @@ impl<'a> Crowd<'a> {
         }
     }
 
-    fn step(&mut self, key: usize, duties_max: usize) {
+    fn step(&mut self, key: usize, requests_max: usize) {
         let place = &mut self.places[key];
         let counts = &mut self.tally.populations[place.bot.game().population];
         let around = &mut Surroundings { stage: self.stage, counts, dialer: &mut self.dialer };
         self.alarms[key] = Time::NEVER;
-        match place.bot.step(duties_max, around) {
+        match place.bot.step(requests_max, around) {
             Next::At(at) => self.alarms[key] = at,
             Next::Busy => self.defer(key),
             Next::Gone(exit) => {

@@ -68,8 +68,9 @@ impl Steering {
                     || machine(edge.node).is_some_and(|it| Some(it) == leader.and_then(machine))
             }),
             Edges::Gateways => {
-                let has_host =
-                    |name| self.nodes.iter().any(|it| it.trunk.is_some() && it.machine == name);
+                let has_host = |name| {
+                    self.nodes.iter().any(|it| it.peer_address.is_some() && it.machine == name)
+                };
                 edges.retain(|edge| {
                     info(edge.node).is_some_and(|it| !has_host(it.machine.as_str()))
                 });

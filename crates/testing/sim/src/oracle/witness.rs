@@ -5,7 +5,7 @@ use super::bystander::Bystander;
 use super::{Oracle, Verdict, require, snapshots};
 use crate::bot::Conduct;
 use ironfield_client::{Failure, Notice, SavedTurn, Trace};
-use ironfield_protocol::client::{Farewell, SnapshotClaim};
+use ironfield_protocol::client::{CloseReason, SnapshotClaim};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{InputSeq, Seat, StateHash, Time, TurnNumber};
 use std::fmt;
@@ -194,7 +194,7 @@ impl Witness {
                     || "a session ended before the last turn",
                 )
             }
-            Notice::Failed(Failure::Dismissed(Farewell::NoSuchMatch)) if book.archived => Ok(()),
+            Notice::Failed(Failure::Dismissed(CloseReason::NoSuchMatch)) if book.archived => Ok(()),
             Notice::Failed(failure) => require("P3", false, || format!("gave up: {failure}")),
             _ => Ok(()),
         };

@@ -53,7 +53,7 @@ pub fn small_cell(hosts: usize, seed: u64) -> Scenario {
         last_host_at: Duration::ZERO,
         edges: vec![0, hosts],
         config: Config::new(NodeId(1), CellId(0), 0),
-        trunk_delay: ms(1),
+        upstream_delay: ms(1),
         sync_time: ms(2),
         load: Default::default(),
         matches: vec![duel(10)],

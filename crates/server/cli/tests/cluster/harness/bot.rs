@@ -1,6 +1,6 @@
 //! A player or spectator on its own thread, with the SDK and the reference game.
 
-use ironfield_client::{Client, Config, Duty, Notice, Options, Trace};
+use ironfield_client::{Client, Config, Notice, Options, Request, Trace};
 use ironfield_demo_game::World;
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::{InputSeq, Seat, StateHash, TurnNumber};
@@ -63,8 +63,8 @@ fn play(mut client: Client, seen: &Weak<Mutex<Seen>>) {
     let (mut world, mut input_due) = (None, Instant::now());
     while let Some(seen) = seen.upgrade() {
         client.wait(INPUT_EVERY);
-        while let Some(duty) = client.next_duty() {
-            perform(duty, &mut client, &mut world);
+        while let Some(request) = client.next_request() {
+            perform(request, &mut client, &mut world);
         }
         let mut seen = seen.lock().unwrap();
         if Instant::now() >= input_due {
@@ -89,17 +89,17 @@ fn play(mut client: Client, seen: &Weak<Mutex<Seen>>) {
     }
 }
 
-fn perform(duty: Duty, client: &mut Client, world: &mut Option<World>) {
-    match (duty, world) {
-        (Duty::Begin { spec }, world) => *world = Some(World::new(&spec)),
-        (Duty::Restore { state, .. }, world) => {
+fn perform(request: Request, client: &mut Client, world: &mut Option<World>) {
+    match (request, world) {
+        (Request::Begin { spec }, world) => *world = Some(World::new(&spec)),
+        (Request::Restore { state, .. }, world) => {
             *world = World::decode(&state).ok();
             client.restored(world.as_ref().map(World::hash));
         }
-        (Duty::Play(turn), Some(world)) => world.step(&turn.turn()),
-        (Duty::Hash { turn }, Some(world)) => client.report(turn, world.hash()),
-        (Duty::Save { turn }, Some(world)) => client.save(turn, world.hash(), world.encode()),
-        (duty, None) => panic!("{duty:?} came before there was a world"),
+        (Request::Play(turn), Some(world)) => world.step(&turn.turn()),
+        (Request::Hash { turn }, Some(world)) => client.report(turn, world.hash()),
+        (Request::Save { turn }, Some(world)) => client.save(turn, world.hash(), world.encode()),
+        (request, None) => panic!("{request:?} came before there was a world"),
     }
 }
 

@@ -24,7 +24,7 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 pub const SILENCE: Duration = Duration::from_secs(3);
 
 /// So that short matches have segments too.
-pub const SEAL_OFTEN: &str = "--seal-every-s=0.5";
+pub const COMPACT_OFTEN: &str = "--seal-every-s=0.5";
 
 pub struct Cell {
     pub cluster: Cluster,

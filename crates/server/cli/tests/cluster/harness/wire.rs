@@ -1,7 +1,9 @@
 //! A client with no SDK: it stays on one connection, however long that is silent.
 
 use super::PATIENCE;
-use ironfield_protocol::client::{Action, ClientMessage, Farewell, ServerMessage, Start, VERSION};
+use ironfield_protocol::client::{
+    Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION,
+};
 use ironfield_protocol::{InputSeq, frame};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -16,7 +18,7 @@ pub struct Wire {
 
 impl Wire {
     /// Returns once the edge has answered.
-    pub fn join(edge: SocketAddr, ticket: &str) -> Result<Wire, Farewell> {
+    pub fn join(edge: SocketAddr, ticket: &str) -> Result<Wire, CloseReason> {
         let socket = TcpStream::connect(edge).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let mut wire = Wire { socket, unread: Vec::new(), first_seq: 0, turns: Vec::new() };
@@ -29,7 +31,7 @@ impl Wire {
         self.send(ClientMessage::Act(action));
     }
 
-    pub fn read_turns(&mut self, count: usize) -> Result<(), Farewell> {
+    pub fn read_turns(&mut self, count: usize) -> Result<(), CloseReason> {
         while self.turns.len() < count {
             self.read_one()?;
         }
@@ -44,7 +46,7 @@ impl Wire {
     }
 
     /// Whether it was the welcome.
-    fn read_one(&mut self) -> Result<bool, Farewell> {
+    fn read_one(&mut self) -> Result<bool, CloseReason> {
         let body = self.next_frame();
         match frame::decode(&body).unwrap() {
             ServerMessage::Welcome(welcome) => {

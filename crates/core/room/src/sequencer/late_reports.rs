@@ -1,8 +1,8 @@
 //! Judges reports about turns that have left the leader's memory.
 //!
-//! That means going through every report that was sealed since those turns, so the work grows with
+//! That means going through every report that was compacted since those turns, so the work grows with
 //! the match's age, and any seat can cause it. It is therefore a pure function of a request and the
-//! sealed reports, which the host runs away from the thread that closes turns. The size of its
+//! compacted reports, which the host runs away from the thread that closes turns. The size of its
 //! answer does not depend on the match's age.
 
 use super::row::{self, Rows, Turns};
@@ -48,7 +48,7 @@ impl Spans {
     }
 }
 
-/// What a referee wants to know from a room's sealed reports.
+/// What a sequencer wants to know from a room's compacted reports.
 #[derive(Debug, PartialEq, Eq)]
 pub struct RecallRequest {
     /// Tells this request's answer from a late one to an earlier request.
@@ -57,8 +57,8 @@ pub struct RecallRequest {
     pub(super) unjudged: Spans,
     /// The turns that each late seat will probably report next, to be held in memory.
     pub(super) read_ahead: Vec<(Seat, Turns)>,
-    /// A copy of the reports that were not sealed yet: a seal may move them before the answer.
-    pub(super) unsealed: Vec<u8>,
+    /// A copy of the reports that were not compacted yet: a compaction may move them before the answer.
+    pub(super) uncompacted: Vec<u8>,
 }
 
 /// The answer to a [`RecallRequest`].
@@ -74,16 +74,16 @@ pub struct Recalled {
 }
 
 impl RecallRequest {
-    /// The oldest turn that matters. Reports that were sealed before that turn was need not be read.
+    /// The oldest turn that matters. Reports that were compacted before that turn was need not be read.
     pub fn first_turn(&self) -> TurnNumber {
         let judged = self.unjudged.first().map(|turn| turn.saturating_sub(self.hash_every));
         self.read_ahead.iter().map(|(_, turns)| *turns.start()).chain(judged).min().unwrap_or(0)
     }
 
-    /// `sealed` is what [`Room::take_reports`](crate::Room::take_reports) has returned, in order,
-    /// from the seal that took `first_turn` until this request was made or later.
-    pub fn judge(&self, sealed: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Recalled {
-        let mut rows = self.read_rows(sealed);
+    /// `compacted` is what [`Room::take_reports`](crate::Room::take_reports) has returned, in order,
+    /// from the compaction that took `first_turn` until this request was made or later.
+    pub fn judge(&self, compacted: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Recalled {
+        let mut rows = self.read_rows(compacted);
         let (mut owed, mut unjudged) = (BTreeSet::new(), Spans::default());
         // Newest first, so that a seat that lies about the whole past holds up no fresher flag.
         for span in self.unjudged.iter().rev() {
@@ -97,7 +97,7 @@ impl RecallRequest {
         Recalled { serial: self.serial, owed, rows, unjudged }
     }
 
-    fn read_rows(&self, sealed: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Rows {
+    fn read_rows(&self, compacted: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Rows {
         let (near, mut rows) = (self.unjudged.with_neighbours(), Rows::new());
         let mut read = |filings: &[u8]| {
             for filing in record::values::<Filing>(filings) {
@@ -108,8 +108,8 @@ impl RecallRequest {
                 }
             }
         };
-        sealed.into_iter().for_each(|filings| read(filings.as_ref()));
-        read(&self.unsealed);
+        compacted.into_iter().for_each(|filings| read(filings.as_ref()));
+        read(&self.uncompacted);
         rows
     }
 

@@ -4,7 +4,7 @@
 //! it. The judge holds those of recent turns. A report about an older turn is saved at once, marks
 //! that turn *unjudged*, and is judged from the segments on another thread: see `late_reports`.
 
-use super::Duty;
+use super::RoomEffect;
 use super::draft::Draft;
 use super::late_reports::{RecallRequest, Recalled, Spans};
 use super::recall::Recall;
@@ -199,7 +199,7 @@ impl Judge {
         }
     }
 
-    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         if self.recall.is_idle() && self.unjudged.first().is_none() {
             return None;
         }
@@ -211,7 +211,7 @@ impl Judge {
             let request = self.next_request();
             self.recall.begin(request, self.filed);
         }
-        self.recall.poll(now, room).map(Duty::Recall)
+        self.recall.poll(now, room).map(RoomEffect::Recall)
     }
 
     /// Hands every unjudged turn over to a new request.
@@ -228,7 +228,7 @@ impl Judge {
             hash_every,
             unjudged: std::mem::take(&mut self.unjudged),
             read_ahead: read_ahead.collect(),
-            unsealed: Vec::new(),
+            uncompacted: Vec::new(),
         }
     }
 

@@ -1,12 +1,12 @@
-//! What an edge and a host say to each other over a trunk, one message to a frame.
+//! What an edge and a host say to each other over an upstream connection, one message to a frame.
 //!
 //! An edge opens one *feed* for each room that it has clients in, at that room's leader, so a turn
-//! crosses a trunk once however many want it. Feeds and attachments end with the trunk and with the
+//! crosses an upstream connection once however many want it. Feeds and attachments end with the upstream connection and with the
 //! leader's term. The edge then opens them again and resends what it has not seen saved, in order.
 //!
-//! While that trunk is stalled, the edge may have a follower *relay* the feed's turns.
+//! While that upstream connection is stalled, the edge may have a follower *relay* the feed's turns.
 //!
-//! A trunk speaks the newest [format](crate::format) that both its ends do.
+//! An upstream connection speaks the newest [format](crate::format) that both its ends do.
 
 use crate::client::{Action, SnapshotHeader};
 use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, Seat, TurnNumber};
@@ -16,7 +16,7 @@ use std::time::Duration;
 /// How long a host goes on relaying after it was last asked to.
 pub const RELAY_LEASE: Duration = Duration::from_millis(1500);
 
-/// Chosen by the edge, and never used twice on one trunk: so no late answer meets the wrong room.
+/// Chosen by the edge, and never used twice on one upstream connection: so no late answer meets the wrong room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FeedId(pub u64);
 
@@ -110,7 +110,7 @@ pub enum ToEdge<'a> {
         bytes: &'a [u8],
     },
     /// This host leads the group and is ready for feeds. The highest term wins. Sent for every
-    /// group that it leads when a trunk opens, and for each that it comes to lead.
+    /// group that it leads when an upstream connection opens, and for each that it comes to lead.
     Leads {
         group: GroupId,
         term: u64,

@@ -76,7 +76,7 @@ impl Recall {
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Arc<RecallRequest>> {
         let (request, until) = match std::mem::take(&mut self.state) {
             State::Wanted { filed, mut request } if room.ledger.filed >= filed => {
-                request.unsealed = room.unsealed_reports().to_vec();
+                request.uncompacted = room.uncompacted_reports().to_vec();
                 self.paid_until = self.paid_until.max(now) + self.spacing;
                 (Arc::new(request), now + PATIENCE)
             }

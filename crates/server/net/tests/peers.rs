@@ -1,4 +1,4 @@
-//! Real trunks on loopback, all polled from the test's own thread.
+//! Real peer connections on loopback, all polled from the test's own thread.
 
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, frame};
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 struct Node {
     poll: mio::Poll,
-    trunks: Trunks,
+    peer_connections: PeerConnections,
     roster: Roster,
     faults: Faults,
     received: Vec<Vec<u8>>,
@@ -19,10 +19,10 @@ struct Node {
 
 fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
     let listener = listen(([127, 0, 0, 1], 0).into(), false).unwrap();
-    let trunk = Some(format!("localhost:{}", listener.local_addr().unwrap().port()));
-    let me = NodeInfo { id: NodeId(id), cell: CellId(cell), trunk, ..NodeInfo::default() };
+    let peer_address = Some(format!("localhost:{}", listener.local_addr().unwrap().port()));
+    let me = NodeInfo { id: NodeId(id), cell: CellId(cell), peer_address, ..NodeInfo::default() };
     let (roster, faults, poll) = (Roster::new(me), Faults::none(), mio::Poll::new().unwrap());
-    let config = TrunkConfig {
+    let config = PeerConfig {
         roster: roster.clone(),
         keys: keys.cloned(),
         faults: faults.clone(),
@@ -30,8 +30,16 @@ fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
         listener: Some(listener),
         first_token: 7,
     };
-    let trunks = Trunks::new(poll.registry(), config).unwrap();
-    Node { poll, trunks, roster, faults, received: Vec::new(), downs: 0, versions: Vec::new() }
+    let peer_connections = PeerConnections::new(poll.registry(), config).unwrap();
+    Node {
+        poll,
+        peer_connections,
+        roster,
+        faults,
+        received: Vec::new(),
+        downs: 0,
+        versions: Vec::new(),
+    }
 }
 
 fn host(id: u32, keys: Option<&Keys>) -> Node {
@@ -42,26 +50,28 @@ impl Node {
     fn step(&mut self) {
         let mut events = mio::Events::with_capacity(64);
         self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
-        events.iter().for_each(|event| assert!(self.trunks.ready(event)));
-        self.trunks.poll(clock::now(), |event| match event {
-            TrunkEvent::Frame { body, .. } => self.received.push(body.to_vec()),
-            TrunkEvent::Down { .. } => self.downs += 1,
-            TrunkEvent::Up { format, .. } => self.versions.push(format),
+        events.iter().for_each(|event| assert!(self.peer_connections.ready(event)));
+        self.peer_connections.poll(clock::now(), |event| match event {
+            PeerEvent::Frame { body, .. } => self.received.push(body.to_vec()),
+            PeerEvent::Down { .. } => self.downs += 1,
+            PeerEvent::Up { format, .. } => self.versions.push(format),
         });
-        self.trunks.flush(clock::now());
+        self.peer_connections.flush(clock::now());
     }
 
     fn seed(&self, other: &Node) {
-        self.roster
-            .seed(Seed { id: other.roster.me().id, trunk: other.roster.me().trunk.unwrap() });
+        self.roster.seed(Seed {
+            id: other.roster.me().id,
+            peer_address: other.roster.me().peer_address.unwrap(),
+        });
     }
 
     fn link(&self, to: u32) -> Option<LinkId> {
-        self.trunks.link_to(NodeId(to), Purpose::PeerLive)
+        self.peer_connections.link_to(NodeId(to), Purpose::PeerLive)
     }
 
     fn send(&mut self, to: u32, body: &[u8]) {
-        frame::put_bytes(self.trunks.out(self.link(to).unwrap()).unwrap(), body);
+        frame::put_bytes(self.peer_connections.out(self.link(to).unwrap()).unwrap(), body);
     }
 }
 
@@ -113,7 +123,7 @@ fn a_link_speaks_the_newest_version_that_both_ends_know() {
         let mut nodes = [host(1, None)];
         let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
         frame::put(&mut hello, &(4u8, (1u8, theirs), Purpose::Edge, me));
-        let address = nodes[0].roster.me().trunk.unwrap();
+        let address = nodes[0].roster.me().peer_address.unwrap();
         let mut caller = std::net::TcpStream::connect(address).unwrap();
         caller.write_all(&hello).unwrap();
         assert!(run(&mut nodes, 30.0, |nodes| !nodes[0].versions.is_empty()));
@@ -138,7 +148,9 @@ fn another_cluster_or_cell_or_a_second_node_with_one_id_is_kept_out() {
         assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].roster.nodes().len() > 1));
     }
     let mut twins = [host(2, None), host(2, None)];
-    twins[0].roster.seed(Seed { id: NodeId(3), trunk: twins[1].roster.me().trunk.unwrap() });
+    twins[0]
+        .roster
+        .seed(Seed { id: NodeId(3), peer_address: twins[1].roster.me().peer_address.unwrap() });
     assert!(!run(&mut twins, 0.4, |nodes| nodes[0].link(3).is_some() || nodes[1].downs > 0));
 }
 
@@ -162,7 +174,8 @@ fn a_cut_link_stalls_in_silence_then_is_dropped_and_redialed() {
 fn a_caller_that_talks_nonsense_or_nothing_is_hung_up_on() {
     for words in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0xff; 64], b"\x01x", b""] {
         let mut nodes = [host(1, None)];
-        let mut caller = std::net::TcpStream::connect(nodes[0].roster.me().trunk.unwrap()).unwrap();
+        let mut caller =
+            std::net::TcpStream::connect(nodes[0].roster.me().peer_address.unwrap()).unwrap();
         caller.write_all(words).unwrap();
         caller.set_nonblocking(true).unwrap();
         assert!(run(&mut nodes, 30.0, |_| caller.read(&mut [0; 64]).is_ok_and(|read| read == 0)));
@@ -194,7 +207,7 @@ fn servers_one_stage_apart_in_a_rotation_still_link_and_the_retired_authority_do
 #[test]
 fn callers_that_have_not_said_who_they_are_are_read_one_in_each_pass() {
     let mut node = host(1, None);
-    let address = node.roster.me().trunk.unwrap();
+    let address = node.roster.me().peer_address.unwrap();
     let mut callers: Vec<_> =
         (0..8).map(|_| std::net::TcpStream::connect(&address).unwrap()).collect();
     for caller in &mut callers {

@@ -1,8 +1,8 @@
-//! The edge's end of one trunk: what is waiting to go up it, and whether its host still answers.
+//! The edge's end of one upstream connection: what is waiting to go up it, and whether its host still answers.
 
 use crate::asks::Asks;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::trunk::ToHost;
+use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, MatchId, Time, frame};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ const SILENT_AFTER: Duration = Duration::from_millis(500);
 /// TCP backs off for many seconds after a partition, and would then deliver what is long stale.
 const RESET_AFTER: Duration = Duration::from_secs(3);
 
-pub struct Trunk {
+pub struct Upstream {
     pub cell: CellId,
     /// What may be said on it, and how.
     pub format: Format,
@@ -29,9 +29,9 @@ pub struct Trunk {
     cut_off_since: Option<Time>,
 }
 
-impl Trunk {
-    pub fn new(now: Time, cell: CellId, format: Format) -> Trunk {
-        let mut trunk = Trunk {
+impl Upstream {
+    pub fn new(now: Time, cell: CellId, format: Format) -> Upstream {
+        let mut upstream = Upstream {
             cell,
             format,
             asks: Asks::default(),
@@ -43,8 +43,8 @@ impl Trunk {
             awaits_pong: true,
             cut_off_since: None,
         };
-        trunk.send_now(&ToHost::Ping);
-        trunk
+        upstream.send_now(&ToHost::Ping);
+        upstream
     }
 
     /// Sends `message` with the next batch.

@@ -1,12 +1,12 @@
-//! What a room's referee cannot do for itself: ask for uploads, check them, read old reports.
+//! What a room's sequencer cannot do for itself: ask for uploads, check them, read old reports.
 
 use super::pending::Purpose;
 use super::{Leading, Led};
 use crate::command::Slot;
 use crate::state::Hosted;
 use crate::{Job, RecallJob};
-use ironfield_core_room::{Duty, RecallRequest, Referee};
-use ironfield_protocol::trunk::{ToEdge, Urgency};
+use ironfield_core_room::{RecallRequest, RoomEffect, Sequencer};
+use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
 use std::sync::Arc;
 
@@ -21,15 +21,15 @@ fn upload_len_max(uploading: u32) -> u32 {
 }
 
 impl Leading<'_> {
-    pub(super) fn do_duties(&mut self, slot: Slot) {
+    pub(super) fn perform_room_effects(&mut self, slot: Slot) {
         let Some(hosted) = self.state.get(slot) else { return };
         let (room, term) = (hosted.id, self.leader.term);
-        while let Some(Led { referee: Some(referee), audience, .. }) = self.leader.led(slot)
-            && let Some(duty) =
-                referee.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
+        while let Some(Led { sequencer: Some(sequencer), audience, .. }) = self.leader.led(slot)
+            && let Some(room_effect) =
+                sequencer.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
         {
-            match duty {
-                Duty::AskUpload { seat, turn, len } => {
+            match room_effect {
+                RoomEffect::AskUpload { seat, turn, len } => {
                     if let Some(feed) = audience.holder(seat) {
                         self.cx
                             .out
@@ -38,14 +38,14 @@ impl Leading<'_> {
                     self.leader.uploading = self.leader.uploading.saturating_add(len);
                     self.cx.uploading = self.cx.uploading.saturating_add(len);
                 }
-                Duty::Check { seat, header, packed } => {
+                RoomEffect::Check { seat, header, packed } => {
                     let packed = bytes::Bytes::from(packed);
                     let purpose =
                         Purpose::Check { room, term, seat, header, packed: packed.clone() };
                     let token = self.cx.pending.begin(purpose);
                     self.cx.out.job(Job::CheckSnapshot { token, header, packed });
                 }
-                Duty::Found { asker, before, turn } => {
+                RoomEffect::Found { asker, before, turn } => {
                     let header = turn.and_then(|turn| Some(self.cx.snapshots.get((room, turn))?.0));
                     if let Some(feed) = audience.named(asker) {
                         self.cx
@@ -53,13 +53,13 @@ impl Leading<'_> {
                             .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
                     }
                 }
-                Duty::Recall(request) => self.recall(hosted, request),
+                RoomEffect::Recall(request) => self.recall(hosted, request),
             }
         }
     }
 
     /// Has late reports judged on another thread. If the disk is too busy, or the room's last job is
-    /// still out, this does nothing and the referee asks again.
+    /// still out, this does nothing and the sequencer asks again.
     fn recall(&mut self, hosted: &Hosted, request: Arc<RecallRequest>) {
         let (room, term) = (hosted.id, self.leader.term);
         if !self.cx.pending.has_room(Urgency::Player) || self.cx.pending.is_recalling(room, term) {
@@ -71,12 +71,12 @@ impl Leading<'_> {
         self.cx.out.job(Job::Recall { token, job: RecallJob { room, segments, warm, request } });
     }
 
-    /// Tells a room's referee something, and then does whatever that leads to.
-    pub fn tell_referee(&mut self, room: MatchId, tell: impl FnOnce(&mut Referee, Time)) {
+    /// Tells a room's sequencer something, and then does whatever that leads to.
+    pub fn tell_sequencer(&mut self, room: MatchId, tell: impl FnOnce(&mut Sequencer, Time)) {
         let Ok((slot, _)) = self.state.find(room) else { return };
-        if let Some(referee) = self.leader.led(slot).and_then(|led| led.referee.as_mut()) {
-            tell(referee, self.cx.now);
-            self.do_duties(slot);
+        if let Some(sequencer) = self.leader.led(slot).and_then(|led| led.sequencer.as_mut()) {
+            tell(sequencer, self.cx.now);
+            self.perform_room_effects(slot);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The leader's half of a match: it hears the seats, decides, and writes one record a tick.
 //!
-//! Records are saved a little after they are written, so the referee keeps its own copy of the
+//! Records are saved a little after they are written, so the sequencer keeps its own copy of the
 //! match's state and runs ahead of the [`Room`]. Whatever leaves the server is decided on the
 //! `Room`, which is saved; that is why some calls take one.
 
@@ -8,9 +8,9 @@ mod draft;
 mod inputs;
 mod judge;
 mod late_reports;
+mod lifecycle;
 mod recall;
 mod row;
-mod steward;
 mod uploads;
 
 pub use late_reports::{RecallRequest, Recalled};
@@ -24,9 +24,9 @@ use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, Time, TurnNumber};
 use judge::Judge;
+use lifecycle::Lifecycle;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use steward::Steward;
 use uploads::Uploads;
 
 /// When players are asked for the bytes of a snapshot that won its vote.
@@ -40,46 +40,46 @@ pub enum UploadPolicy {
     Periodic,
 }
 
-/// Something that the referee needs done.
+/// Something that the sequencer needs done.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Duty {
+pub enum RoomEffect {
     /// Ask this seat for a snapshot, which is `len` bytes long when unpacked.
     AskUpload { seat: Seat, turn: TurnNumber, len: u32 },
     /// Run [`check_snapshot`](crate::check_snapshot), keep the bytes if they pass, and answer with
-    /// [`Referee::snapshot_checked`].
+    /// [`Sequencer::snapshot_checked`].
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
-    /// The answer to [`Referee::find_snapshot`]: a snapshot that passed its check, or none.
+    /// The answer to [`Sequencer::find_snapshot`]: a snapshot that passed its check, or none.
     Found { asker: u64, before: TurnNumber, turn: Option<TurnNumber> },
-    /// Run [`RecallRequest::judge`] on another thread, and answer with [`Referee::recalled`]. A
+    /// Run [`RecallRequest::judge`] on another thread, and answer with [`Sequencer::recalled`]. A
     /// request that is not answered is repeated.
     Recall(Arc<RecallRequest>),
 }
 
 #[derive(Debug)]
-pub struct Referee {
+pub struct Sequencer {
     spec: MatchSpec,
     draft: Draft,
     inputs: Inputs,
-    steward: Steward,
+    lifecycle: Lifecycle,
     judge: Judge,
     uploads: Box<Uploads>,
     /// Nobody is waiting for a snapshot, so most polls need not touch `uploads`.
     uploads_idle: bool,
-    /// The first turn of this referee's own. A vote cut short by a failover gets its time anew.
+    /// The first turn of this sequencer's own. A vote cut short by a failover gets its time anew.
     first_turn: TurnNumber,
     snapshot_every: TurnNumber,
     /// No ballot is open, so most ticks need not look at them.
     ballots_settled: bool,
 }
 
-impl Referee {
+impl Sequencer {
     /// `room` must have finished loading, and have applied every record written before.
-    pub fn new(room: &Room, now: Time, policy: UploadPolicy) -> Referee {
+    pub fn new(room: &Room, now: Time, policy: UploadPolicy) -> Sequencer {
         let spec = room.spec().clone();
-        Referee {
+        Sequencer {
             draft: Draft::new(room.life.clone()),
             inputs: Inputs::new(&spec, &room.life),
-            steward: Steward::new(&room.life, now),
+            lifecycle: Lifecycle::new(&room.life, now),
             judge: Judge::new(room),
             uploads: Box::new(Uploads::new(policy, now)),
             uploads_idle: false,
@@ -96,16 +96,16 @@ impl Referee {
         if seat.0 >= self.spec.seats {
             return 0;
         }
-        let seen_before = self.steward.has_seen(seat);
+        let seen_before = self.lifecycle.has_seen(seat);
         self.detach(now, seat);
-        self.steward.attach(seat);
+        self.lifecycle.attach(seat);
         self.uploads.attach(seat);
         self.inputs.restart(seat, &self.draft.life, seen_before)
     }
 
     pub fn detach(&mut self, now: Time, seat: Seat) {
-        if self.steward.attached().contains(seat) {
-            self.steward.detach(now, seat);
+        if self.lifecycle.attached().contains(seat) {
+            self.lifecycle.detach(now, seat);
             self.uploads.detach(seat);
         }
     }
@@ -113,12 +113,12 @@ impl Referee {
     /// Whatever a seat has no right to do is ignored: the edge has already told its sender why.
     pub fn act(&mut self, now: Time, seat: Seat, action: Action) {
         let life = &self.draft.life;
-        if !self.steward.attached().contains(seat) || life.phase == Phase::Ended {
+        if !self.lifecycle.attached().contains(seat) || life.phase == Phase::Ended {
             return;
         }
         match action {
             Action::Input { seq, payload } => {
-                if self.steward.admits_input(seat, life) {
+                if self.lifecycle.admits_input(seat, life) {
                     self.inputs.offer(seat, seq, payload);
                 }
             }
@@ -131,11 +131,11 @@ impl Referee {
                 self.uploads.receive(now, seat, turn, uploads::Chunk { packed_len, offset, bytes });
             }
             Action::CannotUpload { turn } => self.uploads.decline(seat, turn),
-            Action::Ready => self.steward.roll().ready.insert(seat),
-            Action::WantPause(true) => self.steward.roll().want_pause.insert(seat),
-            Action::WantPause(false) => self.steward.roll().want_pause.remove(seat),
-            Action::Finish => self.steward.roll().finished.insert(seat),
-            Action::Leave => self.steward.leave(seat),
+            Action::Ready => self.lifecycle.roll().ready.insert(seat),
+            Action::WantPause(true) => self.lifecycle.roll().want_pause.insert(seat),
+            Action::WantPause(false) => self.lifecycle.roll().want_pause.remove(seat),
+            Action::Finish => self.lifecycle.roll().finished.insert(seat),
+            Action::Leave => self.lifecycle.leave(seat),
         }
     }
 
@@ -154,7 +154,7 @@ impl Referee {
 
     /// The matchmaker wants the match over. This is forgotten if the leader fails within a period.
     pub fn request_end(&mut self) {
-        self.steward.request_end();
+        self.lifecycle.request_end();
     }
 
     /// Call once a period, in every phase. Appends one record to `out`, or returns `false`.
@@ -165,7 +165,8 @@ impl Referee {
         self.judge.file_reports(&mut self.draft);
         self.close_ballots();
         let took_inputs = self.draft.life.phase != Phase::Ending;
-        let has_turn = self.steward.review(now, &self.spec, self.inputs.waiting(), &mut self.draft);
+        let has_turn =
+            self.lifecycle.review(now, &self.spec, self.inputs.waiting(), &mut self.draft);
         if has_turn {
             self.judge.flag(&mut self.draft);
             self.announce_snapshot();
@@ -207,7 +208,7 @@ impl Referee {
         }
     }
 
-    /// Looks for the newest snapshot of a turn below `before`. [`Duty::Found`] answers, at the
+    /// Looks for the newest snapshot of a turn below `before`. [`RoomEffect::Found`] answers, at the
     /// latest on the first poll a second from now.
     pub fn find_snapshot(&mut self, now: Time, room: &Room, asker: u64, before: TurnNumber) {
         self.uploads.find(now, room, asker, before);
@@ -223,18 +224,18 @@ impl Referee {
         self.uploads.evicted(turn);
     }
 
-    /// The answer to [`Duty::Recall`].
+    /// The answer to [`RoomEffect::Recall`].
     pub fn recalled(&mut self, _now: Time, answer: Recalled) {
         self.judge.recalled(answer, self.draft.life.turns);
     }
 
-    /// A [`Duty::Recall`] met a damaged segment, which is being fetched from a peer.
+    /// A [`RoomEffect::Recall`] met a damaged segment, which is being fetched from a peer.
     pub fn recall_failed(&mut self, now: Time) {
         self.judge.recall.failed(now);
     }
 
     /// Call until it returns `None`, after every other call but an input's.
-    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         self.poll_within(now, room, u32::MAX)
     }
 
@@ -243,15 +244,20 @@ impl Referee {
         if self.uploads_idle { 0 } else { self.uploads.len_under_way() }
     }
 
-    /// As [`Referee::poll`], but asks for no snapshot larger than `upload_len_max`.
-    pub fn poll_within(&mut self, now: Time, room: &Room, upload_len_max: u32) -> Option<Duty> {
-        let duty = self.judge.poll(now, room);
-        if duty.is_some() || self.uploads_idle {
-            return duty;
+    /// As [`Sequencer::poll`], but asks for no snapshot larger than `upload_len_max`.
+    pub fn poll_within(
+        &mut self,
+        now: Time,
+        room: &Room,
+        upload_len_max: u32,
+    ) -> Option<RoomEffect> {
+        let room_effect = self.judge.poll(now, room);
+        if room_effect.is_some() || self.uploads_idle {
+            return room_effect;
         }
         self.uploads.len_max = upload_len_max;
-        let duty = self.uploads.poll(now, room);
+        let room_effect = self.uploads.poll(now, room);
         self.uploads_idle = self.uploads.is_idle();
-        duty
+        room_effect
     }
 }

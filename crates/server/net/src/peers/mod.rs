@@ -1,4 +1,4 @@
-//! All of one thread's connections to other servers. [`Trunks`] keeps a link up to every host of
+//! All of one thread's connections to other servers. [`PeerConnections`] keeps a link up to every host of
 //! the cell and admits those who call, so that a driver deals only in frames.
 
 mod dialer;
@@ -46,17 +46,17 @@ pub enum Purpose {
     Edge,
 }
 
-/// Never used twice by one [`Trunks`]: a serial number above the link's slot.
+/// Never used twice by one [`PeerConnections`]: a serial number above the link's slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
 impl LinkId {
     fn slot(self) -> usize {
-        self.0 as usize % Trunks::TOKENS
+        self.0 as usize % PeerConnections::TOKENS
     }
 }
 
-pub struct TrunkConfig {
+pub struct PeerConfig {
     pub roster: Roster,
     /// With keys, both ends must show a certificate of the cluster. Without, links are plain TCP.
     pub keys: Option<Keys>,
@@ -64,12 +64,12 @@ pub struct TrunkConfig {
     /// A link for each of these is kept up to every host. Only `Edge` goes to this node itself.
     pub dial: Vec<Purpose>,
     pub listener: Option<std::net::TcpListener>,
-    /// [`Trunks::TOKENS`] of the poller's tokens are taken, from this one on.
+    /// [`PeerConnections::TOKENS`] of the poller's tokens are taken, from this one on.
     pub first_token: usize,
 }
 
 #[derive(Debug)]
-pub enum TrunkEvent<'a> {
+pub enum PeerEvent<'a> {
     Up {
         link: LinkId,
         node: &'a NodeInfo,
@@ -93,8 +93,8 @@ pub enum TrunkEvent<'a> {
     },
 }
 
-pub struct Trunks {
-    config: TrunkConfig,
+pub struct PeerConnections {
+    config: PeerConfig,
     registry: Registry,
     listener: Option<TcpListener>,
     called: bool,
@@ -110,18 +110,18 @@ pub struct Trunks {
     scratch: Box<[u8]>,
 }
 
-impl Trunks {
+impl PeerConnections {
     /// One for each link, and the last for the listener.
     pub const TOKENS: usize = 1 << 16;
 
-    pub fn new(registry: &Registry, mut config: TrunkConfig) -> io::Result<Trunks> {
+    pub fn new(registry: &Registry, mut config: PeerConfig) -> io::Result<PeerConnections> {
         let listener = config.listener.take().map(|listener| {
             listener.set_nonblocking(true)?;
             let mut listener = TcpListener::from_std(listener);
-            let token = Token(config.first_token + Trunks::TOKENS - 1);
+            let token = Token(config.first_token + PeerConnections::TOKENS - 1);
             registry.register(&mut listener, token, Interest::READABLE).map(|()| listener)
         });
-        Ok(Trunks {
+        Ok(PeerConnections {
             registry: registry.try_clone()?,
             listener: listener.transpose()?,
             config,
@@ -143,13 +143,13 @@ impl Trunks {
         let slot = event.token().0.wrapping_sub(self.config.first_token);
         match self.links.get_mut(slot) {
             Some(link) => link.stream.ready(event),
-            None => self.called |= slot == Trunks::TOKENS - 1,
+            None => self.called |= slot == PeerConnections::TOKENS - 1,
         }
-        slot < Trunks::TOKENS
+        slot < PeerConnections::TOKENS
     }
 
     /// Reads every link that has something, and makes and drops links. Call it on every pass.
-    pub fn poll(&mut self, now: Time, mut handle: impl FnMut(TrunkEvent)) {
+    pub fn poll(&mut self, now: Time, mut handle: impl FnMut(PeerEvent)) {
         if self.called {
             self.accept(now);
         }
@@ -261,7 +261,7 @@ impl Trunks {
         // An error other than "no more" leaves callers waiting, for the next upkeep to try again.
         self.called = false;
         // One more than this displaces the oldest, which is closed before the next call.
-        let strangers_max = crate::Descriptors::shares().trunk_strangers * 2 / 3;
+        let strangers_max = crate::Descriptors::shares().unauthenticated_peers * 2 / 3;
         for _ in 0..strangers_max / 2 {
             let Some(Ok((tcp, _))) = self.listener.as_ref().map(TcpListener::accept) else {
                 return;
@@ -282,22 +282,22 @@ impl Trunks {
 
     fn add(&mut self, now: Time, tcp: TcpStream, dialed: Option<Remote>) -> io::Result<LinkId> {
         let slot = self.links.vacant_key();
-        if slot >= Trunks::TOKENS - 1 {
+        if slot >= PeerConnections::TOKENS - 1 {
             return Err(io::Error::other("too many trunks"));
         }
         resending::hasten(&tcp);
         let stream = match (&self.config.keys, dialed) {
             (None, _) => Stream::plain(tcp),
-            (Some(keys), None) => Stream::tls_server(tcp, keys.trunk_server())?,
+            (Some(keys), None) => Stream::tls_server(tcp, keys.peer_server())?,
             (Some(keys), Some(_)) => {
-                let (tls, name) = keys.trunk_client();
+                let (tls, name) = keys.peer_client();
                 Stream::tls_client(tcp, tls, name)?
             }
         };
         let mut stream = stream.obeying(self.config.faults.clone(), Traffic::Peer);
         stream.register(&self.registry, Token(self.config.first_token + slot))?;
         self.links_made += 1;
-        let id = LinkId(self.links_made * Trunks::TOKENS as u64 + slot as u64);
+        let id = LinkId(self.links_made * PeerConnections::TOKENS as u64 + slot as u64);
         let mut link = Link::new(id, stream, dialed, now);
         if let Some(remote) = dialed {
             link.say(&greeting::hello(&self.config.roster, remote.purpose));
@@ -306,7 +306,7 @@ impl Trunks {
         Ok(id)
     }
 
-    fn remove(&mut self, now: Time, slot: usize, handle: &mut impl FnMut(TrunkEvent)) {
+    fn remove(&mut self, now: Time, slot: usize, handle: &mut impl FnMut(PeerEvent)) {
         let mut link = self.links.remove(slot);
         let error = link.failure.take().unwrap_or_else(|| io::Error::other("closed"));
         let dialer = link.dialed.and_then(|remote| self.dialers.get_mut(&remote));
@@ -321,12 +321,7 @@ impl Trunks {
             if !link.is_foreign {
                 self.config.roster.link_down(node);
             }
-            handle(TrunkEvent::Down {
-                link: link.id,
-                node,
-                purpose,
-                dialed: link.dialed.is_some(),
-            });
+            handle(PeerEvent::Down { link: link.id, node, purpose, dialed: link.dialed.is_some() });
         } else {
             // It may have a refusal to deliver.
             link.flush(now).ok();
@@ -348,7 +343,7 @@ impl Trunks {
             {
                 let remote = Remote { node: host.id, purpose };
                 let mut dialer = old.remove(&remote).unwrap_or_else(|| Dialer::new(String::new()));
-                dialer.address.clone_from(&host.trunk);
+                dialer.address.clone_from(&host.peer_address);
                 self.dialers.insert(remote, dialer);
             }
         }

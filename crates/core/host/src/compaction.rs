@@ -1,4 +1,4 @@
-//! From a `Seal` to a shorter log. Each step waits until the one before is on disk: the segment is
+//! From a `Compact` to a shorter log. Each step waits until the one before is on disk: the segment is
 //! written; then the checkpoint that names it; then older segments and entries are let go.
 
 use crate::consensus::Consensus;
@@ -10,7 +10,7 @@ use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Sealed turns and entries stay in memory this long, for resuming players and slow followers.
+/// Compacted turns and entries stay in memory this long, for resuming players and slow followers.
 const WARM_FOR: Duration = Duration::from_secs(5);
 
 /// They go sooner if the group holds more than this, as it does while a recorded log is loaded.
@@ -37,12 +37,12 @@ struct Cooling {
 }
 
 #[derive(Default)]
-pub struct Sealing {
+pub struct Compaction {
     writing: VecDeque<Writing>,
     cooling: VecDeque<Cooling>,
 }
 
-impl Sealing {
+impl Compaction {
     pub fn is_backed_up(&self) -> bool {
         self.writing.len() >= WRITING_MAX
     }
@@ -94,7 +94,7 @@ impl Sealing {
         }
         while let Some(cool) = self.take_cooled(cx) {
             if self.cooling.back().is_some_and(|newest| !cx.wal.is_logged(newest.batch)) {
-                cov_mark::hit!(seal_cooled_while_a_newer_one_was_unsaved);
+                cov_mark::hit!(compact_cooled_while_a_newer_one_was_unsaved);
             }
             consensus.compact(cool.index);
             state.cool(cool.number + 1);
@@ -121,39 +121,43 @@ mod tests {
     use ironfield_protocol::MatchId;
 
     /// A leader whose state has no rooms, so that its checkpoints need no segments.
-    struct Sealer {
+    struct Compactor {
         rig: Rig,
-        sealing: Sealing,
+        compaction: Compaction,
         state: State,
     }
 
-    impl Sealer {
-        fn new() -> Sealer {
-            Sealer { rig: Rig::leader(), sealing: Sealing::default(), state: State::default() }
+    impl Compactor {
+        fn new() -> Compactor {
+            Compactor {
+                rig: Rig::leader(),
+                compaction: Compaction::default(),
+                state: State::default(),
+            }
         }
 
         /// Commits an entry, begins segment `number` there, and returns the entry's index.
-        fn seal(&mut self, number: SegmentNumber) -> u64 {
-            let Sealer { rig, sealing, state } = self;
+        fn compact(&mut self, number: SegmentNumber) -> u64 {
+            let Compactor { rig, compaction, state } = self;
             let index = rig.consensus.propose(&Command::Barrier, rig.cx.now).unwrap();
             rig.settle();
             rig.hear(2, message(Kind::Appended, 2, at(0, index)));
             let (turns, reports) = Default::default();
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
-            sealing.begin(at(2, index), (number, blocks), &rig.consensus, state, &mut rig.cx);
+            compaction.begin(at(2, index), (number, blocks), &rig.consensus, state, &mut rig.cx);
             index
         }
 
         fn written(&mut self, number: SegmentNumber) {
             self.rig.cx.segments.on_stored(SegmentId { group: GROUP, number });
-            self.sealing.on_written(number);
+            self.compaction.on_written(number);
         }
 
         /// Returns the indexes of the checkpoint and of the last entry dropped.
         fn tick_after(&mut self, wait: Duration) -> (u64, u64) {
-            let Sealer { rig, sealing, state } = self;
+            let Compactor { rig, compaction, state } = self;
             rig.cx.now += wait;
-            sealing.tick(&mut rig.consensus, state, &mut rig.cx);
+            compaction.tick(&mut rig.consensus, state, &mut rig.cx);
             rig.settle();
             (rig.consensus.log().checkpoint.at.index, rig.consensus.log().base().index)
         }
@@ -170,53 +174,53 @@ mod tests {
     #[test]
     fn a_checkpoint_waits_for_its_own_segment_and_for_every_earlier_one() {
         for first_written in [0, 1] {
-            let mut sealer = Sealer::new();
-            let seals = [sealer.seal(0), sealer.seal(1)];
-            assert_eq!(sealer.tick_after(Duration::ZERO).0, 1);
-            sealer.written(first_written);
-            let expected = if first_written == 0 { seals[0] } else { 1 };
-            assert_eq!(sealer.tick_after(Duration::ZERO).0, expected);
-            sealer.written(1 - first_written);
-            assert_eq!(sealer.tick_after(Duration::ZERO).0, seals[1]);
+            let mut compactor = Compactor::new();
+            let compactions = [compactor.compact(0), compactor.compact(1)];
+            assert_eq!(compactor.tick_after(Duration::ZERO).0, 1);
+            compactor.written(first_written);
+            let expected = if first_written == 0 { compactions[0] } else { 1 };
+            assert_eq!(compactor.tick_after(Duration::ZERO).0, expected);
+            compactor.written(1 - first_written);
+            assert_eq!(compactor.tick_after(Duration::ZERO).0, compactions[1]);
         }
     }
 
     #[test]
     fn nothing_is_let_go_until_the_checkpoint_is_saved_and_has_cooled() {
         for disk_is_stalled in [false, true] {
-            let mut sealer = Sealer::new();
-            let (index, _) = (sealer.seal(0), sealer.seal(1));
-            sealer.rig.cx.segments.on_stored(SegmentId { group: GROUP, number: 1 });
-            sealer.written(0);
-            sealer.rig.disk_is_stalled = disk_is_stalled;
-            sealer.tick_after(Duration::ZERO);
+            let mut compactor = Compactor::new();
+            let (index, _) = (compactor.compact(0), compactor.compact(1));
+            compactor.rig.cx.segments.on_stored(SegmentId { group: GROUP, number: 1 });
+            compactor.written(0);
+            compactor.rig.disk_is_stalled = disk_is_stalled;
+            compactor.tick_after(Duration::ZERO);
             let wait = if disk_is_stalled { WARM_FOR * 2 } else { WARM_FOR / 2 };
-            assert_eq!((sealer.tick_after(wait), sealer.deleted()), ((index, 1), vec![]));
+            assert_eq!((compactor.tick_after(wait), compactor.deleted()), ((index, 1), vec![]));
 
-            sealer.rig.disk_is_stalled = false;
-            sealer.rig.settle();
-            let after = sealer.tick_after(WARM_FOR / 2);
-            assert_eq!((after, sealer.deleted()), ((index, index), vec![0]));
+            compactor.rig.disk_is_stalled = false;
+            compactor.rig.settle();
+            let after = compactor.tick_after(WARM_FOR / 2);
+            assert_eq!((after, compactor.deleted()), ((index, index), vec![0]));
         }
     }
 
     #[test]
-    fn a_great_many_sealed_turns_cool_early_but_only_once_their_checkpoint_is_saved() {
-        let mut sealer = Sealer::new();
-        let seals = [sealer.seal(0), sealer.seal(1)];
-        sealer.sealing.writing.iter_mut().for_each(|writing| writing.bytes = WARM_BYTES_MAX);
-        (0..2).for_each(|number| sealer.written(number));
-        assert_eq!(sealer.tick_after(Duration::ZERO), (seals[1], 1));
-        assert_eq!(sealer.tick_after(Duration::ZERO), (seals[1], seals[0]));
+    fn a_great_many_compacted_turns_cool_early_but_only_once_their_checkpoint_is_saved() {
+        let mut compactor = Compactor::new();
+        let compactions = [compactor.compact(0), compactor.compact(1)];
+        compactor.compaction.writing.iter_mut().for_each(|writing| writing.bytes = WARM_BYTES_MAX);
+        (0..2).for_each(|number| compactor.written(number));
+        assert_eq!(compactor.tick_after(Duration::ZERO), (compactions[1], 1));
+        assert_eq!(compactor.tick_after(Duration::ZERO), (compactions[1], compactions[0]));
     }
 
     #[test]
     fn only_a_few_segments_may_wait_for_the_disk() {
-        let mut sealer = Sealer::new();
+        let mut compactor = Compactor::new();
         for number in 0..WRITING_MAX {
-            assert!(!sealer.sealing.is_backed_up());
-            sealer.seal(number as SegmentNumber);
+            assert!(!compactor.compaction.is_backed_up());
+            compactor.compact(number as SegmentNumber);
         }
-        assert!(sealer.sealing.is_backed_up());
+        assert!(compactor.compaction.is_backed_up());
     }
 }

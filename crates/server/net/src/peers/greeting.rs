@@ -1,7 +1,7 @@
 //! Reads a link: admits the other end by its hello, and hands on its messages once it is in.
 
 use super::link::{Control, Hello, Incoming, Link, Remote};
-use super::{Purpose, TrunkEvent};
+use super::{PeerEvent, Purpose};
 use crate::Roster;
 use ironfield_protocol::NodeId;
 use std::io;
@@ -15,7 +15,7 @@ pub(super) fn hello(roster: &Roster, purpose: Purpose) -> Control {
 pub(super) fn deliver(
     link: &mut Link,
     roster: &Roster,
-    handle: &mut impl FnMut(TrunkEvent),
+    handle: &mut impl FnMut(PeerEvent),
 ) -> io::Result<()> {
     loop {
         let max = link.frame_max();
@@ -23,7 +23,7 @@ pub(super) fn deliver(
         match (incoming.map_err(io::Error::other)?, link.remote) {
             (None, _) => return Ok(()),
             (Some(Incoming::Message(body)), Some(Remote { node, purpose })) => {
-                handle(TrunkEvent::Frame { link: link.id, node, purpose, body });
+                handle(PeerEvent::Frame { link: link.id, node, purpose, body });
             }
             (Some(Incoming::Control(Control::KeepAlive)), Some(_)) => {}
             (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => roster.hear_of(nodes),
@@ -31,7 +31,7 @@ pub(super) fn deliver(
                 admit(link, roster, &hello)?;
                 let Hello { node, purpose, .. } = &*hello;
                 let (dialed, format) = (link.dialed.is_some(), link.format);
-                handle(TrunkEvent::Up { link: link.id, node, purpose: *purpose, dialed, format });
+                handle(PeerEvent::Up { link: link.id, node, purpose: *purpose, dialed, format });
             }
             (Some(Incoming::Control(Control::UnversionedHello)), None) => {
                 return refuse(link, "builds from before format 1 cannot join this cluster".into());

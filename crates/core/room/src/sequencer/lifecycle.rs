@@ -35,7 +35,7 @@ const LAG_ENTER_S: TurnNumber = 3;
 const LAG_LEAVE_S: TurnNumber = 1;
 
 #[derive(Debug)]
-pub(super) struct Steward {
+pub(super) struct Lifecycle {
     roll: Roll,
     attached: SeatSet,
     /// Seats that are leaving once their last inputs are in a turn. That is not saved before the
@@ -58,10 +58,10 @@ fn seconds(count: u32) -> Duration {
     Duration::from_secs(count.into())
 }
 
-impl Steward {
-    pub fn new(life: &Life, now: Time) -> Steward {
+impl Lifecycle {
+    pub fn new(life: &Life, now: Time) -> Lifecycle {
         let grace = |span| if life.roll.connected.is_empty() { now } else { now + span };
-        Steward {
+        Lifecycle {
             roll: life.roll,
             attached: SeatSet::EMPTY,
             parting: SeatSet::EMPTY,

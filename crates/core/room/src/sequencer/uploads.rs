@@ -5,8 +5,8 @@
 //! takes, and a slow seat cannot hold it up. A seat has one upload at a time, of no more than the
 //! length that was voted on. None of this is saved: a new leader just asks again.
 
-use super::Duty;
-use super::steward::RECONNECT_GRACE;
+use super::RoomEffect;
+use super::lifecycle::RECONNECT_GRACE;
 use crate::ballot::Ballot;
 use crate::{Room, UploadPolicy, snapshot};
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
@@ -203,7 +203,7 @@ impl Uploads {
         unwanted && self.under_way.is_empty() && self.policy == UploadPolicy::OnDemand
     }
 
-    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Duty> {
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         while let Some(upload) = self.take(|upload| now >= upload.deadline) {
             self.stallers.insert(upload.seat);
             self.failed.entry(upload.header.claim.turn).or_default().insert(upload.seat);
@@ -212,7 +212,7 @@ impl Uploads {
         check.or_else(|| self.ask(now, room)).or_else(|| self.answer(now, room))
     }
 
-    fn ask(&mut self, now: Time, room: &Room) -> Option<Duty> {
+    fn ask(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         let is_slow =
             |upload: &Upload| upload.is_receiving() && now - upload.asked_at >= HEDGE_AFTER;
         if !self.under_way.iter().all(is_slow) {
@@ -220,15 +220,15 @@ impl Uploads {
         }
         if self.policy == UploadPolicy::Periodic
             && let Some(ballot) = winners(room, TurnNumber::MAX).next()
-            && let Some(duty) = self.ask_for(now, room, ballot)
+            && let Some(room_effect) = self.ask_for(now, room, ballot)
         {
-            return Some(duty);
+            return Some(room_effect);
         }
         let mut at = 0;
         while let Some(&before) = self.wishes.get(at) {
             match self.best(now, room, before).filter(|ballot| !self.is_checked(ballot)) {
                 Some(ballot) => match self.ask_for(now, room, ballot) {
-                    Some(duty) => return Some(duty),
+                    Some(room_effect) => return Some(room_effect),
                     None => at += 1,
                 },
                 None => _ = self.wishes.remove(at),
@@ -237,7 +237,7 @@ impl Uploads {
         None
     }
 
-    fn ask_for(&mut self, now: Time, room: &Room, ballot: &Ballot) -> Option<Duty> {
+    fn ask_for(&mut self, now: Time, room: &Room, ballot: &Ballot) -> Option<RoomEffect> {
         let (claim, _) = ballot
             .winner()
             .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(ballot))?;
@@ -257,17 +257,17 @@ impl Uploads {
             asked_at: now,
             deadline: now + STALL,
         });
-        Some(Duty::AskUpload { seat, turn: ballot.turn, len: claim.len })
+        Some(RoomEffect::AskUpload { seat, turn: ballot.turn, len: claim.len })
     }
 
-    fn answer(&mut self, now: Time, room: &Room) -> Option<Duty> {
+    fn answer(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         let at = self.askers.iter().position(|asker| {
             now >= asker.deadline
                 || self.best(now, room, asker.before).is_none_or(|best| self.is_checked(best))
         })?;
         let Asker { name, before, .. } = self.askers.remove(at)?;
         let turn = winners(room, before).find(|b| self.is_checked(b)).map(|ballot| ballot.turn);
-        Some(Duty::Found { asker: name, before, turn })
+        Some(RoomEffect::Found { asker: name, before, turn })
     }
 
     /// The newest snapshot that is here or may yet be had.
@@ -308,10 +308,10 @@ impl Upload {
         matches!(self.stage, Stage::Receiving(_))
     }
 
-    fn check(&mut self) -> Option<Duty> {
+    fn check(&mut self) -> Option<RoomEffect> {
         let Stage::Received(packed) = &mut self.stage else { return None };
         let packed = std::mem::take(packed);
         self.stage = Stage::Checking;
-        Some(Duty::Check { seat: self.seat, header: self.header, packed })
+        Some(RoomEffect::Check { seat: self.seat, header: self.header, packed })
     }
 }

@@ -1,8 +1,8 @@
-//! Has TCP send a trunk's lost packet again well within a period.
+//! Has TCP send a peer connection's lost packet again well within a period.
 //!
 //! By default it waits 200 ms, and twice as long for each further loss, which suits the open Internet.
-//! Every match on the trunk waits too, so two losses in a row would cost them all 600 ms. Both
-//! settings are requests: the first takes Linux 6.15, and a trunk works the same without them.
+//! Every match on the peer connection waits too, so two losses in a row would cost them all 600 ms. Both
+//! settings are requests: the first takes Linux 6.15, and a peer connection works the same without them.
 
 use mio::net::TcpStream;
 

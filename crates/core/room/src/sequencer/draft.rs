@@ -1,4 +1,4 @@
-//! The record being written. All that goes into it is applied at once to the referee's copy of
+//! The record being written. All that goes into it is applied at once to the sequencer's copy of
 //! the match, by the code that replicas will run, so the two cannot drift apart.
 
 use crate::life::Life;

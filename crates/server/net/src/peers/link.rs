@@ -1,11 +1,11 @@
-//! One trunk connection: its buffers, its hello, and the frames that it keeps for itself.
+//! One peer connection connection: its buffers, its hello, and the frames that it keeps for itself.
 //!
 //! No message is empty, so an empty frame is free to mean "the next frame is a [`Control`]".
 
 use super::{LinkId, Purpose};
 use crate::Stream;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::limits::TRUNK_FRAME_MAX;
+use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
 use ironfield_protocol::{NodeId, NodeInfo, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind, Read};
 /// A frame between two hosts, the largest of which are a group's log and a segment.
 pub const PEER_FRAME_MAX: usize = 256 << 20;
 
-/// Unsent bytes at which a link is given up: several seconds of the busiest trunk, on top of
+/// Unsent bytes at which a link is given up: several seconds of the busiest peer connection, on top of
 /// one frame of the largest size.
 const BACKLOG_MAX: usize = 64 << 20;
 
@@ -121,7 +121,7 @@ impl Link {
     pub fn frame_max(&self) -> usize {
         match self.remote {
             None => HELLO_MAX,
-            Some(Remote { purpose: Purpose::Edge, .. }) => TRUNK_FRAME_MAX,
+            Some(Remote { purpose: Purpose::Edge, .. }) => UPSTREAM_FRAME_MAX,
             Some(_) => PEER_FRAME_MAX,
         }
     }
@@ -202,7 +202,7 @@ impl Inbox {
 #[test]
 fn layouts_are_as_recorded() {
     use ironfield_protocol::ticket::Ticket;
-    use ironfield_protocol::trunk::{ToEdge, ToHost};
+    use ironfield_protocol::upstream::{ToEdge, ToHost};
     ironfield_layout_test::check("trunk", |layouts| {
         layouts
             .add::<Control>("control")

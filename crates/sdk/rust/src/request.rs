@@ -3,13 +3,13 @@
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchSpec, TurnNumber};
 
-/// The first duty is `Begin` or `Restore`. Either may come again, if a snapshot turns out to be
+/// The first request is `Begin` or `Restore`. Either may come again, if a snapshot turns out to be
 /// wrong: it replaces the world.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Duty {
+pub enum Request {
     /// Make the world from the match's seed and setup.
     Begin { spec: MatchSpec },
-    /// Load the world as it was after `turn`, and answer with `restored`. No duty comes until then.
+    /// Load the world as it was after `turn`, and answer with `restored`. No request comes until then.
     Restore { turn: TurnNumber, state: Vec<u8> },
     /// Advance the world by this turn.
     Play(SavedTurn),
