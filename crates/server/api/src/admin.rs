@@ -1,10 +1,10 @@
 //! What an operator can do to a cell. An order that took effect is answered with the cell's health.
 //! One that changed nothing is answered with an error that says why, so repeating it is harmless.
 
-use crate::health::{Evidence, Survey, listed};
+use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
 use crate::members::{Introduction, ListMembers};
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 /// The current replicas that a group needs to save a turn.
 const MAJORITY: usize = 2;
 
-const HANDOVER_TIME_MAX: Duration = Duration::from_secs(15);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 const CLIENTS_GRACE: Duration = Duration::from_secs(10);
 
 /// Hosts take half a second to notice that one has stopped. An order given sooner waits for that.
@@ -25,7 +25,7 @@ const SILENCE_NOTICED_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Order {
+pub enum AdminCommand {
     Add { api: String },
     Drain(NodeId),
     GiveUp { host: NodeId, given_up: bool },
@@ -34,31 +34,31 @@ pub enum Order {
     Remove(NodeId),
 }
 
-impl Question for Order {
+impl Rpc for AdminCommand {
     const NAME: &str = "order";
-    type Answer = Cluster;
+    type Response = Cluster;
 
-    async fn answer(self, node: &Node) -> Result<Cluster> {
+    async fn handle(self, node: &Node) -> Result<Cluster> {
         match self {
-            Order::Add { api } => add(node, api.trim_end_matches('/')).await?,
-            Order::Drain(id) => node.ask_at(&node.api_of(id)?, &Drain).await?,
-            Order::GiveUp { host, given_up } => {
+            AdminCommand::Add { api } => add(node, api.trim_end_matches('/')).await?,
+            AdminCommand::Drain(id) => node.call_at(&node.api_of(id)?, &Drain).await?,
+            AdminCommand::GiveUp { host, given_up } => {
                 ensure_host(node, host)?;
-                node.tell_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
+                node.command_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
             }
-            Order::AcceptLoss(id) => {
+            AdminCommand::AcceptLoss(id) => {
                 ensure_host(node, id)?;
                 ensure_stopped(node, id).await?;
-                node.tell_hosts(Call::AcceptLoss(id), Some(id)).await?;
+                node.command_hosts(Call::AcceptLoss(id), Some(id)).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
-            Order::AcceptDamage(group) => {
-                node.tell_hosts(Call::AcceptDamage(group), None).await?;
+            AdminCommand::AcceptDamage(group) => {
+                node.command_hosts(Call::AcceptDamage(group), None).await?;
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
-            Order::Remove(id) => remove(node, id).await?,
+            AdminCommand::Remove(id) => remove(node, id).await?,
         }
-        Survey.answer(node).await
+        CheckHealth.handle(node).await
     }
 }
 
@@ -109,7 +109,7 @@ async fn add(node: &Node, url: &str) -> Result<()> {
 async fn remove(node: &Node, id: NodeId) -> Result<()> {
     node.api_of(id)?;
     ensure_stopped(node, id).await?;
-    let cluster = Survey.answer(node).await?;
+    let cluster = CheckHealth.handle(node).await?;
     let held = cluster.groups.iter().filter(|group| group.replicas.contains(&id)).count();
     if held > 0 {
         return Err(nothing_changed(format_args!(
@@ -124,9 +124,9 @@ impl Node {
     /// Gives every host's core an order, which may be about a host, its `subject`.
     /// It succeeds if some core acted on
     /// it, none refused it, and no running host other than the subject missed it.
-    async fn tell_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
+    async fn command_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
         let hosts = self.own_hosts();
-        let answers = self.ask_each(&hosts, &AtCore(call)).await;
+        let answers = self.call_each(&hosts, &AtCore(call)).await;
         let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
         for (host, answer) in hosts.iter().map(|host| host.id).zip(answers) {
             match answer {
@@ -157,7 +157,7 @@ impl Node {
     /// How many groups have a majority now, and would lose it if this node stopped. Hosts that are
     /// draining are about to stop too, so they are not counted on.
     async fn groups_that_need_this_node(&self) -> Result<usize> {
-        let (cluster, me) = (Survey.answer(self).await?, self.info.id);
+        let (cluster, me) = (CheckHealth.handle(self).await?, self.info.id);
         let draining = cluster.nodes.iter().filter(|node| node.state == NodeState::Draining);
         let draining: Vec<_> = draining.map(|node| node.info.id).collect();
         let needs_it = |group: &&GroupStatus| {
@@ -188,12 +188,12 @@ impl Node {
     /// Hands over this node's leaderships and then its clients. Only a restart undoes it.
     pub async fn drain(&self) -> Result<()> {
         self.draining.store(true, Ordering::Relaxed);
-        let members = ListMembers.answer(self).await?;
+        let members = ListMembers.handle(self).await?;
         let mut elsewhere = passes::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
         elsewhere.retain(|edge| members.iter().any(|m| m.serving && m.info.id == edge.node));
         let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
         let handed_over = tokio::task::spawn_blocking(move || {
-            let handed_over = core.is_none_or(|core| core.drain(HANDOVER_TIME_MAX));
+            let handed_over = core.is_none_or(|core| core.drain(HANDOVER_TIMEOUT));
             edge.drain(elsewhere, CLIENTS_GRACE);
             handed_over
         });
@@ -207,11 +207,11 @@ impl Node {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Drain;
 
-impl Question for Drain {
+impl Rpc for Drain {
     const NAME: &str = "drain";
-    type Answer = ();
+    type Response = ();
 
-    async fn answer(self, node: &Node) -> Result<()> {
+    async fn handle(self, node: &Node) -> Result<()> {
         let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
         let edge = node.edge.stats();
         if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {

@@ -8,10 +8,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::time::Duration;
 
-const CONNECT_TIME: Duration = Duration::from_secs(3);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A drain is the longest request.
-const ANSWER_TIME: Duration = Duration::from_secs(70);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -33,7 +33,7 @@ pub struct Client {
 impl Client {
     /// Without `trust`, the system's authorities are believed.
     pub fn new(url: &str, key: &str, trust: Option<&Trust>) -> Result<Client, ClientError> {
-        let http = Client::builder(trust).timeout(ANSWER_TIME);
+        let http = Client::builder(trust).timeout(REQUEST_TIMEOUT);
         // A bare machine has no authorities to load, and plain HTTP needs none.
         let http = if url.starts_with("http:") { http.tls_certs_only([]) } else { http }.build()?;
         Ok(Client { http, url: url.trim_end_matches('/').into(), key: key.into() })
@@ -41,7 +41,7 @@ impl Client {
 
     pub fn builder(trust: Option<&Trust>) -> reqwest::ClientBuilder {
         crate::install_crypto();
-        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIME);
+        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
         match trust {
             Some(trust) => builder.tls_backend_preconfigured((*trust.tls()).clone()),
             None => builder,

@@ -1,6 +1,6 @@
 //! Reaching one node of this cell by its id.
 
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -9,15 +9,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Scrape(pub NodeId);
 
-impl Question for Scrape {
+impl Rpc for Scrape {
     const NAME: &str = "scrape";
-    type Answer = String;
+    type Response = String;
 
-    async fn answer(self, node: &Node) -> Result<String> {
+    async fn handle(self, node: &Node) -> Result<String> {
         if self.0 == node.info.id {
             return Ok(node.scrape().await);
         }
-        node.ask_at(&node.api_of(self.0)?, &self).await
+        node.call_at(&node.api_of(self.0)?, &self).await
     }
 }
 

@@ -1,10 +1,10 @@
 //! Creates a match. [`Creation`] makes the decisions; this module checks the request, carries out
 //! each step over the network, and loads the recorded turns if there are any.
 
-use crate::leader::{AtCore, AtLeader, Verdict, status_in, unexpected};
+use crate::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::Inspect;
-use crate::question::Question;
 use crate::recorded::{Piece, Recorded};
+use crate::rpc::Rpc;
 use crate::seed::Seed;
 use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{
@@ -56,7 +56,7 @@ impl Node {
                     if !after.is_zero() {
                         tokio::time::sleep(after).await;
                     }
-                    let answer = self.ask_cell(cell, &Deliver { to, call }).await;
+                    let answer = self.call_cell(cell, &Deliver { to, call }).await;
                     failure = answer.as_ref().err().cloned();
                     creation.on_answer(answer.unwrap_or(Err(Refusal::Unavailable)), clock::now())
                 }
@@ -64,7 +64,7 @@ impl Node {
                     creation.on_registry_answer(self.registry.confirm_retired(cell).await)
                 }
                 Step::Created(status) => return Ok(*status),
-                Step::Archived(id) => return self.ask_cell(id.cell(), &Inspect(id)).await,
+                Step::Archived(id) => return self.call_cell(id.cell(), &Inspect(id)).await,
                 Step::Refused(refusal) => {
                     return Err(failure.map_or_else(|| refusal.into(), Error::unavailable));
                 }
@@ -94,7 +94,7 @@ impl Node {
             pieces = rest;
             if is_last || status.room.turns < end {
                 let preload = AtLeader(Call::Preload { id, turns, last: is_last });
-                status = status_in(self.ask_cell(id.cell(), &preload).await??)?;
+                status = status_in(self.call_cell(id.cell(), &preload).await??)?;
             }
         }
         Ok(status)
@@ -116,22 +116,22 @@ pub struct Deliver {
     call: Call,
 }
 
-impl Question for Deliver {
+impl Rpc for Deliver {
     const NAME: &str = "deliver";
-    type Answer = Verdict;
+    type Response = CoreResult;
 
-    async fn answer(self, node: &Node) -> Result<Verdict> {
+    async fn handle(self, node: &Node) -> Result<CoreResult> {
         let host = match self.to {
-            Recipient::Leader => return AtLeader(self.call).answer(node).await,
+            Recipient::Leader => return AtLeader(self.call).handle(node).await,
             Recipient::Any { attempt } => node.next_to_try(attempt as usize),
             Recipient::Host(id) => node.own_host(id).ok_or_else(unexpected)?,
         };
         // If that host does not answer, the creation works around it with a new placement.
-        let verdict =
-            node.ask(&host, &AtCore(self.call)).await.unwrap_or(Err(Refusal::Unavailable));
-        if let Ok(Reply::Id(id)) = verdict {
+        let result =
+            node.call(&host, &AtCore(self.call)).await.unwrap_or(Err(Refusal::Unavailable));
+        if let Ok(Reply::Id(id)) = result {
             node.leaders.remember(id.group(), host.id);
         }
-        Ok(verdict)
+        Ok(result)
     }
 }

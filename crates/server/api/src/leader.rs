@@ -1,6 +1,6 @@
 //! Takes a call to the host that can act on it, through a failover if need be.
 
-use crate::question::{PATIENCE, Question};
+use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-const RETRY_GAP: Duration = Duration::from_millis(50);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Recorded turns are checked on the thread that closes live ones, on three hosts, and written to the
 /// same log. So a leader takes them at a limited rate: the turns stand for the checking, and the
@@ -22,7 +22,7 @@ const PRELOAD_BYTES_PER_S: f64 = 32e6;
 const LEADERS_MAX: usize = 65_536;
 
 /// What the core said, as opposed to a failure to reach it.
-pub type Verdict = Result<Reply, Refusal>;
+pub type CoreResult = Result<Reply, Refusal>;
 
 #[derive(Default)]
 pub struct Leaders(Mutex<HashMap<GroupId, NodeId>>);
@@ -45,11 +45,11 @@ impl Leaders {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AtCore(pub Call);
 
-impl Question for AtCore {
+impl Rpc for AtCore {
     const NAME: &str = "core";
-    type Answer = Verdict;
+    type Response = CoreResult;
 
-    async fn answer(self, node: &Node) -> Result<Verdict> {
+    async fn handle(self, node: &Node) -> Result<CoreResult> {
         if let Call::Preload { turns, .. } = &self.0 {
             let worth_s = frame::each(turns).count() as f64 / PRELOAD_TURNS_PER_S
                 + turns.len() as f64 / PRELOAD_BYTES_PER_S;
@@ -63,30 +63,30 @@ impl Question for AtCore {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AtLeader(pub Call);
 
-impl Question for AtLeader {
+impl Rpc for AtLeader {
     const NAME: &str = "leader";
-    type Answer = Verdict;
+    type Response = CoreResult;
 
-    async fn answer(self, node: &Node) -> Result<Verdict> {
+    async fn handle(self, node: &Node) -> Result<CoreResult> {
         let (group, call) = (group_of(&self.0), AtCore(self.0));
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
         let first =
             group.and_then(|group| node.leaders.get(group)).and_then(|id| node.own_host(id));
         let mut target = first.filter(|host| !node.liveness.suspects(host));
         for attempt in 0.. {
             let host = target.take().unwrap_or_else(|| node.next_to_try(attempt));
-            let failure = match node.ask(&host, &call).await {
+            let failure = match node.call(&host, &call).await {
                 Ok(Err(Refusal::NotLeader { hint })) => {
                     target = hint.and_then(|id| node.own_host(id));
                     Error::unavailable("the group's leader cannot be found just now")
                 }
                 Ok(Err(refusal @ Refusal::Unavailable)) => refusal.into(),
                 Err(error) => error,
-                Ok(verdict) => {
-                    if let (Some(group), Ok(_)) = (group, &verdict) {
+                Ok(result) => {
+                    if let (Some(group), Ok(_)) = (group, &result) {
                         node.leaders.remember(group, host.id);
                     }
-                    return Ok(verdict);
+                    return Ok(result);
                 }
             };
             if Instant::now() > deadline {
@@ -94,7 +94,7 @@ impl Question for AtLeader {
             }
             // A first hint is usually right. Later ones may point in a circle during an election.
             if target.is_none() || attempt >= 2 {
-                tokio::time::sleep(RETRY_GAP).await;
+                tokio::time::sleep(RETRY_DELAY).await;
             }
         }
         unreachable!("the deadline ends the loop")

@@ -10,17 +10,17 @@ mod client;
 mod cluster;
 mod create;
 mod error;
-mod feed;
 mod health;
 mod http;
 mod leader;
 mod matches;
 mod members;
 mod passes;
-mod question;
 mod recorded;
 mod replays;
+mod results;
 mod roster;
+mod rpc;
 mod seed;
 pub mod telemetry;
 mod transfer;
@@ -80,13 +80,13 @@ pub struct Node {
     scratch: PathBuf,
     host: Option<Host>,
     draining: AtomicBool,
-    peer_client: question::PeerClient,
+    peer_client: rpc::PeerClient,
     liveness: members::Liveness,
     leaders: leader::Leaders,
     /// Limits the rate at which recorded turns reach this host's core.
     preloading: Pacer,
     audiences: passes::Audiences,
-    budgets: http::Budgets,
+    limits: http::Limits,
 }
 
 struct Host {
@@ -132,13 +132,13 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         leaders: Default::default(),
         preloading: Default::default(),
         audiences: Default::default(),
-        budgets: Default::default(),
+        limits: Default::default(),
     });
     node.spawn(|node| http::serve(node, listener, tls));
     node.spawn(async |node| node.keep_greeting().await);
     node.spawn(async |node| node.keep_roster().await);
     node.spawn(async |node| node.keep_looking_up().await);
-    node.spawn(async |node| node.metrics.keep_tidy().await);
+    node.spawn(async |node| node.metrics.run_upkeep().await);
     if let Some(jobs) = archive_jobs {
         node.spawn(async |node| node.run_archive().await);
         node.spawn(|node| node.keep_archiving(jobs));
@@ -170,11 +170,11 @@ impl Node {
         !self.is_draining() && self.edge.is_ready()
     }
 
-    fn spawn<F>(self: &Arc<Node>, chore: impl FnOnce(Arc<Node>) -> F)
+    fn spawn<F>(self: &Arc<Node>, task: impl FnOnce(Arc<Node>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        tokio::spawn(chore(self.clone()));
+        tokio::spawn(task(self.clone()));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::health::Evidence;
 use crate::leader::{AtCore, AtLeader, status_in};
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
@@ -22,11 +22,11 @@ const SEARCH_TIME: Duration = Duration::from_secs(2);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Inspect(pub MatchId);
 
-impl Question for Inspect {
+impl Rpc for Inspect {
     const NAME: &str = "inspect";
-    type Answer = MatchStatus;
+    type Response = MatchStatus;
 
-    async fn answer(self, node: &Node) -> Result<MatchStatus> {
+    async fn handle(self, node: &Node) -> Result<MatchStatus> {
         status_after(node, self.0, Call::Inspect(self.0)).await
     }
 }
@@ -34,17 +34,17 @@ impl Question for Inspect {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct End(pub MatchId);
 
-impl Question for End {
+impl Rpc for End {
     const NAME: &str = "end";
-    type Answer = MatchStatus;
+    type Response = MatchStatus;
 
-    async fn answer(self, node: &Node) -> Result<MatchStatus> {
+    async fn handle(self, node: &Node) -> Result<MatchStatus> {
         status_after(node, self.0, Call::End(self.0)).await
     }
 }
 
 async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatus> {
-    let otherwise = match AtLeader(call).answer(node).await {
+    let otherwise = match AtLeader(call).handle(node).await {
         Ok(Ok(reply)) => return status_in(reply),
         Ok(Err(refusal)) => gone(refusal),
         Err(error) => error,
@@ -77,13 +77,13 @@ impl Node {
         }
         let mut cells = query.cell.map_or_else(|| self.registry.read(|d| d.cells()), |c| vec![c]);
         cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
-        let (question, started) =
+        let (request, started) =
             (List { after: query.after, search, phase: query.phase, limit }, Instant::now());
         let (mut page, mut rest, mut width) = (MatchPage::default(), &cells[..], 1);
         while !rest.is_empty() {
             let some;
             (some, rest) = rest.split_at(width.min(rest.len()));
-            for part in join_all(some.iter().map(|&cell| self.ask_cell(cell, &question))).await {
+            for part in join_all(some.iter().map(|&cell| self.call_cell(cell, &request))).await {
                 let part = part?;
                 page.matches.extend(part.matches);
                 page.unreachable.extend(part.unreachable);
@@ -117,16 +117,16 @@ pub struct List {
     limit: usize,
 }
 
-impl Question for List {
+impl Rpc for List {
     const NAME: &str = "list";
-    type Answer = MatchPage;
+    type Response = MatchPage;
 
-    async fn answer(self, node: &Node) -> Result<MatchPage> {
+    async fn handle(self, node: &Node) -> Result<MatchPage> {
         let List { after, search, phase, limit } = self;
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
         let list = AtCore(Call::List { after, search, phase, limit });
         let (answers, evidence) =
-            tokio::join!(node.ask_each(&hosts, &list), Evidence::gather(node));
+            tokio::join!(node.call_each(&hosts, &list), Evidence::gather(node));
         // Only leaders list matches, so the caller must be told of the groups that have none.
         page.leaderless_groups = evidence.groups().iter().filter(|it| it.leader.is_none()).count();
         for (host, answer) in hosts.iter().zip(answers) {

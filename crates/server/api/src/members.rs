@@ -3,7 +3,7 @@
 //! Within its own cell a node greets its peers every few seconds, which also spreads the directory.
 //! Other cells are looked up only when a request needs them, so idle traffic ends at the cell's edge.
 
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -116,7 +116,7 @@ impl Node {
     /// An old list is returned if the cell does not answer.
     pub async fn members(&self, cell: CellId) -> Result<Arc<[Member]>> {
         if cell == self.info.cell {
-            return Ok(self.ask_cell(cell, &ListMembers).await?.into());
+            return Ok(self.call_cell(cell, &ListMembers).await?.into());
         }
         let stale = match self.liveness.other_cells.lock().unwrap().get_mut(&cell) {
             Some((at, members)) if at.elapsed() < LOOKUP_GOOD_FOR => return Ok(members.clone()),
@@ -127,7 +127,7 @@ impl Node {
             }
             None => None,
         };
-        let members: Arc<[Member]> = match self.ask_cell(cell, &ListMembers).await {
+        let members: Arc<[Member]> = match self.call_cell(cell, &ListMembers).await {
             Ok(members) => members.into(),
             Err(error) => return stale.ok_or(error),
         };
@@ -181,14 +181,14 @@ impl Node {
     }
 
     async fn greet(&self, peer: NodeInfo, greeting: Greet) -> NodeId {
-        let mut answer = self.ask(&peer, &greeting).await;
+        let mut answer = self.call(&peer, &greeting).await;
         // If a whole cell has moved, as when its disks are restored elsewhere, every saved address
         // is stale and only the configuration knows the new ones.
         let configured = self.registry.read(|all| all.configured_api(peer.id).map(String::from));
         if let Some(url) =
             configured.filter(|url| answer.is_err() && Some(url) != peer.api.as_ref())
         {
-            answer = self.ask_at(&url, &greeting).await;
+            answer = self.call_at(&url, &greeting).await;
         }
         let serving = match answer {
             Ok(answer) if answer.id == peer.id => {
@@ -216,7 +216,7 @@ impl Node {
     /// Makes the node at `url` a member, if it belongs to this cell, and tells it of this node.
     pub(crate) async fn introduce(&self, url: &str) -> Result<Introduction> {
         let members = self.own_members();
-        let answer = self.ask_at(url, &self.greeting()).await?;
+        let answer = self.call_at(url, &self.greeting()).await?;
         if answer.entries.is_empty() && members.iter().any(|member| member.id == answer.id) {
             return Ok(Introduction::AlreadyKnown(answer.id));
         }
@@ -252,11 +252,11 @@ pub struct Greeted {
     cells: BTreeMap<CellId, Contacts>,
 }
 
-impl Question for Greet {
+impl Rpc for Greet {
     const NAME: &str = "greet";
-    type Answer = Greeted;
+    type Response = Greeted;
 
-    async fn answer(self, node: &Node) -> Result<Greeted> {
+    async fn handle(self, node: &Node) -> Result<Greeted> {
         let NodeInfo { id, cell, .. } = node.info;
         if self.from.info.cell != cell {
             return Err(Error::bad_request(format_args!("node {id} belongs to cell {cell}")));
@@ -286,11 +286,11 @@ impl Question for Greet {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListMembers;
 
-impl Question for ListMembers {
+impl Rpc for ListMembers {
     const NAME: &str = "members";
-    type Answer = Vec<Member>;
+    type Response = Vec<Member>;
 
-    async fn answer(self, node: &Node) -> Result<Vec<Member>> {
+    async fn handle(self, node: &Node) -> Result<Vec<Member>> {
         node.liveness.note_serving(node.info.id, node.is_serving());
         node.liveness.note_edge_threads(node.info.id, node.edge.threads());
         let threads = node.liveness.edge_threads.lock().unwrap();

@@ -2,7 +2,7 @@
 
 use crate::matches::Inspect;
 use crate::members::Member;
-use crate::question::rendezvous;
+use crate::rpc::rendezvous;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
@@ -22,8 +22,8 @@ const EDGES_PER_PASS_MAX: usize = 48;
 const SPECTATORS_PER_EDGE: u32 = 1000;
 
 /// Each edge thread that serves a match is one more feed for its leader to write.
-const GUEST_CELLS_MAX: usize = 8;
-const GUESTS_PER_CELL_MAX: usize = 4;
+const OVERFLOW_CELLS_MAX: usize = 8;
+const OVERFLOW_GATEWAYS_PER_CELL_MAX: usize = 4;
 
 const AUDIENCES_MAX: usize = 65_536;
 
@@ -66,7 +66,7 @@ impl Node {
         if request.seat.is_none() && request.spectators == 0 {
             return Err(Error::bad_request("ask for a `seat`, for `spectators`, or for both"));
         }
-        let status = self.ask_cell(id.cell(), &Inspect(id)).await?;
+        let status = self.call_cell(id.cell(), &Inspect(id)).await?;
         if status.replicas.is_empty() {
             return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
         }
@@ -104,12 +104,14 @@ impl Node {
         let members = self.members(id.cell()).await?;
         let at_home = members.iter().filter(|member| member.serving).count();
         let wanted = (audience.div_ceil(SPECTATORS_PER_EDGE) as usize).saturating_sub(at_home);
-        let guests = self.guests(id, wanted).await;
+        let overflow_gateways = self.overflow_gateways(id, wanted).await;
         let pass = |_| {
             // A crowd on the leader's own machine would slow the match, so no edge is favoured.
             let mut edges = edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
-            if let Some(guest) = guests.get(fastrand::usize(..(guests.len() + at_home).max(1))) {
-                edges.insert(0, guest.clone());
+            if let Some(gateway) =
+                overflow_gateways.get(fastrand::usize(..(overflow_gateways.len() + at_home).max(1)))
+            {
+                edges.insert(0, gateway.clone());
             }
             self.pass(id, Grant::View { serial: fastrand::u64(..) }, lifetime, edges)
         };
@@ -117,20 +119,20 @@ impl Node {
     }
 
     /// Gateways of other cells. Every host picks the same ones, so their number stays bounded.
-    async fn guests(&self, id: MatchId, wanted: usize) -> Vec<EdgeAddress> {
+    async fn overflow_gateways(&self, id: MatchId, wanted: usize) -> Vec<EdgeAddress> {
         if wanted == 0 {
             return Vec::new();
         }
         let mut cells = self.registry.read(|directory| directory.cells());
         cells.retain(|&cell| cell != id.cell());
         cells.sort_by_cached_key(|cell| rendezvous(&id.0, &cell.0.to_be_bytes()));
-        cells.truncate(wanted.div_ceil(GUESTS_PER_CELL_MAX).min(GUEST_CELLS_MAX));
+        cells.truncate(wanted.div_ceil(OVERFLOW_GATEWAYS_PER_CELL_MAX).min(OVERFLOW_CELLS_MAX));
         let cells = join_all(cells.into_iter().map(|cell| self.members(cell))).await;
         let of_cell = |members: &[Member]| {
             let gateways = members.iter().filter(|m| m.serving && m.info.peer_address.is_none());
             let mut edges: Vec<_> = gateways.map(|member| member.info.edge.clone()).collect();
             edges.sort_by_cached_key(|edge| rendezvous(&id.0, &edge.node.0.to_be_bytes()));
-            edges.into_iter().take(GUESTS_PER_CELL_MAX)
+            edges.into_iter().take(OVERFLOW_GATEWAYS_PER_CELL_MAX)
         };
         cells.iter().flatten().flat_map(|members| of_cell(members)).take(wanted).collect()
     }

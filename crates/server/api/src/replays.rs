@@ -2,7 +2,7 @@
 
 use crate::leader::{AtLeader, status_in, unexpected};
 use crate::matches::{Inspect, gone};
-use crate::question::{PATIENCE, Question};
+use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::time::{Duration, Instant};
 
-const RETRY_GAP: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// A replay file that is ready to be sent. Reading it may block.
 pub struct ReplayFile {
@@ -29,7 +29,7 @@ impl Node {
     pub(crate) async fn replay(&self, id: MatchId, codec: Codec) -> Result<ReplayFile> {
         let download = &Download(id);
         let found = if self.is_host_of(id.cell()) {
-            download.clone().carry_out(self, None).await
+            download.clone().handle(self, None).await
         } else {
             let at = |url: String| async move { self.transfer_at(&url, download, None).await };
             self.at_any_host_of(id.cell(), at).await
@@ -56,12 +56,12 @@ pub struct Download(MatchId);
 impl Transfer for Download {
     const NAME: &str = "download";
 
-    async fn carry_out(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+    async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         let name = Name::Replay(self.0);
         if let Ok(Some(file)) = node.host()?.archive.store().get(name).await {
             return Ok(Some(file));
         }
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
         loop {
             let otherwise = match from_replicas(node, self.0).await {
                 Err(error) if error.code() != ProblemCode::Conflict => error,
@@ -71,10 +71,10 @@ impl Transfer for Download {
                 Err(error)
                     if error.code() == ProblemCode::Unavailable && Instant::now() < deadline =>
                 {
-                    tokio::time::sleep(RETRY_GAP).await;
+                    tokio::time::sleep(RETRY_DELAY).await;
                 }
                 Err(error) if error.code() == ProblemCode::NotFound => {
-                    let is_lost = Inspect(self.0).answer(node).await.is_ok_and(|it| it.turns_lost);
+                    let is_lost = Inspect(self.0).handle(node).await.is_ok_and(|it| it.turns_lost);
                     return Err(if is_lost { Refusal::TurnsLost.into() } else { error });
                 }
                 result => return result.map(Some),
@@ -84,7 +84,7 @@ impl Transfer for Download {
 }
 
 async fn from_replicas(node: &Node, id: MatchId) -> Result<Option<Blob>> {
-    let status = status_in(AtLeader(Call::Inspect(id)).answer(node).await?.map_err(gone)?)?;
+    let status = status_in(AtLeader(Call::Inspect(id)).handle(node).await?.map_err(gone)?)?;
     if status.room.phase != Phase::Ended {
         return Err(Refusal::NotEnded.into());
     }
@@ -99,7 +99,7 @@ pub struct Assemble(MatchId);
 impl Transfer for Assemble {
     const NAME: &str = "assemble";
 
-    async fn carry_out(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+    async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         let core = &node.host()?.core;
         let Reply::Recording(recording) = core.call(Call::Recording(self.0)).await.map_err(gone)?
         else {

@@ -1,15 +1,15 @@
 //! The process's Prometheus metrics. Other crates record theirs through the `metrics` facade.
 
 use crate::Node;
-use crate::health::Report;
-use crate::question::Question;
+use crate::health::GetReport;
+use crate::rpc::Rpc;
 use ironfield_protocol::api::NodeState;
 use metrics::gauge;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use std::time::Duration;
 
 /// Histograms hold their samples until they are tidied or scraped.
-const TIDY_EVERY: Duration = Duration::from_secs(5);
+const UPKEEP_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Metrics(PrometheusHandle);
@@ -28,9 +28,9 @@ impl Metrics {
         Ok(Metrics(handle))
     }
 
-    pub(crate) async fn keep_tidy(&self) {
+    pub(crate) async fn run_upkeep(&self) {
         loop {
-            tokio::time::sleep(TIDY_EVERY).await;
+            tokio::time::sleep(UPKEEP_EVERY).await;
             self.0.run_upkeep();
         }
     }
@@ -65,7 +65,7 @@ fn help_for(name: &str) -> Option<&'static str> {
 
 impl Node {
     pub(crate) async fn scrape(&self) -> String {
-        let report = Report.answer(self).await;
+        let report = GetReport.handle(self).await;
         let is_ready = report.is_ok_and(|report| report.status.state == NodeState::Ready);
         let usage = Usage::now();
         gauge!("ironfield_ready").set(u8::from(is_ready));

@@ -1,6 +1,6 @@
 //! Calls between nodes that carry a file in one direction or the other.
 //!
-//! A [`Question`](crate::question::Question) is held in memory whole, so it cannot carry a replay.
+//! A [`Rpc`](crate::rpc::Rpc) is held in memory whole, so it cannot carry a replay.
 //! A transfer puts its request in the URL, and streams the file as the HTTP body. The receiver spools
 //! that to disk at once, so a slow client at the far end never stalls the connection between nodes.
 
@@ -19,7 +19,7 @@ use std::io;
 use std::time::Duration;
 
 /// Enough for the largest replay at 1 MB a second. A dead peer is noticed much sooner, by pings.
-const TRANSFER_TIME_MAX: Duration = Duration::from_secs(600);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Every transfer is safe to repeat.
 pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
@@ -27,7 +27,7 @@ pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static
     const NAME: &str;
 
     /// Takes the file that was sent, if any, and returns the file to send back, if any.
-    fn carry_out(
+    fn handle(
         self,
         node: &Node,
         sent: Option<Blob>,
@@ -46,7 +46,7 @@ pub async fn serve<T: Transfer>(node: &Node, request: &str, body: Body) -> Resul
     let (_, request) = request.map_err(|why| Error::caused_by("the request", why))?;
     let sent = streaming::spool(body.into_data_stream().map_err(io::Error::other), &node.scratch);
     let sent = sent.await.map_err(|error| Error::caused_by("receiving a file", error))?;
-    Ok(match request.carry_out(node, unless_empty(sent)).await? {
+    Ok(match request.handle(node, unless_empty(sent)).await? {
         Some(blob) => Body::from_stream(streaming::chunks(blob)).into_response(),
         None => ().into_response(),
     })
@@ -66,7 +66,7 @@ impl Node {
         sent: Option<Blob>,
     ) -> Result<Option<Blob>> {
         if to.id == self.info.id {
-            return request.carry_out(self, sent).await;
+            return request.handle(self, sent).await;
         }
         let url = to.api.as_deref().ok_or_else(|| Error::unavailable("that node has no API"))?;
         self.transfer_at(url, &request, sent).await
@@ -81,7 +81,7 @@ impl Node {
         let encoded = Format::FIRST.tagged(request);
         let target = format!("{url}{}{}", path::<T>(), BASE64.encode(encoded));
         let exchange = async {
-            let mut request = self.request_to_peer(&target).await?.timeout(TRANSFER_TIME_MAX);
+            let mut request = self.request_to_peer(&target).await?.timeout(TRANSFER_TIMEOUT);
             if let Some(blob) = sent {
                 request = request.body(reqwest::Body::wrap_stream(streaming::chunks(blob)));
             }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use ironfield_server_net::Keys;
-use ironfield_server_net::keys::{self, Kind, Stage};
+use ironfield_server_net::keys::{self, Kind, RotationStep};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -17,13 +17,13 @@ pub enum Command {
     },
     /// Print the key for the HTTP API
     Show { dir: PathBuf },
-    /// Take one kind of key through one stage of its replacement
+    /// Take one kind of key through one step of its replacement
     Rotate {
         dir: PathBuf,
         /// authority, ticket, api or datagram
         kind: Kind,
         /// add, then use, then retire
-        stage: Stage,
+        step: RotationStep,
     },
 }
 
@@ -39,16 +39,16 @@ pub fn run(command: Command) -> Result<ExitCode> {
             );
         }
         Command::Show { dir } => println!("{}", Keys::open(&dir)?.api_key()),
-        Command::Rotate { dir, kind, stage } => {
-            keys::rotate(&dir, kind, stage)?;
-            let next = match (stage, kind) {
-                (Stage::Add, Kind::Authority | Kind::Datagram) => {
+        Command::Rotate { dir, kind, step } => {
+            keys::rotate(&dir, kind, step)?;
+            let next = match (step, kind) {
+                (RotationStep::Add, Kind::Authority | Kind::Datagram) => {
                     "give clients the new trust.pem, and go on with `use`"
                 }
-                (Stage::Add, _) => "go on with `use`",
-                (Stage::Use, Kind::Ticket) => "`retire` once the old tickets have expired",
-                (Stage::Use, _) => "`retire` once nobody uses the old key",
-                (Stage::Retire, _) => "the rotation is done",
+                (RotationStep::Add, _) => "go on with `use`",
+                (RotationStep::Use, Kind::Ticket) => "`retire` once the old tickets have expired",
+                (RotationStep::Use, _) => "`retire` once nobody uses the old key",
+                (RotationStep::Retire, _) => "the rotation is done",
             };
             println!(
                 "Copy {} to every server, without authority.key; no restart is needed. Then {next}.",

@@ -2,7 +2,7 @@
 
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{MatchId, Seat};
-use ironfield_server_net::keys::{self, Kind, Stage, TRUST_FILE};
+use ironfield_server_net::keys::{self, Kind, RotationStep, TRUST_FILE};
 use ironfield_server_net::{Keys, Trust};
 use rustls::{ClientConnection, Connection, HandshakeKind, ServerConnection};
 use std::fs;
@@ -44,9 +44,9 @@ fn a_client_resumes_its_own_session_at_another_server() {
 fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
     let dir = tempfile::tempdir().unwrap();
     let keys = Keys::generate(dir.path(), &[]).unwrap();
-    let rotate = |stage| {
+    let rotate = |step| {
         for kind in [Kind::Ticket, Kind::Api, Kind::Datagram] {
-            keys::rotate(dir.path(), kind, stage).unwrap();
+            keys::rotate(dir.path(), kind, step).unwrap();
         }
         keys.reload().unwrap();
     };
@@ -55,16 +55,16 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
     let old = in_use();
     let old_accepted = || (keys.accepts_api_key(&old.0), keys.tickets().verify(&old.1, 0).is_ok());
 
-    assert!(keys::rotate(dir.path(), Kind::Api, Stage::Use).is_err());
-    rotate(Stage::Add);
+    assert!(keys::rotate(dir.path(), Kind::Api, RotationStep::Use).is_err());
+    rotate(RotationStep::Add);
     assert_eq!(in_use(), old);
     let verifier_one_stage_behind = keys.tickets();
-    rotate(Stage::Use);
+    rotate(RotationStep::Use);
     let new = in_use();
     assert!(new.0 != old.0 && new.1 != old.1 && new.2 != old.2);
     assert!(verifier_one_stage_behind.verify(&new.1, 0).is_ok());
     assert_eq!((old_accepted(), keys.datagram_secrets().len()), ((true, true), 2));
-    rotate(Stage::Retire);
+    rotate(RotationStep::Retire);
     assert_eq!((old_accepted(), keys.datagram_secrets().len()), ((false, false), 1));
     assert_eq!(Trust::load(&dir.path().join(TRUST_FILE)).unwrap().datagram_key(), new.2);
 }

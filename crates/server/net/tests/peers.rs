@@ -2,7 +2,7 @@
 
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, frame};
-use ironfield_server_net::keys::{self, Kind, Stage};
+use ironfield_server_net::keys::{self, Kind, RotationStep};
 use ironfield_server_net::*;
 use std::io::{Read, Write};
 use std::time::Duration;
@@ -194,9 +194,9 @@ fn servers_one_stage_apart_in_a_rotation_still_link_and_the_retired_authority_do
         (Keys::open(behind.path()).unwrap(), behind)
     };
     let (original, _kept) = copy();
-    for stage in [Stage::Add, Stage::Use, Stage::Retire] {
+    for step in [RotationStep::Add, RotationStep::Use, RotationStep::Retire] {
         let (behind, _kept) = copy();
-        keys::rotate(dir.path(), Kind::Authority, stage).unwrap();
+        keys::rotate(dir.path(), Kind::Authority, step).unwrap();
         ahead.reload().unwrap();
         assert!(run(&mut pair(host(1, Some(&ahead)), host(2, Some(&behind))), 30.0, linked));
     }

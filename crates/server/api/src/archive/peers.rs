@@ -1,7 +1,7 @@
 //! The calls that one host's archive makes on another's.
 
 use super::failed;
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_protocol::{NodeId, NodeInfo};
@@ -29,17 +29,17 @@ impl Cell for Node {
         host: NodeId,
         probe: ironfield_server_archive::Probe,
     ) -> anyhow::Result<ProbeAnswer> {
-        let (id, answer) = self.ask(&self.keeper(host)?, &Probe(probe)).await?;
+        let (id, answer) = self.call(&self.keeper(host)?, &Probe(probe)).await?;
         anyhow::ensure!(id == host, "host {id} has taken over the address of host {host}");
         Ok(answer)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
-        Ok(self.ask(&self.keeper(host)?, &Compare(summary.clone())).await?)
+        Ok(self.call(&self.keeper(host)?, &Compare(summary.clone())).await?)
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Option<Checksum>> {
-        Ok(self.ask(&self.keeper(host)?, &ChecksumOf(name)).await?)
+        Ok(self.call(&self.keeper(host)?, &ChecksumOf(name)).await?)
     }
 
     async fn get(&self, host: NodeId, name: Name) -> anyhow::Result<Option<Blob>> {
@@ -67,11 +67,11 @@ impl Node {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Probe(ironfield_server_archive::Probe);
 
-impl Question for Probe {
+impl Rpc for Probe {
     const NAME: &str = "archive-probe";
-    type Answer = (NodeId, ProbeAnswer);
+    type Response = (NodeId, ProbeAnswer);
 
-    async fn answer(self, node: &Node) -> Result<Self::Answer> {
+    async fn handle(self, node: &Node) -> Result<Self::Response> {
         Ok((node.info.id, node.host()?.archive.answer_probe(self.0)))
     }
 }
@@ -79,11 +79,11 @@ impl Question for Probe {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Compare(Summary);
 
-impl Question for Compare {
+impl Rpc for Compare {
     const NAME: &str = "archive-compare";
-    type Answer = Difference;
+    type Response = Difference;
 
-    async fn answer(self, node: &Node) -> Result<Difference> {
+    async fn handle(self, node: &Node) -> Result<Difference> {
         node.host()?.archive.store().compare(self.0).await.map_err(failed)
     }
 }
@@ -91,11 +91,11 @@ impl Question for Compare {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ChecksumOf(Name);
 
-impl Question for ChecksumOf {
+impl Rpc for ChecksumOf {
     const NAME: &str = "archive-checksum";
-    type Answer = Option<Checksum>;
+    type Response = Option<Checksum>;
 
-    async fn answer(self, node: &Node) -> Result<Option<Checksum>> {
+    async fn handle(self, node: &Node) -> Result<Option<Checksum>> {
         node.host()?.archive.store().checksum_of(self.0).await.map_err(failed)
     }
 }
@@ -106,7 +106,7 @@ pub struct Get(Name);
 impl Transfer for Get {
     const NAME: &str = "archive-get";
 
-    async fn carry_out(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+    async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         node.host()?.archive.store().get(self.0).await.map_err(failed)
     }
 }
@@ -120,7 +120,7 @@ pub struct Put {
 impl Transfer for Put {
     const NAME: &str = "archive-put";
 
-    async fn carry_out(self, node: &Node, blob: Option<Blob>) -> Result<Option<Blob>> {
+    async fn handle(self, node: &Node, blob: Option<Blob>) -> Result<Option<Blob>> {
         let blob = blob.ok_or_else(|| Error::bad_request("there is nothing to store"))?;
         let store = node.host()?.archive.store();
         store.put(self.name, blob, self.archived_unix_s).await.map_err(failed)?;

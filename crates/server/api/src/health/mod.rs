@@ -1,6 +1,6 @@
 //! Whether it is safe to take one more host away from a cell, and if not, why not.
 //!
-//! The verdict fails closed. Each request asks every member for a new [`Report`], and each check
+//! The verdict fails closed. Each request asks every member for a new [`GetReport`], and each check
 //! looks in those reports for evidence that its part is sound. Evidence that is missing is a problem
 //! like any other, so a host that is silent, or has not yet looked at its own disk, is never taken
 //! to be well. `journal/health.md` has the reasoning.
@@ -13,9 +13,9 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use report::{NodeReport, Report};
+pub use report::{GetReport, NodeReport};
 
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::{Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::Overview;
@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A dashboard asks every second, and most needs an answer when a host is silent.
-const REPORT_TIME: Duration = Duration::from_millis(900);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// Each check returns its problems as sentences for an operator. They are shown in this order.
 const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
@@ -48,7 +48,7 @@ pub struct Evidence {
 impl Evidence {
     pub async fn gather(node: &Node) -> Evidence {
         let report = |info: NodeInfo| async move {
-            match tokio::time::timeout(REPORT_TIME, node.ask(&info, &Report)).await {
+            match tokio::time::timeout(REPORT_TIMEOUT, node.call(&info, &GetReport)).await {
                 // Another node may have taken over the address of one that is down.
                 Ok(Ok(report)) if report.status.info.id == info.id => report,
                 _ => NodeReport::unanswered(info),
@@ -80,13 +80,13 @@ impl Evidence {
 
 /// A cell's nodes, groups and problems.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Survey;
+pub struct CheckHealth;
 
-impl Question for Survey {
+impl Rpc for CheckHealth {
     const NAME: &str = "survey";
-    type Answer = Cluster;
+    type Response = Cluster;
 
-    async fn answer(self, node: &Node) -> Result<Cluster> {
+    async fn handle(self, node: &Node) -> Result<Cluster> {
         let evidence = Evidence::gather(node).await;
         Ok(Cluster {
             cell: node.info.cell,

@@ -1,6 +1,6 @@
 //! What one node says of itself when it is asked.
 
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::{Node, Result, telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::NodeInfo;
@@ -27,13 +27,13 @@ impl NodeReport {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Report;
+pub struct GetReport;
 
-impl Question for Report {
+impl Rpc for GetReport {
     const NAME: &str = "report";
-    type Answer = NodeReport;
+    type Response = NodeReport;
 
-    async fn answer(self, node: &Node) -> Result<NodeReport> {
+    async fn handle(self, node: &Node) -> Result<NodeReport> {
         // This is read before the core is asked, so that the overview includes all the damage found.
         let segments_verified = node.host.as_ref().is_some_and(|host| host.core.has_scrubbed());
         let overview = match &node.host {

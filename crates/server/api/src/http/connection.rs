@@ -21,9 +21,9 @@ use tokio::time::{Sleep, sleep};
 use tower_http::add_extension::AddExtension;
 
 /// How long a connection may stay without showing a key.
-const STRANGER_TIME: Duration = Duration::from_secs(10);
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
-const IDLE_MAX: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long a connection that this side has closed goes on discarding what the client still sends.
 const LINGER_TIME: Duration = Duration::from_secs(10);
@@ -65,17 +65,17 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let router = super::router(node.clone());
     let connections_max = ironfield_server_net::Descriptors::shares().api;
     // One more that has shown no key pushes out the oldest, so they lock nobody out.
-    let strangers_max = connections_max / 2;
+    let unauthenticated_max = connections_max / 2;
     let slots = Arc::new(Semaphore::new(connections_max));
-    let mut strangers: VecDeque<(Arc<Caller>, AbortHandle)> = VecDeque::new();
+    let mut unauthenticated: VecDeque<(Arc<Caller>, AbortHandle)> = VecDeque::new();
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let Ok((tcp, _)) = listener.accept().await else {
             // Out of descriptors, most likely. Spinning would not bring any back.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        if strangers.len() >= strangers_max
-            && let Some((oldest, task)) = strangers.pop_front()
+        if unauthenticated.len() >= unauthenticated_max
+            && let Some((oldest, task)) = unauthenticated.pop_front()
             && !oldest.has_key.load(Relaxed)
         {
             task.abort();
@@ -86,7 +86,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
             let _slot = slot;
             connection.await
         });
-        strangers.push_back((caller, task.abort_handle()));
+        unauthenticated.push_back((caller, task.abort_handle()));
     }
 }
 
@@ -98,40 +98,50 @@ async fn connect(
     tls: bool,
 ) -> io::Result<()> {
     tcp.set_nodelay(true)?;
-    let link =
-        Link { tcp, faults: node.faults.clone(), caller: caller.clone(), cut: None, linger: None };
+    let socket = FaultySocket {
+        tcp,
+        faults: node.faults.clone(),
+        caller: caller.clone(),
+        cut: None,
+        linger: None,
+    };
     if !tls {
-        return converse(link, router, caller).await;
+        return serve_http(socket, router, caller).await;
     }
     let mut config = (*node.keys.public_tls()).clone();
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(link);
-    converse(tokio::time::timeout(STRANGER_TIME, handshake).await??, router, caller).await
+    let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket);
+    serve_http(tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??, router, caller)
+        .await
 }
 
-async fn converse(
-    link: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+async fn serve_http(
+    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     router: Router,
     caller: Arc<Caller>,
 ) -> io::Result<()> {
     let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(64 << 10);
-    builder.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_MAX);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(64 << 10);
+    builder.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_TIMEOUT);
     builder.http2().max_concurrent_streams(STREAMS_MAX);
     let service = TowerToHyperService::new(AddExtension::new(router, caller.clone()));
-    let mut connection = pin!(builder.serve_connection(TokioIo::new(link), service));
-    if let Ok(result) = tokio::time::timeout(STRANGER_TIME, &mut connection).await {
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
+    if let Ok(result) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await {
         return result.map_err(io::Error::other);
     }
     if caller.has_key.load(Relaxed) {
         return connection.await.map_err(io::Error::other);
     }
     connection.as_mut().graceful_shutdown();
-    tokio::time::timeout(STRANGER_TIME, connection).await?.map_err(io::Error::other)
+    tokio::time::timeout(AUTHENTICATION_TIMEOUT, connection).await?.map_err(io::Error::other)
 }
 
 /// A socket that obeys the fault switches: while it is cut it stalls, and says nothing.
-struct Link {
+struct FaultySocket {
     tcp: TcpStream,
     faults: Faults,
     caller: Arc<Caller>,
@@ -140,7 +150,7 @@ struct Link {
     linger: Option<Pin<Box<Sleep>>>,
 }
 
-impl Link {
+impl FaultySocket {
     fn open(
         &mut self,
         cx: &mut Context,
@@ -154,7 +164,7 @@ impl Link {
     }
 }
 
-impl AsyncRead for Link {
+impl AsyncRead for FaultySocket {
     fn poll_read(
         self: Pin<&mut Self>,
         cx: &mut Context,
@@ -164,7 +174,7 @@ impl AsyncRead for Link {
     }
 }
 
-impl AsyncWrite for Link {
+impl AsyncWrite for FaultySocket {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
         ready!(self.get_mut().open(cx, Faults::can_send)).poll_write(cx, buf)
     }
@@ -176,15 +186,15 @@ impl AsyncWrite for Link {
     /// A lingering close. Closing a socket with unread bytes resets the connection, and a client that
     /// was still sending its body would lose the answer that refused it.
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let link = self.get_mut();
-        if link.linger.is_none() {
-            ready!(ready!(link.open(cx, Faults::can_send)).poll_shutdown(cx))?;
+        let socket = self.get_mut();
+        if socket.linger.is_none() {
+            ready!(ready!(socket.open(cx, Faults::can_send)).poll_shutdown(cx))?;
         }
-        let linger = link.linger.get_or_insert_with(|| Box::pin(sleep(LINGER_TIME)));
+        let linger = socket.linger.get_or_insert_with(|| Box::pin(sleep(LINGER_TIME)));
         let mut discarded = [0; 16 << 10];
         while linger.as_mut().poll(cx).is_pending() {
             let mut unread = ReadBuf::new(&mut discarded);
-            ready!(Pin::new(&mut link.tcp).poll_read(cx, &mut unread))?;
+            ready!(Pin::new(&mut socket.tcp).poll_read(cx, &mut unread))?;
             if unread.filled().is_empty() {
                 break;
             }

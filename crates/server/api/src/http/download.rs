@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 /// A client that takes no chunk for this long is cut off, so that it cannot keep its slot for ever.
-const STALL_MAX: Duration = Duration::from_secs(30);
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Holds `slot` until the file has been sent. A task of its own does the reading, because the HTTP
 /// server does not poll a body while its client is stalled, so the body could not time itself out.
@@ -25,7 +25,7 @@ pub fn respond(file: ReplayFile, slot: OwnedSemaphorePermit) -> Response {
         let chunks = chunks_of(file.reader, CHUNK_BYTES);
         let mut chunks = pin!(chunks.map(Some).chain(stream::iter([None])));
         while let Some(chunk) = chunks.next().await
-            && sender.send_timeout(chunk, STALL_MAX).await.is_ok()
+            && sender.send_timeout(chunk, STALL_TIMEOUT).await.is_ok()
         {}
     });
     let body = stream::try_unfold(receiver, async |mut receiver| {

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 /// A spec with the longest setup, every byte of it escaped, is 25 KiB.
 const JSON_BYTES_MAX: usize = 64 << 10;
-const JSON_TIME: Duration = Duration::from_secs(60);
-const FILE_TIME: Duration = Duration::from_secs(300);
+const JSON_TIMEOUT: Duration = Duration::from_secs(60);
+const FILE_TIMEOUT: Duration = Duration::from_secs(300);
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
 
 /// The body's chunks, or an error once they come to more than `bytes_max`.
@@ -41,7 +41,7 @@ async fn within<T>(limit: Duration, read: impl Future<Output = Result<T>>) -> Re
 
 /// A body that may be too large for memory. If so, it goes to a file in `scratch`.
 pub async fn file(body: Body, bytes_max: usize, scratch: &Path) -> Result<Blob> {
-    within(FILE_TIME, streaming::spool(bounded(body, bytes_max), scratch)).await
+    within(FILE_TIMEOUT, streaming::spool(bounded(body, bytes_max), scratch)).await
 }
 
 /// A body that is taken for JSON, whatever the content type says. An empty body stands for `{}`.
@@ -59,7 +59,7 @@ impl<S: Sync> FromRequest<S> for JsonText {
 
     async fn from_request(request: Request, _: &S) -> Result<Self> {
         let bytes = bounded(request.into_body(), JSON_BYTES_MAX).map_ok(Vec::from).try_concat();
-        within(JSON_TIME, bytes).await.map(JsonText)
+        within(JSON_TIMEOUT, bytes).await.map(JsonText)
     }
 }
 

@@ -26,7 +26,7 @@ const DOWNLOADS_MAX: usize = 16;
 
 const PROBE_GAP: Duration = Duration::from_millis(5);
 
-pub struct Budgets {
+pub struct Limits {
     requests: Semaphore,
     probes: Semaphore,
     pub(super) uploads: Arc<Semaphore>,
@@ -34,9 +34,9 @@ pub struct Budgets {
     pub(super) readiness: Readiness,
 }
 
-impl Default for Budgets {
-    fn default() -> Budgets {
-        Budgets {
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
             requests: Semaphore::new(REQUESTS_MAX),
             probes: Semaphore::new(1),
             uploads: Arc::new(Semaphore::new(UPLOADS_MAX)),
@@ -46,7 +46,7 @@ impl Default for Budgets {
     }
 }
 
-impl Budgets {
+impl Limits {
     pub(super) async fn pace_probe(&self) {
         let _turn = self.probes.acquire().await;
         tokio::time::sleep(PROBE_GAP).await;
@@ -61,7 +61,7 @@ fn check(request: &Request, accepts: impl Fn(&str) -> bool) -> Result<()> {
     }
 }
 
-pub async fn callers_only(
+pub async fn require_api_key(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
@@ -72,7 +72,7 @@ pub async fn callers_only(
     Ok(next.run(request).await)
 }
 
-pub async fn peers_only(
+pub async fn require_peer_key(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
@@ -86,7 +86,7 @@ pub async fn peers_only(
 
 pub async fn admit(State(node): Shared, request: Request, next: Next) -> Response {
     let started = Instant::now();
-    let response = match node.budgets.requests.try_acquire() {
+    let response = match node.limits.requests.try_acquire() {
         Ok(_slot) => next.run(request).await,
         Err(_) => Error::overloaded("this node has too many requests in hand").into_response(),
     };

@@ -9,13 +9,13 @@ mod public;
 mod readiness;
 
 pub use connection::serve;
-pub use guard::Budgets;
+pub use guard::Limits;
 
 use crate::archive::peers;
-use crate::question::{self, Question};
+use crate::rpc::{self, Rpc};
 use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
-use crate::{admin, cluster, create, feed, leader, matches, members, replays};
+use crate::{admin, cluster, create, leader, matches, members, replays, results};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, State};
@@ -27,7 +27,7 @@ use ironfield_protocol::api::NodeState;
 use std::sync::Arc;
 
 /// Far more than any question needs. Files are not sent as questions.
-const QUESTION_BYTES_MAX: usize = 16 << 20;
+const RPC_BYTES_MAX: usize = 16 << 20;
 
 type Shared = State<Arc<Node>>;
 
@@ -36,10 +36,10 @@ fn router(node: Arc<Node>) -> Router {
     let keyed = public::routes()
         .route_layer(from_fn_with_state(node.clone(), guard::admit))
         .merge(metrics)
-        .route_layer(from_fn_with_state(node.clone(), guard::callers_only));
+        .route_layer(from_fn_with_state(node.clone(), guard::require_api_key));
     let internal = internal()
-        .layer(DefaultBodyLimit::max(QUESTION_BYTES_MAX))
-        .route_layer(from_fn_with_state(node.clone(), guard::peers_only));
+        .layer(DefaultBodyLimit::max(RPC_BYTES_MAX))
+        .route_layer(from_fn_with_state(node.clone(), guard::require_peer_key));
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
@@ -61,15 +61,15 @@ struct Route {
     add_layout: fn(&mut ironfield_layout_test::Layouts),
 }
 
-fn route<Q: Question>() -> Route {
-    let serve = async |State(node): Shared, body: Bytes| question::serve::<Q>(&node, body).await;
+fn route<R: Rpc>() -> Route {
+    let serve = async |State(node): Shared, body: Bytes| rpc::serve::<R>(&node, body).await;
     Route {
-        router: Router::new().route(&question::path::<Q>(), post(serve)),
+        router: Router::new().route(&rpc::path::<R>(), post(serve)),
         #[cfg(test)]
         add_layout: |layouts| {
-            if layouts.format() >= Q::SINCE {
-                layouts.add::<Q>(&format!("question {}", Q::NAME));
-                layouts.add::<crate::Result<Q::Answer>>(&format!("answer to {}", Q::NAME));
+            if layouts.format() >= R::SINCE {
+                layouts.add::<R>(&format!("question {}", R::NAME));
+                layouts.add::<crate::Result<R::Response>>(&format!("answer to {}", R::NAME));
             }
         },
     }
@@ -89,19 +89,19 @@ fn transfer<T: Transfer>() -> Route {
 }
 
 fn internal() -> Router<Arc<Node>> {
-    questions().into_iter().map(|route| route.router).fold(Router::new(), Router::merge)
+    rpcs().into_iter().map(|route| route.router).fold(Router::new(), Router::merge)
 }
 
-fn questions() -> Vec<Route> {
+fn rpcs() -> Vec<Route> {
     vec![
         route::<admin::Drain>(),
-        route::<admin::Order>(),
+        route::<admin::AdminCommand>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
-        route::<feed::ListBatches>(),
-        route::<feed::ReadFeed>(),
-        route::<health::Report>(),
-        route::<health::Survey>(),
+        route::<results::ListBatches>(),
+        route::<results::ReadResults>(),
+        route::<health::GetReport>(),
+        route::<health::CheckHealth>(),
         route::<leader::AtCore>(),
         route::<leader::AtLeader>(),
         route::<matches::End>(),
@@ -121,9 +121,9 @@ fn questions() -> Vec<Route> {
 
 /// It needs no key and costs the replica thread a little, so only so many get their turn a second.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
-    node.budgets.pace_probe().await;
-    let look = async { health::Report.answer(&node).await.ok().map(|it| it.status.state) };
-    match node.budgets.readiness.get(look).await {
+    node.limits.pace_probe().await;
+    let look = async { health::GetReport.handle(&node).await.ok().map(|it| it.status.state) };
+    match node.limits.readiness.get(look).await {
         Some(NodeState::Ready) => (StatusCode::OK, "ready\n"),
         Some(NodeState::Draining) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
@@ -137,6 +137,6 @@ async fn metrics(State(node): Shared) -> String {
 #[test]
 fn layouts_are_as_recorded() {
     ironfield_layout_test::check("api", |layouts| {
-        questions().iter().for_each(|route| (route.add_layout)(layouts));
+        rpcs().iter().for_each(|route| (route.add_layout)(layouts));
     });
 }

@@ -2,13 +2,13 @@
 
 use super::Shared;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query};
-use crate::admin::Order;
+use crate::admin::AdminCommand;
 use crate::cluster::Scrape;
-use crate::feed::ReadFeed;
-use crate::health::{Report, Survey};
+use crate::health::{CheckHealth, GetReport};
 use crate::matches::{End, Inspect};
-use crate::question::Question;
 use crate::recorded::{Recorded, blocking};
+use crate::results::ReadResults;
+use crate::rpc::Rpc;
 use crate::seed::Seed;
 use crate::{Error, Node, Result};
 use axum::body::Body;
@@ -26,12 +26,12 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Past this wait for a share of a budget, a refusal is more use to the caller than more waiting.
-const QUEUE_TIME: Duration = Duration::from_secs(20);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn routes() -> Router<Arc<Node>> {
-    let on_node = |order: fn(NodeId) -> Order| {
+    let on_node = |command: fn(NodeId) -> AdminCommand| {
         async move |State(node): Shared, Id(id), Query(scope): Query<InCell>| {
-            node.ask_cell(scope.or_own(&node), &order(id)).await.map(Reply)
+            node.call_cell(scope.or_own(&node), &command(id)).await.map(Reply)
         }
     };
     Router::new()
@@ -41,19 +41,19 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/matches/{id}/passes", post(passes))
         .route("/v1/matches/{id}/end", post(end))
         .route("/v1/matches/{id}/replay", get(download))
-        .route("/v1/feed", get(feed))
+        .route("/v1/feed", get(results))
         .route("/v1/cluster", get(cluster))
         .route("/v1/node", get(this_node))
         .route("/v1/groups/{id}/accept-damage", post(accept_damage))
         .route("/v1/nodes", post(add_node))
-        .route("/v1/nodes/{id}", delete(on_node(Order::Remove)))
+        .route("/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
         .route("/v1/nodes/{id}/metrics", get(node_metrics))
-        .route("/v1/nodes/{id}/drain", post(on_node(Order::Drain)))
-        .route("/v1/nodes/{id}/accept-loss", post(on_node(Order::AcceptLoss)))
+        .route("/v1/nodes/{id}/drain", post(on_node(AdminCommand::Drain)))
+        .route("/v1/nodes/{id}/accept-loss", post(on_node(AdminCommand::AcceptLoss)))
         .route(
             "/v1/nodes/{id}/give-up",
-            post(on_node(|host| Order::GiveUp { host, given_up: true }))
-                .delete(on_node(|host| Order::GiveUp { host, given_up: false })),
+            post(on_node(|host| AdminCommand::GiveUp { host, given_up: true }))
+                .delete(on_node(|host| AdminCommand::GiveUp { host, given_up: false })),
         )
 }
 
@@ -62,11 +62,11 @@ async fn accept_damage(
     Id(group): Id<GroupId>,
     Query(scope): Query<InCell>,
 ) -> Result<impl IntoResponse> {
-    node.ask_cell(scope.or_own(&node), &Order::AcceptDamage(group)).await.map(Reply)
+    node.call_cell(scope.or_own(&node), &AdminCommand::AcceptDamage(group)).await.map(Reply)
 }
 
-async fn slot_of(budget: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-    let permit = tokio::time::timeout(QUEUE_TIME, budget.clone().acquire_owned()).await;
+async fn slot_of(limit: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
+    let permit = tokio::time::timeout(QUEUE_TIMEOUT, limit.clone().acquire_owned()).await;
     permit
         .ok()
         .and_then(Result::ok)
@@ -89,7 +89,7 @@ async fn resume(
     Query(request): Query<ResumeMatch>,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let _slot = slot_of(&node.budgets.uploads).await?;
+    let _slot = slot_of(&node.limits.uploads).await?;
     let file = extract::file(body, BODY_BYTES_MAX, &node.scratch).await?;
     let ResumeMatch { turns, label, cell, ticket_ttl_s } = request;
     let (header, log) = blocking(move || Recorded::check(file, turns)).await?;
@@ -103,11 +103,11 @@ async fn list(State(node): Shared, Query(query): Query<MatchQuery>) -> Result<Re
 }
 
 async fn inspect(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {
-    node.ask_cell(id.cell(), &Inspect(id)).await.map(Reply)
+    node.call_cell(id.cell(), &Inspect(id)).await.map(Reply)
 }
 
 async fn end(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {
-    node.ask_cell(id.cell(), &End(id)).await.map(Reply)
+    node.call_cell(id.cell(), &End(id)).await.map(Reply)
 }
 
 async fn passes(
@@ -130,21 +130,24 @@ async fn download(
     Id(id): Id<MatchId>,
     Query(packing): Query<Packing>,
 ) -> Result<impl IntoResponse> {
-    let slot = slot_of(&node.budgets.downloads).await?;
+    let slot = slot_of(&node.limits.downloads).await?;
     Ok(super::download::respond(node.replay(id, packing.codec).await?, slot))
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct FeedQuery {
+struct ResultsQuery {
     cell: Option<CellId>,
     #[serde(default)]
     cursor: String,
 }
 
-async fn feed(State(node): Shared, Query(query): Query<FeedQuery>) -> Result<impl IntoResponse> {
-    let question = ReadFeed::from_cursor(&query.cursor)?;
-    let page = node.ask_cell(query.cell.unwrap_or(node.info.cell), &question).await?;
+async fn results(
+    State(node): Shared,
+    Query(query): Query<ResultsQuery>,
+) -> Result<impl IntoResponse> {
+    let request = ReadResults::from_cursor(&query.cursor)?;
+    let page = node.call_cell(query.cell.unwrap_or(node.info.cell), &request).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], page))
 }
 
@@ -161,11 +164,11 @@ impl InCell {
 }
 
 async fn cluster(State(node): Shared, Query(scope): Query<InCell>) -> Result<Reply<Cluster>> {
-    node.ask_cell(scope.or_own(&node), &Survey).await.map(Reply)
+    node.call_cell(scope.or_own(&node), &CheckHealth).await.map(Reply)
 }
 
 async fn this_node(State(node): Shared) -> Result<Reply<NodeStatus>> {
-    Ok(Reply(Report.answer(&node).await?.status))
+    Ok(Reply(GetReport.handle(&node).await?.status))
 }
 
 async fn node_metrics(
@@ -173,7 +176,7 @@ async fn node_metrics(
     Id(id): Id<NodeId>,
     Query(scope): Query<InCell>,
 ) -> Result<String> {
-    node.ask_cell(scope.or_own(&node), &Scrape(id)).await
+    node.call_cell(scope.or_own(&node), &Scrape(id)).await
 }
 
 async fn add_node(
@@ -181,5 +184,5 @@ async fn add_node(
     Query(scope): Query<InCell>,
     Json(AddNode { api }): Json<AddNode>,
 ) -> Result<Reply<Cluster>> {
-    node.ask_cell(scope.or_own(&node), &Order::Add { api }).await.map(Reply)
+    node.call_cell(scope.or_own(&node), &AdminCommand::Add { api }).await.map(Reply)
 }

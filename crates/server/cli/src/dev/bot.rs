@@ -15,7 +15,7 @@ const ORDERS_PER_TURN: f32 = 0.25;
 
 /// What a bot has to show since it was last looked at.
 #[derive(Default)]
-pub struct News {
+pub struct Progress {
     pub latest: Option<(TurnNumber, StateHash)>,
     pub longest_wait: Duration,
     pub events: Vec<Event>,
@@ -23,7 +23,7 @@ pub struct News {
 
 #[derive(Default)]
 struct Shared {
-    news: Mutex<News>,
+    progress: Mutex<Progress>,
     diverge: AtomicBool,
 }
 
@@ -43,8 +43,8 @@ impl Bot {
         Ok(Bot { seat, shared, thread })
     }
 
-    pub fn news(&self) -> News {
-        std::mem::take(&mut self.shared.news.lock().unwrap())
+    pub fn progress(&self) -> Progress {
+        std::mem::take(&mut self.shared.progress.lock().unwrap())
     }
 
     /// Whether it was still playing correctly.
@@ -76,10 +76,10 @@ fn play(mut client: Client, seat: Seat, length: TurnNumber, shared: &Arc<Shared>
                         is_wrong = true;
                     }
                     let waited = played_at.replace(Instant::now()).map(|at| at.elapsed());
-                    let mut news = shared.news.lock().unwrap();
-                    news.latest = Some((turn.number(), world.hash()));
-                    news.longest_wait = news.longest_wait.max(waited.unwrap_or_default());
-                    news.events.extend(turn.events());
+                    let mut progress = shared.progress.lock().unwrap();
+                    progress.latest = Some((turn.number(), world.hash()));
+                    progress.longest_wait = progress.longest_wait.max(waited.unwrap_or_default());
+                    progress.events.extend(turn.events());
                     if turn.number() == length {
                         client.finish();
                     } else if fastrand::f32() < ORDERS_PER_TURN {

@@ -1,7 +1,7 @@
 //! `ironfield dev`: three real hosts on this machine, a few matches between bots, and the console.
 
 mod bot;
-mod front;
+mod proxy;
 
 use anyhow::{Context, Result};
 use bot::Bot;
@@ -36,7 +36,7 @@ pub struct Args {
     no_bots: bool,
 }
 
-struct Kind {
+struct Preset {
     label: &'static str,
     seats: u8,
     /// The first seats, which no bot takes.
@@ -45,14 +45,14 @@ struct Kind {
 }
 
 /// One is short, so that there is soon a replay to look at.
-static EXHIBITIONS: [Kind; 3] = [
-    Kind { label: "siege", seats: 4, free_seats: 0, turns: 36_000 },
-    Kind { label: "skirmish", seats: 3, free_seats: 0, turns: 6_000 },
-    Kind { label: "duel", seats: 2, free_seats: 0, turns: 600 },
+static EXHIBITIONS: [Preset; 3] = [
+    Preset { label: "siege", seats: 4, free_seats: 0, turns: 36_000 },
+    Preset { label: "skirmish", seats: 3, free_seats: 0, turns: 6_000 },
+    Preset { label: "duel", seats: 2, free_seats: 0, turns: 600 },
 ];
-static VISITOR: Kind = Kind { label: "visitor", seats: 8, free_seats: 1, turns: 36_000 };
+static VISITOR: Preset = Preset { label: "visitor", seats: 8, free_seats: 1, turns: 36_000 };
 
-struct Table {
+struct BotMatch {
     id: MatchId,
     label: &'static str,
     bots: Vec<Bot>,
@@ -62,7 +62,7 @@ struct Dev {
     cluster: Cluster,
     clients: Vec<Client>,
     keys: Keys,
-    tables: Mutex<Vec<Table>>,
+    bot_matches: Mutex<Vec<BotMatch>>,
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
@@ -82,10 +82,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let client = |url: &String| Client::new(url, &cluster.access().key, None);
     let clients = cluster.access().urls.iter().map(client).collect::<Result<_, _>>()?;
     let keys = Keys::open(&dir.path().join("keys"))?;
-    let dev = Arc::new(Dev { cluster, clients, keys, tables: Mutex::default() });
-    dev.welcome(&format!("http://{}", listener.local_addr()?));
+    let dev = Arc::new(Dev { cluster, clients, keys, bot_matches: Mutex::default() });
+    dev.print_welcome(&format!("http://{}", listener.local_addr()?));
     tokio::select! {
-        served = axum::serve(listener, front::router(dev.clone())) => served?,
+        served = axum::serve(listener, proxy::router(dev.clone())) => served?,
         shown = dev.keep_showing(if args.no_bots { &[] } else { &EXHIBITIONS }) => shown?,
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
@@ -106,7 +106,7 @@ impl Dev {
         hosts.filter(|(id, _)| self.cluster.is_running(*id)).map(|(_, client)| client).collect()
     }
 
-    fn welcome(&self, url: &str) {
+    fn print_welcome(&self, url: &str) {
         let key = self.keys.api_key();
         println!("\n  Console   {url}/console/#key={key}");
         println!("  API       export IRONFIELD_URL={url} IRONFIELD_KEY={key}\n");
@@ -121,37 +121,38 @@ impl Dev {
     }
 
     /// Returns the passes of the free seats.
-    async fn open_table(&self, kind: &Kind) -> Result<Vec<Pass>> {
+    async fn start_bot_match(&self, preset: &Preset) -> Result<Vec<Pass>> {
         let spec = MatchSpec {
-            seats: kind.seats,
+            seats: preset.seats,
             seed: fastrand::u32(..).into(),
             setup: ironfield_demo_game::setup(0),
             ..MatchSpec::default()
         };
-        let request = CreateMatch { spec, label: kind.label.into(), ..CreateMatch::default() };
+        let request = CreateMatch { spec, label: preset.label.into(), ..CreateMatch::default() };
         let client = *self.running_hosts().first().context("no host is running")?;
         let Created { status, mut passes } = client.post("/v1/matches", &request).await?;
-        let bots = passes.drain(kind.free_seats..).map(|pass| Bot::start(pass, kind.turns));
-        let table =
-            Table { id: status.id, label: kind.label, bots: bots.collect::<Result<_, _>>()? };
-        self.tables.lock().unwrap().push(table);
+        let bots = passes.drain(preset.free_seats..).map(|pass| Bot::start(pass, preset.turns));
+        let bot_match =
+            BotMatch { id: status.id, label: preset.label, bots: bots.collect::<Result<_, _>>()? };
+        self.bot_matches.lock().unwrap().push(bot_match);
         Ok(passes)
     }
 
-    async fn keep_showing(&self, exhibitions: &[Kind]) -> Result<()> {
+    async fn keep_showing(&self, exhibitions: &[Preset]) -> Result<()> {
         let hosts = async {
             let mut died = HashMap::new();
             loop {
                 tokio::time::sleep(Duration::from_millis(100)).await;
-                self.tend_hosts(&mut died)?;
+                self.restart_dead_hosts(&mut died)?;
             }
         };
         let matches = async {
             loop {
-                for kind in exhibitions {
-                    let is_on = self.tables.lock().unwrap().iter().any(|t| t.label == kind.label);
-                    if !is_on && let Err(error) = self.open_table(kind).await {
-                        println!("Cannot start the {} just now: {error}", kind.label);
+                for preset in exhibitions {
+                    let is_on =
+                        self.bot_matches.lock().unwrap().iter().any(|t| t.label == preset.label);
+                    if !is_on && let Err(error) = self.start_bot_match(preset).await {
+                        println!("Cannot start the {} just now: {error}", preset.label);
                     }
                 }
                 tokio::time::sleep(SHOW_EVERY).await;
@@ -161,7 +162,7 @@ impl Dev {
         tokio::select! { failed = hosts => failed, never = matches => never }
     }
 
-    fn tend_hosts(&self, died: &mut HashMap<NodeId, Instant>) -> Result<()> {
+    fn restart_dead_hosts(&self, died: &mut HashMap<NodeId, Instant>) -> Result<()> {
         for id in self.host_ids() {
             match (self.cluster.pid(id), died.get(&id)) {
                 (None, None) => {
@@ -186,23 +187,23 @@ impl Dev {
             async { self.running_hosts().first()?.get::<MatchPage>("/v1/matches").await.ok() };
         let page = tokio::time::timeout(SHOW_EVERY, page).await.ok().flatten().unwrap_or_default();
         let mut columns = Vec::new();
-        self.tables.lock().unwrap().retain(|Table { id, label, bots }| {
+        self.bot_matches.lock().unwrap().retain(|BotMatch { id, label, bots }| {
             let is_over = bots.iter().all(Bot::is_over);
-            let news = bots.iter().map(Bot::news).collect::<Vec<_>>().swap_remove(0);
-            if news.longest_wait > HITCH {
+            let progress = bots.iter().map(Bot::progress).collect::<Vec<_>>().swap_remove(0);
+            if progress.longest_wait > HITCH {
                 println!(
                     ">> {label} waited {} ms for a turn, and went on.",
-                    news.longest_wait.as_millis()
+                    progress.longest_wait.as_millis()
                 );
             }
             let is_notable =
                 |event: &&Event| matches!(event, Event::Diverged(_) | Event::Ended { .. });
-            for event in news.events.iter().filter(is_notable) {
+            for event in progress.events.iter().filter(is_notable) {
                 println!(">> {label} {id} {}", crate::replay::describe(event));
             }
             let leader = page.matches.iter().find(|status| status.id == *id).and_then(|s| s.leader);
             let leader = leader.map_or("?".into(), |leader| leader.to_string());
-            columns.push(match news.latest {
+            columns.push(match progress.latest {
                 Some((turn, hash)) => format!("{label} host {leader} turn {turn:<5} {hash:.8}"),
                 None => format!("{label} waiting"),
             });

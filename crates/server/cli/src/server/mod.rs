@@ -43,14 +43,14 @@ pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .thread_name("api-blocking")
-        .on_thread_start(give_way)
+        .on_thread_start(lower_priority)
         .build()?;
     let result = runtime.block_on(serve(node, host));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.map(|()| ExitCode::SUCCESS)
 }
 
-fn give_way() {
+fn lower_priority() {
     // SAFETY: no pointer is passed. On Linux it concerns only this thread, and those that it starts.
     unsafe { libc::nice(NICENESS_STEP) };
 }
@@ -114,7 +114,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         host,
     };
     let node = ironfield_server_api::start(config)?;
-    give_way();
+    lower_priority();
     tracing::info!(id = %args.id, cell = %args.cell, api = %args.api, tls, %format_in_use, "started");
 
     let mut stop =

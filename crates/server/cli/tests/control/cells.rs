@@ -77,9 +77,9 @@ fn cells_find_each_other_through_etcd_and_go_on_without_it() {
     let players: Vec<_> = created.passes.iter().map(|pass| play(pass, true)).collect();
     let request = json!({ "spectators": 100, "audience": 100_000 });
     let Passes { passes } = here.post(&format!("/v1/matches/{id}/passes"), request).json();
-    let mut guest = passes.into_iter().find(|pass| pass.edges[0].node == NodeId(24)).unwrap();
-    guest.edges.truncate(1);
-    let spectator = play(&guest, true);
+    let mut overflow = passes.into_iter().find(|pass| pass.edges[0].node == NodeId(24)).unwrap();
+    overflow.edges.truncate(1);
+    let spectator = play(&overflow, true);
     let leader = there.status_once(id, |status| status.room.turns > 50).leader.unwrap();
     lab.kill(leader.0);
     let turns = there.status_once(id, |status| status.leader != Some(leader)).room.turns;

@@ -103,14 +103,14 @@ fn cut_power(lab: &mut Lab) {
 fn every_key_is_rotated_under_a_running_cluster() {
     let lab = Lab::new(true).with_cell("");
     let (before, id) = (lab.api(1), lab.api(1).create_running("k"));
-    for stage in ["add", "use", "retire"] {
+    for step in ["add", "use", "retire"] {
         let reloads = |host| {
             let log = fs::read_to_string(lab.path(&format!("node-{host}.log"))).unwrap();
             log.matches("reloaded the keys").count()
         };
         for kind in ["authority", "ticket", "api"] {
             let seen = [1, 2, 3].map(reloads);
-            lab.run_ok(1, &format!("keys rotate keys {kind} {stage}"));
+            lab.run_ok(1, &format!("keys rotate keys {kind} {step}"));
             until("all have reloaded", || (1..=3).all(|h| reloads(h) > seen[h - 1]).then_some(()));
         }
         lab.keys.reload().unwrap();

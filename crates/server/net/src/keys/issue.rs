@@ -1,4 +1,4 @@
-//! Makes keys, and replaces them in three stages so that no server meets a key it does not know.
+//! Makes keys, and replaces them in three steps so that no server meets a key it does not know.
 
 use super::*;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa};
@@ -17,9 +17,9 @@ pub enum Kind {
     Datagram,
 }
 
-/// After each stage, copy the directory to every server before going on to the next.
+/// After each step, copy the directory to every server before going on to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
+pub enum RotationStep {
     /// Makes a new key, which is accepted but not yet used.
     Add,
     /// Uses the new key. The old one is still accepted.
@@ -41,19 +41,19 @@ impl std::str::FromStr for Kind {
     }
 }
 
-impl std::str::FromStr for Stage {
+impl std::str::FromStr for RotationStep {
     type Err = String;
-    fn from_str(text: &str) -> Result<Stage, String> {
+    fn from_str(text: &str) -> Result<RotationStep, String> {
         match text {
-            "add" => Ok(Stage::Add),
-            "use" => Ok(Stage::Use),
-            "retire" => Ok(Stage::Retire),
+            "add" => Ok(RotationStep::Add),
+            "use" => Ok(RotationStep::Use),
+            "retire" => Ok(RotationStep::Retire),
             _ => Err("expected add, use or retire".into()),
         }
     }
 }
 
-impl Stage {
+impl RotationStep {
     /// The first of `keys` is in use. `Use` swaps two, so doing it again takes it back.
     fn apply<K>(
         self,
@@ -61,11 +61,15 @@ impl Stage {
         make: impl FnOnce() -> Result<K, String>,
     ) -> Result<(), String> {
         match (self, keys.len()) {
-            (Stage::Add, 1) => keys.push(make()?),
-            (Stage::Add, _) => return Err("a rotation is under way: use or retire first".into()),
-            (Stage::Use, 2) => keys.swap(0, 1),
-            (Stage::Use, _) => return Err("there is not one new key to use: add first".into()),
-            (Stage::Retire, _) => keys.truncate(1),
+            (RotationStep::Add, 1) => keys.push(make()?),
+            (RotationStep::Add, _) => {
+                return Err("a rotation is under way: use or retire first".into());
+            }
+            (RotationStep::Use, 2) => keys.swap(0, 1),
+            (RotationStep::Use, _) => {
+                return Err("there is not one new key to use: add first".into());
+            }
+            (RotationStep::Retire, _) => keys.truncate(1),
         }
         Ok(())
     }
@@ -84,12 +88,12 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
     write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
 }
 
-/// Takes one kind of key in `dir` through one stage of its replacement.
-pub fn rotate(dir: &Path, kind: Kind, stage: Stage) -> Result<(), KeysError> {
+/// Takes one kind of key in `dir` through one step of its replacement.
+pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysError> {
     let rotate_secrets = |file| {
         let path = dir.join(file);
         let mut secrets = read_secrets(&path)?;
-        stage.apply(&mut secrets, new_secret).map_err(at(&path))?;
+        step.apply(&mut secrets, new_secret).map_err(at(&path))?;
         write_secrets(&path, &secrets)
     };
     match kind {
@@ -99,7 +103,7 @@ pub fn rotate(dir: &Path, kind: Kind, stage: Stage) -> Result<(), KeysError> {
         Kind::Authority => {
             let path = dir.join(AUTHORITY_KEY_FILE);
             let (mut keys, names) = parse_authority(&read(&path)?).map_err(at(&path))?;
-            stage.apply(&mut keys, new_authority).map_err(at(&path))?;
+            step.apply(&mut keys, new_authority).map_err(at(&path))?;
             write_authority(dir, &keys, &names)?;
         }
     }
@@ -144,7 +148,7 @@ fn parse_authority(text: &str) -> Result<(Vec<KeyPair>, Vec<String>), Box<dyn st
     if keys.is_empty() { Err("it holds no key".into()) } else { Ok((keys, names)) }
 }
 
-/// An authority's certificate follows from its key alone, so it can be made again at any stage.
+/// An authority's certificate follows from its key alone, so it can be made again at any step.
 fn authority_params(key: &KeyPair) -> CertificateParams {
     let mut params = CertificateParams::default();
     let serial = hex::encode(&blake3::hash(key.public_key_raw()).as_bytes()[..8]);

@@ -17,7 +17,7 @@ mod resumption;
 mod tls;
 
 pub use ironfield_transport_tls::trust::Trust;
-pub use issue::{Kind, Stage, rotate};
+pub use issue::{Kind, RotationStep, rotate};
 
 use crate::lock;
 use ironfield_protocol::ticket::TicketKeys;

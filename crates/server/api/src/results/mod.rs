@@ -7,4 +7,4 @@
 
 mod read;
 
-pub use read::{ListBatches, ReadFeed};
+pub use read::{ListBatches, ReadResults};

@@ -19,7 +19,7 @@ type Shared = State<Arc<Dev>>;
 const BODY_BYTES_MAX: usize = 64 << 20;
 
 /// Each has a thread for its bot.
-const TABLES_MAX: usize = 32;
+const BOT_MATCHES_MAX: usize = 32;
 
 pub fn router(dev: Arc<Dev>) -> Router {
     Router::new()
@@ -28,7 +28,7 @@ pub fn router(dev: Arc<Dev>) -> Router {
         .route("/dev/hosts/{id}/start", post(start))
         .route("/dev/matches", post(take_a_seat))
         .route("/dev/matches/{id}/diverge", post(diverge))
-        .route("/v1/{*rest}", any(pass_on))
+        .route("/v1/{*rest}", any(forward))
         .route_layer(from_fn_with_state(dev.clone(), check_key))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(dev)
@@ -45,7 +45,7 @@ async fn check_key(State(dev): Shared, request: Request, next: Next) -> Response
     }
 }
 
-async fn pass_on(
+async fn forward(
     State(dev): Shared,
     method: Method,
     uri: Uri,
@@ -91,17 +91,17 @@ async fn start(State(dev): Shared, Path(id): Path<NodeId>) -> Result<Json<Value>
 }
 
 async fn take_a_seat(State(dev): Shared) -> Result<Json<Pass>, Error> {
-    if dev.tables.lock().unwrap().len() >= TABLES_MAX {
+    if dev.bot_matches.lock().unwrap().len() >= BOT_MATCHES_MAX {
         return Err(Error::overloaded("end some of the matches against bots first"));
     }
-    let mut free = dev.open_table(&super::VISITOR).await.map_err(Error::unavailable)?;
+    let mut free = dev.start_bot_match(&super::VISITOR).await.map_err(Error::unavailable)?;
     Ok(Json(free.remove(0)))
 }
 
 async fn diverge(State(dev): Shared, Path(id): Path<MatchId>) -> Result<Json<Value>, Error> {
-    let tables = dev.tables.lock().unwrap();
-    let table = tables.iter().find(|table| table.id == id);
-    let bots = &table.ok_or_else(|| Error::not_found("no bot plays in that match"))?.bots;
+    let bot_matches = dev.bot_matches.lock().unwrap();
+    let bot_match = bot_matches.iter().find(|bot_match| bot_match.id == id);
+    let bots = &bot_match.ok_or_else(|| Error::not_found("no bot plays in that match"))?.bots;
     let bot = bots.iter().rev().find(|bot| bot.diverge());
     let seat = bot.ok_or_else(|| Error::conflict("all of its bots have diverged already"))?.seat;
     Ok(Json(json!({ "seat": seat })))

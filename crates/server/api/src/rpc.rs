@@ -20,28 +20,28 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 /// How long a request may wait for a failover. One takes 2 s at most, and two may follow each other.
-pub const PATIENCE: Duration = Duration::from_secs(8);
+pub const FAILOVER_TIMEOUT: Duration = Duration::from_secs(8);
 
 const PING_AFTER: Duration = Duration::from_millis(400);
-const SILENCE_MAX: Duration = Duration::from_millis(1100);
+const PING_TIMEOUT: Duration = Duration::from_millis(1100);
 
 /// Longer than the time between greetings, so only connections to other cells lapse.
-const IDLE_MAX: Duration = Duration::from_secs(15);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Only a node that answers pings and nothing else gets this far.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
+const RPC_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub trait Question: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const NAME: &str;
     /// The format that added it. An older node is not asked.
     const SINCE: Format = Format::FIRST;
-    type Answer: Serialize + DeserializeOwned + Send;
+    type Response: Serialize + DeserializeOwned + Send;
 
-    fn answer(self, node: &Node) -> impl Future<Output = Result<Self::Answer>> + Send;
+    fn handle(self, node: &Node) -> impl Future<Output = Result<Self::Response>> + Send;
 }
 
-pub fn path<Q: Question>() -> String {
-    format!("/internal/rpc/{}", Q::NAME)
+pub fn path<R: Rpc>() -> String {
+    format!("/internal/rpc/{}", R::NAME)
 }
 
 /// Connections to other nodes. They are made anew when the keys change.
@@ -60,20 +60,20 @@ impl PeerClient {
             .tls_backend_preconfigured(tls)
             .no_proxy()
             .http2_prior_knowledge()
-            .connect_timeout(SILENCE_MAX)
+            .connect_timeout(PING_TIMEOUT)
             .http2_keep_alive_interval(PING_AFTER)
-            .http2_keep_alive_timeout(SILENCE_MAX)
-            .pool_idle_timeout(IDLE_MAX)
+            .http2_keep_alive_timeout(PING_TIMEOUT)
+            .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;
         Ok(made.insert((version, client)).1.clone())
     }
 }
 
-/// The receiving half of [`Node::ask_at`].
-pub async fn serve<Q: Question>(node: &Node, body: Bytes) -> Vec<u8> {
+/// The receiving half of [`Node::call_at`].
+pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
     let newest = node.roster.versions().newest();
-    let (format, answer) = match newest.read_tagged::<Q>(&body) {
-        Ok((format, question)) => (format, question.answer(node).await),
+    let (format, answer) = match newest.read_tagged::<R>(&body) {
+        Ok((format, request)) => (format, request.handle(node).await),
         Err(why) => {
             let format = body.first().map_or(newest, |&asked_in| newest.min(Format(asked_in)));
             (format, Err(Error::caused_by("the question", why)))
@@ -85,22 +85,22 @@ pub async fn serve<Q: Question>(node: &Node, body: Bytes) -> Vec<u8> {
 
 impl Node {
     /// Asks one node, which may be this one.
-    pub(crate) async fn ask<Q: Question>(&self, to: &NodeInfo, question: &Q) -> Result<Q::Answer> {
+    pub(crate) async fn call<R: Rpc>(&self, to: &NodeInfo, request: &R) -> Result<R::Response> {
         if to.id == self.info.id {
-            return question.clone().answer(self).await;
+            return request.clone().handle(self).await;
         }
         let url = to.api.as_deref().ok_or_else(|| Error::unavailable("that node has no API"))?;
-        self.ask_at(url, question).await
+        self.call_at(url, request).await
     }
 
-    pub(crate) async fn ask_at<Q: Question>(&self, url: &str, question: &Q) -> Result<Q::Answer> {
+    pub(crate) async fn call_at<R: Rpc>(&self, url: &str, request: &R) -> Result<R::Response> {
         let mut format = self.roster.versions().newest();
         loop {
-            if format < Q::SINCE {
+            if format < R::SINCE {
                 return Err(Error::unavailable(Inexpressible(format)));
             }
-            let question = format.try_tagged(question).map_err(Error::unavailable)?;
-            let sent = self.post(&format!("{url}{}", path::<Q>()), question).await;
+            let request = format.try_tagged(request).map_err(Error::unavailable)?;
+            let sent = self.post(&format!("{url}{}", path::<R>()), request).await;
             self.liveness.note(url, sent.is_ok());
             let body =
                 sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
@@ -113,7 +113,7 @@ impl Node {
 
     async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
         let request = self.request_to_peer(url).await?.body(body);
-        let response = request.timeout(ANSWER_TIME_MAX).send().await?.error_for_status()?;
+        let response = request.timeout(RPC_TIMEOUT).send().await?.error_for_status()?;
         Ok(response.bytes().await?)
     }
 
@@ -129,24 +129,20 @@ impl Node {
     }
 
     /// Asks all of `nodes` at once. The answers are in their order.
-    pub(crate) async fn ask_each<Q: Question>(
+    pub(crate) async fn call_each<R: Rpc>(
         &self,
         nodes: &[NodeInfo],
-        question: &Q,
-    ) -> Vec<Result<Q::Answer>> {
-        join_all(nodes.iter().map(|node| self.ask(node, question))).await
+        request: &R,
+    ) -> Vec<Result<R::Response>> {
+        join_all(nodes.iter().map(|node| self.call(node, request))).await
     }
 
     /// Asks whichever host of `cell` answers: this one, if it is one.
-    pub(crate) async fn ask_cell<Q: Question>(
-        &self,
-        cell: CellId,
-        question: &Q,
-    ) -> Result<Q::Answer> {
+    pub(crate) async fn call_cell<R: Rpc>(&self, cell: CellId, request: &R) -> Result<R::Response> {
         if self.is_host_of(cell) {
-            return question.clone().answer(self).await;
+            return request.clone().handle(self).await;
         }
-        self.at_any_host_of(cell, |url| async move { self.ask_at(&url, question).await }).await
+        self.at_any_host_of(cell, |url| async move { self.call_at(&url, request).await }).await
     }
 
     pub(crate) fn is_host_of(&self, cell: CellId) -> bool {
@@ -160,9 +156,9 @@ impl Node {
         call: impl Fn(String) -> F,
     ) -> Result<T> {
         self.ensure_cell_exists(cell).await?;
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
         let mut last = Error::unavailable(format_args!("no host of cell {cell} is known here"));
-        for url in self.ways_into(cell) {
+        for url in self.entry_points_of(cell) {
             match call(url).await {
                 Err(error) if error.code() == ProblemCode::Unavailable => last = error,
                 answer => return answer,
@@ -176,7 +172,7 @@ impl Node {
 
     /// Each node keeps to its own favourite, so it needs one connection to a cell, and the cell's
     /// hosts share the visitors.
-    fn ways_into(&self, cell: CellId) -> Vec<String> {
+    fn entry_points_of(&self, cell: CellId) -> Vec<String> {
         let mut urls: Vec<_> =
             self.hosts_known_in(cell).into_iter().filter_map(|h| h.api).collect();
         urls.extend(self.registry.read(|all| all.contacts(cell).cloned()).unwrap_or_default());

@@ -1,7 +1,7 @@
 //! Reads the feed from a cursor, and never moves the cursor past a batch that it could not see.
 
 use crate::archive::failed;
-use crate::question::Question;
+use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
@@ -21,26 +21,28 @@ type Cursor = BTreeMap<u64, u64>;
 
 /// A `FeedPage`, as JSON.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct ReadFeed(Cursor);
+pub struct ReadResults(Cursor);
 
-impl ReadFeed {
+impl ReadResults {
     /// An empty cursor is the oldest event that is still kept.
-    pub fn from_cursor(text: &str) -> Result<ReadFeed> {
+    pub fn from_cursor(text: &str) -> Result<ReadResults> {
         if text.is_empty() {
-            return Ok(ReadFeed(Cursor::new()));
+            return Ok(ReadResults(Cursor::new()));
         }
         let cursor = BASE64.decode(text).ok().and_then(|bytes| frame::decode(&bytes).ok());
-        cursor.map(ReadFeed).ok_or_else(|| Error::bad_request("that is not a cursor of this feed"))
+        cursor
+            .map(ReadResults)
+            .ok_or_else(|| Error::bad_request("that is not a cursor of this feed"))
     }
 }
 
-impl Question for ReadFeed {
+impl Rpc for ReadResults {
     const NAME: &str = "feed";
-    type Answer = Bytes;
+    type Response = Bytes;
 
-    async fn answer(self, node: &Node) -> Result<Bytes> {
-        let ReadFeed(mut cursor) = self;
-        let lists = node.ask_each(&node.archive_keepers(), &ListBatches(cursor.clone())).await;
+    async fn handle(self, node: &Node) -> Result<Bytes> {
+        let ReadResults(mut cursor) = self;
+        let lists = node.call_each(&node.archive_keepers(), &ListBatches(cursor.clone())).await;
         if let Some(Err(error)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
             return Err(error.clone());
         }
@@ -98,11 +100,11 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListBatches(Cursor);
 
-impl Question for ListBatches {
+impl Rpc for ListBatches {
     const NAME: &str = "batches";
-    type Answer = Vec<(u64, Vec<u64>)>;
+    type Response = Vec<(u64, Vec<u64>)>;
 
-    async fn answer(self, node: &Node) -> Result<Self::Answer> {
+    async fn handle(self, node: &Node) -> Result<Self::Response> {
         let (archive, mut streams) = (node.host()?.archive.store(), Vec::new());
         for stream in archive.streams().await.map_err(failed)? {
             let from = self.0.get(&stream).copied().unwrap_or(0);
