@@ -103,7 +103,7 @@ survived, and two harmless changes of a comparison remain. In `repair.rs`, 14 of
 and stories. A test was added for nine of them. The other five change a comparison or the pace of asking,
 and were not tried against the simulator. It has **not** been run over `recovery.rs`. This runs both in full:
 
-    cargo mutants -f crates/core/host/src/recovery.rs -f crates/core/host/src/repair.rs \
+    cargo mutants -f crates/core/host/src/recovery.rs -f crates/core/host/src/recovery/repair.rs \
         --test-package ironfield-core-host --test-package ironfield-sim
 
 ## Left as it is

@@ -1,11 +1,17 @@
 //! What this host knows of the others in its cell. All of it is gossip, and none of it decides what
 //! is saved: it only says where to place things and whom to ask.
 
-use crate::contact::{Contact, Probe, Stamp};
-use crate::decisions::{Decisions, Verdict};
-use crate::members::Members;
+pub mod contact;
+pub mod decisions;
+pub mod formats;
+pub mod placement;
+pub mod tombstones;
+
+use crate::cell::contact::{Contact, Probe, Stamp};
+use crate::cell::decisions::{Decisions, Verdict};
+use crate::cell::tombstones::Tombstones;
 use crate::outbox::Outbox;
-use crate::tombstones::Tombstones;
+use crate::raft::members::Members;
 use crate::wire::PeerMessage;
 use crate::{Config, Health, HostView, Member};
 use ironfield_protocol::{GroupId, NodeId, Time};
@@ -36,7 +42,7 @@ pub struct Status {
     pub sync_time: Duration,
     /// Its round trip to the nearest host that it hears.
     pub least_round_trip: Duration,
-    pub standby: bool,
+    pub avoid_leading: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,
@@ -45,9 +51,9 @@ pub struct Status {
     pub awaits_a_group: bool,
     /// The digest of its [`Tombstones`].
     pub tombstones: u64,
-    pub directory: Option<GroupId>,
+    pub key_group: Option<GroupId>,
     /// The lowest directory that it has a replica of, though that may still be being founded.
-    pub holds_directory: Option<GroupId>,
+    pub holds_key_group: Option<GroupId>,
 }
 
 pub struct Peer {
@@ -57,7 +63,7 @@ pub struct Peer {
     /// When it last showed that messages pass both ways, or else when it joined the roster.
     heard: Time,
     ever_heard: bool,
-    troubled: Time,
+    last_unwell: Time,
 }
 
 impl Peer {
@@ -78,7 +84,7 @@ pub struct Cell {
     pub decisions: Decisions,
     tombstones: Tombstones,
     /// If two were ever founded, everyone settles on the lower.
-    pub directory: Option<GroupId>,
+    pub key_group: Option<GroupId>,
 }
 
 impl Cell {
@@ -91,7 +97,7 @@ impl Cell {
             leaders: BTreeMap::new(),
             decisions: Decisions::default(),
             tombstones: Tombstones::default(),
-            directory: None,
+            key_group: None,
         }
     }
 
@@ -102,7 +108,14 @@ impl Cell {
                 Some(peer) => Peer { member, ..peer },
                 None => {
                     let (status, contact) = Default::default();
-                    Peer { member, status, contact, heard: now, ever_heard: false, troubled: now }
+                    Peer {
+                        member,
+                        status,
+                        contact,
+                        heard: now,
+                        ever_heard: false,
+                        last_unwell: now,
+                    }
                 }
             };
             self.hosts.insert(peer.member.id, peer);
@@ -110,11 +123,11 @@ impl Cell {
     }
 
     pub fn on_status(&mut self, now: Time, from: NodeId, status: Status) {
-        self.note_directory(status.directory);
+        self.note_key_group(status.key_group);
         let was_silent = self.is_silent(now, from);
         if let Some(peer) = self.hosts.get_mut(&from) {
             if was_silent || status.draining || status.degraded || status.groups_recovering > 0 {
-                peer.troubled = now;
+                peer.last_unwell = now;
             }
             (peer.status, peer.heard, peer.ever_heard) = (status, now, true);
             self.decisions.on_heard(from);
@@ -166,8 +179,8 @@ impl Cell {
         self.get(host).is_some_and(|peer| peer.status.full)
     }
 
-    pub fn is_standby(&self, host: NodeId) -> bool {
-        self.get(host).is_some_and(|peer| peer.status.standby)
+    pub fn avoids_leading(&self, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| peer.status.avoid_leading)
     }
 
     pub fn sync_time(&self, host: NodeId) -> Duration {
@@ -192,7 +205,7 @@ impl Cell {
 
     /// Whether this host's own network is slow. A round trip does not say which end is at fault,
     /// so it is only if every round trip from here is long, and another host has a much shorter one.
-    pub fn has_slow_links(&self, now: Time) -> bool {
+    pub fn has_slow_network(&self, now: Time) -> bool {
         let ours = self.least_round_trip(now);
         ours >= SLOW_ROUND_TRIP
             && self.others_heard(now).any(|peer| peer.status.least_round_trip < ours / 2)
@@ -208,16 +221,16 @@ impl Cell {
         times.clone().filter(is_met_by_a_majority).min().unwrap_or_default()
     }
 
-    pub fn note_directory(&mut self, directory: Option<GroupId>) {
-        let known = self.directory.into_iter().chain(directory);
-        self.directory = known.filter(|&known| !self.decisions.is_directory_lost(known)).min();
+    pub fn note_key_group(&mut self, key_group: Option<GroupId>) {
+        let known = self.key_group.into_iter().chain(key_group);
+        self.key_group = known.filter(|&known| !self.decisions.is_key_group_lost(known)).min();
     }
 
     /// The directory, unless a lower one is being founded and may yet take its place.
-    pub fn settled_directory(&self, now: Time) -> Option<GroupId> {
+    pub fn settled_key_group(&self, now: Time) -> Option<GroupId> {
         let heard = self.hosts().filter(|&(host, _)| !self.is_silent(now, host));
-        let lowest = heard.filter_map(|(_, peer)| peer.status.holds_directory).min();
-        self.directory.filter(|&directory| lowest.is_none_or(|lowest| directory <= lowest))
+        let lowest = heard.filter_map(|(_, peer)| peer.status.holds_key_group).min();
+        self.key_group.filter(|&key_group| lowest.is_none_or(|lowest| key_group <= lowest))
     }
 
     pub fn note_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {
@@ -300,7 +313,7 @@ impl Cell {
     }
 
     pub fn is_settled(&self, now: Time, host: NodeId) -> bool {
-        let calm = self.get(host).is_some_and(|peer| now - peer.troubled >= SETTLED_AFTER);
+        let calm = self.get(host).is_some_and(|peer| now - peer.last_unwell >= SETTLED_AFTER);
         calm && self.health(now, host) == Health::Up
     }
 

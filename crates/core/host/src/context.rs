@@ -1,13 +1,13 @@
 //! What all the groups of a host share.
 
-use crate::cache::Cache;
 use crate::cell::Cell;
-use crate::formats::Formats;
+use crate::cell::formats::Formats;
+use crate::leader::stagger::Stagger;
 use crate::leader::{Feeds, Pending};
 use crate::outbox::Outbox;
-use crate::segments::Segments;
-use crate::spacer::Spacer;
-use crate::wal::Wal;
+use crate::storage::cache::Cache;
+use crate::storage::segments::Segments;
+use crate::storage::wal::Wal;
 use crate::{Block, Config, Health, SegmentId, SegmentNumber, Stats};
 use bytes::Bytes;
 use fastrand::Rng;
@@ -29,7 +29,7 @@ const DEGRADED_FOR: Duration = Duration::from_secs(1);
 const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
 
 /// Logs borrowed at once. Each is a megabyte or two, and a lender has turns to close.
-const BORROWS_MAX: usize = 3;
+const TRANSFERS_MAX: usize = 3;
 
 pub struct Context {
     pub now: Time,
@@ -44,14 +44,14 @@ pub struct Context {
     pub pending: Pending,
     pub blocks: Cache<(MatchId, SegmentNumber), Block>,
     pub snapshots: Cache<(MatchId, TurnNumber), (SnapshotHeader, Bytes)>,
-    pub spacer: Spacer,
+    pub stagger: Stagger,
     pub stats: Stats,
     /// The turns a second of all rooms led from here.
     pub turns_per_s: u32,
     /// The sum of the leaders' `uploading`.
     pub uploading: u32,
     /// The logs being borrowed right now.
-    pub borrowing: BTreeSet<ironfield_protocol::GroupId>,
+    pub transfer: BTreeSet<ironfield_protocol::GroupId>,
     pub next_handover: Time,
     /// This process has just stalled. Until then, the silence of others proves nothing.
     pub unsure_until: Time,
@@ -74,11 +74,11 @@ impl Context {
             pending: Pending::default(),
             blocks: Cache::new(BLOCK_CACHE_BYTES),
             snapshots: Cache::new(config.snapshot_cache_bytes),
-            spacer: Spacer::default(),
+            stagger: Stagger::default(),
             stats: Stats::default(),
             turns_per_s: 0,
             uploading: 0,
-            borrowing: BTreeSet::new(),
+            transfer: BTreeSet::new(),
             next_handover: now,
             unsure_until: now,
             draining: false,
@@ -91,8 +91,8 @@ impl Context {
         self.config.id
     }
 
-    pub fn may_borrow(&self) -> bool {
-        self.borrowing.len() < BORROWS_MAX && !self.wal.is_backed_up()
+    pub fn may_start_transfer(&self) -> bool {
+        self.transfer.len() < TRANSFERS_MAX && !self.wal.is_backed_up()
     }
 
     pub fn check_disk(&mut self) {
@@ -104,9 +104,9 @@ impl Context {
     }
 
     /// A host behind a slow network is treated like one with a slow disk: it gets no new work.
-    pub fn check_links(&mut self) {
-        if self.now >= self.unsure_until && self.cell.has_slow_links(self.now) {
-            cov_mark::hit!(host_found_its_links_slow);
+    pub fn check_network(&mut self) {
+        if self.now >= self.unsure_until && self.cell.has_slow_network(self.now) {
+            cov_mark::hit!(host_found_its_network_slow);
             self.mark_degraded();
         }
     }

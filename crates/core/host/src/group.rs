@@ -1,17 +1,23 @@
 //! A replica that takes part in its group: it saves entries, applies them, and may lead.
 
-use crate::command::Command;
-use crate::compaction::Compaction;
-use crate::consensus::Consensus;
+pub mod command;
+pub mod history;
+pub mod idempotency;
+pub mod relays;
+pub mod state;
+
 use crate::context::Context;
+use crate::group::command::Command;
+use crate::group::relays::{RelayRequest, Relays};
+use crate::group::state::{Outcome, SavedTurn, State};
+use crate::leader::pace::Closings;
 use crate::leader::{Leader, Leading};
-use crate::log::{Ballot, Body, Checkpoint, Entry, Image, Log, Position};
-use crate::lost_majority;
-use crate::members::Members;
-use crate::pace::Closings;
-use crate::relays::{Relays, Wish};
-use crate::segments::Loss;
-use crate::state::{Outcome, SavedTurn, State};
+use crate::raft::consensus::Consensus;
+use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
+use crate::raft::members::Members;
+use crate::recovery::lost_majority;
+use crate::storage::compaction::Compaction;
+use crate::storage::segments::Loss;
 use crate::wire::{self, RaftMessage};
 use crate::{GroupView, RECENT_ELECTIONS, Role};
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
@@ -42,13 +48,13 @@ impl Group {
     pub fn found(
         id: GroupId,
         members: Members,
-        directory: bool,
+        key_group: bool,
         cx: &mut Context,
     ) -> Option<Group> {
         let (at, state) = (Position::FOUNDING, wire::encode(&State::default()).into());
-        let checkpoint = Checkpoint { at, members, directory, segments: Vec::new(), state };
-        let ballot = Ballot { term: at.term, vote: 0, commit: at.index };
-        let log = Log::from_image(Image { ballot, checkpoint, entries: Vec::new() })?;
+        let checkpoint = Checkpoint { at, members, key_group, segments: Vec::new(), state };
+        let hard_state = HardState { term: at.term, vote: 0, commit: at.index };
+        let log = Log::from_image(Image { hard_state, checkpoint, entries: Vec::new() })?;
         Group::resume(id, log, cx).ok()
     }
 
@@ -86,9 +92,9 @@ impl Group {
         self.check_role(cx);
     }
 
-    pub fn relay(&mut self, wish: Wish, room: MatchId, cx: &mut Context) {
+    pub fn relay(&mut self, request: RelayRequest, room: MatchId, cx: &mut Context) {
         if !lost_majority::is_unconfirmed(self.consensus.log()) {
-            self.relays.grant(wish, room, &self.state, cx);
+            self.relays.grant(request, room, &self.state, cx);
         }
     }
 

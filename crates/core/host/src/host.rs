@@ -13,17 +13,17 @@ mod lookup;
 mod losses;
 mod overview;
 mod peers;
+mod periodic;
 mod replicas;
-mod routine;
 
 pub use founding::Invitation;
 pub use lookup::Location;
 
 use crate::context::Context;
 use crate::inspect::ActiveReplica;
-use crate::log::Log;
+use crate::raft::log::Log;
 use crate::recovery::Recovery;
-use crate::restart::Receipts;
+use crate::recovery::restart::Receipts;
 use crate::{Config, Effect, Input, Restored, Stats};
 use allocation::Allocations;
 use bulletin::UnsavedOrder;
@@ -32,10 +32,10 @@ use goodbye::Departure;
 use ironfield_protocol::Time;
 use ironfield_protocol::format::{Format, Unreadable};
 use lookup::Lookups;
-use losses::MissingDirectory;
+use losses::MissingKeyGroup;
 use overview::RoomCounts;
+use periodic::PeriodicTasks;
 use replicas::{Replica, Replicas};
-use routine::Routine;
 use std::time::Duration;
 
 /// The routine runs every 100 ms, so a gap this long means that this process was not running.
@@ -51,12 +51,12 @@ pub struct Host {
     founding: Founding,
     /// The digest of the tombstones when they were last compared with those of the other hosts.
     tombstones_last_shared: u64,
-    routine: Routine,
+    periodic: PeriodicTasks,
     room_counts: RoomCounts,
     receipts: Receipts,
     departure: Option<Departure>,
     unsaved_orders: Vec<UnsavedOrder>,
-    missing_directory: MissingDirectory,
+    missing_key_group: MissingKeyGroup,
     lookups: Lookups,
     last_tick: Time,
 }
@@ -94,23 +94,23 @@ impl Host {
             }
             // Written out again at once, so that the old files, whatever their state, can go.
             cx.wal.remains(now, group, log.as_ref(), damage.as_ref());
-            cx.cell.note_directory(log.as_ref().is_some_and(Log::is_directory).then_some(group));
+            cx.cell.note_key_group(log.as_ref().is_some_and(Log::is_key_group).then_some(group));
             let recovery = Recovery::new(group, log, &mut cx).with_damage(damage);
             replicas.insert(group, Replica::Recovering(recovery));
         }
-        let (allocations, routine) = (Allocations::default(), Routine::new(now));
+        let (allocations, periodic) = (Allocations::default(), PeriodicTasks::new(now));
         Host {
             cx,
             replicas,
             allocations,
             founding: Founding::default(),
             tombstones_last_shared: 0,
-            routine,
+            periodic,
             room_counts: RoomCounts::default(),
             receipts: Receipts::default(),
             departure: None,
             unsaved_orders: Vec::new(),
-            missing_directory: None,
+            missing_key_group: None,
             lookups: Lookups::default(),
             last_tick: now,
         }
@@ -167,7 +167,7 @@ impl Host {
             self.cx.unsure_until = now + AFTER_STALL;
         }
         self.cx.check_disk();
-        self.tick_routine();
+        self.run_periodic_tasks();
         self.replicas.tick(&mut self.cx);
         self.drop_disbanded_groups();
         self.allocate();
@@ -195,7 +195,7 @@ impl Host {
         if let Some(departure) = &self.departure {
             return departure.next_deadline();
         }
-        self.replicas.next_deadline(self.cx.now).min(self.routine.next_deadline())
+        self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline())
     }
 
     /// For checking invariants: see [`crate::inspect`].

@@ -4,7 +4,7 @@
 //! until it is empty, and sleep until `next_deadline` or the next input. It ends
 //! when the host has [`halted`](crate::Host::halted).
 
-use crate::call::{Call, CallId, Recording, Refusal, Reply};
+use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
@@ -41,7 +41,7 @@ pub struct Config {
     /// Ask for every snapshot that wins its vote, not only for those that a joiner needs.
     pub periodic_uploads: bool,
     /// Lead new matches only if no other host can.
-    pub standby: bool,
+    pub avoid_leading: bool,
     /// The newest format that this host will speak.
     pub format_max: Format,
 }
@@ -61,7 +61,7 @@ impl Config {
             match_bytes_max: ironfield_protocol::replay::MATCH_BYTES_MAX as u64,
             snapshot_cache_bytes: 128 << 20,
             periodic_uploads: false,
-            standby: false,
+            avoid_leading: false,
             format_max: Format::NEWEST,
         }
     }
@@ -81,7 +81,7 @@ pub struct EdgeId(pub u64);
 
 /// Two connections join each pair of hosts, so that repair never queues in front of a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
+pub enum PeerChannel {
     Live,
     Bulk,
 }
@@ -132,7 +132,7 @@ pub enum Effect {
     /// Whole frames. They may be dropped if there is no connection.
     ToPeer {
         to: NodeId,
-        lane: Lane,
+        channel: PeerChannel,
         frames: Vec<u8>,
     },
     /// Whole frames. If they cannot be queued, the upstream connection must be closed.
@@ -194,8 +194,8 @@ pub enum Job {
     WriteSegment { id: SegmentId, blocks: Vec<Block> },
     /// This room's block from each of these segments of its group.
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
-    /// [`RecallJob::run`](crate::RecallJob::run). Each room has at most one out in a term.
-    Recall { token: u64, job: crate::RecallJob },
+    /// [`LateReportsJob::run`](crate::RecallJob::run). Each room has at most one out in a term.
+    JudgeLateReports { token: u64, job: crate::LateReportsJob },
     /// The whole file, even if it is damaged, for a peer that lacks some or all of it.
     ExportSegment { id: SegmentId, to: NodeId },
     /// Verify what a peer exported and store it durably, replacing any such file. If it is damaged,
@@ -217,7 +217,7 @@ pub enum Done {
         token: u64,
         blocks: Result<Vec<Block>, SegmentNumber>,
     },
-    Recalled {
+    LateReportsJudged {
         token: u64,
         answer: Result<ironfield_core_room::Recalled, SegmentNumber>,
     },

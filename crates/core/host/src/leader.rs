@@ -4,30 +4,32 @@
 mod calls;
 mod feeds;
 mod handover;
+mod maintenance;
+pub mod pace;
 mod pending;
 mod room_effects;
-mod upkeep;
+pub mod stagger;
 
 pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
 pub use handover::HandoverBackoff;
 pub use pending::{Pending, Purpose, page_read};
 
-use crate::command::{self, Command, Slot};
-use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::pace::{Closings, Pace};
-use crate::spacer::Load;
-use crate::state::{Hosted, Outcome, SavedTurn, State};
+use crate::group::command::{self, Command, Slot};
+use crate::group::state::{Hosted, Outcome, SavedTurn, State};
+use crate::leader::pace::{Closings, Pace};
+use crate::leader::stagger::Load;
+use crate::raft::consensus::Consensus;
 use crate::wire::PeerMessage;
 use calls::Waiters;
-use feeds::Audience;
+use feeds::Subscribers;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{Closure, ToEdge};
 use ironfield_protocol::{MatchId, NodeId, Time};
+use maintenance::{Maintenance, Retirement};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use upkeep::{Retirement, Upkeep};
 
 /// No turn closes while one has waited this long to be saved.
 const UNSAVED_MAX: Duration = Duration::from_millis(500);
@@ -46,7 +48,7 @@ pub struct Leader {
     waiters: Waiters,
     /// Ids given out for matches not yet created, and until when they hold a place.
     reserved: BTreeMap<MatchId, Time>,
-    upkeep: Upkeep,
+    maintenance: Maintenance,
     /// When the handover that is under way will be abandoned.
     handover_until: Option<Time>,
     /// Numbers this term's attachments and feeds.
@@ -62,7 +64,7 @@ pub struct Leader {
 struct Led {
     /// `None` while its recorded log is loading.
     sequencer: Option<Sequencer>,
-    audience: Audience,
+    subscribers: Subscribers,
     retirement: Retirement,
 }
 
@@ -89,7 +91,7 @@ impl Leader {
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),
             reserved: BTreeMap::new(),
-            upkeep: Upkeep::new(cx),
+            maintenance: Maintenance::new(cx),
             handover_until: None,
             serial: 0,
             live_rooms: 0,
@@ -122,7 +124,7 @@ impl Leader {
             self.live_rooms += usize::from(!hosted.room.is_ended());
             Led {
                 sequencer: None,
-                audience: Audience::default(),
+                subscribers: Subscribers::default(),
                 retirement: Retirement::Loading(cx.now),
             }
         });
@@ -146,7 +148,7 @@ impl Leader {
     pub fn resign(mut self, successor: Option<NodeId>, cx: &mut Context) {
         self.waiters.refuse_all(successor, cx);
         for led in self.rooms.into_iter().flatten() {
-            led.audience.dismiss(Closure::NotLeader { hint: successor }, cx);
+            led.subscribers.dismiss(Closure::NotLeader { hint: successor }, cx);
         }
     }
 
@@ -165,7 +167,7 @@ impl Leader {
 
     pub fn publish(&self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
         if let Some(Some(led)) = self.rooms.get(slot.0 as usize) {
-            led.audience.send(turn, cx);
+            led.subscribers.send(turn, cx);
         }
         cx.stats.turns_saved += 1;
         let events = Turn::parse(turn.bytes()).into_iter().flat_map(|turn| turn.events());
@@ -191,7 +193,7 @@ impl Leading<'_> {
     pub fn tick(&mut self, uncompacted_bytes: usize) {
         self.close_turns();
         self.tick_calls();
-        self.tick_upkeep(uncompacted_bytes);
+        self.tick_maintenance(uncompacted_bytes);
     }
 
     /// Closes the next turn of every room whose time has come, all in one entry.
@@ -228,7 +230,7 @@ impl Leading<'_> {
         for (&turn_hz, pace) in &mut self.leader.paces {
             if let rooms @ 1.. = rooms_by_rate[usize::from(turn_hz)] {
                 let load = Load { turn_hz, rooms, host_turns_per_s: self.cx.turns_per_s };
-                self.cx.spacer.book(now, pace, load);
+                self.cx.stagger.book(now, pace, load);
             }
         }
     }
@@ -248,7 +250,7 @@ impl Leading<'_> {
             }
             Outcome::Released(slot) => {
                 if let Some(led) = self.leader.rooms[slot.0 as usize].take() {
-                    led.audience.dismiss(Closure::NoSuchMatch, self.cx);
+                    led.subscribers.dismiss(Closure::NoSuchMatch, self.cx);
                 }
             }
             _ => {}

@@ -1,7 +1,7 @@
 //! Effects on their way out. All that one pass sends to one peer or edge leaves as one write.
 
 use crate::wire::{GroupMessage, PeerMessage};
-use crate::{CallId, EdgeId, Effect, Job, Lane, Refusal, Reply};
+use crate::{CallId, EdgeId, Effect, Job, PeerChannel, Refusal, Reply};
 use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, NodeId, frame};
@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
 pub struct Outbox {
-    peers: BTreeMap<(Lane, NodeId), Vec<u8>>,
+    peers: BTreeMap<(PeerChannel, NodeId), Vec<u8>>,
     edges: BTreeMap<EdgeId, Vec<u8>>,
     others: VecDeque<Effect>,
     /// The format of each open upstream connection from an edge.
@@ -19,16 +19,16 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn peer(&mut self, to: NodeId, message: &PeerMessage) {
-        let lane = match message {
+        let channel = match message {
             PeerMessage::Segment(..)
             | PeerMessage::DamagedSegment(..)
             | PeerMessage::Tombstones(_)
-            | PeerMessage::Group(_, GroupMessage::Lend { .. } | GroupMessage::Remains { .. }) => {
-                Lane::Bulk
+            | PeerMessage::Group(_, GroupMessage::LogCopy { .. } | GroupMessage::Remains { .. }) => {
+                PeerChannel::Bulk
             }
-            _ => Lane::Live,
+            _ => PeerChannel::Live,
         };
-        let frames = self.peers.entry((lane, to)).or_default();
+        let frames = self.peers.entry((channel, to)).or_default();
         frame::put_with(frames, |out| Format::current().put_tagged(out, message));
     }
 
@@ -74,8 +74,8 @@ impl Outbox {
         if let Some((to, frames)) = self.edges.pop_first() {
             return Some(Effect::ToEdge { to, frames });
         }
-        if let Some(((lane, to), frames)) = self.peers.pop_first() {
-            return Some(Effect::ToPeer { to, lane, frames });
+        if let Some(((channel, to), frames)) = self.peers.pop_first() {
+            return Some(Effect::ToPeer { to, channel, frames });
         }
         self.others.pop_front()
     }

@@ -11,12 +11,16 @@
 //!
 //! The same steps serve a restart, a wiped disk, a power cut of all, a new group and a replacement.
 
+pub mod damage;
+pub mod lost_majority;
+pub mod repair;
+pub mod restart;
+
 use crate::context::Context;
-use crate::damage::{Damage, Extent};
-use crate::log::{Image, Log, NUMBER_MAX, Position, TERMS_PER_ERA};
-use crate::lost_majority;
-use crate::members::Members;
-use crate::repair::{Findings, Remains, Repair, Verdict};
+use crate::raft::log::{Image, Log, NUMBER_MAX, Position, TERMS_PER_ERA};
+use crate::raft::members::Members;
+use crate::recovery::damage::{Damage, Extent};
+use crate::recovery::repair::{Findings, Remains, Repair, Verdict};
 use crate::wire::{GroupMessage, Holding};
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,8 +30,8 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// A log lent just after a start or a partition is often lost, the lender not having dialled the
 /// bulk lane again yet. So the first wait is short, and doubles for a log that really takes longer.
-const BORROW_TIMEOUT_MIN: Duration = Duration::from_millis(500);
-const BORROW_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+const TRANSFER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
 const NUDGE_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -38,8 +42,8 @@ enum Step {
         next_ask: Time,
     },
     /// `until` is `None` while it waits its turn to ask.
-    Borrowing {
-        lender: NodeId,
+    Transferring {
+        source: NodeId,
         at_least: Position,
         until: Option<Time>,
     },
@@ -66,7 +70,7 @@ pub struct Recovery {
     /// Set if it goes on without a host that it needed, on an operator's word.
     after_loss: bool,
     step: Step,
-    patience: Duration,
+    timeout: Duration,
     next_nudge: Time,
     next_warning: Time,
 }
@@ -76,13 +80,13 @@ impl Recovery {
         Box::new(Recovery {
             group,
             nonce: cx.rng.u64(..),
-            term: log.as_ref().map_or(0, |log| log.ballot.term),
+            term: log.as_ref().map_or(0, |log| log.hard_state.term),
             log,
             repair: Repair::default(),
             trusted: false,
             after_loss: false,
             step: Step::Asking { answers: BTreeMap::new(), next_ask: cx.now },
-            patience: BORROW_TIMEOUT_MIN,
+            timeout: TRANSFER_TIMEOUT_MIN,
             next_nudge: cx.now,
             next_warning: cx.now + WARN_EVERY / 2,
         })
@@ -106,7 +110,7 @@ impl Recovery {
 
     /// For a running replica whose leader no longer has the entries that it lacks.
     pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
-        let step = Step::Borrowing { lender: leader, at_least: log.last(), until: None };
+        let step = Step::Transferring { source: leader, at_least: log.last(), until: None };
 
         Box::new(Recovery { trusted: true, step, ..*Recovery::new(group, Some(log), cx) })
     }
@@ -115,8 +119,8 @@ impl Recovery {
         self.log.as_ref()
     }
 
-    pub fn waits_to_borrow(&self) -> bool {
-        matches!(self.step, Step::Borrowing { until: None, .. })
+    pub fn waits_for_transfer(&self) -> bool {
+        matches!(self.step, Step::Transferring { until: None, .. })
     }
 
     pub fn on_holds(
@@ -138,8 +142,8 @@ impl Recovery {
         }
     }
 
-    pub fn on_lend(&mut self, nonce: u64, image: Image, cx: &mut Context) {
-        let (Step::Borrowing { at_least, .. }, true) = (&self.step, nonce == self.nonce) else {
+    pub fn on_log_copy(&mut self, nonce: u64, image: Image, cx: &mut Context) {
+        let (Step::Transferring { at_least, .. }, true) = (&self.step, nonce == self.nonce) else {
             return;
         };
         // The lender may itself have restarted since it answered, and hold less.
@@ -148,15 +152,15 @@ impl Recovery {
                 Some(own) => self.adopt(log.grafted_onto(&own), cx),
                 None => self.adopt(log, cx),
             },
-            None => self.give_up_borrowing(cx),
+            None => self.give_up_transfer(cx),
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context) -> Progress {
-        if matches!(self.step, Step::Asking { .. }) && !self.survey(cx) {
+        if matches!(self.step, Step::Asking { .. }) && !self.query(cx) {
             return Progress::Unwanted;
         }
-        self.borrow(cx);
+        self.request_log(cx);
         if matches!(self.step, Step::Fetching) && !cx.segments.is_fetching(self.group, &cx.cell) {
             return self.log.take().map_or(Progress::Unwanted, Progress::Recovered);
         }
@@ -229,7 +233,7 @@ impl Recovery {
     }
 
     /// False if it turns out that this host has no part in the group.
-    fn survey(&mut self, cx: &mut Context) -> bool {
+    fn query(&mut self, cx: &mut Context) -> bool {
         let (waiting_for, best) = (self.waiting_for(cx), self.best());
         self.after_loss = waiting_for.is_empty() && !self.unanswered(cx).is_empty();
         let Step::Asking { answers, next_ask } = &mut self.step else { return true };
@@ -247,7 +251,7 @@ impl Recovery {
                     cx.out.group(
                         host,
                         self.group,
-                        GroupMessage::Survey { nonce: self.nonce, member, incarnation },
+                        GroupMessage::Query { nonce: self.nonce, member, incarnation },
                     );
                 }
             }
@@ -285,7 +289,7 @@ impl Recovery {
                 self.ask_again(cx.now, cx);
                 return true;
             }
-            Verdict::SurveyAgain { at } => {
+            Verdict::QueryAgain { at } => {
                 self.ask_again(at, cx);
                 return true;
             }
@@ -297,8 +301,8 @@ impl Recovery {
             {
                 self.go_on_without_majority(last, cx);
             }
-            Some((Some(lender), at_least, members)) if members.contains(cx.me()) => {
-                self.step = Step::Borrowing { lender, at_least, until: None };
+            Some((Some(source), at_least, members)) if members.contains(cx.me()) => {
+                self.step = Step::Transferring { source, at_least, until: None };
             }
             Some((None, ..)) => self.log.take().into_iter().for_each(|log| self.adopt(log, cx)),
             // Replaced while it was away. It keeps its copy until a leader dismisses it.
@@ -327,29 +331,29 @@ impl Recovery {
         }
     }
 
-    fn borrow(&mut self, cx: &mut Context) {
-        let Step::Borrowing { lender, until, .. } = &mut self.step else { return };
+    fn request_log(&mut self, cx: &mut Context) {
+        let Step::Transferring { source, until, .. } = &mut self.step else { return };
         let is_late = until.is_some_and(|until| cx.now >= until);
-        let is_alive = cx.cell.may_be_alive(cx.now, *lender);
+        let is_alive = cx.cell.may_be_alive(cx.now, *source);
         if is_late && is_alive {
-            cov_mark::hit!(lent_log_timed_out);
+            cov_mark::hit!(copied_log_timed_out);
         }
-        if is_late && is_alive && self.trusted && self.patience < BORROW_TIMEOUT_MAX {
+        if is_late && is_alive && self.trusted && self.timeout < TRANSFER_TIMEOUT_MAX {
             // Its lender is the leader, so there is nobody better to ask.
-            cx.borrowing.remove(&self.group);
+            cx.transfer.remove(&self.group);
             *until = None;
         } else if is_late || !is_alive {
-            self.give_up_borrowing(cx);
-        } else if until.is_none() && cx.may_borrow() {
-            cx.borrowing.insert(self.group);
-            *until = Some(cx.now + self.patience);
-            self.patience = BORROW_TIMEOUT_MAX.min(2 * self.patience);
-            cx.out.group(*lender, self.group, GroupMessage::Borrow { nonce: self.nonce });
+            self.give_up_transfer(cx);
+        } else if until.is_none() && cx.may_start_transfer() {
+            cx.transfer.insert(self.group);
+            *until = Some(cx.now + self.timeout);
+            self.timeout = TRANSFER_TIMEOUT_MAX.min(2 * self.timeout);
+            cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce: self.nonce });
         }
     }
 
-    fn give_up_borrowing(&mut self, cx: &mut Context) {
-        cx.borrowing.remove(&self.group);
+    fn give_up_transfer(&mut self, cx: &mut Context) {
+        cx.transfer.remove(&self.group);
         if self.trusted {
             // Its own log is still good to vote with, and the group may need that vote.
             self.step = Step::Fetching;
@@ -359,24 +363,24 @@ impl Recovery {
     }
 
     fn ask_again(&mut self, next_ask: Time, cx: &mut Context) {
-        cx.borrowing.remove(&self.group);
+        cx.transfer.remove(&self.group);
         self.repair.forget_answers();
         self.nonce = cx.rng.u64(..);
         self.step = Step::Asking { answers: BTreeMap::new(), next_ask };
     }
 
     fn adopt(&mut self, mut log: Log, cx: &mut Context) {
-        cx.borrowing.remove(&self.group);
+        cx.transfer.remove(&self.group);
         self.repair = Repair::default();
         // It may have voted in this term and forgotten. A vote for itself is one that nobody counts.
-        log.ballot.term = log.ballot.term.max(self.term);
+        log.hard_state.term = log.hard_state.term.max(self.term);
         if self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
-            log.ballot.term = (log.ballot.term / TERMS_PER_ERA + 1) * TERMS_PER_ERA;
+            log.hard_state.term = (log.hard_state.term / TERMS_PER_ERA + 1) * TERMS_PER_ERA;
         }
-        log.ballot.vote = cx.me().0.into();
+        log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();
-        tracing::debug!(group = %self.group, last = ?log.last(), log.ballot.commit, ?holders, "taking up a log");
+        tracing::debug!(group = %self.group, last = ?log.last(), log.hard_state.commit, ?holders, "taking up a log");
         cx.segments.require(self.group, &log.checkpoint.segments, &holders);
         self.log = Some(log);
         self.step = Step::Fetching;
@@ -384,4 +388,4 @@ impl Recovery {
 }
 
 #[cfg(test)]
-mod survey_tests;
+mod query_tests;

@@ -2,16 +2,16 @@
 
 use crate::SegmentId;
 use crate::cell::Status;
-use crate::contact::Probe;
-use crate::damage::Extent;
-use crate::decisions::Decisions;
-use crate::formats::Support;
+use crate::cell::contact::Probe;
+use crate::cell::decisions::Decisions;
+use crate::cell::formats::Support;
 use crate::host::{Invitation, Location};
-use crate::log::{Entry, Image, Position};
-use crate::members::Members;
-use crate::repair::Remains;
-use crate::restart::{Incarnation, Receipt};
-use crate::segments::Lack;
+use crate::raft::log::{Entry, Image, Position};
+use crate::raft::members::Members;
+use crate::recovery::damage::Extent;
+use crate::recovery::repair::Remains;
+use crate::recovery::restart::{Incarnation, Receipt};
+use crate::storage::segments::Lack;
 use ironfield_protocol::format::{Format, FormatError};
 use ironfield_protocol::{GroupId, NodeId};
 use raft::eraftpb::{Message, MessageType};
@@ -64,7 +64,7 @@ pub struct Bulletin {
 pub enum GroupMessage {
     Raft(RaftMessage),
     /// What do you hold of this group? `member`: the asker believes that you should hold it.
-    Survey {
+    Query {
         nonce: u64,
         member: bool,
         incarnation: Incarnation,
@@ -84,10 +84,10 @@ pub enum GroupMessage {
         nonce: u64,
         remains: Box<Remains>,
     },
-    Borrow {
+    RequestLog {
         nonce: u64,
     },
-    Lend {
+    LogCopy {
         nonce: u64,
         image: Box<Image>,
     },
@@ -204,7 +204,9 @@ impl GroupMessage {
     pub fn is_answer(&self) -> bool {
         matches!(
             self,
-            GroupMessage::Holds { .. } | GroupMessage::Lend { .. } | GroupMessage::Remains { .. }
+            GroupMessage::Holds { .. }
+                | GroupMessage::LogCopy { .. }
+                | GroupMessage::Remains { .. }
         )
     }
 }

@@ -1,6 +1,6 @@
 //! The hook through which ended matches leave for the archive. The archive itself is elsewhere.
 
-use crate::mailbox::{Letter, Mailbox};
+use crate::mailbox::{Mailbox, Message};
 use ironfield_core_host::Done;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
@@ -38,6 +38,6 @@ impl Receipt {
 
 impl Drop for Receipt {
     fn drop(&mut self) {
-        self.mailbox.post(Letter::Done(Done::Archived { room: self.room, ok: self.ok }));
+        self.mailbox.post(Message::Done(Done::Archived { room: self.room, ok: self.ok }));
     }
 }

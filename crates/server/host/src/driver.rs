@@ -2,11 +2,11 @@
 
 use crate::jobs::Jobs;
 use crate::log_thread::Order;
-use crate::mailbox::{Caller, Letter, Trouble};
+use crate::mailbox::{Caller, DiskError, Message};
 use crate::stats::Board;
 use crate::timer::Timer;
 use crossbeam_channel::Receiver;
-use ironfield_core_host::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Lane, Member};
+use ironfield_core_host::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Member, PeerChannel};
 use ironfield_protocol::{NodeId, Time};
 use ironfield_server_net::{
     Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, Purpose, Roster, clock,
@@ -27,7 +27,7 @@ const FIRST_PEER_TOKEN: usize = 2;
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 
 /// A flood of calls is taken in slices, with the turns that fall due closed in between.
-const LETTERS_PER_PASS: usize = 64;
+const MESSAGES_PER_PASS: usize = 64;
 
 const _: () = assert!(ironfield_core_host::PEER_FRAME_MAX <= ironfield_server_net::PEER_FRAME_MAX);
 
@@ -40,7 +40,7 @@ pub struct Network {
 
 /// The ends of the channels to the other threads.
 pub struct Helpers {
-    pub inbox: Receiver<Letter>,
+    pub inbox: Receiver<Message>,
     pub log: Sender<Order>,
     pub jobs: Jobs,
     pub board: Board,
@@ -59,7 +59,7 @@ pub struct Driver {
     heard_on: FxHashMap<NodeId, LinkId>,
     helpers: Helpers,
     last_batch: BatchNumber,
-    troubles: BTreeSet<Trouble>,
+    disk_errors: BTreeSet<DiskError>,
     callers: FxHashMap<CallId, Caller>,
     calls_made: u64,
     publish_due: Time,
@@ -89,7 +89,7 @@ impl Driver {
             heard_on: FxHashMap::default(),
             helpers,
             last_batch: 0,
-            troubles: BTreeSet::new(),
+            disk_errors: BTreeSet::new(),
             callers: FxHashMap::default(),
             calls_made: 0,
             publish_due: Time::ZERO,
@@ -104,7 +104,7 @@ impl Driver {
             let now = clock::now();
             self.follow_roster(now);
             self.read_peers(now);
-            if self.read_letters(now).is_break() {
+            if self.read_mailbox(now).is_break() {
                 return;
             }
             // A turn must not be dated earlier than the inputs in it were read.
@@ -183,35 +183,35 @@ impl Driver {
         });
     }
 
-    fn read_letters(&mut self, now: Time) -> ControlFlow<()> {
-        for _ in 0..LETTERS_PER_PASS {
-            let Ok(letter) = self.helpers.inbox.try_recv() else { break };
-            let input = match letter {
-                Letter::Logged(batch) => Input::Logged(batch),
-                Letter::Disk(trouble, begun) => {
+    fn read_mailbox(&mut self, now: Time) -> ControlFlow<()> {
+        for _ in 0..MESSAGES_PER_PASS {
+            let Ok(message) = self.helpers.inbox.try_recv() else { break };
+            let input = match message {
+                Message::Logged(batch) => Input::Logged(batch),
+                Message::Disk(error, begun) => {
                     let _ = if begun {
-                        self.troubles.insert(trouble)
+                        self.disk_errors.insert(error)
                     } else {
-                        self.troubles.remove(&trouble)
+                        self.disk_errors.remove(&error)
                     };
-                    Input::DiskFailing(!self.troubles.is_empty())
+                    Input::DiskFailing(!self.disk_errors.is_empty())
                 }
-                Letter::Damaged(id) => Input::SegmentDamaged(id),
-                Letter::Done(done) => Input::Done(done),
-                Letter::Call(call, caller) => {
+                Message::Damaged(id) => Input::SegmentDamaged(id),
+                Message::Done(done) => Input::Done(done),
+                Message::Call(call, caller) => {
                     self.calls_made += 1;
                     self.callers.insert(CallId(self.calls_made), caller);
                     Input::Call(CallId(self.calls_made), call)
                 }
-                Letter::Download(download) => {
+                Message::Download(download) => {
                     self.helpers.jobs.download(*download);
                     continue;
                 }
-                Letter::Unreadable(unreadable) => {
+                Message::Unreadable(unreadable) => {
                     self.roster.versions().halt(unreadable);
                     return ControlFlow::Break(());
                 }
-                Letter::Stop => return ControlFlow::Break(()),
+                Message::Stop => return ControlFlow::Break(()),
             };
             self.core.handle(now, input);
         }
@@ -220,10 +220,10 @@ impl Driver {
 
     fn perform(&mut self, effect: Effect) {
         match effect {
-            Effect::ToPeer { to, lane, frames } => {
-                let purpose = match lane {
-                    Lane::Live => Purpose::PeerLive,
-                    Lane::Bulk => Purpose::PeerBulk,
+            Effect::ToPeer { to, channel, frames } => {
+                let purpose = match channel {
+                    PeerChannel::Live => Purpose::PeerLive,
+                    PeerChannel::Bulk => Purpose::PeerBulk,
                 };
                 if let Some(link) = self.peer_connections.link_to(to, purpose) {
                     self.peer_connections.send(link, &frames);

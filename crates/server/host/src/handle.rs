@@ -1,7 +1,7 @@
 //! What the rest of the process holds of a running host.
 
 use crate::jobs::Scrubbed;
-use crate::mailbox::{Caller, Download, Letter, Mailbox};
+use crate::mailbox::{Caller, Download, Mailbox, Message};
 use crate::stats::Board;
 use ironfield_core_host::{Call, Recording, Refusal, Reply, Stats};
 use ironfield_server_storage::Blob;
@@ -50,26 +50,26 @@ impl Handle {
     fn ask<T>(
         &self,
         slots: &Arc<Semaphore>,
-        letter: impl FnOnce(Caller<T>) -> Letter,
+        message: impl FnOnce(Caller<T>) -> Message,
     ) -> Answer<T> {
         let (reply, answer) = oneshot::channel();
         if let Ok(_slot) = slots.clone().try_acquire_owned() {
-            self.mailbox.post(letter(Caller { reply, _slot }));
+            self.mailbox.post(message(Caller { reply, _slot }));
         }
         answer
     }
 
     /// `Unavailable` if too many calls are waiting, or the host has stopped.
     pub async fn call(&self, call: Call) -> Result<Reply, Refusal> {
-        let answer = self.ask(&self.calls, |caller| Letter::Call(call, caller));
+        let answer = self.ask(&self.calls, |caller| Message::Call(call, caller));
         answer.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// The replay file of a recording that this host gave out. It is never short: while one of its
     /// segments is being repaired, the answer is `Unavailable`.
     pub async fn replay(&self, recording: Recording) -> Result<Blob, Refusal> {
-        let letter = |caller| Letter::Download(Box::new(Download { recording, caller }));
-        self.ask(&self.downloads, letter).await.unwrap_or(Err(Refusal::Unavailable))
+        let message = |caller| Message::Download(Box::new(Download { recording, caller }));
+        self.ask(&self.downloads, message).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// At most a few tenths of a second old.
@@ -86,7 +86,7 @@ impl Handle {
     /// Hands every leadership over, and says whether that was done within `limit`. It blocks.
     pub fn drain(&self, limit: Duration) -> bool {
         let until = Instant::now() + limit;
-        self.ask(&self.calls, |caller| Letter::Call(Call::Drain(true), caller));
+        self.ask(&self.calls, |caller| Message::Call(Call::Drain(true), caller));
         while Instant::now() < until {
             // Long enough for figures from after the call, and for edges to hear who leads now.
             std::thread::sleep(Duration::from_millis(250));
@@ -99,7 +99,7 @@ impl Handle {
 
     /// Closes the peer connections, finishes the writes under way and unlocks the data directory. It blocks.
     pub fn stop(&self) {
-        self.mailbox.post(Letter::Stop);
+        self.mailbox.post(Message::Stop);
         if let Some(thread) = self.thread.lock().expect("no holder panics").take() {
             thread.join().expect("the replica thread does not panic");
         }

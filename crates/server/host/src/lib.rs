@@ -11,11 +11,11 @@
 mod archive;
 mod driver;
 mod handle;
-mod housekeeping;
 mod jobs;
 mod log_thread;
 mod mailbox;
 mod marker;
+mod monitor;
 mod priority;
 mod stats;
 mod timer;
@@ -98,8 +98,7 @@ pub fn start(
     let poll = mio::Poll::new()?;
     let waker = Arc::new(mio::Waker::new(poll.registry(), driver::WAKER)?);
     let (mailbox, inbox) = mailbox::Mailbox::new(waker);
-    let housekeeping =
-        housekeeping::spawn(dir.clone(), data.clone(), roster.clone(), &tuning, &mailbox)?;
+    let monitor = monitor::spawn(dir.clone(), data.clone(), roster.clone(), &tuning, &mailbox)?;
     let (log, log_thread) =
         log_thread::spawn(wal, marker_file, dir.clone(), tuning.sync_batch, mailbox.clone())?;
     let (jobs, writer_thread) =
@@ -114,7 +113,7 @@ pub fn start(
         priority::hasten();
         driver.run();
         // The directory stays locked until nothing more can be written to it.
-        for thread in [housekeeping.stop(), log_thread, writer_thread] {
+        for thread in [monitor.stop(), log_thread, writer_thread] {
             thread.join().expect("the host's threads do not panic");
         }
         drop(dir);

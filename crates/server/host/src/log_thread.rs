@@ -3,7 +3,7 @@
 //! Whatever arrives during one sync goes into the next, so a slower disk gets larger writes, not a
 //! longer queue of them.
 
-use crate::mailbox::{Alarm, Letter, Mailbox, Trouble};
+use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crate::marker::MarkerFile;
 use ironfield_core_host::BatchNumber;
 use ironfield_protocol::format::Format;
@@ -69,7 +69,7 @@ pub fn spawn(
         unsaved: Vec::new(),
         summary: Vec::new(),
         trim: None,
-        alarm: Alarm::new(Trouble::Log, mailbox.clone()),
+        alarm: Alarm::new(DiskError::Log, mailbox.clone()),
         mailbox,
         fsync_seconds: metrics::histogram!("ironfield_fsync_seconds"),
         bytes_saved: metrics::counter!("ironfield_log_bytes_total"),
@@ -131,7 +131,7 @@ impl LogThread {
         let batch = self.wal.next_batch() - 1 - self.offset;
         // The marker comes first: the core may promise whatever is in a batch that it hears of.
         self.marker = self.marker.take().and_then(|marker| marker.store(batch));
-        self.mailbox.post(Letter::Logged(batch));
+        self.mailbox.post(Message::Logged(batch));
         self.fsync_seconds.record(took);
         self.bytes_saved.increment(self.unsaved.drain(..).map(|batch| batch.len() as u64).sum());
         Ok(())
@@ -174,11 +174,11 @@ mod tests {
 
         full.store(true, Relaxed);
         orders.send(Order::Append { bytes: vec![1], summary: Vec::new() }).unwrap();
-        assert!(matches!(inbox.recv(), Ok(Letter::Disk(Trouble::Log, true))));
+        assert!(matches!(inbox.recv(), Ok(Message::Disk(DiskError::Log, true))));
         assert!(inbox.recv_timeout(3 * RETRY_AFTER).is_err());
         full.store(false, Relaxed);
-        assert!(matches!(inbox.recv(), Ok(Letter::Logged(1))));
-        assert!(matches!(inbox.recv(), Ok(Letter::Disk(Trouble::Log, false))));
+        assert!(matches!(inbox.recv(), Ok(Message::Logged(1))));
+        assert!(matches!(inbox.recv(), Ok(Message::Disk(DiskError::Log, false))));
 
         drop(orders);
         thread.join().unwrap();

@@ -10,10 +10,10 @@ use ironfield_server_storage::Blob;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-pub enum Letter {
+pub enum Message {
     Logged(BatchNumber),
     /// That trouble has begun (`true`) or ended.
-    Disk(Trouble, bool),
+    Disk(DiskError, bool),
     Damaged(SegmentId),
     /// The host must stop.
     Unreadable(Unreadable),
@@ -25,7 +25,7 @@ pub enum Letter {
 
 /// Why a disk counts as failing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Trouble {
+pub enum DiskError {
     Log,
     Segments,
     NearlyFull,
@@ -43,19 +43,19 @@ pub struct Caller<T = Reply> {
 
 #[derive(Clone)]
 pub struct Mailbox {
-    letters: Sender<Letter>,
+    messages: Sender<Message>,
     waker: Arc<mio::Waker>,
 }
 
 impl Mailbox {
-    pub fn new(waker: Arc<mio::Waker>) -> (Mailbox, Receiver<Letter>) {
-        let (letters, inbox) = crossbeam_channel::unbounded();
-        (Mailbox { letters, waker }, inbox)
+    pub fn new(waker: Arc<mio::Waker>) -> (Mailbox, Receiver<Message>) {
+        let (messages, inbox) = crossbeam_channel::unbounded();
+        (Mailbox { messages, waker }, inbox)
     }
 
     /// Once the replica thread has stopped, letters are dropped.
-    pub fn post(&self, letter: Letter) {
-        if self.letters.send(letter).is_ok() {
+    pub fn post(&self, message: Message) {
+        if self.messages.send(message).is_ok() {
             // Should this fail, the thread's own timer wakes it soon.
             let _ = self.waker.wake();
         }
@@ -64,33 +64,33 @@ impl Mailbox {
 
 /// Tells the replica thread when one kind of trouble begins and ends, and not in between.
 pub struct Alarm {
-    trouble: Trouble,
+    error: DiskError,
     raised: bool,
     mailbox: Mailbox,
 }
 
 impl Alarm {
-    pub fn new(trouble: Trouble, mailbox: Mailbox) -> Alarm {
-        Alarm { trouble, raised: false, mailbox }
+    pub fn new(error: DiskError, mailbox: Mailbox) -> Alarm {
+        Alarm { error, raised: false, mailbox }
     }
 
     pub fn raise(&mut self, why: impl std::fmt::Display) {
         if !std::mem::replace(&mut self.raised, true) {
-            tracing::error!(trouble = ?self.trouble, %why, "the disk is failing");
-            self.mailbox.post(Letter::Disk(self.trouble, true));
+            tracing::error!(trouble = ?self.error, %why, "the disk is failing");
+            self.mailbox.post(Message::Disk(self.error, true));
         }
     }
 
     pub fn clear(&mut self) {
         if std::mem::take(&mut self.raised) {
-            tracing::info!(trouble = ?self.trouble, "the disk works again");
-            self.mailbox.post(Letter::Disk(self.trouble, false));
+            tracing::info!(trouble = ?self.error, "the disk works again");
+            self.mailbox.post(Message::Disk(self.error, false));
         }
     }
 }
 
 #[cfg(test)]
-pub fn for_test() -> (Mailbox, Receiver<Letter>) {
+pub fn for_test() -> (Mailbox, Receiver<Message>) {
     let poll = mio::Poll::new().unwrap();
     Mailbox::new(Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap()))
 }

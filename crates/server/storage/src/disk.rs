@@ -35,9 +35,9 @@ pub struct Switches {
 
 /// The default is the plain disk, which keeps no lists.
 #[derive(Clone, Default)]
-pub struct Disk(Option<Arc<Stage>>);
+pub struct Disk(Option<Arc<Injector>>);
 
-struct Stage {
+struct Injector {
     switches: Box<dyn Fn() -> Switches + Send + Sync>,
     power_is_off: RwLock<bool>,
     unsynced: Mutex<Vec<Change>>,
@@ -46,11 +46,11 @@ struct Stage {
 /// Held while a change is made, so that the power never goes between making and listing it.
 /// It is shared: the log must not wait for a segment.
 struct Powered<'a> {
-    stage: &'a Stage,
+    injector: &'a Injector,
     _power: RwLockReadGuard<'a, bool>,
 }
 
-impl Stage {
+impl Injector {
     fn unsynced(&self) -> MutexGuard<'_, Vec<Change>> {
         self.unsynced.lock().expect("no holder panics")
     }
@@ -72,7 +72,7 @@ pub(crate) struct DiskFile {
 impl Disk {
     /// A disk that asks `switches` before each operation, and whose power can be cut.
     pub fn with_faults(switches: impl Fn() -> Switches + Send + Sync + 'static) -> Disk {
-        Disk(Some(Arc::new(Stage {
+        Disk(Some(Arc::new(Injector {
             switches: Box::new(switches),
             power_is_off: RwLock::default(),
             unsynced: Mutex::default(),
@@ -81,27 +81,27 @@ impl Disk {
 
     /// Undoes all that was not synced, and fails every later change. The plain disk ignores it.
     pub fn cut_power(&self) -> io::Result<()> {
-        let Some(stage) = &self.0 else {
+        let Some(injector) = &self.0 else {
             return Ok(());
         };
-        *stage.power_is_off.write().expect("no holder panics") = true;
-        stage.unsynced().drain(..).rev().try_for_each(Change::undo)
+        *injector.power_is_off.write().expect("no holder panics") = true;
+        injector.unsynced().drain(..).rev().try_for_each(Change::undo)
     }
 
     fn switches(&self) -> Switches {
-        self.0.as_ref().map(|stage| (stage.switches)()).unwrap_or_default()
+        self.0.as_ref().map(|injector| (injector.switches)()).unwrap_or_default()
     }
 
     /// `None` for the plain disk.
     fn powered(&self) -> io::Result<Option<Powered<'_>>> {
-        let Some(stage) = &self.0 else {
+        let Some(injector) = &self.0 else {
             return Ok(None);
         };
-        let is_off = stage.power_is_off.read().expect("no holder panics");
+        let is_off = injector.power_is_off.read().expect("no holder panics");
         if *is_off {
             return Err(io::Error::other("the power is off"));
         }
-        Ok(Some(Powered { stage, _power: is_off }))
+        Ok(Some(Powered { injector, _power: is_off }))
     }
 
     fn check_space(&self) -> io::Result<()> {
@@ -118,7 +118,7 @@ impl Disk {
         }
         sync()?;
         if let Some(powered) = self.powered()? {
-            powered.stage.unsynced().retain(|change| !covers(change));
+            powered.injector.unsynced().retain(|change| !covers(change));
         }
         Ok(())
     }
@@ -131,7 +131,7 @@ impl Disk {
             && !path.exists()
         {
             let path = path.to_owned();
-            powered.stage.unsynced().push(Change::Named { path, old: None });
+            powered.injector.unsynced().push(Change::Named { path, old: None });
         }
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -142,7 +142,7 @@ impl Disk {
         let powered = self.powered()?;
         if let Some(powered) = &powered {
             let (path, old) = (to.to_owned(), fs::read(to).ok());
-            powered.stage.unsynced().push(Change::Named { path, old });
+            powered.injector.unsynced().push(Change::Named { path, old });
         }
         fs::rename(from, to)
     }
@@ -205,7 +205,7 @@ impl DiskFile {
             let (file, old_len) = (self.file.clone(), self.file.metadata()?.len());
             let mut old_bytes = vec![0; bytes.len().min(old_len.saturating_sub(offset) as usize)];
             file.read_exact_at(&mut old_bytes, offset)?;
-            powered.stage.unsynced().push(Change::Wrote { file, offset, old_bytes, old_len });
+            powered.injector.unsynced().push(Change::Wrote { file, offset, old_bytes, old_len });
         }
         self.file.write_all_at(bytes, offset)
     }

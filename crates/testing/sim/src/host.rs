@@ -10,8 +10,8 @@ use crate::oracle::Checked;
 use crate::sim::World;
 use bytes::Bytes;
 use ironfield_core_host::{
-    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Lane, Marker,
-    Member, Recording, Refusal, Reply, SegmentId, Stats,
+    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Marker, Member,
+    PeerChannel, Recording, Refusal, Reply, SegmentId, Stats,
 };
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{Time, frame};
@@ -116,10 +116,11 @@ impl HostDriver {
                 .handle(self.process.now(world), Input::Roster((0..hosts).map(member).collect()));
         }
         for (peer, sockets) in self.peers.iter_mut().enumerate() {
-            for (socket, lane) in sockets.iter_mut().zip([Lane::Live, Lane::Bulk]) {
+            for (socket, channel) in sockets.iter_mut().zip([PeerChannel::Live, PeerChannel::Bulk])
+            {
                 if socket.is_none() && peer != me && world.net.reaches(me, peer) {
-                    let delay = world.upstream_delay() * (1 + 3 * lane as u32);
-                    let (from, to) = (Owner::Peer(me, lane), Owner::Peer(peer, lane));
+                    let delay = world.upstream_delay() * (1 + 3 * channel as u32);
+                    let (from, to) = (Owner::Peer(me, channel), Owner::Peer(peer, channel));
                     *socket = Some(world.net.dial(from, to, delay, &mut world.agenda));
                 }
             }
@@ -140,10 +141,10 @@ impl HostDriver {
                     self.core.handle(now, Input::Peer { from: node(peer), frame });
                 }
             }
-            (Owner::Peer(peer, lane), Packet::Closed) if socket.is_dialler() => {
-                self.peers[peer][lane as usize] = None;
+            (Owner::Peer(peer, channel), Packet::Closed) if socket.is_dialler() => {
+                self.peers[peer][channel as usize] = None;
             }
-            (Owner::Peer(peer, Lane::Live), Packet::Opened) if !socket.is_dialler() => {
+            (Owner::Peer(peer, PeerChannel::Live), Packet::Opened) if !socket.is_dialler() => {
                 self.heard_on[peer] = self.heard_on[peer].max(Some(socket));
             }
             (Owner::Peer(peer, _), Packet::Closed) if self.heard_on[peer] == Some(socket) => {
@@ -269,10 +270,10 @@ impl HostDriver {
 
     fn carry_out(&mut self, effect: Effect, disk: &mut Disk, world: &mut World) {
         match effect {
-            Effect::ToPeer { to, lane, frames } => {
+            Effect::ToPeer { to, channel, frames } => {
                 world.oracle.on_peer_frames(node(self.process.machine), to, &frames);
                 if let Some(socket) =
-                    self.peers.get(machine_of(to)).and_then(|lanes| lanes[lane as usize])
+                    self.peers.get(machine_of(to)).and_then(|lanes| lanes[channel as usize])
                 {
                     world.net.send(socket, frames, &mut world.agenda);
                 }
@@ -342,13 +343,13 @@ impl HostDriver {
             Job::Read { token, room, segments, .. } => {
                 Done::Read { token, blocks: disk.read(room, &segments) }
             }
-            Job::Recall { token, job } => {
+            Job::JudgeLateReports { token, job } => {
                 let room = job.room;
                 let read = |number| {
                     let block = disk.read(room, &[number]).ok()?.pop();
                     Some(block.map(|block| block.reports).unwrap_or_default())
                 };
-                Done::Recalled { token, answer: job.run(read) }
+                Done::LateReportsJudged { token, answer: job.run(read) }
             }
             Job::ExportSegment { id, to } => {
                 Done::SegmentExported { id, to, file: disk.export(id) }

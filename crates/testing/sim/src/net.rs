@@ -3,7 +3,7 @@
 //! A cut link loses nothing by itself. It holds packets back until it heals or someone gives up.
 
 use crate::agenda::{Agenda, Event, ms};
-use ironfield_core_host::Lane;
+use ironfield_core_host::PeerChannel;
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +19,7 @@ const KEEPALIVE: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Owner {
     /// The host on this machine, as a peer of another.
-    Peer(usize, Lane),
+    Peer(usize, PeerChannel),
     /// The host on this machine, serving an edge.
     Host(usize),
     /// The edge on this machine, towards a host.

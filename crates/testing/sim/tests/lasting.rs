@@ -8,7 +8,7 @@ use std::time::Duration;
 
 #[test]
 fn a_leader_behind_a_slow_network_hands_its_matches_over() {
-    cov_mark::check!(host_found_its_links_slow);
+    cov_mark::check!(host_found_its_network_slow);
     sweep(3, 6, |cell, step| {
         cell.matches = vec![duel(1), duel(20)];
         cell.edges = vec![3];

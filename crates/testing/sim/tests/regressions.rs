@@ -19,7 +19,7 @@ fn a_wiped_or_rolled_back_replica_does_not_outvote_the_one_that_is_away() {
 }
 
 #[test]
-fn a_directory_that_vanishes_with_its_founder_is_founded_again() {
+fn a_key_group_that_vanishes_with_its_founder_is_founded_again() {
     let cut_off = |cut, from| {
         sweep(3, 8, |cell, step| {
             let wipe = fault(600, Fault::Damage(Damage::Wipe), FOUNDER, 100);
@@ -33,8 +33,8 @@ fn a_directory_that_vanishes_with_its_founder_is_founded_again() {
 }
 
 #[test]
-fn a_directory_that_outlives_its_founder_is_not_founded_again() {
-    cov_mark::check!(directory_awaited_from_another_founder);
+fn a_key_group_that_outlives_its_founder_is_not_founded_again() {
+    cov_mark::check!(key_group_awaited_from_another_founder);
     sweep(3, 40, |cell, step| {
         cell.sync_time = ms(15);
         cell.matches = vec![duel(10); 4];
@@ -45,8 +45,8 @@ fn a_directory_that_outlives_its_founder_is_not_founded_again() {
 }
 
 #[test]
-fn a_directory_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
-    cov_mark::check!(overtaken_directory_dropped);
+fn a_key_group_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
+    cov_mark::check!(overtaken_key_group_dropped);
     sweep(4, 30, |cell, _| {
         let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
         cell.matches = (0..20).map(created).collect();
@@ -57,7 +57,7 @@ fn a_directory_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
 
 #[test]
 fn a_damaged_segment_is_cut_again_from_the_entries_of_a_replica_that_never_wrote_it() {
-    cov_mark::check!(lent_log_grafted);
+    cov_mark::check!(copied_log_grafted);
     sweep(3, 30, |cell, step| {
         cell.config.compact_every = ms(700);
         let at = 6000 + 25 * step;
@@ -176,8 +176,8 @@ fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged
 }
 
 #[test]
-fn a_host_is_back_in_its_groups_soon_though_its_first_lent_log_is_lost() {
-    cov_mark::check!(lent_log_timed_out);
+fn a_host_is_back_in_its_groups_soon_though_its_first_copied_log_is_lost() {
+    cov_mark::check!(copied_log_timed_out);
     sweep(3, 4, |cell, _| {
         cell.weather = Weather::Calm;
         let blink = fault(5000, Fault::PowerLoss, FOLLOWER, 300);

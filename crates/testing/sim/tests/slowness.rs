@@ -109,7 +109,7 @@ fn a_disk_that_stalls_again_and_again_gets_its_group_back_ever_more_rarely() {
 /// Each turn closes as the last is saved, so exactly one is always waiting.
 #[test]
 fn a_leader_on_a_link_slower_than_its_period_still_finds_a_moment_to_hand_over() {
-    cov_mark::check!(host_found_its_links_slow);
+    cov_mark::check!(host_found_its_network_slow);
     sweep(3, 24, |cell, step| {
         (cell.matches, cell.edges) = (vec![duel(1)], vec![3]);
         // Only the leader has the newest turns, so it is elected again though it is slow.

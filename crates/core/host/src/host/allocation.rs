@@ -3,7 +3,7 @@
 use super::Host;
 use super::replicas::Replica;
 use crate::group::Group;
-use crate::{CallId, Refusal, Reply, placement};
+use crate::{CallId, Refusal, Reply, cell::placement};
 use ironfield_protocol::{GroupId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -70,7 +70,7 @@ impl Host {
     pub(super) fn home_groups(&self) -> impl Iterator<Item = &Group> {
         self.replicas.active().filter(|group| {
             let consensus = &group.consensus;
-            consensus.members.home() == Some(self.cx.me()) && !consensus.log().checkpoint.directory
+            consensus.members.home() == Some(self.cx.me()) && !consensus.log().checkpoint.key_group
         })
     }
 

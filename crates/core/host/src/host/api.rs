@@ -1,7 +1,7 @@
 //! The API's calls on the host as a whole.
 
 use super::Host;
-use crate::{Call, CallId, Refusal, Reply, placement};
+use crate::{Call, CallId, Refusal, Reply, cell::placement};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{GroupId, MatchId};
 
@@ -14,8 +14,8 @@ impl Host {
             Call::Place => placement::leader(&mut cx.cell, cx.now, &mut cx.rng).map(Reply::Host),
             Call::Allocate => return self.queue_allocation(id),
             Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_) => {
-                match cx.cell.settled_directory(cx.now) {
-                    Some(directory) => return self.call_group(directory, id, call),
+                match cx.cell.settled_key_group(cx.now) {
+                    Some(key_group) => return self.call_group(key_group, id, call),
                     None => Err(Refusal::Unavailable),
                 }
             }

@@ -2,7 +2,7 @@
 
 use super::Host;
 use super::replicas::Replica;
-use crate::restart::{Incarnation, Standing};
+use crate::recovery::restart::{Incarnation, Standing};
 use crate::wire::{Bulletin, PeerMessage};
 use crate::{BatchNumber, CallId, Reply};
 use ironfield_protocol::{NodeId, Time};

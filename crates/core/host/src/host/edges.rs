@@ -2,7 +2,7 @@
 
 use super::Host;
 use super::replicas::Replica;
-use crate::relays::Wish;
+use crate::group::relays::RelayRequest;
 use crate::{EdgeId, Effect};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{Closure, FeedId, ToEdge, ToHost};
@@ -62,7 +62,7 @@ impl Host {
             }
             Ok(ToHost::Relay { feed, room, from }) => {
                 if let Some(Replica::Active(group)) = self.replicas.wake(room.group()) {
-                    group.relay(Wish { edge, feed, from }, room, cx);
+                    group.relay(RelayRequest { edge, feed, from }, room, cx);
                 }
             }
             Ok(ToHost::Open { .. }) | Err(_) => {

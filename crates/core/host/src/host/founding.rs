@@ -10,11 +10,11 @@
 
 use super::Host;
 use super::replicas::Replica;
-use crate::contact::Stamp;
+use crate::cell::contact::Stamp;
+use crate::cell::placement;
 use crate::group::Group;
-use crate::log::Position;
-use crate::members::Members;
-use crate::placement;
+use crate::raft::log::Position;
+use crate::raft::members::Members;
 use crate::wire::GroupMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ const FOUNDING_RESPONSES: u32 = 12;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Invitation {
     members: Members,
-    directory: bool,
+    key_group: bool,
     /// A stamp of the receiver's that the founder had before it drew the group's id.
     founded_after: Stamp,
 }
@@ -44,20 +44,20 @@ pub struct Founding {
 
 impl Host {
     /// Returns `None` unless another host can take a replica, so no host founds anything alone.
-    pub(super) fn found_group(&mut self, directory: bool) -> Option<GroupId> {
+    pub(super) fn found_group(&mut self, key_group: bool) -> Option<GroupId> {
         let mut rng = self.cx.rng.fork();
         let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
         let members = placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)?;
         let mut ids = std::iter::repeat_with(|| GroupId(std::array::from_fn(|_| rng.u8(..))));
         let id = ids.find(|&id| !self.cx.cell.tombstones().contains(id))?;
-        tracing::debug!(group = %id, ?members, directory, "founding");
+        tracing::debug!(group = %id, ?members, key_group, "founding");
         for host in members.all() {
             if let Some(founded_after) = self.stamp_to_invite(host) {
-                let invitation = Invitation { members: members.clone(), directory, founded_after };
+                let invitation = Invitation { members: members.clone(), key_group, founded_after };
                 self.cx.out.group(host, id, GroupMessage::Invite(invitation));
             }
         }
-        let mut group = Group::found(id, members, directory, &mut self.cx)?;
+        let mut group = Group::found(id, members, key_group, &mut self.cx)?;
         group.consensus.campaign(&mut self.cx);
         self.add_founded(id, group);
         Some(id)
@@ -71,18 +71,18 @@ impl Host {
 
     /// If the invitation proves nothing, this host joins through `recovery` when it is asked to vote.
     pub(super) fn on_invitation(&mut self, id: GroupId, invitation: Invitation) {
-        let Invitation { members, directory, founded_after } = invitation;
+        let Invitation { members, key_group, founded_after } = invitation;
         let founded_after = self.cx.cell.time_of(founded_after);
         if founded_after.is_none() || founded_after <= self.founding.last_dropped {
             cov_mark::hit!(stale_invitation_refused);
             return;
         }
-        let knows_a_directory =
-            self.cx.cell.directory.is_some() || self.directories().next().is_some();
-        if directory && knows_a_directory || !members.voters.contains(&self.cx.me()) {
+        let knows_a_key_group =
+            self.cx.cell.key_group.is_some() || self.key_groups().next().is_some();
+        if key_group && knows_a_key_group || !members.voters.contains(&self.cx.me()) {
             return;
         }
-        if let Some(group) = Group::found(id, members, directory, &mut self.cx) {
+        if let Some(group) = Group::found(id, members, key_group, &mut self.cx) {
             cov_mark::hit!(joined_by_invitation);
             self.add_founded(id, group);
         }

@@ -8,8 +8,8 @@
 //! knows whom it must ask, and a disk with a receipt holds everything that the host ever promised.
 
 use super::Host;
-use crate::members::REPLICAS;
-use crate::restart::{Goodbye, Receipt, Standing};
+use crate::raft::members::REPLICAS;
+use crate::recovery::restart::{Goodbye, Receipt, Standing};
 use crate::wire::{self, PeerMessage};
 use crate::{BatchNumber, CallId, Input, Refusal, Reply};
 use ironfield_protocol::{GroupId, NodeId, Time};

@@ -29,7 +29,7 @@ impl Host {
                 self.replicas.wake(id.group);
             }
             Done::Read { token, blocks } => self.on_read(token, blocks),
-            Done::Recalled { token, answer } => self.on_recalled(token, answer),
+            Done::LateReportsJudged { token, answer } => self.on_late_reports_judged(token, answer),
             Done::SnapshotChecked { token, ok } => self.on_snapshot_checked(token, ok),
             Done::Archived { room, ok } => {
                 cx.pending.finish_archiving(room);
@@ -68,7 +68,7 @@ impl Host {
         }
     }
 
-    fn on_recalled(&mut self, token: u64, answer: Result<Recalled, SegmentNumber>) {
+    fn on_late_reports_judged(&mut self, token: u64, answer: Result<Recalled, SegmentNumber>) {
         let Some(Purpose::Recall { room, term }) = self.cx.pending.finish(token) else {
             return;
         };

@@ -6,7 +6,7 @@
 //! never passed over, unless an operator has accepted its loss, since it may hold the only copy.
 
 use super::Host;
-use crate::members::REPLICAS;
+use crate::raft::members::REPLICAS;
 use crate::wire::PeerMessage;
 use crate::{CallId, Refusal};
 use ironfield_protocol::{GroupId, NodeId, Time};

@@ -4,18 +4,18 @@ use super::Host;
 use super::replicas::Replica;
 use crate::cell::Cell;
 use crate::group::Group;
-use crate::log::TERMS_PER_ERA;
-use crate::lost_majority;
+use crate::raft::log::TERMS_PER_ERA;
 use crate::recovery::Recovery;
+use crate::recovery::lost_majority;
 use ironfield_protocol::{GroupId, Time};
 use std::time::Duration;
 
 /// A directory is lost once no host has held it for this long. Hosts report what they hold ten times
 /// a second, and one with an empty disk learns who its peers are within about a second.
-const DIRECTORY_LOST_AFTER: Duration = Duration::from_secs(5);
+const KEY_GROUP_LOST_AFTER: Duration = Duration::from_secs(5);
 
 /// The cell's directory, if no host reports a replica of it, and since when that has been so.
-pub type MissingDirectory = Option<(GroupId, Time)>;
+pub type MissingKeyGroup = Option<(GroupId, Time)>;
 
 impl Host {
     /// Sends back into recovery the replicas that can do nothing more with the voters they know.
@@ -34,29 +34,29 @@ impl Host {
     /// Lets the cell found a new directory when every replica of its old one is gone. That is so
     /// when every host is either heard or accepted as lost, and none holds it. The idempotency keys
     /// are then lost already, and waiting would only stop new matches too.
-    pub(super) fn replace_lost_directory(&mut self) {
+    pub(super) fn replace_lost_key_group(&mut self) {
         let (cell, now) = (&mut self.cx.cell, self.cx.now);
-        let may_be_held = |directory: &GroupId| {
+        let may_be_held = |key_group: &GroupId| {
             cell.hosts().filter(|&(host, _)| !cell.is_lost(host)).any(|(host, peer)| {
-                let holds = peer.status.holds_directory.is_some_and(|lowest| lowest <= *directory);
+                let holds = peer.status.holds_key_group.is_some_and(|lowest| lowest <= *key_group);
                 holds || cell.is_silent(now, host)
             })
         };
-        let missing = cell.directory.filter(|directory| !may_be_held(directory));
-        let earlier = self.missing_directory.filter(|&(directory, _)| Some(directory) == missing);
-        self.missing_directory = earlier.or(missing.map(|directory| (directory, now)));
-        if let Some((directory, since)) = self.missing_directory
-            && now - since >= DIRECTORY_LOST_AFTER
+        let missing = cell.key_group.filter(|key_group| !may_be_held(key_group));
+        let earlier = self.missing_key_group.filter(|&(key_group, _)| Some(key_group) == missing);
+        self.missing_key_group = earlier.or(missing.map(|key_group| (key_group, now)));
+        if let Some((key_group, since)) = self.missing_key_group
+            && now - since >= KEY_GROUP_LOST_AFTER
         {
-            cov_mark::hit!(directory_was_lost);
-            tracing::error!(%directory, "no host has the idempotency keys any more; starting afresh");
-            cell.decisions.lose_directory(directory);
+            cov_mark::hit!(key_group_was_lost);
+            tracing::error!(%key_group, "no host has the idempotency keys any more; starting afresh");
+            cell.decisions.lose_key_group(key_group);
         }
 
-        cell.directory.take_if(|directory| cell.decisions.is_directory_lost(*directory));
+        cell.key_group.take_if(|key_group| cell.decisions.is_key_group_lost(*key_group));
         // A host whose loss was accepted may come back with its replica after all.
         let mut held = self.replicas.iter().map(|(id, _)| id);
-        let obsolete = held.find(|&id| cell.decisions.is_directory_lost(id));
+        let obsolete = held.find(|&id| cell.decisions.is_key_group_lost(id));
         drop(held);
         obsolete.into_iter().for_each(|id| self.forget(id));
     }

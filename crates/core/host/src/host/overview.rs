@@ -2,11 +2,11 @@
 
 use super::Host;
 use super::replicas::Replica;
-use crate::command::Command;
 use crate::context::Context;
-use crate::log::{Body, Log, Position};
+use crate::group::command::Command;
+use crate::group::state::State;
+use crate::raft::log::{Body, Log, Position};
 use crate::recovery::Recovery;
-use crate::state::State;
 use crate::{GroupView, Overview, Role, wire};
 use ironfield_protocol::GroupId;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +26,7 @@ impl RoomCounts {
 }
 
 fn count_rooms(log: &Log) -> u32 {
-    if log.checkpoint.directory {
+    if log.checkpoint.key_group {
         return 0;
     }
     let state: State = wire::decode(&log.checkpoint.state).unwrap_or_default();
@@ -52,10 +52,10 @@ impl Host {
         };
         let mut groups: Vec<_> = replicas.iter().map(view).collect();
         groups.sort_unstable_by_key(|group| group.id);
-        let directory = cx.cell.directory.and_then(|directory| cx.cell.last_leader(directory));
+        let key_group = cx.cell.key_group.and_then(|key_group| cx.cell.last_leader(key_group));
         let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
         let ready =
-            caught_up && directory.is_some() && cx.cell.is_connected(cx.now) && !cx.draining;
+            caught_up && key_group.is_some() && cx.cell.is_connected(cx.now) && !cx.draining;
         let segments_missing = cx.segments.missing() as u32;
         Overview { ready, hosts: cx.cell.views(cx.now), groups, segments_missing }
     }
@@ -72,7 +72,7 @@ fn recovering_view(
         id,
         role: Role::Recovering,
         leader: None,
-        term: recovery.log().map_or(0, |log| log.ballot.term),
+        term: recovery.log().map_or(0, |log| log.hard_state.term),
         replicas: members.all().collect(),
         learners: members.learners,
         rooms: recovery.log().map_or(0, |log| counts.of(id, log)),

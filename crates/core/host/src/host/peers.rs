@@ -3,11 +3,11 @@
 use super::Host;
 use super::replicas::Replica;
 use crate::SegmentNumber;
-use crate::log::Log;
+use crate::raft::log::Log;
 use crate::recovery::Recovery;
-use crate::repair::Remains;
-use crate::restart::Incarnation;
-use crate::segments::Lack;
+use crate::recovery::repair::Remains;
+use crate::recovery::restart::Incarnation;
+use crate::storage::segments::Lack;
 use crate::wire::{GroupMessage, Holding, PeerMessage};
 use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{GroupId, NodeId};
@@ -88,7 +88,7 @@ impl Host {
             (GroupMessage::Raft(message), None) if message.expects_a_member() && has_room => {
                 self.start_recovery(id)
             }
-            (GroupMessage::Survey { nonce, member, incarnation }, _) => {
+            (GroupMessage::Query { nonce, member, incarnation }, _) => {
                 let holding = self.holding(id, from, incarnation);
                 // The asker must not act on an accepted loss that this host knows to be withdrawn.
                 let bulletin = self.bulletin();
@@ -114,18 +114,18 @@ impl Host {
             (GroupMessage::Remains { nonce, remains }, Some(Replica::Recovering(recovery))) => {
                 recovery.on_remains(from, nonce, *remains);
             }
-            (GroupMessage::Borrow { nonce }, Some(replica)) => {
+            (GroupMessage::RequestLog { nonce }, Some(replica)) => {
                 if let Some(log) = log_for(replica, from) {
                     cx.out.group(
                         from,
                         id,
-                        GroupMessage::Lend { nonce, image: Box::new(log.image()) },
+                        GroupMessage::LogCopy { nonce, image: Box::new(log.image()) },
                     );
                 }
             }
-            (GroupMessage::Lend { nonce, image }, Some(Replica::Recovering(recovery))) => {
-                recovery.on_lend(nonce, *image, cx);
-                self.replicas.wake_next_borrower();
+            (GroupMessage::LogCopy { nonce, image }, Some(Replica::Recovering(recovery))) => {
+                recovery.on_log_copy(nonce, *image, cx);
+                self.replicas.wake_next_transfer();
             }
             (GroupMessage::Committed(at), Some(Replica::Active(group))) => {
                 group.consensus.learn_commit(at);
@@ -157,7 +157,7 @@ impl Host {
         let log = log_for(replica, peer)?;
         let last_change = log.last_change().or(applied_change).unwrap_or(log.checkpoint.at.index);
         Some(Holding {
-            term: log.ballot.term,
+            term: log.hard_state.term,
             last: log.last(),
             members: log.possible_members(),
             last_change,
@@ -190,7 +190,7 @@ impl Host {
         if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
             group.resign(cx);
         }
-        cx.borrowing.remove(&id);
+        cx.transfer.remove(&id);
         cx.wal.forget(id);
         cx.segments.delete(id, &mut cx.out, |_| true);
     }

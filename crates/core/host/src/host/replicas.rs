@@ -1,10 +1,10 @@
 //! The host's replicas, and when each next needs attention.
 
 use crate::context::Context;
-use crate::damage::Damage;
 use crate::group::Group;
 use crate::leader::Leading;
-use crate::log::Log;
+use crate::raft::log::Log;
+use crate::recovery::damage::Damage;
 use crate::recovery::{Progress, Recovery};
 use ironfield_protocol::{GroupId, Time};
 use rustc_hash::FxHashMap;
@@ -159,7 +159,7 @@ impl Replicas {
                     if cx.wal.holds(id) {
                         cx.wal.forget(id);
                     }
-                    cx.borrowing.remove(&id);
+                    cx.transfer.remove(&id);
                     return drop(self.remove(id));
                 }
             },
@@ -178,9 +178,9 @@ impl Replicas {
     }
 
     /// A borrow has finished, so the next in line need not wait for its timer.
-    pub fn wake_next_borrower(&mut self) {
+    pub fn wake_next_transfer(&mut self) {
         let waiting = self.recovering.iter().find(|id| {
-            matches!(self.get(**id), Some(Replica::Recovering(recovery)) if recovery.waits_to_borrow())
+            matches!(self.get(**id), Some(Replica::Recovering(recovery)) if recovery.waits_for_transfer())
         });
         self.woken.extend(waiting.copied());
     }

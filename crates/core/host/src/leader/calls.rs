@@ -3,9 +3,9 @@
 
 use super::Leading;
 use super::feeds::Feed;
-use crate::command::{Command, Slot};
 use crate::context::Context;
-use crate::state::{Hosted, Outcome};
+use crate::group::command::{Command, Slot};
+use crate::group::state::{Hosted, Outcome};
 use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::upstream::{Closure, ToEdge, ToHost};
@@ -14,13 +14,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A match takes a few turns to end, which at one turn a second is this long.
-const PATIENCE: Duration = Duration::from_secs(8);
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const WAITERS_MAX: usize = 16_384;
 
 /// How long an id holds its place in the group without being created.
 const RESERVATION: Duration = Duration::from_secs(5);
 
-enum Question {
+enum Operation {
     Status(MatchId),
     Ended(MatchId),
     Recording(MatchId),
@@ -29,7 +29,7 @@ enum Question {
 }
 
 enum Asker {
-    Api(CallId, Question),
+    Api(CallId, Operation),
     /// It asked for a room that does not seem to exist.
     Edge(Feed),
     /// It is owed this message, if this replica turns out to be still the leader.
@@ -97,15 +97,15 @@ impl Leading<'_> {
         if self.leader.waiters.len() >= WAITERS_MAX {
             return Err(Refusal::Full);
         }
-        let (command, question) = match *call {
+        let (command, operation) = match *call {
             Call::Claim { key, request, candidate } => {
-                (Some(Command::Claim { key, request, candidate }), Question::Key)
+                (Some(Command::Claim { key, request, candidate }), Operation::Key)
             }
             Call::ClaimAtHome { ref asking, candidate, ref asked } => {
                 let (asking, asked) = (asking.clone(), asked.clone());
-                (Some(Command::ClaimAtHome { asking, candidate, asked }), Question::Key)
+                (Some(Command::ClaimAtHome { asking, candidate, asked }), Operation::Key)
             }
-            Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Question::Key),
+            Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
             Call::Create { id, ref spec, ref label, recorded } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
                 if label.len() > LABEL_BYTES_MAX {
@@ -115,21 +115,22 @@ impl Leading<'_> {
                 }
                 (
                     Some(Command::Create { id, spec: spec.clone(), label, recorded }),
-                    Question::Status(id),
+                    Operation::Status(id),
                 )
             }
             Call::Preload { id, ref turns, last } => {
-                (Some(Command::Preload { id, turns, last }), Question::Status(id))
+                (Some(Command::Preload { id, turns, last }), Operation::Status(id))
             }
             Call::End(id) => {
                 self.tell_sequencer(id, |sequencer, _| sequencer.request_end());
-                (None, Question::Ended(id))
+                (None, Operation::Ended(id))
             }
-            Call::Inspect(id) => (None, Question::Status(id)),
-            Call::Recording(id) => (None, Question::Recording(id)),
+            Call::Inspect(id) => (None, Operation::Status(id)),
+            Call::Recording(id) => (None, Operation::Recording(id)),
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
         };
-        let waiter = Waiter { asker: Asker::Api(call_id, question), until: self.cx.now + PATIENCE };
+        let waiter =
+            Waiter { asker: Asker::Api(call_id, operation), until: self.cx.now + CALL_TIMEOUT };
         match command {
             Some(command) => {
                 let index = self.consensus.propose(&command, self.cx.now);
@@ -146,7 +147,7 @@ impl Leading<'_> {
         if self.leader.waiters.len() >= WAITERS_MAX {
             return close(feed, Closure::Overloaded, self.cx);
         }
-        let waiter = Waiter { asker: Asker::Edge(feed), until: self.cx.now + PATIENCE };
+        let waiter = Waiter { asker: Asker::Edge(feed), until: self.cx.now + CALL_TIMEOUT };
         self.leader.waiters.unconfirmed.push(waiter);
     }
 
@@ -159,7 +160,7 @@ impl Leading<'_> {
             return close(feed, Closure::NotLeader { hint: None }, self.cx);
         }
         cov_mark::hit!(welcome_waits_for_confirmed_leadership);
-        let (asker, until) = (Asker::Owed(feed, Box::new(message)), self.cx.now + PATIENCE);
+        let (asker, until) = (Asker::Owed(feed, Box::new(message)), self.cx.now + CALL_TIMEOUT);
         self.leader.waiters.unconfirmed.push(Waiter { asker, until });
     }
 
@@ -193,8 +194,8 @@ impl Leading<'_> {
     }
 
     fn answer(&mut self, waiter: Waiter, outcome: &Outcome) {
-        let (call, question) = match &waiter.asker {
-            Asker::Api(call, question) => (*call, question),
+        let (call, operation) = match &waiter.asker {
+            Asker::Api(call, operation) => (*call, operation),
             Asker::Edge(feed) => return close(*feed, Closure::NoSuchMatch, self.cx),
             Asker::Owed(feed, message) => {
                 if self.cx.feeds.find(feed.edge, feed.id).is_some() {
@@ -206,7 +207,7 @@ impl Leading<'_> {
         let reply = match outcome {
             Outcome::Refused(refusal) => Err(refusal.clone()),
             Outcome::Answered(reply) => Ok(Some(reply.clone())),
-            _ => self.reply_to(question),
+            _ => self.reply_to(operation),
         };
         match reply.transpose() {
             Some(reply) => self.cx.out.reply(call, reply),
@@ -215,24 +216,24 @@ impl Leading<'_> {
     }
 
     /// `None` if it is too early to say.
-    fn reply_to(&self, question: &Question) -> Result<Option<Reply>, Refusal> {
+    fn reply_to(&self, operation: &Operation) -> Result<Option<Reply>, Refusal> {
         let find = |id| self.state.find(id).map(|(_, hosted)| hosted);
         let status = |hosted| Reply::Status(Box::new(self.status(hosted)));
-        Ok(Some(match *question {
-            Question::Status(id) => status(find(id)?),
-            Question::Ended(id) => match find(id)? {
+        Ok(Some(match *operation {
+            Operation::Status(id) => status(find(id)?),
+            Operation::Ended(id) => match find(id)? {
                 hosted if hosted.loading => {
                     return Err(Refusal::Invalid("the match is still loading".into()));
                 }
                 hosted if hosted.room.is_ended() => status(hosted),
                 _ => return Ok(None),
             },
-            Question::Recording(id) => match find(id)? {
+            Operation::Recording(id) => match find(id)? {
                 _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::TurnsLost),
                 hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
                 _ => return Err(Refusal::NotEnded),
             },
-            Question::Key => return Err(Refusal::Unavailable),
+            Operation::Key => return Err(Refusal::Unavailable),
         }))
     }
 

@@ -2,10 +2,10 @@
 
 use super::{Leading, Led};
 use crate::EdgeId;
-use crate::command::Slot;
 use crate::context::Context;
-use crate::history::{self, Found, History};
-use crate::state::SavedTurn;
+use crate::group::command::Slot;
+use crate::group::history::{self, Found, History};
+use crate::group::state::SavedTurn;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Closure, Epoch, FeedId, ToEdge, ToHost, Urgency};
@@ -71,13 +71,13 @@ struct Place {
 }
 
 #[derive(Default)]
-pub struct Audience {
+pub struct Subscribers {
     /// Each with a name by which the sequencer can refer to it.
     feeds: Vec<(Feed, u64)>,
     places: [Place; SEATS_MAX as usize],
 }
 
-impl Audience {
+impl Subscribers {
     pub fn send(&self, turn: &SavedTurn, cx: &mut Context) {
         for (feed, _) in &self.feeds {
             cx.out.edge(feed.edge, &ToEdge::Turn { feed: feed.id, bytes: turn.bytes() });
@@ -133,15 +133,15 @@ impl Leading<'_> {
         if urgency == Urgency::Player
             && let Some(led) = self.leader.led(slot)
         {
-            led.audience.make_room_for_a_player(self.cx);
+            led.subscribers.make_room_for_a_player(self.cx);
         }
         let has_place = |led: &&mut Led| {
-            led.sequencer.is_some() && led.audience.feeds.len() < FEEDS_PER_ROOM_MAX
+            led.sequencer.is_some() && led.subscribers.feeds.len() < FEEDS_PER_ROOM_MAX
         };
         let Some(led) = self.leader.led(slot).filter(has_place) else {
             return self.cx.out.edge(edge, &ToEdge::Closed { feed: id, why: Closure::Overloaded });
         };
-        led.audience.feeds.push((feed, name));
+        led.subscribers.feeds.push((feed, name));
         self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));
 
         let head = hosted.history.len();
@@ -160,11 +160,12 @@ impl Leading<'_> {
     pub fn on_feed(&mut self, edge: EdgeId, id: FeedId, slot: Slot, message: ToHost) {
         let (feed, now) = (Feed { edge, id }, self.cx.now);
         let Some(hosted) = self.state.get(slot) else { return };
-        let Some(Led { sequencer: Some(sequencer), audience, .. }) = self.leader.led(slot) else {
+        let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
+        else {
             return;
         };
         match message {
-            ToHost::Act { seat, action, .. } if audience.holder(seat) == Some(feed) => {
+            ToHost::Act { seat, action, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.act(now, seat, action);
                 if matches!(action, Action::Input { .. } | Action::Report { .. }) {
                     return;
@@ -177,7 +178,7 @@ impl Leading<'_> {
                 self.cx.out.edge(edge, &ToEdge::Displaced { feed: id, seat, conn });
             }
             ToHost::Detach { seat, conn, .. } => {
-                let place = audience.places.get_mut(seat.index());
+                let place = subscribers.places.get_mut(seat.index());
                 if place
                     .and_then(|place| place.holder.take_if(|h| *h == Holder { feed, conn }))
                     .is_some()
@@ -187,8 +188,8 @@ impl Leading<'_> {
             }
             ToHost::Close { .. } => {
                 self.cx.feeds.rooms.remove(&feed);
-                audience.feeds.retain(|(other, _)| *other != feed);
-                for (seat, place) in (0..).zip(&mut audience.places) {
+                subscribers.feeds.retain(|(other, _)| *other != feed);
+                for (seat, place) in (0..).zip(&mut subscribers.places) {
                     if place.holder.take_if(|holder| holder.feed == feed).is_some() {
                         sequencer.detach(now, Seat(seat));
                     }
@@ -198,7 +199,8 @@ impl Leading<'_> {
                 self.fetch(feed, hosted.id, &hosted.history, from, urgency)
             }
             ToHost::FindSnapshot { before, .. } => {
-                if let Some(&(_, name)) = audience.feeds.iter().find(|(other, _)| *other == feed) {
+                if let Some(&(_, name)) = subscribers.feeds.iter().find(|(other, _)| *other == feed)
+                {
                     sequencer.find_snapshot(now, &hosted.room, name, before);
                 }
             }
@@ -222,10 +224,11 @@ impl Leading<'_> {
         self.leader.serial += 1;
         let epoch = epoch.unwrap_or(Epoch { term: self.leader.term, count: self.leader.serial });
         let mut welcome = None;
-        let Some(Led { sequencer: Some(sequencer), audience, .. }) = self.leader.led(slot) else {
+        let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
+        else {
             return;
         };
-        let place = &mut audience.places[seat.index()];
+        let place = &mut subscribers.places[seat.index()];
         let loser = if Some(epoch) < place.epoch {
             Some(holder)
         } else {

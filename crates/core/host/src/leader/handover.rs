@@ -125,11 +125,11 @@ impl Leading<'_> {
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
         // The first of equals wins, which keeps the order of succession.
         able.filter(|&host| cell.health(now, host) == Health::Up)
-            .min_by_key(|&host| (is_slow(host), cell.is_standby(host)))
+            .min_by_key(|&host| (is_slow(host), cell.avoids_leading(host)))
     }
 }
 
 /// The first voter in the order of succession that is not a standby, or else the first of all.
 fn preferred_leader(voters: &[NodeId], cell: &Cell) -> Option<NodeId> {
-    voters.iter().copied().min_by_key(|&host| cell.is_standby(host))
+    voters.iter().copied().min_by_key(|&host| cell.avoids_leading(host))
 }

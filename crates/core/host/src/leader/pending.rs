@@ -3,7 +3,7 @@
 use super::feeds::{Feed, send_page};
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Block, Job, SegmentNumber, history};
+use crate::{Block, Job, SegmentNumber, group::history};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::Urgency;
@@ -83,7 +83,7 @@ impl Pending {
         }
     }
 
-    pub fn is_recalling(&self, room: MatchId, in_term: u64) -> bool {
+    pub fn is_judging_late_reports(&self, room: MatchId, in_term: u64) -> bool {
         self.purposes.values().any(|purpose| {
             purpose.room() == room
                 && matches!(purpose, Purpose::Recall { term, .. } if *term == in_term)

@@ -2,9 +2,9 @@
 
 use super::pending::Purpose;
 use super::{Leading, Led};
-use crate::command::Slot;
-use crate::state::Hosted;
-use crate::{Job, RecallJob};
+use crate::group::command::Slot;
+use crate::group::state::Hosted;
+use crate::{Job, LateReportsJob};
 use ironfield_core_room::{RecallRequest, RoomEffect, Sequencer};
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
@@ -24,13 +24,13 @@ impl Leading<'_> {
     pub(super) fn perform_room_effects(&mut self, slot: Slot) {
         let Some(hosted) = self.state.get(slot) else { return };
         let (room, term) = (hosted.id, self.leader.term);
-        while let Some(Led { sequencer: Some(sequencer), audience, .. }) = self.leader.led(slot)
+        while let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
             && let Some(room_effect) =
                 sequencer.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
         {
             match room_effect {
                 RoomEffect::AskUpload { seat, turn, len } => {
-                    if let Some(feed) = audience.holder(seat) {
+                    if let Some(feed) = subscribers.holder(seat) {
                         self.cx
                             .out
                             .edge(feed.edge, &ToEdge::UploadWanted { feed: feed.id, seat, turn });
@@ -47,7 +47,7 @@ impl Leading<'_> {
                 }
                 RoomEffect::Found { asker, before, turn } => {
                     let header = turn.and_then(|turn| Some(self.cx.snapshots.get((room, turn))?.0));
-                    if let Some(feed) = audience.named(asker) {
+                    if let Some(feed) = subscribers.named(asker) {
                         self.cx
                             .out
                             .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
@@ -62,13 +62,18 @@ impl Leading<'_> {
     /// still out, this does nothing and the sequencer asks again.
     fn recall(&mut self, hosted: &Hosted, request: Arc<RecallRequest>) {
         let (room, term) = (hosted.id, self.leader.term);
-        if !self.cx.pending.has_room(Urgency::Player) || self.cx.pending.is_recalling(room, term) {
+        if !self.cx.pending.has_room(Urgency::Player)
+            || self.cx.pending.is_judging_late_reports(room, term)
+        {
             return;
         }
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
         let warm = warm.iter().map(|block| block.reports.clone()).collect();
         let token = self.cx.pending.begin(Purpose::Recall { room, term });
-        self.cx.out.job(Job::Recall { token, job: RecallJob { room, segments, warm, request } });
+        self.cx.out.job(Job::JudgeLateReports {
+            token,
+            job: LateReportsJob { room, segments, warm, request },
+        });
     }
 
     /// Tells a room's sequencer something, and then does whatever that leads to.

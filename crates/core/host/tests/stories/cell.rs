@@ -28,7 +28,7 @@ pub struct Cell {
     pub disks: BTreeMap<NodeId, Disk>,
     pub cut_off: BTreeSet<NodeId>,
     /// These hosts are standbys from their next start.
-    pub standbys: BTreeSet<NodeId>,
+    pub avoid_leading: BTreeSet<NodeId>,
     /// What is sent to these hosts waits in `held` until it is released.
     pub stalled: BTreeSet<NodeId>,
     held: Vec<(NodeId, Effect)>,
@@ -70,7 +70,7 @@ impl Cell {
             match_bytes_max: MATCH_BYTES_MAX as u64,
             replace_after: Duration::from_secs(30),
             disband_after: Duration::from_millis(DISBAND_AFTER_MS.into()),
-            standby: self.standbys.contains(&id),
+            avoid_leading: self.avoid_leading.contains(&id),
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
         let mut host = Host::new(config, restored, self.now);
@@ -266,7 +266,7 @@ impl Cell {
             Job::Archive(recording) => {
                 Done::Archived { room: recording.status.id, ok: !self.archive_is_down }
             }
-            Job::Read { .. } | Job::Recall { .. } | Job::CheckSnapshot { .. } => {
+            Job::Read { .. } | Job::JudgeLateReports { .. } | Job::CheckSnapshot { .. } => {
                 panic!("no story needs {job:?}")
             }
         };

@@ -88,8 +88,8 @@ fn a_sole_survivor_delivers_nothing_until_it_has_a_second_host() {
 }
 
 #[test]
-fn a_directory_is_founded_again_only_when_no_host_can_still_have_it() {
-    cov_mark::check!(directory_was_lost);
+fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
+    cov_mark::check!(key_group_was_lost);
     let mut cell = Cell::new(5);
     let old = overview(&mut cell, NodeId(1)).groups.remove(0);
     let [a, b, c] = old.replicas[..] else { panic!("{old:?}") };

@@ -26,7 +26,7 @@ fn an_empty_group_is_disbanded_and_its_ids_are_never_used_again() {
     cell.run_ms(RELEASED_AFTER_MS + DISBAND_AFTER_MS - 10_000);
     assert_eq!(groups_held(&mut cell), [2; 3]);
     cell.run_ms(10_000);
-    assert_eq!(groups_held(&mut cell), [1; 3], "only the directory stays");
+    assert_eq!(groups_held(&mut cell), [1; 3], "only the key group stays");
 
     for host in HOSTS {
         assert_eq!(cell.call(host, create(id)), Err(Refusal::NoSuchMatch));

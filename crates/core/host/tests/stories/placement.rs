@@ -16,15 +16,15 @@ fn create(cell: &mut Cell, asked: NodeId) -> MatchId {
 }
 
 #[test]
-fn a_standby_does_not_become_home_when_the_home_host_is_replaced() {
+fn a_host_that_avoids_leading_does_not_become_home_when_the_home_host_is_replaced() {
     let mut cell = Cell::new(4);
-    let (_, [home, standby, third]) = cell.play();
-    cell.standbys.insert(standby);
-    cell.start(standby);
+    let (_, [home, reluctant, third]) = cell.play();
+    cell.avoid_leading.insert(reluctant);
+    cell.start(reluctant);
     cell.run_ms(5000);
     cell.stop(home);
     cell.run_ms(45_000);
-    assert_eq!([standby, third].map(|host| cell.stats(host).rooms_led), [0, 1]);
+    assert_eq!([reluctant, third].map(|host| cell.stats(host).rooms_led), [0, 1]);
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn an_invitation_from_before_a_restart_does_not_spare_a_host_its_recovery() {
     let mut cell = Cell::new(3);
     cell.stop(NodeId(3));
     cell.run_ms(4000);
-    let directory = cell.overview(NodeId(2)).groups[0].id;
+    let key_group = cell.overview(NodeId(2)).groups[0].id;
     cell.stalled.insert(NodeId(2));
     cell.give(NodeId(1), Input::Call(CallId(1), Call::Allocate));
     cell.run_ms(50);
@@ -69,7 +69,7 @@ fn an_invitation_from_before_a_restart_does_not_spare_a_host_its_recovery() {
     cell.release();
     cell.run_ms(500);
     let mut groups = cell.overview(NodeId(2)).groups;
-    groups.retain(|group| group.id != directory);
+    groups.retain(|group| group.id != key_group);
     assert_eq!(groups.iter().map(|group| group.role).collect::<Vec<_>>(), [Role::Recovering]);
 }
 

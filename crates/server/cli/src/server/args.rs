@@ -151,8 +151,8 @@ pub struct ReplicaArgs {
     #[arg(long, help_heading = "Tuning")]
     pub periodic_uploads: bool,
     /// Hold replicas, but lead new matches only if no other host can: for a small or distant host
-    #[arg(long, help_heading = "Tuning")]
-    pub standby: bool,
+    #[arg(long, alias = "standby", help_heading = "Tuning")]
+    pub avoid_leading: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

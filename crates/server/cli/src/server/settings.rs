@@ -142,7 +142,7 @@ impl ReplicaArgs {
         set(&mut config.linger, self.linger_s);
         set(&mut config.disband_after, self.disband_after_s);
         config.periodic_uploads = self.periodic_uploads;
-        config.standby = self.standby;
+        config.avoid_leading = self.avoid_leading;
         config.format_max = node.format_max();
         config
     }

@@ -13,7 +13,7 @@ pub use scrub::Scrubbed;
 
 use crate::Tuning;
 use crate::archive::{ArchiveJob, Archiver, Receipt};
-use crate::mailbox::{Caller, Download, Letter, Mailbox};
+use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
 use crossbeam_channel::Sender;
 use ironfield_core_host::{Done, Job, Recording, Refusal, SegmentId};
@@ -108,9 +108,12 @@ impl Jobs {
                     blocks: reader.blocks(room, &segments),
                 });
             }
-            Job::Recall { token, job } => answer(&self.late_reports, move |reader| {
+            Job::JudgeLateReports { token, job } => answer(&self.late_reports, move |reader| {
                 let room = job.room;
-                Done::Recalled { token, answer: job.run(|number| reader.reports(room, number)) }
+                Done::LateReportsJudged {
+                    token,
+                    answer: job.run(|number| reader.reports(room, number)),
+                }
             }),
             Job::ExportSegment { id, to } => {
                 answer(&self.repair, move |reader| Done::SegmentExported {
@@ -162,7 +165,7 @@ fn run(queue: &Sender<Task>, task: impl FnOnce(&mut Reader) + Send + 'static) {
 fn answer(queue: &Sender<Task>, task: impl FnOnce(&mut Reader) -> Done + Send + 'static) {
     run(queue, |reader| {
         let done = task(reader);
-        reader.mailbox.post(Letter::Done(done));
+        reader.mailbox.post(Message::Done(done));
     });
 }
 

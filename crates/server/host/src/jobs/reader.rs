@@ -2,7 +2,7 @@
 
 use super::budget::{Budget, Class};
 use super::{Task, on_disk};
-use crate::mailbox::{Letter, Mailbox};
+use crate::mailbox::{Mailbox, Message};
 use crossbeam_channel::Sender;
 use ironfield_core_host::{Block, SegmentFile, SegmentId, SegmentNumber};
 use ironfield_protocol::MatchId;
@@ -52,7 +52,7 @@ impl Reader {
             }
         }
         if let Err(SegmentError::Unreadable(unreadable)) = &outcome {
-            self.mailbox.post(Letter::Unreadable(unreadable.clone()));
+            self.mailbox.post(Message::Unreadable(unreadable.clone()));
         }
         outcome
     }

@@ -1,7 +1,7 @@
 //! Puts a match's replay file together from its segments, holding one block in memory at a time.
 
 use super::reader::Reader;
-use crate::mailbox::Letter;
+use crate::mailbox::Message;
 use ironfield_core_host::{Recording, SegmentId, SegmentNumber};
 use ironfield_protocol::replay::{Chain, Header, ReplayError, stream};
 use ironfield_protocol::{TurnNumber, frame};
@@ -27,7 +27,7 @@ impl Reader {
         match self.body(recording).and_then(|body| Ok(self.pack(&body)?)) {
             Ok(file) => return Some(file),
             Err(Failure::Segment(number)) => {
-                self.mailbox.post(Letter::Damaged(SegmentId { group: room.group(), number }));
+                self.mailbox.post(Message::Damaged(SegmentId { group: room.group(), number }));
             }
             Err(error) => tracing::error!(%room, %error, "cannot make a replay"),
         }

@@ -3,7 +3,7 @@
 
 use super::budget::Class;
 use super::in_core;
-use crate::mailbox::{Letter, Mailbox};
+use crate::mailbox::{Mailbox, Message};
 use crossbeam_channel::{RecvTimeoutError, Sender, TryRecvError};
 use ironfield_server_storage::segment::{SegmentError, Segments};
 use std::io;
@@ -47,9 +47,9 @@ pub fn spawn(
                     Ok(bytes) => budget.spend(bytes),
                     Err(SegmentError::Damaged) => {
                         tracing::warn!(group = %id.group, id.number, "a segment is damaged");
-                        mailbox.post(Letter::Damaged(in_core(id)));
+                        mailbox.post(Message::Damaged(in_core(id)));
                     }
-                    Err(SegmentError::Unreadable(it)) => return mailbox.post(Letter::Unreadable(it)),
+                    Err(SegmentError::Unreadable(it)) => return mailbox.post(Message::Unreadable(it)),
                     // It has been deleted since it was listed.
                     Err(SegmentError::Missing) => {}
                     Err(SegmentError::Io(error)) => {

@@ -5,7 +5,7 @@
 
 use super::budget::Class;
 use super::on_disk;
-use crate::mailbox::{Alarm, Letter, Mailbox, Trouble};
+use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use ironfield_core_host::{Block, Done, SegmentId};
 use ironfield_server_storage::segment::{self, Segments};
@@ -34,7 +34,7 @@ pub fn spawn(
     mailbox: Mailbox,
 ) -> io::Result<(Sender<Change>, JoinHandle<()>)> {
     let (sender, changes) = crossbeam_channel::unbounded();
-    let alarm = Alarm::new(Trouble::Segments, mailbox.clone());
+    let alarm = Alarm::new(DiskError::Segments, mailbox.clone());
     let writer = Writer { segments, mailbox, alarm };
     Ok((sender, class.spawn(move |_| writer.run(&changes))?))
 }
@@ -80,7 +80,7 @@ impl Writer {
         match *change {
             Change::Write(id, ref blocks) => {
                 self.segments.write(on_disk(id), blocks.iter().map(borrow))?;
-                self.mailbox.post(Letter::Done(Done::SegmentWritten(id)));
+                self.mailbox.post(Message::Done(Done::SegmentWritten(id)));
             }
             Change::Install(id, ref file) => {
                 let installed = self.segments.install(on_disk(id), file);
@@ -88,7 +88,7 @@ impl Writer {
                     tracing::warn!(?id, %error, "a peer's copy has not made a segment whole");
                 }
                 let ok = installed.is_ok();
-                self.mailbox.post(Letter::Done(Done::SegmentInstalled { id, ok }));
+                self.mailbox.post(Message::Done(Done::SegmentInstalled { id, ok }));
             }
             Change::Delete(id) => {
                 if let Err(error) = self.segments.delete(on_disk(id)) {

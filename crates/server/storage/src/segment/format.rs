@@ -1,7 +1,7 @@
 //! A segment's bytes.
 //!
 //! ```text
-//! "IFSEG001" | directory length u32 | directory checksum u32 | directory | parts
+//! "IFSEG001" | index length u32 | index checksum u32 | index | parts
 //! ```
 //!
 //! Each room has two parts, its turns and its reports. They are compressed and checksummed one by
@@ -21,7 +21,7 @@ pub const HEADER: usize = 16;
 const LEVEL: i32 = 1;
 
 #[derive(Serialize, Deserialize)]
-pub struct Directory {
+pub struct Index {
     id: SegmentId,
     pub entries: Vec<Entry>,
 }
@@ -37,7 +37,7 @@ pub struct Entry {
 
 #[derive(Serialize, Deserialize)]
 pub struct Part {
-    /// From the end of the directory.
+    /// From the end of the index.
     offset: u64,
     packed_len: u32,
     len: u32,
@@ -65,10 +65,10 @@ pub fn encode<'a>(
     for Block { room, first, count, turns, reports } in blocks {
         entries.push(Entry { room, first, count, turns: pack(turns)?, reports: pack(reports)? });
     }
-    let mut directory = Vec::new();
-    frame::put_value(&mut directory, &Directory { id, entries });
-    let (len, checksum) = (length(&directory)?, crc32fast::hash(&directory));
-    Ok([&MAGIC[..], &len.to_le_bytes(), &checksum.to_le_bytes(), &directory, &parts].concat())
+    let mut index = Vec::new();
+    frame::put_value(&mut index, &Index { id, entries });
+    let (len, checksum) = (length(&index)?, crc32fast::hash(&index));
+    Ok([&MAGIC[..], &len.to_le_bytes(), &checksum.to_le_bytes(), &index, &parts].concat())
 }
 
 fn length(bytes: &[u8]) -> io::Result<u32> {
@@ -80,16 +80,16 @@ fn word(header: &[u8], at: usize) -> Result<u32, SegmentError> {
     bytes.copied().map(u32::from_le_bytes).ok_or(SegmentError::Damaged)
 }
 
-/// Where the directory lies, given the first [`HEADER`] bytes.
-pub fn directory_range(header: &[u8]) -> Result<Range<u64>, SegmentError> {
+/// Where the index lies, given the first [`HEADER`] bytes.
+pub fn index_range(header: &[u8]) -> Result<Range<u64>, SegmentError> {
     if !header.starts_with(MAGIC) {
         return Err(SegmentError::Damaged);
     }
     Ok(HEADER as u64..HEADER as u64 + u64::from(word(header, 8)?))
 }
 
-/// Where the directory ends by the header's length field, however damaged the rest of it is.
-pub fn claimed_directory_end(header: &[u8]) -> u64 {
+/// Where the index ends by the header's length field, however damaged the rest of it is.
+pub fn claimed_index_end(header: &[u8]) -> u64 {
     HEADER as u64 + u64::from(word(header, 8).unwrap_or(0))
 }
 
@@ -97,29 +97,29 @@ fn slice(file: &[u8], range: Range<u64>) -> Result<&[u8], SegmentError> {
     file.get(range.start as usize..range.end as usize).ok_or(SegmentError::Damaged)
 }
 
-impl Directory {
-    /// The directory at the start of `file`, and where it ends.
-    pub fn of_file(id: SegmentId, file: &[u8]) -> Result<(Directory, u64), SegmentError> {
-        let range = directory_range(file)?;
+impl Index {
+    /// The index at the start of `file`, and where it ends.
+    pub fn of_file(id: SegmentId, file: &[u8]) -> Result<(Index, u64), SegmentError> {
+        let range = index_range(file)?;
         let end = range.end;
-        Ok((Directory::decode(id, file, slice(file, range)?)?, end))
+        Ok((Index::decode(id, file, slice(file, range)?)?, end))
     }
 
-    pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Directory, SegmentError> {
-        // A header of zeros has the right checksum for an empty directory.
+    pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Index, SegmentError> {
+        // A header of zeros has the right checksum for an empty index.
         if bytes.is_empty() || word(header, 12)? != crc32fast::hash(bytes) {
             return Err(SegmentError::Damaged);
         }
-        let directory = Format::FIRST.decode::<Directory>(bytes).map_err(|why| {
+        let index = Format::FIRST.decode::<Index>(bytes).map_err(|why| {
             let what = format_args!("segment {} of group {}", id.number, id.group);
             SegmentError::Unreadable(why.in_reading(what))
         })?;
-        (directory.id == id).then_some(directory).ok_or(SegmentError::Damaged)
+        (index.id == id).then_some(index).ok_or(SegmentError::Damaged)
     }
 }
 
 impl Part {
-    /// Where it lies in a file whose directory ends at `base`.
+    /// Where it lies in a file whose index ends at `base`.
     pub fn range(&self, base: u64) -> Range<u64> {
         let start = base.saturating_add(self.offset);
         start..start.saturating_add(self.packed_len.into())
@@ -142,8 +142,8 @@ impl Part {
 
 /// Checks that `file` is the whole of segment `id`, with every checksum right.
 pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
-    let (directory, base) = Directory::of_file(id, file)?;
-    for entry in directory.entries {
+    let (index, base) = Index::of_file(id, file)?;
+    for entry in index.entries {
         for part in [entry.turns, entry.reports] {
             part.check(slice(file, part.range(base))?)?;
         }
@@ -152,7 +152,7 @@ pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
 }
 
 #[test]
-fn an_intact_directory_that_cannot_be_read_is_not_taken_for_damage() {
+fn an_intact_index_that_cannot_be_read_is_not_taken_for_damage() {
     let id = SegmentId { group: Default::default(), number: 1 };
     let file =
         |checksum: u32| [MAGIC, &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), b"?"].concat();
@@ -163,6 +163,6 @@ fn an_intact_directory_that_cannot_be_read_is_not_taken_for_damage() {
 #[test]
 fn layouts_are_as_recorded() {
     ironfield_layout_test::check("store", |layouts| {
-        layouts.add::<Directory>("directory of a segment");
+        layouts.add::<Index>("directory of a segment");
     });
 }

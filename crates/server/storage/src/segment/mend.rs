@@ -2,10 +2,10 @@
 //!
 //! Every replica cuts a segment from the same entries, so its copies are the same bytes. Where two
 //! copies differ, at least one is wrong, and the checksum of the piece around that place tells which.
-//! The pieces are the directory and each room's turns and reports.
+//! The pieces are the index and each room's turns and reports.
 
 use super::SegmentId;
-use super::format::{self, Directory};
+use super::format::{self, Index};
 use std::ops::Range;
 
 /// The places within one piece that are chosen independently. Every combination is tried, so a wrong
@@ -19,13 +19,13 @@ pub fn mend(id: SegmentId, own: &[u8], other: &[u8]) -> Vec<u8> {
     file.resize(len, 0);
     other.resize(len, 0);
 
-    let is_directory = |bytes: &[u8]| Directory::of_file(id, bytes).is_ok();
-    // The directory's length is in the header, which may be damaged in either copy.
-    for end in [&file, &other].map(|copy| format::claimed_directory_end(copy)) {
-        mend_piece(&mut file, &other, 0..end, is_directory);
+    let is_index = |bytes: &[u8]| Index::of_file(id, bytes).is_ok();
+    // The index's length is in the header, which may be damaged in either copy.
+    for end in [&file, &other].map(|copy| format::claimed_index_end(copy)) {
+        mend_piece(&mut file, &other, 0..end, is_index);
     }
-    if let Ok((directory, base)) = Directory::of_file(id, &file) {
-        for part in directory.entries.iter().flat_map(|entry| [&entry.turns, &entry.reports]) {
+    if let Ok((index, base)) = Index::of_file(id, &file) {
+        for part in index.entries.iter().flat_map(|entry| [&entry.turns, &entry.reports]) {
             mend_piece(&mut file, &other, part.range(base), |bytes| part.check(bytes).is_ok());
         }
     }

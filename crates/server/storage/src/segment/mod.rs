@@ -9,7 +9,7 @@ pub use format::verify;
 
 use crate::Disk;
 use crate::disk::read_around_damage;
-use format::{Directory, Entry, Part};
+use format::{Entry, Index, Part};
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ pub enum SegmentError {
     Io(#[from] io::Error),
 }
 
-/// The directory of segments. Any number of threads may use it at once.
+/// The index of segments. Any number of threads may use it at once.
 #[derive(Clone)]
 pub struct Segments {
     dir: PathBuf,
@@ -157,13 +157,13 @@ struct Opened {
 }
 
 impl Opened {
-    /// The room's entry in the directory, and the offset from which its parts are counted.
+    /// The room's entry in the index, and the offset from which its parts are counted.
     fn find(&self, id: SegmentId, room: MatchId) -> Result<Option<(Entry, u64)>, SegmentError> {
         let header = self.read(0..format::HEADER as u64)?;
-        let range = format::directory_range(&header)?;
+        let range = format::index_range(&header)?;
         let base = range.end;
-        let directory = Directory::decode(id, &header, &self.read(range)?)?;
-        let entry = directory.entries.into_iter().find(|entry| entry.room == room);
+        let index = Index::decode(id, &header, &self.read(range)?)?;
+        let entry = index.entries.into_iter().find(|entry| entry.room == room);
         Ok(entry.map(|entry| (entry, base)))
     }
 

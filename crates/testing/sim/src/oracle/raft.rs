@@ -73,11 +73,11 @@ impl Raft {
         checked: &mut Checked,
     ) -> Verdict {
         let (host, ActiveReplica { group, leads, log }) = (node(machine), *replica);
-        let known_commit = checked.0.insert(group, log.ballot.commit);
-        if known_commit.is_none() && log.checkpoint.directory {
+        let known_commit = checked.0.insert(group, log.hard_state.commit);
+        if known_commit.is_none() && log.checkpoint.key_group {
             self.directories.insert(group);
         }
-        let era = self.era(group, log.ballot.term);
+        let era = self.era(group, log.hard_state.term);
         if known_commit.is_none() {
             era.check_memory(host, log)?;
         }
@@ -97,7 +97,7 @@ impl Era {
     }
 
     fn check_leader(&mut self, host: NodeId, log: &Log) -> Verdict {
-        let term = log.ballot.term;
+        let term = log.hard_state.term;
         if let Some(other) = self.leaders.insert(term, host) {
             let both = || format!("nodes {other} and {host} both led in term {term}");
             return require("raft", other == host, both);
@@ -111,9 +111,9 @@ impl Era {
     }
 
     fn check_commits(&mut self, host: NodeId, log: &Log, after: u64) -> Verdict {
-        let indexes = after.max(log.base().index) + 1..=log.ballot.commit;
+        let indexes = after.max(log.base().index) + 1..=log.hard_state.commit;
         indexes.filter_map(|index| log.get(index)).try_for_each(|entry| {
-            let first = || (entry.clone(), log.ballot.term);
+            let first = || (entry.clone(), log.hard_state.term);
             let (first, _) = self.committed.entry(entry.at.index).or_insert_with(first);
             require("raft", first == entry, || {
                 format!("node {host} committed {:?} in place of {:?}", entry.at, first.at)
@@ -128,11 +128,17 @@ impl Era {
         let last_vote =
             last_vote.filter(|(_, candidate)| log.possible_members().contains(**candidate));
         if let Some((&(_, term), &candidate)) = last_vote {
-            let is_spent = [candidate, host].iter().any(|to| u64::from(to.0) == log.ballot.vote);
+            let is_spent =
+                [candidate, host].iter().any(|to| u64::from(to.0) == log.hard_state.vote);
             require(
                 "P19",
-                log.ballot.term > term || (log.ballot.term == term && is_spent),
-                || format!("node {host} voted in term {term}, and is back with {:?}", log.ballot),
+                log.hard_state.term > term || (log.hard_state.term == term && is_spent),
+                || {
+                    format!(
+                        "node {host} voted in term {term}, and is back with {:?}",
+                        log.hard_state
+                    )
+                },
             )?;
         }
         let Some(acknowledged) = self.acknowledged.get(&host) else { return Ok(()) };

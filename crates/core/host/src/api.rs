@@ -1,0 +1,4 @@
+//! What the HTTP API asks of hosts.
+
+pub mod call;
+pub mod creation;

@@ -1,0 +1,85 @@
+//! The decisions that bind a whole cell: which hosts an operator has given up or declared lost, and
+//! which directory groups are gone.
+//!
+//! They cannot be kept in a Raft group, since they are needed when groups have no majority. Instead
+//! every host saves them in its log and sends them to its peers, and the copies merge: for each host
+//! the higher version wins. So they survive as long as any one disk or process that has them.
+
+use ironfield_protocol::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What an operator has said about a host. Of two with the same version, the later one here wins,
+/// so that a conflict never ends in accepting a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Its disk is gone for good, so no group waits for it. It is given up too.
+    Lost,
+    /// Its replicas are made elsewhere, and it gets no new ones.
+    GivenUp,
+    InService,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decisions {
+    /// Each verdict comes with its version.
+    hosts: BTreeMap<NodeId, (u64, Verdict)>,
+    lost_key_groups: BTreeSet<GroupId>,
+}
+
+impl Decisions {
+    pub fn verdict(&self, host: NodeId) -> Verdict {
+        self.hosts.get(&host).map_or(Verdict::InService, |&(_, verdict)| verdict)
+    }
+
+    pub fn decide(&mut self, host: NodeId, verdict: Verdict) {
+        let version = self.hosts.get(&host).map_or(0, |&(version, _)| version);
+        self.hosts.insert(host, (version.saturating_add(1), verdict));
+    }
+
+    /// A loss was accepted on the word that the host would never be heard again. Once it is heard it
+    /// may save turns again, so groups must wait for it like any other. It stays given up.
+    pub fn on_heard(&mut self, host: NodeId) {
+        if self.verdict(host) == Verdict::Lost {
+            self.decide(host, Verdict::GivenUp);
+        }
+    }
+
+    pub fn is_any_host_lost(&self) -> bool {
+        self.hosts.values().any(|&(_, verdict)| verdict == Verdict::Lost)
+    }
+
+    pub fn lose_key_group(&mut self, key_group: GroupId) {
+        self.lost_key_groups.insert(key_group);
+    }
+
+    pub fn is_key_group_lost(&self, key_group: GroupId) -> bool {
+        self.lost_key_groups.contains(&key_group)
+    }
+
+    pub fn merge(&mut self, other: Decisions) {
+        for (host, theirs) in other.hosts {
+            let ours = self.hosts.entry(host).or_insert(theirs);
+            *ours = theirs.max(*ours);
+        }
+        self.lost_key_groups.extend(other.lost_key_groups);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOST: NodeId = NodeId(3);
+
+    #[test]
+    fn an_old_copy_does_not_bring_back_a_loss_that_was_withdrawn() {
+        let mut new = Decisions::default();
+        new.decide(HOST, Verdict::Lost);
+        let mut old = new.clone();
+        new.on_heard(HOST);
+        new.merge(old.clone());
+        old.merge(new.clone());
+        assert_eq!([old.verdict(HOST), new.verdict(HOST)], [Verdict::GivenUp; 2]);
+    }
+}

@@ -1,0 +1,147 @@
+//! Which format the cell uses, and how it moves to a newer one.
+//!
+//! It moves in two steps, so that no host can be left unable to read what another has written:
+//!
+//! 1. A host that hears every node speak a newer format *adopts* it: it notes on its disk that no
+//!    older build may start there again. Until then it can be rolled back.
+//! 2. A host that hears that every host has adopted a format *uses* it. The others follow as soon
+//!    as they get a message in it.
+//!
+//! So a host always uses a format at least as new as anything that it holds.
+
+#[cfg(test)]
+mod tests;
+
+use crate::cell::SILENT_AFTER;
+use crate::raft::members::REPLICAS;
+use crate::storage::wal::Wal;
+use crate::{BatchNumber, EdgeId, Restored};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How long every node must have spoken a format before it is adopted. It is time for gateways to
+/// connect, and for a build that fails at once to do so while it can still be rolled back.
+const ADOPT_AFTER: Duration = Duration::from_secs(3);
+
+/// What a host tells the others, with every status.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Support {
+    /// The newest format that it speaks, and that every edge of the cell connected to it does.
+    speaks: Format,
+    /// The newest that its disk is known to have adopted.
+    adopted: Format,
+}
+
+pub struct Formats {
+    /// The newest that this host speaks.
+    pub newest: Format,
+    pub in_use: Format,
+    /// The newest that it has adopted, and the batch of the log that says so.
+    adopting: (Format, BatchNumber),
+    adopted: Format,
+    peers: BTreeMap<NodeId, (Support, Time)>,
+    edges: BTreeMap<EdgeId, Format>,
+    /// A newer format that every node speaks, and since when.
+    unanimous: Option<(Format, Time)>,
+}
+
+impl Formats {
+    pub fn new(newest: Format) -> Formats {
+        Formats {
+            newest,
+            in_use: Format::FIRST,
+            adopting: (Format::FIRST, 0),
+            adopted: Format::FIRST,
+            peers: BTreeMap::new(),
+            edges: BTreeMap::new(),
+            unanimous: None,
+        }
+    }
+
+    /// Takes up where the disk says that this host had got to.
+    pub fn resume(&mut self, restored: &Restored, wal: &mut Wal) {
+        self.in_use = restored.in_use;
+        if restored.adopted > self.required() {
+            self.in_use.scope(|| self.adopt(restored.adopted, wal));
+        }
+    }
+
+    /// The oldest format that a build must speak to start on this host's disk.
+    pub fn required(&self) -> Format {
+        self.adopting.0
+    }
+
+    pub fn support(&self) -> Support {
+        let speaks = self.edges.values().copied().fold(self.newest, Format::min);
+        Support { speaks, adopted: self.adopted }
+    }
+
+    pub fn on_support(&mut self, now: Time, from: NodeId, support: Support) {
+        self.peers.insert(from, (support, now));
+    }
+
+    /// An edge of this cell holds the cell back for as long as it is connected.
+    pub fn on_edge_opened(&mut self, edge: EdgeId, format: Format) {
+        self.edges.insert(edge, format);
+    }
+
+    pub fn on_edge_closed(&mut self, edge: EdgeId) {
+        self.edges.remove(&edge);
+    }
+
+    /// Starts to use `format`, if it is newer. Some host must have heard that all have adopted it.
+    pub fn advance_to(&mut self, format: Format, wal: &mut Wal) {
+        if format > self.in_use {
+            tracing::info!(%format, "the cell now uses a newer format");
+            self.in_use = format;
+            format.scope(|| self.adopt(format, wal));
+        }
+    }
+
+    fn adopt(&mut self, format: Format, wal: &mut Wal) {
+        let format = format.max(self.adopting.0);
+        self.adopting = (format, wal.adopt(format));
+    }
+
+    /// Takes whichever step is due. `others` are all other hosts of the cell, alive or not.
+    pub fn review(&mut self, now: Time, others: impl Iterator<Item = NodeId>, wal: &mut Wal) {
+        if self.in_use == self.newest && self.adopted == self.newest {
+            return;
+        }
+        if wal.is_logged(self.adopting.1) {
+            self.adopted = self.adopting.0;
+        }
+        let Some(Support { speaks, adopted }) = self.shared_support(now, others) else {
+            self.unanimous = None;
+            return;
+        };
+        self.advance_to(adopted, wal);
+        match self.unanimous {
+            _ if speaks <= self.required() => self.unanimous = None,
+            Some((format, since)) if format == speaks => {
+                if now - since >= ADOPT_AFTER {
+                    tracing::info!(%format, "every node speaks a newer format; adopting it");
+                    cov_mark::hit!(format_adopted);
+                    self.adopt(format, wal);
+                }
+            }
+            _ => self.unanimous = Some((speaks, now)),
+        }
+    }
+
+    /// What all hosts support. `None` if one is silent, since it may come back as an older build;
+    /// or if too few are known to be a cell, as when this host has yet to hear of the rest.
+    fn shared_support(&self, now: Time, others: impl Iterator<Item = NodeId>) -> Option<Support> {
+        let (mut shared, mut hosts) = (self.support(), 1);
+        for host in others {
+            let (support, _) = self.peers.get(&host).filter(|(_, at)| now - *at <= SILENT_AFTER)?;
+            shared.speaks = shared.speaks.min(support.speaks);
+            shared.adopted = shared.adopted.min(support.adopted);
+            hosts += 1;
+        }
+        (hosts >= REPLICAS).then_some(shared)
+    }
+}

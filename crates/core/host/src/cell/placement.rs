@@ -1,0 +1,157 @@
+//! Where new matches and new replicas go.
+
+use crate::cell::{Cell, Peer};
+use crate::raft::members::{Members, REPLICAS};
+use crate::{Health, Member, Refusal};
+use fastrand::Rng;
+use ironfield_protocol::{NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
+    cell.hosts().filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
+}
+
+/// Hosts with less of this lead new matches first. One that is still getting its own groups back
+/// would found one more group for the match.
+fn reluctance(Peer { status, .. }: &Peer) -> (bool, bool) {
+    (status.avoid_leading, status.awaits_a_group || status.groups_recovering > 0)
+}
+
+pub fn has_another_eager_leader(cell: &Cell, now: Time) -> bool {
+    with_room(cell, now).any(|(id, peer)| id != cell.me && reluctance(peer) == (false, false))
+}
+
+/// The less loaded of two hosts drawn at random. Always taking the least loaded would send every
+/// match to whichever host has just come back.
+pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refusal> {
+    let least = with_room(cell, now).map(|(_, peer)| reluctance(peer)).min();
+    let willing = with_room(cell, now).filter(|(_, peer)| Some(reluctance(peer)) == least);
+    let mut hosts: Vec<_> = willing.map(|(id, peer)| (peer.status.rooms_led, id)).collect();
+    rng.shuffle(&mut hosts);
+    let Some(&(_, chosen)) = hosts.iter().take(2).min_by_key(|host| host.0) else {
+        let full = cell.hosts().any(|(_, peer)| peer.status.full);
+        return Err(if full { Refusal::Full } else { Refusal::Unavailable });
+    };
+    // Until its next status says so itself.
+    if let Some(peer) = cell.get_mut(chosen) {
+        peer.status.rooms_led = peer.status.rooms_led.saturating_add(1);
+    }
+    Ok(chosen)
+}
+
+/// Replicas for a group founded here. `siblings` are the other groups at home here: their
+/// successors are kept even, so that this host's load spreads over the cell when it dies.
+/// A majority of them are working hosts with room. So is the last, if there is any such host left.
+pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
+    let mut members = Members { voters: vec![cell.me], learners: Vec::new() };
+    for place in 1..REPLICAS {
+        let mut taken = BTreeMap::new();
+        for &host in siblings.iter().flat_map(|other| other.voters.iter().skip(1).take(place)) {
+            *taken.entry(host).or_insert(0) += 1;
+        }
+        let spare = spare(cell, now, rng, &members.voters, |host| taken.get(&host).copied());
+        let has_majority = members.voters.len() > REPLICAS / 2;
+        let next = spare.or_else(|| absent(cell, now, &members.voters).filter(|_| has_majority))?;
+        if spare.is_none() {
+            cov_mark::hit!(founded_with_an_absent_voter);
+        }
+        members.voters.push(next);
+    }
+    Some(members)
+}
+
+/// The best host to hold a replica beside those on `beside`.
+pub fn spare<K: Ord>(
+    cell: &Cell,
+    now: Time,
+    rng: &mut Rng,
+    beside: &[NodeId],
+    burden: impl Fn(NodeId) -> K,
+) -> Option<NodeId> {
+    with_room(cell, now)
+        .filter_map(|(id, peer)| {
+            // The jitter keeps leaders that choose at the same moment from all choosing alike.
+            let load = (u64::from(peer.status.rooms_held) + 100) * rng.u64(100..150);
+            Some(((closeness(cell, beside, &peer.member)?, burden(id), load), id))
+        })
+        .min()
+        .map(|(_, id)| id)
+}
+
+/// Of the hosts that cannot take a replica now, the one that is likeliest to be able to later.
+fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
+    let ranked = cell.hosts().filter_map(|(id, peer)| {
+        let is_given_up = cell.health(now, id) == Health::GivenUp;
+        Some((is_given_up, closeness(cell, beside, &peer.member)?, peer.status.draining, id))
+    });
+    ranked.min().map(|(.., id)| id)
+}
+
+/// Whether `host` shares a machine, and a zone, with any of `beside`. `None` if it is too close to
+/// them to hold a replica of the same group.
+fn closeness(cell: &Cell, beside: &[NodeId], host: &Member) -> Option<(bool, bool)> {
+    let others = || beside.iter().filter_map(|&other| Some(&cell.get(other)?.member));
+    let shares_machine = others().any(|other| other.machine == host.machine);
+    let shares_zone = others().any(|other| other.zone == host.zone);
+    // A cell with fewer machines than replicas is someone's laptop, and has to share them.
+    let machines = || cell.hosts().map(|(_, peer)| &peer.member.machine).collect::<BTreeSet<_>>();
+    let is_allowed = !beside.contains(&host.id) && (!shares_machine || machines().len() < REPLICAS);
+    is_allowed.then_some((shares_machine, shares_zone))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+    use crate::cell::Status;
+    use ironfield_protocol::CellId;
+
+    fn cell(hosts: &[(&str, &str)]) -> Cell {
+        let mut cell = Cell::new(&Config::new(NodeId(1), CellId(0), 0));
+        let member = |(id, &(machine, zone)): (u32, &(&str, &str))| Member {
+            id: NodeId(id),
+            machine: machine.into(),
+            zone: zone.into(),
+        };
+        cell.set_roster(Time::ZERO, (1..).zip(hosts).map(member).collect());
+        for id in 1..=hosts.len() as u32 {
+            cell.on_status(Time::ZERO, NodeId(id), Status::default());
+        }
+        cell
+    }
+
+    fn found(cell: &Cell, count: usize) -> Vec<Members> {
+        let (mut rng, mut groups) = (Rng::with_seed(1), Vec::new());
+        for _ in 0..count {
+            let next = members(cell, Time::ZERO, &mut rng, &groups.iter().collect::<Vec<_>>());
+            groups.push(next.unwrap());
+        }
+        groups
+    }
+
+    #[test]
+    fn replicas_keep_off_each_others_machines_and_zones() {
+        let cell = cell(&[("a", "x"), ("a", "y"), ("b", "x"), ("c", "y"), ("d", "z")]);
+        for group in found(&cell, 10) {
+            assert_eq!(group.all().map(|id| id.0).collect::<BTreeSet<_>>(), [1, 4, 5].into());
+        }
+    }
+
+    #[test]
+    fn a_host_that_avoids_leading_leads_new_matches_only_when_nobody_else_can() {
+        let (mut cell, mut rng) = (cell(&[("a", ""), ("b", "")]), Rng::with_seed(1));
+        cell.on_status(Time::ZERO, NodeId(2), Status { avoid_leading: true, ..Status::default() });
+        assert!((0..20).all(|_| leader(&mut cell, Time::ZERO, &mut rng) == Ok(NodeId(1))));
+        cell.on_status(Time::ZERO, NodeId(1), Status { draining: true, ..Status::default() });
+        assert_eq!(leader(&mut cell, Time::ZERO, &mut rng), Ok(NodeId(2)));
+    }
+
+    #[test]
+    fn a_dead_hosts_groups_would_spread_evenly() {
+        let groups = found(&cell(&[("a", ""), ("b", ""), ("c", ""), ("d", "")]), 30);
+        for successor in 2..=4 {
+            let inherited = groups.iter().filter(|group| group.voters[1] == NodeId(successor));
+            assert_eq!(inherited.count(), 10);
+        }
+    }
+}

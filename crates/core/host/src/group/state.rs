@@ -1,0 +1,233 @@
+//! What a group's log adds up to. Every replica applies the same commands and gets the same state.
+
+use crate::group::command::{self, Command, Slot};
+use crate::group::history::History;
+use crate::group::idempotency::{KEY_LIFE_S, Keys};
+use crate::{Block, Refusal, Reply, SegmentNumber};
+use ironfield_core_room::Room;
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::{REHEARSAL, Since};
+use ironfield_protocol::frame::Malformed;
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{MatchId, MatchSpec, frame};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A released match is remembered for longer than its key, so a late retry cannot create it again.
+const RELEASED_LIFE_S: u32 = 2 * KEY_LIFE_S;
+
+/// A turn that a majority has saved. Only applying a committed entry makes one, and nothing else
+/// can be sent to an edge as a live turn (P1).
+pub struct SavedTurn<'a>(&'a [u8]);
+
+impl<'a> SavedTurn<'a> {
+    pub fn bytes(&self) -> &'a [u8] {
+        self.0
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Hosted {
+    pub id: MatchId,
+    pub label: String,
+    pub room: Room,
+    pub history: History,
+    pub loading: bool,
+}
+
+/// What applying a command did, for those who must act on it.
+pub enum Outcome {
+    Nothing,
+    /// Rooms got turns. Bit `n` is set if any of them has `n` turns a second.
+    Closed {
+        rates: u64,
+    },
+    /// The room was created, or has loaded more of its recorded log.
+    Grown(Slot),
+    Released(Slot),
+    Refused(Refusal),
+    /// The answer to a command about an idempotency key.
+    Answered(Reply),
+    Compacted {
+        number: SegmentNumber,
+        blocks: Vec<Block>,
+    },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct State {
+    rooms: Vec<Option<Hosted>>,
+    slots: BTreeMap<MatchId, Slot>,
+    released: BTreeMap<MatchId, u32>,
+    keys: Keys,
+    next_segment: SegmentNumber,
+    /// The group's age by its leaders' monotonic clocks, so that no wall clock decides anything.
+    age_s: u32,
+    disbanded: bool,
+    /// How many `Rehearse` commands there have been.
+    #[serde(default, with = "Since::<REHEARSAL>")]
+    rehearsals: u32,
+}
+
+impl State {
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty() && self.released.is_empty() && self.keys.is_empty()
+    }
+
+    pub fn is_disbanded(&self) -> bool {
+        self.disbanded
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<&Hosted> {
+        self.rooms.get(slot.0 as usize)?.as_ref()
+    }
+
+    pub fn find(&self, id: MatchId) -> Result<(Slot, &Hosted), Refusal> {
+        match self.slots.get(&id).and_then(|&slot| Some((slot, self.get(slot)?))) {
+            Some(found) => Ok(found),
+            None if self.released.contains_key(&id) => Err(Refusal::Archived),
+            None => Err(Refusal::NoSuchMatch),
+        }
+    }
+
+    pub fn rooms(&self) -> impl Iterator<Item = (Slot, &Hosted)> {
+        (0..).zip(&self.rooms).filter_map(|(slot, room)| Some((Slot(slot), room.as_ref()?)))
+    }
+
+    pub fn segments(&self) -> Vec<SegmentNumber> {
+        let all = self.rooms().flat_map(|(_, hosted)| hosted.history.segments());
+        all.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Whether that segment was cut, and no room needs it any more.
+    pub fn is_done_with(&self, number: SegmentNumber) -> bool {
+        number < self.next_segment && self.segments().binary_search(&number).is_err()
+    }
+
+    pub fn skip_to_segment(&mut self, number: SegmentNumber) {
+        self.next_segment = self.next_segment.max(number);
+    }
+
+    /// Drops from memory the turns of segments below `number`.
+    pub fn cool(&mut self, number: SegmentNumber) {
+        self.rooms.iter_mut().flatten().for_each(|hosted| hosted.history.cool(number));
+    }
+
+    /// After an error the state is half changed, and must not be used.
+    pub fn apply(
+        &mut self,
+        command: Command,
+        mut saved: impl FnMut(Slot, SavedTurn),
+    ) -> Result<Outcome, Malformed> {
+        Ok(match command {
+            Command::Records(mut records) => {
+                let mut rates = 0;
+                while !records.is_empty() {
+                    let (slot, record) = command::take_record(&mut records)?;
+                    if let Some(Some(hosted)) = self.rooms.get_mut(slot.0 as usize)
+                        && let Some(turn) = hosted.room.apply(record)?
+                    {
+                        hosted.history.push(turn);
+                        rates |= 1 << hosted.room.spec().turn_hz;
+                        saved(slot, SavedTurn(turn));
+                    }
+                }
+                Outcome::Closed { rates }
+            }
+            Command::Create { id, spec, label, recorded } => self.create(id, spec, label, recorded),
+            Command::Preload { id, turns, last } => {
+                self.preload(id, turns, last).unwrap_or_else(Outcome::Refused)
+            }
+            Command::Release(id) => self.release(id),
+            Command::Claim { key, request, candidate } => {
+                answered(self.keys.claim(key, request, candidate, self.age_s))
+            }
+            Command::ClaimAtHome { asking, candidate, asked } => {
+                answered(self.keys.claim_at_home(&asking, candidate, &asked, self.age_s))
+            }
+            Command::FindKey(asking) => answered(self.keys.find_for_home(&asking, self.age_s)),
+            Command::Compact { elapsed_s } => self.compact(elapsed_s),
+            Command::Barrier => Outcome::Nothing,
+            Command::Disband => {
+                self.disbanded = self.slots.is_empty();
+                Outcome::Nothing
+            }
+            Command::Rehearse(_) => {
+                cov_mark::hit!(rehearsal_applied);
+                self.rehearsals = self.rehearsals.saturating_add(1);
+                Outcome::Nothing
+            }
+        })
+    }
+
+    fn create(&mut self, id: MatchId, spec: MatchSpec, label: &str, loading: bool) -> Outcome {
+        let is_new = matches!(self.find(id), Err(Refusal::NoSuchMatch));
+        if !is_new || self.disbanded || spec.check().is_err() {
+            return Outcome::Nothing;
+        }
+        let free = self.rooms.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.rooms.push(None);
+            self.rooms.len() - 1
+        });
+        let (room, history) = (Room::new(spec, loading), History::default());
+        self.rooms[free] = Some(Hosted { id, label: label.into(), room, history, loading });
+        self.slots.insert(id, Slot(free as u32));
+        Outcome::Grown(Slot(free as u32))
+    }
+
+    fn preload(&mut self, id: MatchId, turns: &[u8], last: bool) -> Result<Outcome, Refusal> {
+        let (slot, _) = self.find(id)?;
+        let Some(hosted) = self.rooms[slot.0 as usize].as_mut().filter(|hosted| hosted.loading)
+        else {
+            return Ok(Outcome::Nothing);
+        };
+        for turn in frame::each(turns) {
+            let next = hosted.history.len();
+            let invalid = |why: &dyn std::fmt::Display| {
+                Refusal::Invalid(format!("turn {next} of the recorded log: {why}"))
+            };
+            let turn = turn.and_then(Turn::parse).map_err(|why| invalid(&why))?;
+            if turn.number() >= next {
+                hosted.room.preload(turn.bytes()).map_err(|why| invalid(&why))?;
+                hosted.history.push(turn.bytes());
+            }
+        }
+        if last {
+            hosted.room.finish_loading();
+            hosted.loading = false;
+            debug_assert_ne!(hosted.room.status().phase, Phase::Loading);
+        }
+        Ok(Outcome::Grown(slot))
+    }
+
+    fn release(&mut self, id: MatchId) -> Outcome {
+        let Some(slot) = self.slots.remove(&id) else { return Outcome::Nothing };
+        // A load that was given up never reached the archive, and may be tried again.
+        if self.rooms[slot.0 as usize].take().is_some_and(|hosted| !hosted.loading) {
+            self.released.insert(id, self.age_s);
+        }
+        Outcome::Released(slot)
+    }
+
+    fn compact(&mut self, elapsed_s: u32) -> Outcome {
+        self.age_s = self.age_s.saturating_add(elapsed_s);
+        let age_s = self.age_s;
+        self.keys.expire(age_s, elapsed_s);
+        self.released.retain(|_, at_s| age_s - *at_s <= RELEASED_LIFE_S);
+
+        let number = self.next_segment;
+        self.next_segment += 1;
+        let blocks = self.rooms.iter_mut().flatten().filter_map(|hosted| {
+            hosted.history.compact(number, hosted.id, hosted.room.take_reports().into())
+        });
+        Outcome::Compacted { number, blocks: blocks.collect() }
+    }
+}
+
+fn answered(answer: Result<Reply, Refusal>) -> Outcome {
+    answer.map_or_else(Outcome::Refused, Outcome::Answered)
+}

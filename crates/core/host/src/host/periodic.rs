@@ -1,0 +1,202 @@
+//! What a host does by the clock: tell its cell how it is, and tidy its disk.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::cell::{STATUS_EVERY, Status};
+use crate::raft::log::Log;
+use crate::wire::PeerMessage;
+use crate::{Health, Stats};
+use ironfield_protocol::{GroupId, Time};
+use std::time::Duration;
+
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+/// How long the first host waits for the whole roster before a majority will do to found the cell.
+const FOUND_WITHOUT_ALL_AFTER: Duration = Duration::from_secs(3);
+
+/// Segments of a group that this host no longer knows are kept this long: if its log was damaged,
+/// the group will come back and want them.
+const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
+
+pub struct PeriodicTasks {
+    started: Time,
+    next_status: Time,
+    next_tidy: Time,
+    next_orphan_sweep: Time,
+}
+
+impl PeriodicTasks {
+    pub fn new(now: Time) -> PeriodicTasks {
+        PeriodicTasks {
+            started: now,
+            next_status: now,
+            next_tidy: now,
+            next_orphan_sweep: now + ORPHANS_KEPT_FOR,
+        }
+    }
+
+    pub fn next_deadline(&self) -> Time {
+        self.next_status
+    }
+}
+
+impl Host {
+    pub(super) fn run_periodic_tasks(&mut self) {
+        let now = self.cx.now;
+        if now < self.periodic.next_status {
+            return;
+        }
+        self.periodic.next_status = now + STATUS_EVERY;
+        self.cx.check_network();
+        self.report_status();
+        self.replace_lost_key_group();
+        self.found_key_group_if_first();
+        if now >= self.periodic.next_tidy {
+            self.periodic.next_tidy = now + TIDY_EVERY;
+            let leads = PeerMessage::Leads(self.replicas.led().collect());
+            self.cx.cell.broadcast(&mut self.cx.out, &leads);
+            self.abandon_failed_foundings();
+            self.broadcast_bulletin();
+            self.recover_stranded_replicas();
+            self.share_tombstones();
+            self.tidy_disk();
+        }
+    }
+
+    fn report_status(&mut self) {
+        let cx = &self.cx;
+        let mut stats = Stats {
+            groups_led: 0,
+            groups_followed: 0,
+            groups_recovering: 0,
+            groups_degraded: 0,
+            rooms_led: 0,
+            rooms_followed: 0,
+            rooms_unarchived: 0,
+            segments_missing: cx.segments.missing() as u64,
+            snapshot_cache_bytes: cx.snapshots.bytes() as u64,
+            ..cx.stats
+        };
+        let (mut load, mut turns_per_s, mut groups_leaderless, mut uploading) = (0, 0, 0, 0u32);
+        for (_, replica) in self.replicas.iter() {
+            let Replica::Active(group) = replica else {
+                stats.groups_recovering += 1;
+                continue;
+            };
+            let (consensus, rooms) = (&group.consensus, group.state.len() as u64);
+            if let Some(leader) = group.leader() {
+                let is_short = consensus.members.voters.len() < crate::raft::members::REPLICAS;
+                stats.groups_led += 1;
+                stats.groups_degraded +=
+                    u64::from(is_short || consensus.stragglers(cx).next().is_some());
+                stats.rooms_led += rooms;
+                stats.rooms_unarchived += leader.unarchived() as u64;
+                load += leader.load() as u32;
+                turns_per_s += leader.turns_per_s();
+                uploading = uploading.saturating_add(leader.uploading);
+            } else {
+                stats.groups_followed += 1;
+                stats.rooms_followed += rooms;
+                groups_leaderless += u32::from(consensus.leader().is_none());
+            }
+        }
+        (self.cx.stats, self.cx.turns_per_s, self.cx.uploading) = (stats, turns_per_s, uploading);
+
+        let status = Status {
+            draining: self.cx.draining,
+            degraded: self.cx.is_degraded(),
+            least_round_trip: self.cx.cell.least_round_trip(self.cx.now),
+            full: self.is_full(),
+            disk_dead: self.cx.wal.stalled_for(self.cx.now) > self.cx.config.replace_after,
+            sync_time: self.cx.wal.sync_time(self.cx.now),
+            avoid_leading: self.cx.config.avoid_leading,
+            rooms_led: load,
+            rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
+            groups_recovering: stats.groups_recovering as u32,
+            groups_leaderless,
+            tombstones: self.cx.cell.tombstones().digest(),
+            awaits_a_group: self.awaits_a_group(),
+            key_group: self.cx.cell.key_group,
+            holds_key_group: self.key_groups().map(|(id, _)| id).min(),
+        };
+        let cx = &mut self.cx;
+        cx.cell.on_status(cx.now, cx.config.id, status);
+        cx.cell.broadcast_status(cx.now, &mut cx.out);
+        cx.cell.broadcast(&mut cx.out, &PeerMessage::Formats(cx.formats.support()));
+    }
+
+    pub(super) fn key_groups(&self) -> impl Iterator<Item = (GroupId, &Log)> {
+        let logs = self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
+        logs.filter(|(_, log)| log.checkpoint.key_group)
+    }
+
+    /// The cell's first group holds its idempotency keys. The lowest host that is up founds it.
+    fn found_key_group_if_first(&mut self) {
+        let saved = self.key_groups().filter(|(_, log)| log.is_key_group()).map(|(id, _)| id).min();
+        self.cx.cell.note_key_group(saved);
+        // One whose founding was cut short must not be finished once the cell uses another.
+        let is_overtaken = |id| self.cx.cell.key_group.is_some_and(|used| used != id);
+        let stillborn = self
+            .key_groups()
+            .find(|(id, log)| !log.is_key_group() && is_overtaken(*id))
+            .map(|(id, _)| id);
+        if let Some(id) = stillborn {
+            cov_mark::hit!(overtaken_key_group_dropped);
+            self.forget(id);
+        }
+
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        let is_founding = cell.hosts().any(|(host, peer)| {
+            peer.status.holds_key_group.is_some() && !cell.is_silent(now, host)
+        });
+        if cell.key_group.is_none() && is_founding && self.key_groups().next().is_none() {
+            cov_mark::hit!(key_group_awaited_from_another_founder);
+        }
+        if cell.key_group.is_some() || is_founding {
+            return;
+        }
+        let up: Vec<_> = cell
+            .hosts()
+            .map(|(id, _)| id)
+            .filter(|&id| cell.health(now, id) == Health::Up)
+            .collect();
+        let known = cell.hosts().filter(|&(id, _)| !cell.is_lost(id)).count();
+        let waited = now - self.periodic.started >= FOUND_WITHOUT_ALL_AFTER;
+        if up.first() == Some(&cell.me) && (up.len() == known || waited && up.len() > known / 2) {
+            self.found_group(true);
+        }
+    }
+
+    fn tidy_disk(&mut self) {
+        let cx = &mut self.cx;
+        // A group that is idle or stuck takes no checkpoints, and would hold the shared log back.
+        let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.compact_every).collect();
+        for id in stale {
+            if let Some(replica) = self.replicas.get(id) {
+                cx.wal.remains(cx.now, id, replica.log(), replica.damage());
+            }
+        }
+        // Once no replica anywhere is recovering, every group that counts on this host has called.
+        if cx
+            .cell
+            .hosts()
+            .all(|(host, _)| cx.cell.is_settled(cx.now, host) || cx.cell.is_lost(host))
+        {
+            cx.wal.set_may_lack_groups(false);
+        }
+        cx.wal.take_inventory();
+        if cx.wal.has_tombstones_before(cx.now - 3 * cx.config.compact_every) {
+            cx.wal.renew_tombstones(cx.now, cx.cell.tombstones().all());
+        }
+        cx.wal.plan_trim();
+
+        if cx.now >= self.periodic.next_orphan_sweep && cx.cell.knows_every_group(cx.now) {
+            self.periodic.next_orphan_sweep = cx.now + ORPHANS_KEPT_FOR;
+            for id in cx.segments.groups().into_iter().filter(|&id| self.replicas.get(id).is_none())
+            {
+                cov_mark::hit!(orphaned_segments_swept);
+                cx.segments.delete(id, &mut cx.out, |_| true);
+            }
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! A leader's slow chores: compaction, retiring ended matches, replacing replicas and disbanding.
+
+use super::Leading;
+use crate::context::Context;
+use crate::group::command::{Command, Slot};
+use crate::group::state::Hosted;
+use crate::raft::members::{Change, REPLICAS};
+use crate::storage::segments::Loss;
+use crate::{Health, Job, cell::placement};
+use ironfield_core_room::Sequencer;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{MatchId, NodeId, Time};
+use std::time::Duration;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+
+/// A group compactions early with this much in its log, which bounds its memory and its segments.
+const COMPACT_BYTES: usize = 4 << 20;
+
+const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
+const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
+
+/// How far a room is from being let go.
+#[derive(Clone, Copy)]
+pub enum Retirement {
+    /// When the last of its recorded log arrived.
+    Loading(Time),
+    Live,
+    Ended {
+        at: Time,
+        try_archive_at: Time,
+    },
+    Archived {
+        ended_at: Time,
+    },
+    Released,
+}
+
+pub struct Maintenance {
+    next_review: Time,
+    last_compact: Time,
+    next_compact: Time,
+    /// The index of a `Compact` that is not yet saved.
+    compaction: u64,
+    pub unarchived: usize,
+    /// When the group last had a room or an id given out, or else when this term began.
+    last_used: Time,
+    /// A `Disband` has been proposed, so no more ids are given out.
+    disbanding: bool,
+}
+
+impl Maintenance {
+    pub fn new(cx: &mut Context) -> Maintenance {
+        Maintenance {
+            next_review: cx.now,
+            last_compact: cx.now,
+            // At a random phase, or a host's groups would all write their segments at once.
+            next_compact: cx.now + cx.config.compact_every * cx.rng.u32(100..1000) / 1000,
+            compaction: 0,
+            unarchived: 0,
+            last_used: cx.now,
+            disbanding: false,
+        }
+    }
+}
+
+impl super::Leader {
+    pub fn unarchived(&self) -> usize {
+        self.maintenance.unarchived
+    }
+
+    pub fn is_disbanding(&self) -> bool {
+        self.maintenance.disbanding
+    }
+}
+
+impl Leading<'_> {
+    pub(super) fn tick_maintenance(&mut self, uncompacted_bytes: usize) {
+        self.compact_if_due(uncompacted_bytes);
+        self.tick_handover();
+        if self.cx.now >= self.leader.maintenance.next_review {
+            self.leader.maintenance.next_review = self.cx.now + REVIEW_EVERY;
+            self.disband_if_unused();
+            self.review_rooms();
+        } else if self.consensus.members.voters.len() <= REPLICAS {
+            // With four voters every survivor is needed for each turn, so that must not wait.
+            return;
+        }
+        if let Some(change) = self.next_change() {
+            self.consensus.propose_change(change);
+        }
+    }
+
+    fn compact_if_due(&mut self, uncompacted_bytes: usize) {
+        let (maintenance, now) = (&mut self.leader.maintenance, self.cx.now);
+        let due = now >= maintenance.next_compact || uncompacted_bytes >= COMPACT_BYTES;
+        let is_idle = uncompacted_bytes == 0 && self.state.is_empty();
+        if !due || is_idle || self.consensus.committed() < maintenance.compaction {
+            return;
+        }
+        // Time spent idle must not age what has only just arrived.
+        let elapsed = (now - maintenance.last_compact).min(2 * self.cx.config.compact_every);
+        if let Some(format) = Needs::met_by(Format::current()) {
+            self.consensus.propose(&Command::Rehearse(format), now);
+        }
+        let compact = Command::Compact { elapsed_s: elapsed.as_secs() as u32 };
+        if let Some(index) = self.consensus.propose(&compact, now) {
+            maintenance.compaction = index;
+            (maintenance.last_compact, maintenance.next_compact) =
+                (now, now + self.cx.config.compact_every);
+        }
+    }
+
+    /// An id that was given out may be tied to an idempotency key and created much later, so it
+    /// keeps the group alive for as long as a match that has gone does.
+    fn disband_if_unused(&mut self) {
+        let (maintenance, now) = (&mut self.leader.maintenance, self.cx.now);
+        if self.state.rooms().next().is_some() || !self.leader.reserved.is_empty() {
+            (maintenance.last_used, maintenance.disbanding) = (now, false);
+        } else if now - maintenance.last_used >= self.cx.config.disband_after
+            && !maintenance.disbanding
+            && !self.consensus.log().checkpoint.key_group
+        {
+            maintenance.disbanding = self.consensus.propose(&Command::Disband, now).is_some();
+        }
+    }
+
+    fn review_rooms(&mut self) {
+        let now = self.cx.now;
+        let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
+        for (slot, hosted) in self.state.rooms() {
+            if hosted.room.is_ended() {
+                // It closes no more turns, but a joiner may still be waiting for a snapshot.
+                self.perform_room_effects(slot);
+            } else {
+                if hosted.history.bytes() > self.cx.config.match_bytes_max {
+                    self.tell_sequencer(hosted.id, |sequencer, _| sequencer.request_end());
+                }
+                let hz = hosted.room.spec().turn_hz;
+                (live, turns_per_s, rates) =
+                    (live + 1, turns_per_s + u32::from(hz), rates | 1 << hz);
+            }
+            let doubtful = self.cx.segments.take_unprobed(hosted.id, &hosted.history);
+            self.cx.pending.probe(hosted.id, &doubtful, &mut self.cx.out);
+            unarchived +=
+                usize::from(matches!(self.retire(slot, hosted), Some(Retirement::Ended { .. })));
+        }
+        let leader = &mut *self.leader;
+        (leader.live_rooms, leader.turns_per_s, leader.maintenance.unarchived) =
+            (live, turns_per_s, unarchived);
+        let sequencers = leader.rooms.iter().flatten().filter_map(|led| led.sequencer.as_ref());
+        leader.uploading = sequencers.map(Sequencer::upload_len).fold(0, u32::saturating_add);
+        leader.paces.retain(|hz, _| rates & 1 << hz != 0);
+        leader.reserved.retain(|_, until| now < *until);
+    }
+
+    /// Moves a room one step towards being let go, which it never is before the archive has it.
+    fn retire(&mut self, slot: Slot, hosted: &Hosted) -> Option<Retirement> {
+        let now = self.cx.now;
+        let next = match self.leader.led(slot)?.retirement {
+            Retirement::Live if hosted.room.is_ended() => {
+                Retirement::Ended { at: now, try_archive_at: now }
+            }
+            Retirement::Ended { at, try_archive_at }
+                if now >= try_archive_at
+                    && self.cx.segments.loss(hosted.id) != Some(Loss::Unresolved)
+                    && self.cx.pending.begin_archiving(hosted.id) =>
+            {
+                let recording = self.recording(hosted);
+                self.cx.out.job(Job::Archive(recording));
+                Retirement::Ended { at, try_archive_at: now + ARCHIVE_RETRY_AFTER }
+            }
+            Retirement::Archived { ended_at } if now - ended_at >= self.cx.config.linger => {
+                self.release(hosted.id)?
+            }
+            Retirement::Loading(at) if now - at >= LOAD_GIVEN_UP_AFTER => {
+                self.release(hosted.id)?
+            }
+            unchanged => unchanged,
+        };
+        self.leader.led(slot)?.retirement = next;
+        Some(next)
+    }
+
+    fn release(&mut self, id: MatchId) -> Option<Retirement> {
+        self.consensus.propose(&Command::Release(id), self.cx.now).map(|_| Retirement::Released)
+    }
+
+    pub fn on_archived(&mut self, id: MatchId) {
+        if let Some(led) = self.state.find(id).ok().and_then(|(slot, _)| self.leader.led(slot))
+            && let Retirement::Ended { at, .. } = led.retirement
+        {
+            led.retirement = Retirement::Archived { ended_at: at };
+            self.cx.stats.matches_archived += 1;
+        }
+    }
+
+    /// A lost voter is replaced in three steps: add a learner, promote it, remove the voter. The
+    /// other order passes through two voters, and losing either then would stop the group for good.
+    fn next_change(&mut self) -> Option<Change> {
+        let (members, cx) = (&self.consensus.members, &mut *self.cx);
+        if self.consensus.is_changing_members() {
+            return None;
+        }
+        let has_no_room = |host| {
+            cx.cell.is_full(host)
+                && self.consensus.unanswered_for(host, cx.now) > cx.config.replace_after
+        };
+        let given_up = |&host: &NodeId| {
+            host != cx.me()
+                && (cx.cell.health(cx.now, host) == Health::GivenUp || has_no_room(host))
+        };
+        let lost = members.voters.iter().copied().find(given_up);
+        let short = members.voters.len() < REPLICAS;
+        match members.learners.first().copied() {
+            _ if members.voters.len() > REPLICAS => {
+                // If the lost one is back, whichever is least ready can go.
+                let others = members.voters.iter().copied().filter(|&host| host != cx.me());
+                let laggard = others.max_by_key(|&host| !self.consensus.keeps_up(host, cx.now));
+                if members.voters.iter().filter(|&&host| cx.cell.is_silent(cx.now, host)).count()
+                    > 1
+                {
+                    cov_mark::hit!(second_voter_lost_during_a_replacement);
+                }
+                lost.or(laggard).map(Change::Remove)
+            }
+            None if short || lost.is_some() => {
+                let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
+                placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())
+                    .map(Change::AddLearner)
+            }
+            None => None,
+            Some(learner) if given_up(&learner) || !short && lost.is_none() => {
+                Some(Change::Remove(learner))
+            }
+            Some(learner) if !self.consensus.keeps_up(learner, cx.now) => None,
+            Some(learner) => {
+                cx.stats.replicas_replaced += 1;
+                Some(Change::Promote(learner))
+            }
+        }
+    }
+
+    /// Whether a host that is no member may drop its copy: only once every member knows that it is
+    /// out, since until then a member recovering from an old disk may need its word.
+    pub fn may_dismiss(&self, host: NodeId) -> bool {
+        let (consensus, members) = (&self.consensus, &self.consensus.members);
+        let settled = members.voters.len() == REPLICAS && !consensus.is_changing_members();
+        let knows = |member| {
+            member == self.cx.me()
+                || consensus.has_saved(member, consensus.last_change, self.cx.now)
+        };
+        !members.contains(host) && settled && members.all().all(knows)
+    }
+}

@@ -1,0 +1,467 @@
+//! One group's Raft node, with our timers, our disk and the `raft` crate's traps fenced off.
+
+use crate::BatchNumber;
+use crate::context::Context;
+use crate::group::command::Command;
+use crate::leader::HandoverBackoff;
+use crate::leader::pace::Arrivals;
+use crate::raft::election::{ElectionTimer, HEARTBEAT_EVERY, QUORUM_RESPONSES, QUORUM_TIMEOUT};
+use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
+use crate::raft::members::{Change, Members};
+use crate::recovery::restart::Standing;
+use crate::wire::{self, GroupMessage, Kind, RaftMessage};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use raft::eraftpb::{Message, MessageType};
+use raft::{RawNode, StateRole};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A follower that has answered this recently is in touch.
+const IN_TOUCH: Duration = Duration::from_millis(300);
+
+const KEEPING_UP_ENTRIES: u64 = 16;
+
+/// A host that should not lead waits this many places, so it wins only if nobody else can.
+const RELUCTANCE: u32 = 6;
+
+const BEHIND_EVERY: Duration = Duration::from_millis(500);
+
+/// Messages waiting for one batch. More are dropped, as the network might have dropped them.
+const HELD_MESSAGES_MAX: usize = 256;
+
+/// What may not be said until a batch is on disk.
+struct Held {
+    batch: BatchNumber,
+    ready: u64,
+    messages: Vec<Message>,
+}
+
+pub struct Consensus {
+    pub group: GroupId,
+    node: RawNode<Log>,
+    /// As of the last entry applied.
+    pub members: Members,
+    /// No change of members that has been applied is after this index.
+    pub last_change: u64,
+    held: VecDeque<Held>,
+    newest_batch: BatchNumber,
+    timer: ElectionTimer,
+    last_leader: Option<NodeId>,
+    pub arrivals: Arrivals,
+    /// Whether the current or last election here was asked for by the old leader.
+    pub handed_over: bool,
+    pub handover_backoff: HandoverBackoff,
+    /// Only while leading: since when, when it last spoke, and when each follower last answered.
+    leading_since: Option<Time>,
+    last_sent: Time,
+    answered: BTreeMap<NodeId, Time>,
+    next_behind: Time,
+    next_probe: Time,
+}
+
+impl Consensus {
+    /// Writes the log out first: nothing is said until all of it is on this disk.
+    pub fn new(group: GroupId, log: Log, cx: &mut Context) -> Consensus {
+        let config = raft::Config {
+            id: cx.me().0.into(),
+            applied: log.checkpoint.at.index,
+            pre_vote: true,
+            // Followers learn of a commit from the next append; nobody is waiting for them.
+            skip_bcast_commit: true,
+            // A second of turns at the highest rate, and 4 MB in flight to a follower catching up.
+            max_inflight_msgs: 64,
+            max_size_per_msg: 64 << 10,
+            ..Default::default()
+        };
+        cx.wal.notes.standings.insert(group, Standing::CURRENT);
+        let newest_batch = cx.wal.base(cx.now, group, &log);
+        let members = log.checkpoint.members.clone();
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        Consensus {
+            group,
+            node: RawNode::new(&config, log, &silent).expect("a checked log and a fixed config"),
+            members,
+            last_change: config.applied,
+            held: VecDeque::new(),
+            newest_batch,
+            timer: ElectionTimer::new(cx.now),
+            last_leader: None,
+            arrivals: Arrivals::new(cx.now),
+            handed_over: false,
+            handover_backoff: HandoverBackoff::default(),
+            leading_since: None,
+            last_sent: cx.now,
+            answered: BTreeMap::new(),
+            next_behind: cx.now,
+            next_probe: cx.now,
+        }
+    }
+
+    pub fn log(&self) -> &Log {
+        self.node.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        self.node.mut_store()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.node.raft.leader_id as u32)).filter(|leader| leader.0 != 0)
+    }
+
+    /// Up to here a majority has saved the log, though this disk may not be one of them. The crate
+    /// would hand out only what this disk has, and let one slow disk stall every match.
+    pub fn committed(&self) -> u64 {
+        self.log().hard_state.commit
+    }
+
+    /// A peer's word that this entry is committed. It counts only if this log has that very entry.
+    pub fn learn_commit(&mut self, at: Position) {
+        if self.log().get(at.index).is_some_and(|entry| entry.at == at)
+            && self.node.raft.raft_log.maybe_commit(at.index, at.term)
+        {
+            cov_mark::hit!(commit_learned_from_a_recovering_peer);
+        }
+    }
+
+    /// Drops entries up to `index`, as far as the crate has finished with them.
+    pub fn compact(&mut self, index: u64) {
+        let index = index.min(self.node.raft.raft_log.applied);
+        self.log_mut().compact(index);
+    }
+
+    pub fn step(&mut self, from: NodeId, mut message: RaftMessage, cx: &mut Context) {
+        if !self.admits(from, &mut message, cx) {
+            return;
+        }
+        let (term, last) = (self.term(), self.log().last());
+        // Errors are about senders that are no longer members.
+        let _ = self.node.step(message.to_raft(from, cx.me()));
+
+        let current = message.term == self.term();
+        match message.kind {
+            Kind::Append | Kind::Heartbeat if current => {
+                self.timer.heard_leader(cx.now);
+                (self.last_leader, self.handed_over) = (Some(from), false);
+            }
+            Kind::Appended | Kind::HeartbeatHeard if current && self.is_leader() => {
+                self.on_answer(from, &message, cx);
+            }
+            // The leader is gone and the asker cannot win, so there is no use in waiting our turn.
+            Kind::AskPreVote if message.at < last && !self.is_leader() => self.timer.expire(cx.now),
+            _ if self.term() > term => {
+                self.handed_over = message.kind == Kind::TakeOver;
+                self.timer.voting(cx.now, &mut cx.rng);
+            }
+            _ => {}
+        }
+    }
+
+    fn admits(&self, from: NodeId, message: &mut RaftMessage, cx: &Context) -> bool {
+        let log = &self.node.raft.raft_log;
+        // The crate takes term 0 for a local message, and trusts the numbers that it is given.
+        if message.term == 0 || message.term.max(message.at.index) > NUMBER_MAX || from == cx.me() {
+            return false;
+        }
+        match message.kind {
+            Kind::Append => {
+                let next = message.at.index + 1..;
+                let mut entries = message.entries.iter().zip(next);
+                !cx.wal.is_backed_up() && entries.all(|(entry, index)| entry.at.index == index)
+            }
+            Kind::Appended => message.reject.is_some() || message.at.index <= log.last_index(),
+            Kind::Heartbeat => {
+                // The leader may remember more of this log than there is. Only a log that ends in
+                // the leader's own term is sure to match it.
+                let matches = log.last_term() == message.term;
+                message.commit.index =
+                    message.commit.index.min(if matches { log.last_index() } else { 0 });
+                true
+            }
+            Kind::AskPreVote => !self.is_leader() && !self.timer.sticks_to_leader(cx.now),
+            Kind::TakeOver => !cx.should_not_lead(),
+            Kind::HeartbeatHeard | Kind::PreVote | Kind::AskVote | Kind::Vote => true,
+        }
+    }
+
+    fn on_answer(&mut self, from: NodeId, answer: &RaftMessage, cx: &mut Context) {
+        let Some(progress) = self.node.raft.prs().get(from.0.into()) else { return };
+        if answer.reject.is_some_and(|holds| holds < progress.matched) {
+            self.forget_progress(from);
+        } else if progress.next_idx <= self.log().base().index && cx.now >= self.next_behind {
+            cov_mark::hit!(follower_told_that_it_is_behind);
+            self.next_behind = cx.now + BEHIND_EVERY;
+            cx.out.group(from, self.group, GroupMessage::Behind { term: self.term() });
+        }
+        self.answered.insert(from, cx.now);
+    }
+
+    /// That replica is starting over, so what it acknowledged no longer counts towards a majority.
+    pub fn forget_progress(&mut self, follower: NodeId) {
+        let next = self.node.raft.raft_log.last_index() + 1;
+        let leads = self.is_leader();
+        if let Some(progress) =
+            self.node.raft.mut_prs().get_mut(follower.0.into()).filter(|_| leads)
+        {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, next);
+            self.answered.remove(&follower);
+        }
+    }
+
+    pub fn on_peer_closed(&mut self, peer: NodeId, now: Time) {
+        if self.leader() == Some(peer) {
+            self.timer.expire(now);
+        }
+    }
+
+    pub fn campaign(&mut self, cx: &mut Context) {
+        self.timer.asked_around(cx.now, &mut cx.rng);
+        self.handed_over = false;
+        // Only a leader dismisses a replaced replica, and it may be no voter that this one knows.
+        let leader = cx.cell.last_leader(self.group).filter(|&leader| leader != cx.me());
+        if let Some(leader) = leader.filter(|leader| !self.members.voters.contains(leader)) {
+            cov_mark::hit!(replica_asks_a_leader_that_it_knows_as_no_voter);
+            cx.out.group(leader, self.group, GroupMessage::Stray);
+        }
+        if self.node.raft.promotable() {
+            // It fails only if there is a change of members to apply first.
+            let _ = self.node.campaign();
+        } else {
+            for voter in &self.members.voters {
+                cx.out.group(*voter, self.group, GroupMessage::Stray);
+            }
+        }
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Time {
+        if self.is_leader() {
+            return self.last_sent + HEARTBEAT_EVERY;
+        }
+        // The time that an election is given follows measurements, which may fall meanwhile.
+        let look_again =
+            if self.timer.is_voting() { cx.now + HEARTBEAT_EVERY } else { Time::NEVER };
+        self.campaign_due(cx).min(look_again)
+    }
+
+    fn campaign_due(&self, cx: &Context) -> Time {
+        if !cx.wal.is_logged(self.newest_batch) && self.node.raft.state == StateRole::Candidate {
+            // Its requests for votes have not even left. It is woken when they have.
+            return Time::NEVER;
+        }
+        let ahead = self.members.voters.iter().take_while(|&&voter| voter != cx.me());
+        let place = ahead.filter(|&&voter| Some(voter) != self.last_leader).count() as u32;
+        let reluctance = if cx.should_not_lead() { RELUCTANCE } else { 0 };
+        let response_time = || cx.cell.quorum_response_time(cx.now, &self.members);
+        self.timer.due(place + reluctance, response_time).max(cx.unsure_until)
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        if !self.is_leader() {
+            self.leading_since = None;
+            if cx.now >= self.campaign_due(cx) {
+                self.campaign(cx);
+            } else if self.timer.is_in_overtime(cx.now) {
+                cov_mark::hit!(election_outlasted_its_fixed_time);
+            }
+            return;
+        }
+        let since = *self.leading_since.get_or_insert(cx.now);
+        self.last_leader = Some(cx.me());
+        if self.has_lost_its_majority(since, cx) {
+            tracing::warn!(group = %self.group, "stepping down: no majority answers");
+            self.node.raft.become_follower(self.term(), raft::INVALID_ID);
+            (self.timer, self.leading_since) = (ElectionTimer::new(cx.now), None);
+        } else if cx.now >= self.deadline(cx) || self.is_probing_in_vain(cx.now) {
+            self.node.ping();
+            self.last_sent = cx.now;
+        }
+    }
+
+    /// Whether a leader, elected at `since`, has waited for a majority for too long.
+    fn has_lost_its_majority(&self, since: Time, cx: &Context) -> bool {
+        let is_answered_within = |timeout| {
+            let recent = |voter: &&NodeId| {
+                let answered = self.answered.get(voter).map_or(since, |&at| at.max(since));
+                **voter == cx.me() || cx.now - answered < timeout
+            };
+            self.members.voters.iter().filter(recent).count() >= self.members.majority()
+        };
+        if cx.now < cx.unsure_until || is_answered_within(QUORUM_TIMEOUT) {
+            return false;
+        }
+        let response_time = cx.cell.quorum_response_time(cx.now, &self.members);
+        let are_only_slow = is_answered_within(QUORUM_TIMEOUT + QUORUM_RESPONSES * response_time);
+        if are_only_slow {
+            cov_mark::hit!(leader_waited_for_slow_followers);
+        }
+        !are_only_slow
+    }
+
+    /// A follower whose probe was lost, or who needs entries that are gone, is sent nothing more
+    /// until it answers a heartbeat, and a busy group would never send one.
+    fn is_probing_in_vain(&mut self, now: Time) -> bool {
+        let base = self.log().base().index;
+        let mut followers = self.node.raft.prs().iter();
+        let stuck =
+            followers.any(|(_, progress)| progress.is_paused() || progress.next_idx <= base);
+        let due = stuck && now >= self.next_probe;
+        if due {
+            self.next_probe = now + HEARTBEAT_EVERY / 2;
+        }
+        due
+    }
+
+    /// The entry's index, unless this replica does not lead or is handing over. The role is checked
+    /// first because the crate would forward a deposed leader's turn to the new one.
+    pub fn propose(&mut self, command: &Command, now: Time) -> Option<u64> {
+        if !self.can_propose() {
+            return None;
+        }
+        self.node.propose(Vec::new(), wire::encode(command)).ok()?;
+        self.last_sent = now;
+        Some(self.node.raft.raft_log.last_index())
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.is_leader() && self.node.raft.lead_transferee.is_none()
+    }
+
+    pub fn is_changing_members(&self) -> bool {
+        self.node.raft.has_pending_conf()
+    }
+
+    pub fn propose_change(&mut self, change: Change) {
+        if self.can_propose() && !self.is_changing_members() {
+            tracing::info!(group = %self.group, ?change, "changing replicas");
+            let _ = self.node.propose_conf_change(wire::encode(&change), change.to_raft());
+        }
+    }
+
+    pub fn apply_change(&mut self, index: u64, change: Change) {
+        self.last_change = index;
+        if self.node.apply_conf_change(&change.to_raft()).is_ok() {
+            self.members.apply(change);
+        }
+        // A host can be elected with its own removal still in its log. The crate would let it lead.
+        if self.is_leader() && !self.node.raft.promotable() {
+            cov_mark::hit!(leader_applied_its_own_removal);
+            self.node.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+    }
+
+    /// Whether a majority has answered too recently to have elected anyone else. Answers that were
+    /// queued while this process stood still do not count.
+    pub fn surely_leads(&self, cx: &Context) -> bool {
+        let is_behind_it = |&&voter: &&NodeId| voter == cx.me() || self.has_saved(voter, 0, cx.now);
+        let backers = self.members.voters.iter().filter(is_behind_it).count();
+        cx.now >= cx.unsure_until && backers >= self.members.majority()
+    }
+
+    /// For how long this leader has had no answer from that follower.
+    pub fn unanswered_for(&self, follower: NodeId, now: Time) -> Duration {
+        let answered = self.answered.get(&follower).copied();
+        now - answered.max(self.leading_since).unwrap_or(now)
+    }
+
+    /// Whether that follower is in touch and has saved the log up to `index`.
+    pub fn has_saved(&self, follower: NodeId, index: u64, now: Time) -> bool {
+        let matched = self.node.raft.prs().get(follower.0.into()).map(|progress| progress.matched);
+        matched >= Some(index)
+            && self.answered.get(&follower).is_some_and(|&at| now - at < IN_TOUCH)
+    }
+
+    /// Whether that follower is in touch and no more than a moment behind.
+    pub fn keeps_up(&self, follower: NodeId, now: Time) -> bool {
+        self.has_saved(follower, self.committed().saturating_sub(KEEPING_UP_ENTRIES).max(1), now)
+    }
+
+    pub fn stragglers<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = NodeId> + 'a {
+        self.members.all().filter(|&member| member != cx.me() && !self.keeps_up(member, cx.now))
+    }
+
+    pub fn hand_over(&mut self, to: NodeId) {
+        self.node.transfer_leader(to.0.into());
+    }
+
+    pub fn abort_handover(&mut self) {
+        self.node.raft.abort_leader_transfer();
+    }
+
+    /// Sends and writes whatever the node has ready.
+    pub fn flush(&mut self, cx: &mut Context) {
+        loop {
+            while let Some(held) = self.held.pop_front_if(|held| cx.wal.is_logged(held.batch)) {
+                self.node.on_persist_ready(held.ready);
+                self.send(&held.messages, cx);
+            }
+            if !self.node.has_ready() {
+                return;
+            }
+            self.take_ready(cx);
+        }
+    }
+
+    fn take_ready(&mut self, cx: &mut Context) {
+        let mut ready = self.node.ready();
+        // A leader's appends go out while its own disk is still writing.
+        self.send(ready.messages(), cx);
+
+        let state = self.node.raft.hard_state();
+        let hard_state = HardState { term: state.term, vote: state.vote, commit: state.commit };
+        let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
+        if let Some(first) = entries.first() {
+            self.arrivals.note(first.at.index, cx.now);
+        }
+        if ready.must_sync() {
+            self.newest_batch = cx.wal.append(self.group, self.log(), hard_state, &entries);
+        }
+        assert!(self.log_mut().append(hard_state, entries), "Raft's entries follow its own log");
+
+        // An answer to a heartbeat promises nothing about the disk, so it need not wait for it.
+        let mut messages = ready.take_persisted_messages();
+        let is_alive =
+            |message: &mut Message| message.msg_type == MessageType::MsgHeartbeatResponse;
+        self.send(&messages.extract_if(.., is_alive).collect::<Vec<_>>(), cx);
+        match self.held.back_mut().filter(|held| held.batch == self.newest_batch) {
+            Some(held) => {
+                held.ready = ready.number();
+                let room = HELD_MESSAGES_MAX.saturating_sub(held.messages.len());
+                held.messages.extend(messages.into_iter().take(room));
+            }
+            None => {
+                let (batch, ready) = (self.newest_batch, ready.number());
+                self.held.push_back(Held { batch, ready, messages });
+            }
+        }
+        self.node.advance_append_async(ready);
+        self.node.advance_apply();
+    }
+
+    fn send(&self, messages: &[Message], cx: &mut Context) {
+        for message in messages {
+            if let Some(ours) = RaftMessage::from_raft(message) {
+                cx.out.group(NodeId(message.to as u32), self.group, GroupMessage::Raft(ours));
+            }
+        }
+    }
+
+    /// False until a new group's first leader has been followed by another.
+    pub fn has_had_leader(&self) -> bool {
+        let log = self.log();
+        log.base().index > 1 || log.get(2).is_some_and(|first| first.at.term < self.term())
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod rig;
+#[cfg(test)]
+mod tests;

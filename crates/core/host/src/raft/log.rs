@@ -1,0 +1,282 @@
+//! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
+
+use crate::SegmentNumber;
+use crate::raft::members::{Change, Members};
+use bytes::Bytes;
+use raft::eraftpb::{self, EntryType, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// No real term or index comes near this. Raft adds to them unchecked, so higher ones are refused.
+pub const NUMBER_MAX: u64 = u64::MAX / 2;
+
+/// Where a log ends. The derived order is Raft's "more up to date".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The terms between two *eras*. A group enters a new one when an operator accepts a loss, after
+/// which it may write other turns than those on the lost disk. Should that disk come back, its log
+/// must count as older than any since, and none of its segments may pass for a new one.
+pub const TERMS_PER_ERA: u64 = 1 << 20;
+
+impl Position {
+    /// Where every group's log begins.
+    pub const FOUNDING: Position = Position { term: 1, index: 1 };
+
+    /// The least number of a segment compacted here. An era has room for 15 years of them.
+    pub fn first_segment_of_era(self) -> SegmentNumber {
+        u8::try_from(self.term / TERMS_PER_ERA).map_or(0, |era| SegmentNumber::from(era) << 24)
+    }
+}
+
+/// What Raft calls hard state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HardState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub at: Position,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// A tagged `Command`, or nothing for the entry with which a leader opens its term.
+    Command(Bytes),
+    Members(Change),
+}
+
+/// The group's state as of a `Compact`, when every turn so far is in a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub at: Position,
+    pub members: Members,
+    /// Whether this is the group that holds the cell's idempotency keys.
+    pub key_group: bool,
+    /// The segments that its rooms have turns in, in order.
+    pub segments: Vec<SegmentNumber>,
+    /// A tagged `State`, in the format of that `Compact`.
+    pub state: Bytes,
+}
+
+/// A whole log as one value, to be written to disk or lent to a peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Image {
+    pub hard_state: HardState,
+    pub checkpoint: Checkpoint,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Log {
+    pub hard_state: HardState,
+    pub checkpoint: Checkpoint,
+    /// Just before `entries`. It trails the checkpoint, so a follower a little behind can be served.
+    base: Position,
+    entries: VecDeque<Entry>,
+}
+
+impl Log {
+    /// `None` if the image contradicts itself.
+    pub fn from_image(image: Image) -> Option<Log> {
+        let Image { hard_state, checkpoint, entries } = image;
+        let voters = &checkpoint.members.voters;
+        let ids: std::collections::BTreeSet<_> = checkpoint.members.all().collect();
+        let distinct = ids.len() == checkpoint.members.all().count();
+        let sound = distinct && !voters.is_empty() && ids.iter().all(|id| id.0 != 0);
+        let sound = sound
+            && (1..NUMBER_MAX).contains(&checkpoint.at.index)
+            && hard_state.term <= NUMBER_MAX;
+        let mut log = Log { hard_state, base: checkpoint.at, checkpoint, entries: VecDeque::new() };
+        (sound && log.append(hard_state, entries)).then_some(log)
+    }
+
+    pub fn image(&self) -> Image {
+        let entries = self.after(self.checkpoint.at.index).cloned().collect();
+        Image { hard_state: self.hard_state, checkpoint: self.checkpoint.clone(), entries }
+    }
+
+    /// Whether this is the cell's directory, and a majority has saved it. Until then it may vanish
+    /// with its founder, so nobody must be told of it.
+    pub fn is_key_group(&self) -> bool {
+        self.checkpoint.key_group && self.hard_state.commit > 1
+    }
+
+    /// This log, but from the checkpoint of `older` if that one's entries reach ours. Applying them
+    /// cuts the segments in between afresh, of which the lender's damaged copy may be the only one.
+    pub fn grafted_onto(mut self, older: &Log) -> Log {
+        let joint = self.checkpoint.at;
+        if joint.index > older.checkpoint.at.index
+            && older.get(joint.index).is_some_and(|entry| entry.at == joint)
+        {
+            cov_mark::hit!(copied_log_grafted);
+            let ours = self.after(joint.index);
+            let theirs = older
+                .after(older.checkpoint.at.index)
+                .take_while(|entry| entry.at.index <= joint.index);
+            self.entries = theirs.chain(ours).cloned().collect();
+            (self.checkpoint, self.base) = (older.checkpoint.clone(), older.checkpoint.at);
+        }
+        self
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or(self.base, |entry| entry.at)
+    }
+
+    /// Whether this log has that very entry, or begins just after it.
+    pub fn contains(&self, at: Position) -> bool {
+        at == self.base || self.get(at.index).is_some_and(|entry| entry.at == at)
+    }
+
+    /// The position that an entry with this index follows, if it is appended to this log.
+    pub fn before(&self, index: u64) -> Position {
+        self.get(index - 1).map_or(self.base, |entry| entry.at)
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range(((index - self.base.index) as usize).min(self.entries.len())..)
+    }
+
+    /// Replaces the log from the first of `entries` on. False, with no change, if they do not fit.
+    #[must_use]
+    pub fn append(&mut self, hard_state: HardState, entries: Vec<Entry>) -> bool {
+        if let Some(first) = entries.first().map(|entry| entry.at.index) {
+            let fits = first > self.checkpoint.at.index && first <= self.last().index + 1;
+            if !fits || !entries.iter().zip(first..).all(|(entry, index)| entry.at.index == index) {
+                return false;
+            }
+            self.entries.truncate((first - self.base.index - 1) as usize);
+            self.entries.extend(entries);
+        }
+        let commit = hard_state.commit.clamp(self.checkpoint.at.index, self.last().index);
+        self.hard_state = HardState { commit, ..hard_state };
+        true
+    }
+
+    /// Drops the entries up to `index`, but none after the checkpoint.
+    pub fn compact(&mut self, index: u64) {
+        let index = index.min(self.checkpoint.at.index);
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.at.index <= index) {
+            self.base = entry.at;
+        }
+    }
+
+    /// The index of the last change of members since the checkpoint.
+    pub fn last_change(&self) -> Option<u64> {
+        let entries = self.after(self.checkpoint.at.index);
+        entries.filter(|entry| matches!(entry.body, Body::Members(_))).last().map(|it| it.at.index)
+    }
+
+    /// Everyone who may be a member: changes not known to be committed only ever add to this.
+    pub fn possible_members(&self) -> Members {
+        let mut members = self.checkpoint.members.clone();
+        for entry in self.after(self.checkpoint.at.index) {
+            match entry.body {
+                Body::Members(Change::Remove(_)) if entry.at.index > self.hard_state.commit => {}
+                Body::Members(change) => members.apply(change),
+                Body::Command(_) => {}
+            }
+        }
+        members
+    }
+}
+
+impl Entry {
+    /// A change of members travels through Raft in the entry's context, in our own encoding.
+    pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
+        let body = match entry.entry_type {
+            EntryType::EntryConfChange => {
+                let change = crate::wire::decode(&entry.context);
+                Body::Members(change.expect("this process encoded it"))
+            }
+            _ => Body::Command(entry.data.clone()),
+        };
+        Entry { at: Position { term: entry.term, index: entry.index }, body }
+    }
+
+    pub fn to_raft(&self) -> eraftpb::Entry {
+        let Position { term, index } = self.at;
+        let mut entry = eraftpb::Entry { term, index, ..Default::default() };
+        match &self.body {
+            Body::Command(command) => entry.data = command.clone(),
+            Body::Members(change) => {
+                entry.entry_type = EntryType::EntryConfChange;
+                entry.context = crate::wire::encode(change).into();
+            }
+        }
+        entry
+    }
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let HardState { term, vote, commit } = self.hard_state;
+        let hard_state = eraftpb::HardState { term, vote, commit, ..Default::default() };
+        Ok(RaftState::new(hard_state, self.checkpoint.members.to_raft()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut room = max_size.into().unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
+        for entry in self.after(low - 1).take((high - low) as usize).map(Entry::to_raft) {
+            let size = entry.data.len() as u64;
+            if size > room && !entries.is_empty() {
+                break;
+            }
+            room = room.saturating_sub(size);
+            entries.push(entry);
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get(index) {
+            Some(entry) => Ok(entry.at.term),
+            None if index == self.base.index => Ok(self.base.term),
+            None if index < self.base.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// A follower that is too far behind needs segments too, so it goes through `recovery` instead.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests;

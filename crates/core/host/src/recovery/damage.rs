@@ -1,0 +1,99 @@
+//! What is left of a replica's log after its disk has lost part of it, and how the remains from
+//! several disks are put together again.
+//!
+//! In Raft, a term and an index name one entry and the whole history before it. So an entry that is
+//! stored with the position of its predecessor is useful by itself, whichever disk it comes from:
+//! following those positions back to any checkpoint gives a log that some leader once had.
+
+use crate::raft::log::{Entry, HardState, Image, Log, NUMBER_MAX, Position};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How far a replica had come. It is stored apart from the entries, so that it outlives them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub term: u64,
+    pub last: Position,
+    pub commit: u64,
+    /// Set if later batches were lost without a trace, so that it may have come further.
+    pub open_ended: bool,
+}
+
+impl Extent {
+    /// That of a replica which cannot tell whether it ever held the group.
+    pub const UNKNOWN: Extent =
+        Extent { term: 0, last: Position { term: 0, index: 0 }, commit: 0, open_ended: true };
+
+    pub fn of(log: &Log) -> Extent {
+        let HardState { term, commit, .. } = log.hard_state;
+        Extent { term, last: log.last(), commit, open_ended: false }
+    }
+
+    /// Whether the replica may have saved something that a log which ends at `last` lacks.
+    pub fn may_exceed(&self, last: Position) -> bool {
+        self.open_ended || self.last > last
+    }
+}
+
+/// Entries that need not be consecutive, each with the position of its predecessor.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pieces(BTreeMap<Position, (Position, Entry)>);
+
+impl Pieces {
+    /// Adds consecutive entries, of which the first follows `previous`.
+    pub fn add(&mut self, mut previous: Position, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            let at = entry.at;
+            self.insert(std::mem::replace(&mut previous, at), entry);
+        }
+    }
+
+    pub fn add_log(&mut self, log: &Log) {
+        self.add(log.checkpoint.at, log.after(log.checkpoint.at.index).cloned());
+    }
+
+    pub fn positions(&self) -> impl Iterator<Item = Position> + '_ {
+        self.0.keys().copied()
+    }
+
+    pub fn merge(&mut self, other: Pieces) {
+        other.0.into_values().for_each(|(previous, entry)| self.insert(previous, entry));
+    }
+
+    fn insert(&mut self, previous: Position, entry: Entry) {
+        if entry.at.index <= NUMBER_MAX && entry.at.index.checked_sub(1) == Some(previous.index) {
+            self.0.insert(entry.at, (previous, entry));
+        }
+    }
+
+    /// The most up-to-date log that these pieces make with the checkpoint of one of `logs`, whose
+    /// entries must be among them. It starts from the oldest checkpoint that will do, because
+    /// applying the entries after it cuts their segments afresh.
+    pub fn assemble(&self, logs: &[Log]) -> Option<Log> {
+        // For each position that can be reached from a checkpoint, the log with that checkpoint.
+        let mut origins: BTreeMap<_, _> = logs.iter().map(|log| (log.checkpoint.at, log)).collect();
+        // An entry sorts after its predecessor, so one pass in order finds them all.
+        for (&at, (previous, _)) in &self.0 {
+            if let Some(&origin) = origins.get(previous) {
+                origins.insert(at, origin);
+            }
+        }
+        let (mut at, origin) = origins.pop_last()?;
+        let mut entries = Vec::new();
+        while at != origin.checkpoint.at {
+            let (previous, entry) = self.0.get(&at)?;
+            entries.push(entry.clone());
+            at = *previous;
+        }
+        entries.reverse();
+        let hard_state = HardState { commit: origin.checkpoint.at.index, ..origin.hard_state };
+        Log::from_image(Image { hard_state, checkpoint: origin.checkpoint.clone(), entries })
+    }
+}
+
+/// What a replica knows that it has lost, and what it still has beyond the intact part of its log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Damage {
+    pub extent: Extent,
+    pub pieces: Pieces,
+}

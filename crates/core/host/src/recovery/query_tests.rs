@@ -1,0 +1,72 @@
+//! What a wiped replica of host 1 makes of the answers of hosts 2 and 3.
+
+use super::{Progress, Recovery, Step};
+use crate::context::Context;
+use crate::raft::consensus::rig::{GROUP, at, context, log};
+use crate::raft::log::{Log, Position};
+use crate::wire::Holding;
+use ironfield_protocol::NodeId;
+
+fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Context) {
+    let (term, last, members) = (log.hard_state.term, log.last(), log.possible_members());
+    let holding = Holding { term, last, members, last_change: 0, trusted: true, receipt: None };
+    recovery.on_holds(NodeId(from), nonce, Some(holding), None);
+    recovery.tick(cx);
+}
+
+fn source(recovery: &Recovery) -> Option<u32> {
+    match recovery.step {
+        Step::Transferring { source, .. } => Some(source.0),
+        _ => None,
+    }
+}
+
+/// A replica to which both hosts have described these logs.
+fn queried(logs: [&Log; 2], cx: &mut Context) -> Box<Recovery> {
+    let mut recovery = Recovery::new(GROUP, None, cx);
+    let nonce = recovery.nonce;
+    (2..).zip(logs).for_each(|(from, log)| answer(&mut recovery, from, nonce, log, cx));
+    recovery
+}
+
+#[test]
+fn the_log_with_the_newest_term_is_copied_though_another_is_longer() {
+    let (newest, longest) = (log(Position::FOUNDING, &[2, 3]), log(Position::FOUNDING, &[2, 2, 2]));
+    assert_eq!(source(&queried([&newest, &longest], &mut context(1))), Some(2));
+    assert_eq!(source(&queried([&longest, &newest], &mut context(1))), Some(3));
+}
+
+#[test]
+fn an_answer_to_an_earlier_query_does_not_count() {
+    let (cx, held) = (&mut context(1), log(Position::FOUNDING, &[2]));
+    let earlier = Recovery::new(GROUP, None, cx).nonce;
+    let mut recovery = Recovery::new(GROUP, None, cx);
+    let current = recovery.nonce;
+    answer(&mut recovery, 2, current, &held, cx);
+    answer(&mut recovery, 3, earlier, &held, cx);
+    assert_eq!(recovery.waiting_for(cx), [NodeId(3)].into());
+}
+
+#[test]
+fn a_copied_log_is_taken_only_if_it_was_asked_for_and_is_as_good_as_was_promised() {
+    let (promised, shorter) = (log(Position::FOUNDING, &[2, 2]), log(Position::FOUNDING, &[2]));
+    for (copied, nonce_error, is_taken) in
+        [(&promised, 0, true), (&promised, 1, false), (&shorter, 0, false)]
+    {
+        let cx = &mut context(1);
+        let mut recovery = queried([&promised, &promised], cx);
+        recovery.on_log_copy(recovery.nonce ^ nonce_error, copied.image(), cx);
+        assert_eq!(matches!(recovery.tick(cx), Progress::Recovered(_)), is_taken);
+    }
+}
+
+#[test]
+fn a_replica_comes_back_in_the_highest_term_heard_of_with_its_vote_spent() {
+    let (best, mut candidate) = (log(Position::FOUNDING, &[2, 2]), log(Position::FOUNDING, &[2]));
+    candidate.hard_state.term = 7;
+    let cx = &mut context(1);
+    let mut recovery = queried([&best, &candidate], cx);
+    recovery.on_log_copy(recovery.nonce, best.image(), cx);
+    let Progress::Recovered(log) = recovery.tick(cx) else { panic!("it has all that it needs") };
+    assert_eq!((log.last(), log.hard_state.term, log.hard_state.vote), (at(2, 3), 7, 1));
+}

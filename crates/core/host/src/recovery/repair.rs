@@ -1,0 +1,345 @@
+//! Recovery when disks have lost parts of a log: protocol-aware recovery (Alagappan et al.,
+//! FAST 2018). [journal/repair.md](../../../journal/repair.md) has the argument in full.
+//!
+//! A damaged replica answers a survey with the intact start of its log, and with the [`Extent`]
+//! that the log really had. If no intact log reaches that far, the recovering replica gathers what
+//! every disk has left and assembles the longest log that it can. What is still missing then is
+//! given up only if it cannot have been committed. Otherwise the group waits, for a host that has
+//! the piece or for an operator to accept the loss.
+
+use crate::context::Context;
+use crate::raft::log::{Image, Log, Position, TERMS_PER_ERA};
+use crate::raft::members::Members;
+use crate::recovery::damage::{Damage, Extent, Pieces};
+use crate::wire::{GroupMessage, Holding};
+use ironfield_protocol::{GroupId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// As with a borrowed log, the first answer after a start is often lost, so the wait starts short.
+const GATHER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const GATHER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+
+/// How often a group that waits for a missing piece looks for it again.
+const SEARCH_EVERY: Duration = Duration::from_secs(5);
+
+/// No entry is committed until this many replicas have saved it, in a group of three or four.
+const COPIES_TO_COMMIT: usize = 2;
+
+/// All that one replica has of a group's log.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Remains {
+    pub intact: Option<Image>,
+    pub damage: Option<Damage>,
+}
+
+/// The answers to a survey, once they are all in.
+pub struct Findings<'a> {
+    pub group: GroupId,
+    pub nonce: u64,
+    pub answers: &'a BTreeMap<NodeId, Option<Holding>>,
+    pub own: Option<&'a Log>,
+    /// Where the most up-to-date intact log ends, and its members.
+    pub best: Option<(Position, &'a Members)>,
+}
+
+pub enum Verdict {
+    /// The best intact log has every entry that may have been committed.
+    Proceed,
+    /// It may not have, and an operator has accepted that.
+    ProceedAfterLoss,
+    Wait,
+    /// The pieces make a better log than any disk had. It may have other members, who must be asked.
+    Assembled(Box<Log>),
+    QueryAgain {
+        at: Time,
+    },
+}
+
+struct Gathering {
+    awaited: BTreeSet<NodeId>,
+    until: Time,
+    logs: Vec<Log>,
+    pieces: Pieces,
+    extents: Vec<Extent>,
+}
+
+impl Gathering {
+    fn take(&mut self, log: Option<Log>, damage: Option<Damage>) {
+        if let Some(log) = log {
+            self.pieces.add_log(&log);
+            self.extents.push(Extent::of(&log));
+            self.logs.push(log);
+        }
+        if let Some(Damage { extent, pieces }) = damage {
+            self.pieces.merge(pieces);
+            self.extents.push(extent);
+        }
+    }
+
+    fn assemble(&self) -> Option<Log> {
+        let mut log = self.pieces.assemble(&self.logs)?;
+        for extent in &self.extents {
+            log.hard_state.term = log.hard_state.term.max(extent.term);
+            // A commit index speaks only of the log that it was saved with.
+            if log.contains(extent.last) {
+                log.hard_state.commit =
+                    log.hard_state.commit.max(extent.commit.min(extent.last.index));
+            }
+        }
+        Some(log)
+    }
+}
+
+#[derive(Default)]
+pub struct Repair {
+    /// This replica's own. It is kept, on disk too, until the replica has a log that makes it good.
+    damage: Option<Damage>,
+    /// From the damaged replicas among those that have answered the present survey.
+    extents: BTreeMap<NodeId, Extent>,
+    gathering: Option<Gathering>,
+    timeout: Duration,
+    blocked: bool,
+    loss_accepted: bool,
+}
+
+impl Repair {
+    pub fn new(damage: Option<Damage>) -> Repair {
+        Repair { damage, ..Repair::default() }
+    }
+
+    pub fn damage(&self) -> Option<&Damage> {
+        self.damage.as_ref()
+    }
+
+    pub fn knows_of_damage(&self) -> bool {
+        self.damage.is_some() || self.extents.values().any(|extent| *extent != Extent::UNKNOWN)
+    }
+
+    /// Whether the last search found that something which may have been committed is on no disk.
+    pub fn is_blocked(&self) -> bool {
+        self.blocked
+    }
+
+    pub fn accept_loss(&mut self) {
+        self.loss_accepted = true;
+    }
+
+    /// The highest term that a damaged replica is known to have reached.
+    pub fn term(&self) -> u64 {
+        let own = self.damage.iter().map(|damage| &damage.extent);
+        self.extents.values().chain(own).map(|extent| extent.term).max().unwrap_or(0)
+    }
+
+    pub fn forget_answers(&mut self) {
+        self.extents.clear();
+        self.gathering = None;
+    }
+
+    pub fn on_answer(&mut self, from: NodeId, damaged: Option<Extent>) {
+        self.extents.remove(&from);
+        self.extents.extend(damaged.map(|extent| (from, extent)));
+    }
+
+    pub fn on_remains(&mut self, from: NodeId, remains: Remains) {
+        if let Some(gathering) = &mut self.gathering
+            && gathering.awaited.remove(&from)
+        {
+            gathering.take(remains.intact.and_then(Log::from_image), remains.damage);
+        }
+    }
+
+    pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
+        let best = findings.best.map(|(last, _)| last).unwrap_or_default();
+        let damaged = self.damaged(findings, cx);
+        if damaged.values().any(|extent| extent.last > best)
+            && let Some(verdict) = self.gather(findings, best, &damaged, cx)
+        {
+            return verdict;
+        }
+        let held_elsewhere = findings.answers.iter().filter(|(_, held)| held.is_some());
+        let mut copies: BTreeSet<_> = held_elsewhere.map(|(&host, _)| host).collect();
+        copies.extend(findings.own.map(|_| cx.me()).iter().chain(damaged.keys()));
+        self.blocked = may_lack_a_committed_entry(findings.best, &damaged)
+            || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, best));
+        if !self.blocked {
+            Verdict::Proceed
+        } else if self.loss_accepted {
+            cov_mark::hit!(loss_of_log_accepted);
+            tracing::warn!(group = %findings.group, ?best, "going on without the lost part of the log");
+            self.blocked = false;
+            Verdict::ProceedAfterLoss
+        } else {
+            cov_mark::hit!(log_lost_on_every_disk);
+            tracing::error!(group = %findings.group, ?best, ?damaged, "part of the log is on no disk; the group's matches stand still");
+            Verdict::QueryAgain { at: cx.now + SEARCH_EVERY }
+        }
+    }
+
+    /// The damaged replicas, this one included. Damage from before an accepted loss no longer counts.
+    fn damaged(&self, findings: &Findings, cx: &Context) -> BTreeMap<NodeId, Extent> {
+        let theirs = findings.answers.values().flatten().map(|held| held.term);
+        let term = theirs.chain(findings.own.map(|log| log.hard_state.term)).max().unwrap_or(0);
+        let mut damaged = self.extents.clone();
+        let doubt = cx.wal.doubt_about(findings.group).filter(|_| findings.own.is_none());
+        let own = self.damage.as_ref().map(|damage| damage.extent).or(doubt);
+        damaged.extend(own.map(|extent| (cx.me(), extent)));
+        // Nobody has forgotten a group that a running host has only just founded.
+        let is_founder = |held: &Holding| held.trusted && held.last == Position::FOUNDING;
+        if findings.answers.values().flatten().any(is_founder) {
+            damaged.retain(|_, extent| *extent != Extent::UNKNOWN);
+        }
+        damaged.retain(|_, extent| extent.term / TERMS_PER_ERA >= term / TERMS_PER_ERA);
+        damaged
+    }
+
+    /// `None` once every replica's remains are in, and they make no log that goes beyond `best`.
+    fn gather(
+        &mut self,
+        findings: &Findings,
+        best: Position,
+        damaged: &BTreeMap<NodeId, Extent>,
+        cx: &mut Context,
+    ) -> Option<Verdict> {
+        let Some(gathering) = &self.gathering else {
+            if cx.may_start_transfer() {
+                self.begin_gathering(findings, cx);
+            }
+            return Some(Verdict::Wait);
+        };
+        let is_complete = gathering.awaited.is_empty();
+        if !is_complete && cx.now < gathering.until {
+            return Some(Verdict::Wait);
+        }
+        cx.transfer.remove(&findings.group);
+        if !is_complete {
+            return Some(Verdict::QueryAgain { at: cx.now });
+        }
+        // Another replica may have assembled the same log since it answered. That does no harm.
+        let log = gathering.assemble().filter(|log| log.last() > best)?;
+        cov_mark::hit!(log_assembled_from_pieces);
+        tracing::info!(group = %findings.group, from = ?best, to = ?log.last(), "repaired the log from the pieces on several disks");
+        // Having a log now does not make it any surer of what it once held.
+        let own = damaged.get(&cx.me()).map(|&extent| Damage { extent, ..Damage::default() });
+        self.damage = self.damage.take().or(own);
+        if let (Some(damage), Some(replaced)) = (&mut self.damage, findings.own) {
+            damage.pieces.add_log(replaced);
+        }
+        Some(Verdict::Assembled(Box::new(log)))
+    }
+
+    fn begin_gathering(&mut self, findings: &Findings, cx: &mut Context) {
+        let intact = findings.answers.iter().filter(|(_, held)| held.is_some());
+        let damaged = self.extents.iter().filter(|(_, extent)| **extent != Extent::UNKNOWN);
+        let awaited: BTreeSet<_> = intact.map(|it| *it.0).chain(damaged.map(|it| *it.0)).collect();
+        for &host in &awaited {
+            cx.out.group(host, findings.group, GroupMessage::Gather { nonce: findings.nonce });
+        }
+        cx.transfer.insert(findings.group);
+        self.timeout = (2 * self.timeout).clamp(GATHER_TIMEOUT_MIN, GATHER_TIMEOUT_MAX);
+        let (logs, pieces, extents) = Default::default();
+        let mut gathering =
+            Gathering { awaited, until: cx.now + self.timeout, logs, pieces, extents };
+        gathering.take(findings.own.cloned(), self.damage.clone());
+        self.gathering = Some(gathering);
+    }
+}
+
+/// Whether an entry beyond the best intact log was committed, or may have been.
+///
+/// A replica with nothing at all and no sign of damage is taken at its word, as a rolled-back one has to be: it cannot be
+/// told from one that has yet to join. If it did hold more, the commit index of a damaged one shows it.
+fn may_lack_a_committed_entry(
+    best: Option<(Position, &Members)>,
+    damaged: &BTreeMap<NodeId, Extent>,
+) -> bool {
+    // With no checkpoint on any disk, all but the group's founding is lost.
+    let last = best.map_or(Position::FOUNDING, |(last, _)| last);
+    let is_member = |host, extent: &Extent| {
+        best.map_or(*extent != Extent::UNKNOWN, |(_, members)| members.contains(host))
+    };
+    let was_committed = |extent: &Extent| extent.last > last && extent.commit > last.index;
+    let holders = damaged
+        .iter()
+        .filter(|&(&host, extent)| is_member(host, extent) && extent.may_exceed(last));
+    damaged.values().any(was_committed) || holders.count() >= COPIES_TO_COMMIT
+}
+
+/// Whether the only copy of a log may lack a committed entry. A group that has committed anything had
+/// a second copy, so here the replicas with nothing cannot be taken at their word: one has lost it.
+fn is_last_copy_short(only: &Extent, intact_to: Position) -> bool {
+    let is_short = only.commit > Position::FOUNDING.index && only.may_exceed(intact_to);
+    if is_short {
+        cov_mark::hit!(last_copy_of_a_log_is_damaged);
+    }
+    is_short
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { term, index }
+    }
+
+    fn reached(last: Position, commit: u64) -> Extent {
+        Extent { term: last.term, last, commit, open_ended: false }
+    }
+
+    /// With hosts 1 to 3 as the members, and a best log that ends at index 10 of term 2.
+    fn must_wait(damaged: &[(u32, Extent)]) -> bool {
+        let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() };
+        let damaged = damaged.iter().map(|&(host, extent)| (NodeId(host), extent)).collect();
+        may_lack_a_committed_entry(Some((at(2, 10), &members)), &damaged)
+    }
+
+    #[test]
+    fn a_missing_entry_is_given_up_only_if_it_cannot_have_been_committed() {
+        let (made_good, one_more) = (reached(at(2, 10), 10), reached(at(2, 11), 10));
+        let unknown = Extent { open_ended: true, ..reached(at(2, 4), 4) };
+        assert!(!must_wait(&[(1, made_good), (2, made_good), (3, made_good)]));
+        assert!(!must_wait(&[(1, one_more), (2, made_good)]));
+        assert!(!must_wait(&[(1, unknown), (2, made_good)]));
+        assert!(must_wait(&[(1, one_more), (2, one_more)]));
+        assert!(must_wait(&[(1, one_more), (2, unknown)]));
+        assert!(must_wait(&[(1, unknown), (2, unknown)]));
+        assert!(!must_wait(&[(1, unknown), (4, unknown)]), "host 4 has been replaced");
+    }
+
+    #[test]
+    fn a_peers_damage_counts_until_the_next_query_and_ones_own_for_longer() {
+        let mut repair = Repair::new(None);
+        repair.on_answer(NodeId(2), Some(Extent::UNKNOWN));
+        assert!(!repair.knows_of_damage() && !repair.is_blocked());
+        repair.on_answer(NodeId(3), Some(reached(at(7, 9), 9)));
+        assert_eq!((repair.knows_of_damage(), repair.term()), (true, 7));
+        repair.forget_answers();
+        assert_eq!((repair.knows_of_damage(), repair.term()), (false, 0));
+
+        let own = Damage { extent: reached(at(5, 9), 9), ..Damage::default() };
+        let mut repair = Repair::new(Some(own));
+        repair.forget_answers();
+        assert_eq!((repair.knows_of_damage(), repair.term()), (true, 5));
+    }
+
+    #[test]
+    fn one_replica_that_knows_of_a_commit_outweighs_two_that_look_sound() {
+        assert!(must_wait(&[(1, reached(at(2, 11), 11))]));
+    }
+
+    #[test]
+    fn the_lost_tail_of_the_only_copy_may_have_been_committed_with_a_copy_that_is_gone() {
+        assert!(is_last_copy_short(&reached(at(3, 25), 23), at(2, 24)));
+        assert!(!is_last_copy_short(&reached(at(2, 24), 23), at(2, 24)));
+        assert!(!is_last_copy_short(&reached(at(2, 2), 1), Position::FOUNDING));
+    }
+
+    #[test]
+    fn with_no_checkpoint_left_only_a_group_that_saved_nothing_is_given_up() {
+        let alone = |extent| may_lack_a_committed_entry(None, &[(NodeId(1), extent)].into());
+        assert!(!alone(reached(at(2, 2), 1)));
+        assert!(alone(reached(at(2, 2), 2)));
+    }
+}

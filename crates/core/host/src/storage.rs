@@ -1,0 +1,8 @@
+//! What a host keeps on disk: the write-ahead log, and the segment files that old turns move to.
+
+pub mod cache;
+pub mod compaction;
+pub mod late_reports_job;
+pub mod restored;
+pub mod segments;
+pub mod wal;

@@ -1,0 +1,226 @@
+//! From a `Compact` to a shorter log. Each step waits until the one before is on disk: the segment is
+//! written; then the checkpoint that names it; then older segments and entries are let go.
+
+use crate::context::Context;
+use crate::group::state::State;
+use crate::raft::consensus::Consensus;
+use crate::raft::log::{Checkpoint, Position};
+use crate::{BatchNumber, Block, Job, SegmentId, SegmentNumber, wire};
+use ironfield_protocol::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Compacted turns and entries stay in memory this long, for resuming players and slow followers.
+const WARM_FOR: Duration = Duration::from_secs(5);
+
+/// They go sooner if the group holds more than this, as it does while a recorded log is loaded.
+const WARM_BYTES_MAX: usize = 24 << 20;
+
+/// Segments waiting for the disk. With this many, the replica stops applying entries.
+const WRITING_MAX: usize = 8;
+
+struct Writing {
+    number: SegmentNumber,
+    bytes: usize,
+    written: bool,
+    checkpoint: Checkpoint,
+}
+
+struct Cooling {
+    number: SegmentNumber,
+    bytes: usize,
+    index: u64,
+    batch: BatchNumber,
+    at: Time,
+    /// The segments that its checkpoint names. No later one names an older segment that it does not.
+    needed: Vec<SegmentNumber>,
+}
+
+#[derive(Default)]
+pub struct Compaction {
+    writing: VecDeque<Writing>,
+    cooling: VecDeque<Cooling>,
+}
+
+impl Compaction {
+    pub fn is_backed_up(&self) -> bool {
+        self.writing.len() >= WRITING_MAX
+    }
+
+    pub fn begin(
+        &mut self,
+        at: Position,
+        (number, blocks): (SegmentNumber, Vec<Block>),
+        consensus: &Consensus,
+        state: &State,
+        cx: &mut Context,
+    ) {
+        let checkpoint = Checkpoint {
+            at,
+            members: consensus.members.clone(),
+            key_group: consensus.log().checkpoint.key_group,
+            segments: state.segments(),
+            state: wire::encode(state).into(),
+        };
+        let bytes = blocks.iter().map(|block| block.turns.len()).sum();
+        self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
+        if !blocks.is_empty() {
+            cx.out.job(Job::WriteSegment {
+                id: SegmentId { group: consensus.group, number },
+                blocks,
+            });
+        }
+    }
+
+    pub fn on_written(&mut self, number: SegmentNumber) {
+        self.writing.iter_mut().for_each(|writing| writing.written |= writing.number == number);
+    }
+
+    pub fn tick(&mut self, consensus: &mut Consensus, state: &mut State, cx: &mut Context) {
+        while let Some(Writing { number, bytes, checkpoint, .. }) =
+            self.writing.pop_front_if(|w| w.written)
+        {
+            let (index, needed) = (checkpoint.at.index, checkpoint.segments.clone());
+            consensus.log_mut().checkpoint = checkpoint;
+            let batch = cx.wal.base(cx.now, consensus.group, consensus.log());
+            self.cooling.push_back(Cooling {
+                number,
+                bytes,
+                index,
+                batch,
+                at: cx.now + WARM_FOR,
+                needed,
+            });
+        }
+        while let Some(cool) = self.take_cooled(cx) {
+            if self.cooling.back().is_some_and(|newest| !cx.wal.is_logged(newest.batch)) {
+                cov_mark::hit!(compact_cooled_while_a_newer_one_was_unsaved);
+            }
+            consensus.compact(cool.index);
+            state.cool(cool.number + 1);
+            let unneeded =
+                |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
+            cx.segments.delete(consensus.group, &mut cx.out, unneeded);
+        }
+    }
+
+    fn take_cooled(&mut self, cx: &Context) -> Option<Cooling> {
+        let warm_bytes: usize = self.cooling.iter().map(|cooling| cooling.bytes).sum();
+        self.cooling.pop_front_if(|next| {
+            (cx.now >= next.at || warm_bytes > WARM_BYTES_MAX) && cx.wal.is_logged(next.batch)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::group::command::Command;
+    use crate::raft::consensus::rig::{GROUP, Rig, at, message};
+    use crate::wire::Kind;
+    use ironfield_protocol::MatchId;
+
+    /// A leader whose state has no rooms, so that its checkpoints need no segments.
+    struct Compactor {
+        rig: Rig,
+        compaction: Compaction,
+        state: State,
+    }
+
+    impl Compactor {
+        fn new() -> Compactor {
+            Compactor {
+                rig: Rig::leader(),
+                compaction: Compaction::default(),
+                state: State::default(),
+            }
+        }
+
+        /// Commits an entry, begins segment `number` there, and returns the entry's index.
+        fn compact(&mut self, number: SegmentNumber) -> u64 {
+            let Compactor { rig, compaction, state } = self;
+            let index = rig.consensus.propose(&Command::Barrier, rig.cx.now).unwrap();
+            rig.settle();
+            rig.hear(2, message(Kind::Appended, 2, at(0, index)));
+            let (turns, reports) = Default::default();
+            let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
+            compaction.begin(at(2, index), (number, blocks), &rig.consensus, state, &mut rig.cx);
+            index
+        }
+
+        fn written(&mut self, number: SegmentNumber) {
+            self.rig.cx.segments.on_stored(SegmentId { group: GROUP, number });
+            self.compaction.on_written(number);
+        }
+
+        /// Returns the indexes of the checkpoint and of the last entry dropped.
+        fn tick_after(&mut self, wait: Duration) -> (u64, u64) {
+            let Compactor { rig, compaction, state } = self;
+            rig.cx.now += wait;
+            compaction.tick(&mut rig.consensus, state, &mut rig.cx);
+            rig.settle();
+            (rig.consensus.log().checkpoint.at.index, rig.consensus.log().base().index)
+        }
+
+        fn deleted(&self) -> Vec<SegmentNumber> {
+            let number = |job: &Job| match job {
+                Job::DeleteSegment(id) => Some(id.number),
+                _ => None,
+            };
+            self.rig.jobs.iter().filter_map(number).collect()
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_waits_for_its_own_segment_and_for_every_earlier_one() {
+        for first_written in [0, 1] {
+            let mut compactor = Compactor::new();
+            let compactions = [compactor.compact(0), compactor.compact(1)];
+            assert_eq!(compactor.tick_after(Duration::ZERO).0, 1);
+            compactor.written(first_written);
+            let expected = if first_written == 0 { compactions[0] } else { 1 };
+            assert_eq!(compactor.tick_after(Duration::ZERO).0, expected);
+            compactor.written(1 - first_written);
+            assert_eq!(compactor.tick_after(Duration::ZERO).0, compactions[1]);
+        }
+    }
+
+    #[test]
+    fn nothing_is_let_go_until_the_checkpoint_is_saved_and_has_cooled() {
+        for disk_is_stalled in [false, true] {
+            let mut compactor = Compactor::new();
+            let (index, _) = (compactor.compact(0), compactor.compact(1));
+            compactor.rig.cx.segments.on_stored(SegmentId { group: GROUP, number: 1 });
+            compactor.written(0);
+            compactor.rig.disk_is_stalled = disk_is_stalled;
+            compactor.tick_after(Duration::ZERO);
+            let wait = if disk_is_stalled { WARM_FOR * 2 } else { WARM_FOR / 2 };
+            assert_eq!((compactor.tick_after(wait), compactor.deleted()), ((index, 1), vec![]));
+
+            compactor.rig.disk_is_stalled = false;
+            compactor.rig.settle();
+            let after = compactor.tick_after(WARM_FOR / 2);
+            assert_eq!((after, compactor.deleted()), ((index, index), vec![0]));
+        }
+    }
+
+    #[test]
+    fn a_great_many_compacted_turns_cool_early_but_only_once_their_checkpoint_is_saved() {
+        let mut compactor = Compactor::new();
+        let compactions = [compactor.compact(0), compactor.compact(1)];
+        compactor.compaction.writing.iter_mut().for_each(|writing| writing.bytes = WARM_BYTES_MAX);
+        (0..2).for_each(|number| compactor.written(number));
+        assert_eq!(compactor.tick_after(Duration::ZERO), (compactions[1], 1));
+        assert_eq!(compactor.tick_after(Duration::ZERO), (compactions[1], compactions[0]));
+    }
+
+    #[test]
+    fn only_a_few_segments_may_wait_for_the_disk() {
+        let mut compactor = Compactor::new();
+        for number in 0..WRITING_MAX {
+            assert!(!compactor.compaction.is_backed_up());
+            compactor.compact(number as SegmentNumber);
+        }
+        assert!(compactor.compaction.is_backed_up());
+    }
+}

@@ -1,0 +1,162 @@
+//! What a host makes of its write-ahead log at a start.
+//!
+//! None of it is trusted until `recovery` has asked the peers. The work here is to keep every entry
+//! that survived, even behind a hole, and to know for each group how much is missing.
+
+use crate::SegmentId;
+use crate::group::read_checkpoint;
+use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
+use crate::recovery::damage::{Damage, Extent};
+use crate::recovery::restart::{FoundNotes, Marker, Notes};
+use crate::storage::wal::Record;
+use ironfield_protocol::format::{Format, FormatError, Unreadable};
+use ironfield_protocol::{GroupId, frame};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// One group's records so far.
+#[derive(Default)]
+pub(crate) struct Found {
+    /// As far as its records fit together.
+    log: Option<Log>,
+    rest: Damage,
+}
+
+impl Found {
+    fn append(&mut self, hard_state: HardState, previous: Position, entries: Vec<Entry>) {
+        let last = entries.last().map_or(previous, |entry| entry.at);
+        let HardState { term, commit, .. } = hard_state;
+        self.rest.extent = Extent { term, last, commit, open_ended: false };
+        let log = self.log.as_mut().filter(|log| log.contains(previous) && term <= NUMBER_MAX);
+        if !log.is_some_and(|log| log.append(hard_state, entries.clone())) {
+            self.rest.pieces.add(previous, entries);
+        }
+    }
+
+    fn is_whole(&self) -> bool {
+        let extent = self.rest.extent;
+        let covers =
+            |log: &Log| !extent.may_exceed(log.last()) && extent.term <= log.hard_state.term;
+        self.log.as_ref().is_some_and(covers)
+    }
+
+    /// The intact part of the log, and the damage if there was or may have been more of it.
+    pub(crate) fn into_parts(self) -> (Option<Log>, Option<Damage>) {
+        let is_damaged = !self.is_whole();
+        (self.log, is_damaged.then_some(self.rest))
+    }
+}
+
+/// What a host finds on its disk.
+#[derive(Default)]
+pub struct Restored {
+    pub(crate) groups: BTreeMap<GroupId, Found>,
+    pub(crate) segments: BTreeSet<SegmentId>,
+    pub(crate) tombstones: Vec<GroupId>,
+    /// Set if batches were lost without a trace since the last complete list of groups.
+    pub(crate) may_lack_groups: bool,
+    notes: FoundNotes,
+    /// The newest format that this host had adopted, and the newest that it had used.
+    pub(crate) adopted: Format,
+    pub(crate) in_use: Format,
+    /// Why the first record that could not be read was not.
+    unreadable: Option<FormatError>,
+}
+
+impl Restored {
+    /// The next intact batch, oldest first.
+    pub fn batch(&mut self, bytes: &[u8]) {
+        for record in frame::each(bytes) {
+            // The batch passed its checksum, so what cannot be read here is not damage.
+            let record = record.map_err(|_| FormatError::Mismatch(self.in_use));
+            match record.and_then(|record| Format::REHEARSAL.read_tagged(record)) {
+                Ok((format, record)) => {
+                    self.in_use = self.in_use.max(format);
+                    self.adopted(format);
+                    self.record(record);
+                }
+                Err(why) => self.unreadable = self.unreadable.or(Some(why)),
+            }
+        }
+    }
+
+    /// The data directory says that this format had been adopted.
+    pub fn adopted(&mut self, format: Format) {
+        self.adopted = self.adopted.max(format);
+    }
+
+    /// Whether a host that speaks formats up to `newest` can read all of this.
+    pub(crate) fn check(&self, newest: Format) -> Result<(), Unreadable> {
+        let readable = self.unreadable.map_or(newest.can_read(self.adopted), Err);
+        readable.map_err(|why| why.in_reading("the write-ahead log"))?;
+        let mut logs =
+            self.groups.iter().filter_map(|(&id, found)| Some((id, found.log.as_ref()?)));
+        logs.try_for_each(|(id, log)| read_checkpoint(id, &log.checkpoint, newest).map(drop))
+    }
+
+    /// The next batch is lost, and this was its summary.
+    pub fn summary(&mut self, bytes: &[u8]) {
+        self.notes.gap();
+        self.batch(bytes);
+    }
+
+    /// Something that was saved between the last batch and the next is lost, with its summary.
+    pub fn gap(&mut self) {
+        self.groups.values_mut().for_each(|found| found.rest.extent.open_ended = true);
+        self.may_lack_groups = true;
+        self.notes.gap();
+    }
+
+    /// The marker that an earlier run on this machine left, if the driver has found one.
+    pub fn marker(&mut self, marker: Option<Marker>) {
+        self.notes.marker = marker;
+    }
+
+    /// The notes that the new run begins with, among them which logs are proven current.
+    pub(crate) fn take_notes(&mut self, run: u64) -> Notes {
+        let is_whole = |group| self.groups.get(&group).is_some_and(Found::is_whole);
+        std::mem::take(&mut self.notes).conclude(run, is_whole)
+    }
+
+    pub fn segment(&mut self, id: SegmentId) {
+        self.segments.insert(id);
+    }
+
+    fn group(&mut self, group: GroupId) -> &mut Found {
+        self.groups.entry(group).or_default()
+    }
+
+    fn record(&mut self, record: Record) {
+        match record {
+            Record::Base(group, image) => {
+                if let Some(log) = Log::from_image(*image) {
+                    let rest = Damage { extent: Extent::of(&log), ..Damage::default() };
+                    *self.group(group) = Found { log: Some(log), rest };
+                }
+            }
+            Record::Append(group, hard_state, previous, entries) => {
+                self.group(group).append(hard_state, previous, entries.into_owned());
+            }
+            Record::Adopted(format) => self.adopted(format),
+            Record::Note(note) => self.notes.note(note),
+            Record::Tombstones(groups) => self.tombstones.extend(groups),
+            Record::Forget(group) => drop(self.groups.remove(&group)),
+            Record::Damaged(group, damage) => {
+                let (rest, damage) = (&mut self.group(group).rest, damage.into_owned());
+                rest.extent = damage.extent;
+                rest.pieces.merge(damage.pieces);
+            }
+            Record::Reached(group, extent) => self.group(group).rest.extent = extent,
+            Record::MayLackGroups => self.may_lack_groups = true,
+            Record::Inventory(extents) => {
+                self.may_lack_groups = false;
+                self.groups.retain(|group, _| extents.contains_key(group));
+                for (group, extent) in extents {
+                    self.group(group).rest.extent = extent;
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,345 @@
+//! Which segment files this host has, and getting the ones that it lacks from its peers.
+//!
+//! Damaged copies are exchanged too, since each may have the pieces that another lacks. A segment
+//! that stays damaged after that counts as *lost*, for those rooms whose blocks cannot be read.
+
+use crate::cell::Cell;
+use crate::group::history::History;
+use crate::outbox::Outbox;
+use crate::wire::PeerMessage;
+use crate::{Job, SegmentFile, SegmentId, SegmentNumber};
+use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// Repair's budget: segments being fetched, and being read for peers, at once.
+const FETCHES_MAX: usize = 16;
+const EXPORTS_MAX: usize = 128;
+
+/// As with a lent log, the first answer after a start is often lost. The wait doubles each round.
+const FETCH_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+const FETCH_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Two rounds let the pieces of any copy reach any other. A lost segment is looked for less often.
+const ROUNDS_UNTIL_LOST: u32 = 3;
+const RETRY_LOST_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Missing {
+    holders: Vec<NodeId>,
+    /// Those of `holders` that have not yet been asked in this round.
+    untried: Vec<NodeId>,
+    /// Those that have not said that they lack it. One of them may have the only copy, or the only
+    /// entries to cut it from, and would throw those away if the group went on without it.
+    may_have: Vec<NodeId>,
+    retry_at: Option<Time>,
+    timeout: Duration,
+    /// The rounds in a row after which no running host had a whole copy, or could cut one.
+    rounds_in_vain: u32,
+    /// The rooms whose blocks have been tried since the last round, and those that were unreadable.
+    probed: BTreeSet<MatchId>,
+    unreadable: BTreeSet<MatchId>,
+    loss_accepted: bool,
+}
+
+impl Missing {
+    fn is_lost(&self) -> bool {
+        self.rounds_in_vain >= ROUNDS_UNTIL_LOST
+    }
+
+    /// Whether a host that may have the segment can be asked. If this host hears nobody, it is
+    /// likelier to be cut off than the last one running, so the others' silence proves nothing.
+    fn has_hope(&self, now: Time, cell: &Cell) -> bool {
+        let may_run = |host| cell.may_be_alive(now, host) || !cell.is_connected(now);
+        self.may_have.iter().any(|&host| host != cell.me && may_run(host))
+    }
+
+    fn begin_next_round(&mut self, now: Time, cell: &Cell) {
+        let has_hope = self.has_hope(now, cell);
+        self.rounds_in_vain = if has_hope { 0 } else { self.rounds_in_vain.saturating_add(1) };
+        self.untried.clone_from(&self.holders);
+        self.retry_at = Some(now + if self.is_lost() { RETRY_LOST_AFTER } else { RETRY_AFTER });
+        self.timeout = FETCH_TIMEOUT_MAX.min(2 * self.timeout);
+        self.probed.clear();
+    }
+}
+
+/// Set for a room that has turns in a segment which no running host can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    /// An operator has said to go on without those turns.
+    Accepted,
+    Unresolved,
+}
+
+/// Why a host cannot send a segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Lack {
+    /// Its rooms have all gone to the archive.
+    Obsolete,
+    /// It may yet find it, or cut it from its log.
+    NotYet,
+    Missing,
+}
+
+enum Fetch {
+    Asked { from: NodeId, until: Time },
+    Installing,
+}
+
+pub struct Segments {
+    present: BTreeSet<SegmentId>,
+    /// On disk but of no use. They are remembered so that they are deleted like any other.
+    damaged: BTreeSet<SegmentId>,
+    missing: BTreeMap<SegmentId, Missing>,
+    fetches: BTreeMap<SegmentId, Fetch>,
+    exports: usize,
+}
+
+fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
+    SegmentId { group, number: 0 }..=SegmentId { group, number: SegmentNumber::MAX }
+}
+
+impl Segments {
+    pub fn new(present: BTreeSet<SegmentId>) -> Segments {
+        let (damaged, missing, fetches) = Default::default();
+        Segments { present, damaged, missing, fetches, exports: 0 }
+    }
+
+    pub fn missing(&self) -> usize {
+        self.missing.len()
+    }
+
+    pub fn groups(&self) -> BTreeSet<GroupId> {
+        self.present.union(&self.damaged).map(|id| id.group).collect()
+    }
+
+    pub fn on_stored(&mut self, id: SegmentId) {
+        self.present.insert(id);
+        self.damaged.remove(&id);
+        self.missing.remove(&id);
+        self.fetches.remove(&id);
+    }
+
+    pub fn on_damaged(&mut self, id: SegmentId) {
+        if self.present.remove(&id) {
+            self.damaged.insert(id);
+        }
+    }
+
+    /// Sees to it that these segments of a group are here, fetching from `holders` any that are not.
+    pub fn require(&mut self, group: GroupId, numbers: &[SegmentNumber], holders: &[NodeId]) {
+        for id in numbers.iter().map(|&number| SegmentId { group, number }) {
+            if !self.present.contains(&id) {
+                let (untried, may_have) = (holders.to_vec(), holders.to_vec());
+                let new =
+                    Missing { untried, may_have, timeout: FETCH_TIMEOUT_MIN, ..Missing::default() };
+                self.missing.entry(id).or_insert(new).holders = holders.to_vec();
+            }
+        }
+    }
+
+    /// Whether the group still lacks a segment that some peer may have.
+    pub fn is_fetching(&self, group: GroupId, cell: &Cell) -> bool {
+        let mut hosts =
+            self.missing.range(all_of(group)).flat_map(|(_, missing)| &missing.may_have);
+        hosts.any(|&host| host != cell.me && !cell.is_lost(host))
+    }
+
+    /// Notes whether a room's block could be read from a segment that is not whole.
+    pub fn on_read(&mut self, room: MatchId, number: SegmentNumber, is_readable: bool) {
+        let Some(missing) = self.missing.get_mut(&SegmentId { group: room.group(), number }) else {
+            return;
+        };
+        if is_readable {
+            missing.unreadable.remove(&room);
+        } else {
+            missing.unreadable.insert(room);
+        }
+    }
+
+    /// Those of a room's segments that are lost, and that it has not tried to read since they were
+    /// last looked for. The caller is to try them.
+    pub fn take_unprobed(&mut self, room: MatchId, history: &History) -> Vec<SegmentNumber> {
+        let missing = self.missing.range_mut(all_of(room.group()));
+        let lost = missing.filter(|(id, it)| {
+            it.is_lost() && history.segments().any(|number| number == id.number)
+        });
+        lost.filter_map(|(id, missing)| missing.probed.insert(room).then_some(id.number)).collect()
+    }
+
+    pub fn loss(&self, room: MatchId) -> Option<Loss> {
+        let missing = self.missing.range(all_of(room.group())).map(|(_, missing)| missing);
+        let lost = missing.filter(|it| it.is_lost() && it.unreadable.contains(&room));
+        lost.map(|it| if it.loss_accepted { Loss::Accepted } else { Loss::Unresolved }).max()
+    }
+
+    /// False if the group has no lost segment whose loss was not accepted already.
+    pub fn accept_loss(&mut self, group: GroupId) -> bool {
+        let mut changed = false;
+        for (_, missing) in self.missing.range_mut(all_of(group)).filter(|(_, it)| it.is_lost()) {
+            changed |= !std::mem::replace(&mut missing.loss_accepted, true);
+        }
+        changed
+    }
+
+    /// Deletes those segments of a group that `unneeded` picks.
+    pub fn delete(
+        &mut self,
+        group: GroupId,
+        out: &mut Outbox,
+        unneeded: impl Fn(SegmentNumber) -> bool,
+    ) {
+        for files in [&mut self.present, &mut self.damaged] {
+            let unneeded = files.extract_if(all_of(group), |id| unneeded(id.number));
+            unneeded.for_each(|id| out.job(Job::DeleteSegment(id)));
+        }
+        for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
+            self.fetches.remove(&id);
+            // It may be on its way to the disk.
+            out.job(Job::DeleteSegment(id));
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, cell: &Cell, out: &mut Outbox) {
+        self.fetches.retain(|_, fetch| match *fetch {
+            Fetch::Asked { until, .. } if now >= until => {
+                cov_mark::hit!(segment_fetch_timed_out);
+                false
+            }
+            Fetch::Asked { from, .. } => !cell.is_silent(now, from),
+            Fetch::Installing => true,
+        });
+        // A segment must stop counting as lost the moment that a host which may have it is back.
+        for missing in self.missing.values_mut().filter(|it| it.is_lost() && it.has_hope(now, cell))
+        {
+            cov_mark::hit!(holder_of_a_lost_segment_returned);
+            missing.begin_next_round(now, cell);
+            missing.retry_at = None;
+        }
+        for (&id, missing) in &mut self.missing {
+            if self.fetches.len() >= FETCHES_MAX {
+                return;
+            }
+            if self.fetches.contains_key(&id) || missing.retry_at.is_some_and(|at| now < at) {
+                continue;
+            }
+            missing.untried.retain(|&host| host != cell.me && cell.may_be_alive(now, host));
+            // Followers come last in `holders`, and have more time to spare than the leader.
+            if let Some(from) = missing.untried.pop() {
+                out.peer(from, &PeerMessage::WantSegment(id));
+                self.fetches.insert(id, Fetch::Asked { from, until: now + missing.timeout });
+            } else {
+                if missing.may_have.iter().any(|&host| !cell.may_be_alive(now, host)) {
+                    cov_mark::hit!(segment_awaited_from_an_absent_host);
+                }
+                missing.begin_next_round(now, cell);
+            }
+        }
+    }
+
+    /// `lack` says why the segment is not here, if this host is not looking for it too.
+    pub fn on_wanted(
+        &mut self,
+        id: SegmentId,
+        to: NodeId,
+        lack: impl FnOnce() -> Lack,
+        out: &mut Outbox,
+    ) {
+        let is_sought = self.missing.contains_key(&id);
+        let has_pieces = self.present.contains(&id) || is_sought && self.damaged.contains(&id);
+        if !has_pieces {
+            let lack = if is_sought { Lack::Missing } else { lack() };
+            out.peer(to, &PeerMessage::NoSegment(id, lack));
+        } else if self.exports < EXPORTS_MAX {
+            self.exports += 1;
+            out.job(Job::ExportSegment { id, to });
+        }
+    }
+
+    pub fn on_exported(
+        &mut self,
+        id: SegmentId,
+        to: NodeId,
+        file: Option<&SegmentFile>,
+        out: &mut Outbox,
+    ) {
+        self.exports = self.exports.saturating_sub(1);
+        let answer = match file {
+            Some(file) if file.is_damaged => PeerMessage::DamagedSegment(id, &file.bytes),
+            Some(file) => PeerMessage::Segment(id, &file.bytes),
+            None => PeerMessage::NoSegment(id, Lack::Missing),
+        };
+        out.peer(to, &answer);
+    }
+
+    pub fn on_lacking(&mut self, id: SegmentId, from: NodeId, lack: Lack) {
+        let Some(missing) = self.missing.get_mut(&id) else { return };
+        match lack {
+            Lack::Obsolete => missing.may_have.clear(),
+            Lack::Missing => missing.may_have.retain(|&host| host != from),
+            Lack::NotYet => {}
+        }
+        if matches!(self.fetches.get(&id), Some(Fetch::Asked { .. })) {
+            self.fetches.remove(&id);
+        }
+    }
+
+    pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
+        if !self.missing.contains_key(&id)
+            || matches!(self.fetches.get(&id), Some(Fetch::Installing))
+        {
+            return;
+        }
+        self.fetches.insert(id, Fetch::Installing);
+        out.job(Job::InstallSegment { id, file: file.to_vec() });
+    }
+
+    pub fn on_installed(&mut self, id: SegmentId, ok: bool) {
+        // If it is no longer wanted, its deletion was queued behind this.
+        if self.fetches.remove(&id).is_some() && ok {
+            self.on_stored(id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod loss_tests {
+    use super::*;
+    use crate::raft::consensus::rig::{GROUP, context};
+    use ironfield_protocol::CellId;
+
+    #[test]
+    fn a_segment_stops_counting_as_lost_when_a_host_that_may_have_it_is_heard_again() {
+        cov_mark::check!(holder_of_a_lost_segment_returned);
+        let (mut cx, room) = (context(1), MatchId::new(CellId(0), GROUP, 1));
+        cx.segments.require(GROUP, &[0], &[1, 2, 3].map(NodeId));
+        for _ in 0..10 {
+            cx.now += Duration::from_secs(1);
+            // Host 3 is running and lacks it too, so this host knows that it is not cut off.
+            cx.cell.on_status(cx.now, NodeId(3), Default::default());
+            cx.segments.on_lacking(SegmentId { group: GROUP, number: 0 }, NodeId(3), Lack::Missing);
+            cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+        }
+        cx.segments.missing.values_mut().for_each(|missing| missing.unreadable.extend([room]));
+        assert!(cx.segments.loss(room).is_some());
+
+        cx.cell.on_status(cx.now, NodeId(2), Default::default());
+        cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+        assert!(cx.segments.loss(room).is_none());
+    }
+
+    #[test]
+    fn a_host_that_is_cut_off_calls_no_segment_lost_that_another_may_have() {
+        let cell = Cell::new(&crate::Config::new(NodeId(1), CellId(0), 0));
+        for (may_have, is_lost) in [(NodeId(2), false), (NodeId(1), true)] {
+            let (holders, may_have) = (vec![NodeId(1), NodeId(2)], vec![may_have]);
+            let mut missing = Missing { holders, may_have, ..Missing::default() };
+            (0..ROUNDS_UNTIL_LOST).for_each(|_| missing.begin_next_round(Time::ZERO, &cell));
+            assert_eq!(missing.is_lost(), is_lost);
+        }
+    }
+}

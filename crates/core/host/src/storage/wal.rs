@@ -1,0 +1,325 @@
+//! What goes into the host's write-ahead log. `restored` reads it back at the next start.
+//!
+//! All groups share one log and one fsync. A group's `Base` makes everything before it obsolete, so
+//! the log, and the time to restart, stay bounded.
+//!
+//! A host must know what it has lost if part of the log is damaged, so each group's [`Extent`] is
+//! also stored apart from its entries, in two ways. Each batch has a summary, which the store keeps
+//! in another place. Against damage that takes both, an `Inventory` follows within a second.
+
+use crate::outbox::Outbox;
+use crate::raft::log::{Entry, HardState, Image, Log, Position};
+use crate::recovery::damage::{Damage, Extent};
+use crate::recovery::restart::{HostNote, Marker, Note, Notes, Standing};
+use crate::{BatchNumber, Effect};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{GroupId, Time, frame};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// With this much waiting for the disk, a follower ignores new entries: a second at 64 MB/s.
+const UNLOGGED_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum Record<'a> {
+    Base(GroupId, Box<Image>),
+    /// These entries follow the one at that position.
+    Append(GroupId, HardState, Position, Cow<'a, [Entry]>),
+    Forget(GroupId),
+    Note(Note),
+    /// Opens every batch: the format that a build must speak to start on this disk. Trimming
+    /// keeps the newest batches, so this is never lost.
+    Adopted(Format),
+    /// Follows the `Base` of a log that is not yet repaired, or stands alone if there is none.
+    Damaged(GroupId, Cow<'a, Damage>),
+    /// In a summary, this stands for a record that took the group this far.
+    Reached(GroupId, Extent),
+    /// Every group of this host.
+    Inventory(BTreeMap<GroupId, Extent>),
+    /// These groups have been disbanded, besides those in earlier records.
+    Tombstones(Vec<GroupId>),
+    /// Follows an `Inventory` that may lack some groups, because all of their records were lost.
+    MayLackGroups,
+}
+
+fn put_record(out: &mut Vec<u8>, record: &Record) {
+    frame::put_with(out, |out| Format::current().put_tagged(out, record));
+}
+
+struct Unlogged {
+    batch: BatchNumber,
+    since: Time,
+    bytes: usize,
+    groups: Vec<GroupId>,
+}
+
+#[derive(Default)]
+pub struct Wal {
+    open: Vec<u8>,
+    open_summary: Vec<u8>,
+    open_groups: Vec<GroupId>,
+    extents: BTreeMap<GroupId, Extent>,
+    changed_since_inventory: bool,
+    may_lack_groups: bool,
+    issued: BatchNumber,
+    logged: BatchNumber,
+    unlogged: VecDeque<Unlogged>,
+    unlogged_bytes: usize,
+    bases: BTreeMap<GroupId, (BatchNumber, Time)>,
+    /// The oldest batch that is needed for its tombstones, and when it was written.
+    tombstones: Option<(BatchNumber, Time)>,
+    /// Trim before the first batch, once the second is logged.
+    trim: Option<(BatchNumber, BatchNumber)>,
+    pub failing: bool,
+    pub notes: Notes,
+    adopted: Format,
+    /// What the driver has been told of `adopted`.
+    announced: Format,
+    /// When the last sync ended, and how long it and the one before took.
+    last_synced: Time,
+    last_syncs: [Duration; 2],
+}
+
+impl Wal {
+    /// Notes that no build older than `format` may start on this disk again.
+    pub fn adopt(&mut self, format: Format) -> BatchNumber {
+        self.adopted = format;
+        self.put(&Record::Adopted(format));
+        self.issued + 1
+    }
+
+    fn put(&mut self, record: &Record) {
+        if self.open.is_empty() {
+            put_record(&mut self.open, &Record::Adopted(self.adopted));
+        }
+        put_record(&mut self.open, record);
+    }
+
+    pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
+        let record = Record::Base(group, Box::new(log.image()));
+        let batch = self.write(group, &record, Some(Extent::of(log)));
+        self.bases.insert(group, (batch, now));
+        self.note(Note::Standing(group, self.notes.standing(group)));
+        self.note(Note::Host(self.notes.host.clone()));
+        batch
+    }
+
+    /// Writes all that is left of a log, in one batch, so that trimming destroys no piece of it.
+    pub fn remains(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        log: Option<&Log>,
+        damage: Option<&Damage>,
+    ) {
+        if let Some(log) = log {
+            self.base(now, group, log);
+        }
+        if let Some(damage) = damage {
+            let record = Record::Damaged(group, Cow::Borrowed(damage));
+            let batch = self.write(group, &record, Some(damage.extent));
+            self.bases.insert(group, (batch, now));
+        }
+    }
+
+    /// Writes `hard_state`, and the `entries` that are about to be appended to `log`.
+    pub fn append(
+        &mut self,
+        group: GroupId,
+        log: &Log,
+        hard_state: HardState,
+        entries: &[Entry],
+    ) -> BatchNumber {
+        let previous = entries.first().map_or(log.last(), |first| log.before(first.at.index));
+        let last = entries.last().map_or(previous, |entry| entry.at);
+        let extent =
+            Extent { term: hard_state.term, last, commit: hard_state.commit, open_ended: false };
+        self.write(
+            group,
+            &Record::Append(group, hard_state, previous, entries.into()),
+            Some(extent),
+        )
+    }
+
+    pub fn holds(&self, group: GroupId) -> bool {
+        self.extents.contains_key(&group)
+    }
+
+    /// Says whether damage may have taken every record of some group.
+    pub fn set_may_lack_groups(&mut self, may_lack_groups: bool) {
+        self.changed_since_inventory |= self.may_lack_groups != may_lack_groups;
+        self.may_lack_groups = may_lack_groups;
+    }
+
+    /// What this host must say of a group that it has no record of, if it may once have had some.
+    pub fn doubt_about(&self, group: GroupId) -> Option<Extent> {
+        (self.may_lack_groups && !self.holds(group)).then_some(Extent::UNKNOWN)
+    }
+
+    /// Lists every group's extent, unless none has changed since the last list.
+    pub fn take_inventory(&mut self) {
+        if std::mem::take(&mut self.changed_since_inventory) {
+            self.put(&Record::Inventory(self.extents.clone()));
+            if self.may_lack_groups {
+                self.put(&Record::MayLackGroups);
+                put_record(&mut self.open_summary, &Record::MayLackGroups);
+            }
+        }
+    }
+
+    pub fn forget(&mut self, group: GroupId) {
+        self.write(group, &Record::Forget(group), None);
+        self.bases.remove(&group);
+        self.notes.standings.remove(&group);
+    }
+
+    pub fn set_standing(&mut self, group: GroupId, standing: Standing) -> BatchNumber {
+        self.notes.standings.insert(group, standing);
+        self.note(Note::Standing(group, standing))
+    }
+
+    /// Returns the batch that the note is in, unless it is the same as the last one.
+    pub fn set_host_note(&mut self, note: HostNote) -> Option<BatchNumber> {
+        (note != self.notes.host).then(|| {
+            self.notes.host = note.clone();
+            self.note(Note::Host(note))
+        })
+    }
+
+    fn note(&mut self, note: Note) -> BatchNumber {
+        self.put(&Record::Note(note));
+        self.issued + 1
+    }
+
+    pub fn add_tombstones(&mut self, now: Time, groups: Vec<GroupId>) {
+        self.put(&Record::Tombstones(groups));
+        self.tombstones.get_or_insert((self.issued + 1, now));
+    }
+
+    /// Writes all the tombstones out again, so that older batches can go.
+    pub fn renew_tombstones(&mut self, now: Time, all: Vec<GroupId>) {
+        self.tombstones = None;
+        self.add_tombstones(now, all);
+    }
+
+    pub fn has_tombstones_before(&self, time: Time) -> bool {
+        self.tombstones.is_some_and(|(batch, at)| at < time && self.is_logged(batch))
+    }
+
+    /// `extent` is the group's once this record is saved, or `None` if the group is then gone.
+    fn write(&mut self, group: GroupId, record: &Record, extent: Option<Extent>) -> BatchNumber {
+        self.put(record);
+        match extent {
+            Some(extent) => {
+                self.extents.insert(group, extent);
+                put_record(&mut self.open_summary, &Record::Reached(group, extent));
+            }
+            None => {
+                self.extents.remove(&group);
+                put_record(&mut self.open_summary, record);
+            }
+        }
+        self.changed_since_inventory = true;
+        self.open_groups.push(group);
+        self.issued + 1
+    }
+
+    pub fn flush(&mut self, now: Time, out: &mut Outbox) {
+        if std::mem::replace(&mut self.announced, self.adopted) < self.adopted {
+            out.push(Effect::Adopt(self.adopted));
+        }
+        if !self.open.is_empty() {
+            self.note(Note::Stamp(Marker { run: self.notes.run, batch: self.issued + 1 }));
+            self.issued += 1;
+            let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
+            let groups = std::mem::take(&mut self.open_groups);
+            self.unlogged_bytes += bytes.len();
+            self.unlogged.push_back(Unlogged { batch, since: now, bytes: bytes.len(), groups });
+            let summary = std::mem::take(&mut self.open_summary);
+            out.push(Effect::Log { batch, bytes, summary });
+        }
+        if let Some((before, _)) = self.trim.take_if(|(_, after)| *after <= self.logged) {
+            out.push(Effect::Trim { before });
+        }
+    }
+
+    /// Adds to `waiting` the groups that had something in those batches.
+    pub fn on_logged(&mut self, now: Time, batch: BatchNumber, waiting: &mut impl Extend<GroupId>) {
+        let took = self.stalled_for(now).min(now - self.last_synced);
+        (self.last_synced, self.last_syncs) = (now, [took, self.last_syncs[0]]);
+        self.logged = self.logged.max(batch);
+        while let Some(done) = self.unlogged.pop_front_if(|unlogged| unlogged.batch <= batch) {
+            self.unlogged_bytes -= done.bytes;
+            waiting.extend(done.groups);
+        }
+    }
+
+    pub fn is_logged(&self, batch: BatchNumber) -> bool {
+        batch <= self.logged
+    }
+
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        self.unlogged.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
+    }
+
+    /// How long a sync takes at present. One slow sync that is over does not count.
+    pub fn sync_time(&self, now: Time) -> Duration {
+        self.last_syncs[0].min(self.last_syncs[1]).max(self.stalled_for(now))
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.unlogged_bytes > UNLOGGED_BYTES_MAX
+    }
+
+    /// The groups whose last `Base` is from before `time`, and so holds the whole log back.
+    /// One that is still waiting for the disk is left out: another would only queue behind it.
+    pub fn bases_before(&self, time: Time) -> impl Iterator<Item = GroupId> + '_ {
+        let is_stale = move |&(batch, at): &(BatchNumber, Time)| at < time && self.is_logged(batch);
+        self.bases.iter().filter(move |(_, base)| is_stale(base)).map(|(&group, _)| group)
+    }
+
+    /// Lets go of what every group has replaced, once those replacements are themselves on disk.
+    pub fn plan_trim(&mut self) {
+        let newest = self.issued + u64::from(!self.open.is_empty());
+        let oldest = self.bases.values().chain(&self.tombstones).map(|base| base.0).min();
+        if let (None, Some(oldest)) = (self.trim, oldest) {
+            self.trim = Some((oldest, newest));
+        }
+    }
+}
+
+/// An entry or a checkpoint that a batch holds. Every replica of the group gives it the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stored {
+    pub group: GroupId,
+    pub is_checkpoint: bool,
+    pub index: u64,
+    pub term: u64,
+}
+
+/// What is in a batch, for a test that means to damage several disks and leave one copy of each thing.
+pub fn contents(batch: &[u8]) -> Vec<Stored> {
+    let mut all = Vec::new();
+    for (_, record) in frame::each(batch).flatten().flat_map(|it| Format::REHEARSAL.read_tagged(it))
+    {
+        let at = |entries: &[Entry]| entries.iter().map(|entry| entry.at).collect::<Vec<_>>();
+        let (group, checkpoint, entries) = match record {
+            Record::Base(group, image) => (group, Some(image.checkpoint.at), at(&image.entries)),
+            Record::Append(group, _, _, entries) => (group, None, at(&entries)),
+            Record::Damaged(group, damage) => (group, None, damage.pieces.positions().collect()),
+            _ => continue,
+        };
+        let stored = |is_checkpoint| {
+            move |Position { term, index }| Stored { group, is_checkpoint, index, term }
+        };
+        all.extend(
+            checkpoint.map(stored(true)).into_iter().chain(entries.into_iter().map(stored(false))),
+        );
+    }
+    all
+}
+
+#[cfg(test)]
+mod tests;
