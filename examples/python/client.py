@@ -1,10 +1,11 @@
-"""A small client over TCP, after sections 4 to 10 of docs/protocol.md. It shares no code with the SDK.
+"""A small Ironfield client over TCP, written from sections 4 to 10 of docs/protocol.md.
 
     python3 client.py PASS_JSON INPUTS
 
-Its game is a running hash of every turn and every input. A player sends INPUTS inputs, one a turn, and
-then goes on until the match is ended. To stay short it tries edges one at a time, and blocks while
-it connects.
+It shares no code with the SDKs, so it shows that the specification is enough to write a client.
+Its game is a running hash of every turn and every input. A player sends INPUTS inputs, one in each
+turn, and then keeps playing until the match is ended. To stay short, the client tries one edge at
+a time and blocks while it connects.
 """
 
 import json
@@ -15,16 +16,17 @@ import time
 import wire
 from primitives import blake3, lz4_pack, lz4_unpack
 
+# The close reasons after which connecting again can help.
 TEMPORARY = {"Unreachable", "Overloaded", "TimedOut"}
-PIECE = 16_384
+CHUNK_BYTES = 16_384
 
 
 class Reconnect(Exception):
-    pass
+    """Raised to drop the current connection and try the next edge."""
 
 
 class Game:
-    """Its state is a 64-bit FNV-1a, which is its hash too."""
+    """A game whose whole state is a 64-bit FNV-1a hash of what it has played."""
 
     def __init__(self, state):
         self.value = int.from_bytes(state, "big")
@@ -46,14 +48,17 @@ class Game:
 
 
 class Client:
+    """Plays one match. The message NAME from the edge is handled by the method on_NAME."""
+
     def __init__(self, pass_, inputs):
         self.ticket, self.seat, self.edges = pass_["ticket"], pass_["seat"], pass_["edges"]
         self.inputs_left = inputs if self.seat is not None else 0
         self.game = self.next = self.link = self.seq = self.goal = None
         self.before = 2**32 - 1
-        self.unsettled, self.kept, self.reports = [], {}, []
+        self.unsaved, self.saved_states, self.reports = [], {}, []
         self.ready = self.over = False
-        self.strays = 0
+        # A Hello on an abandoned connection may arrive late, and displace this same client.
+        self.abandoned_hellos = 0
         self.hashes, self.ending = {}, None
 
     def run(self):
@@ -64,19 +69,19 @@ class Client:
             try:
                 with socket.create_connection((host.strip("[]"), int(port)), timeout=0.5) as self.socket:
                     self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                    self.converse()
+                    self.run_connection()
             except (OSError, wire.Malformed, Reconnect):
-                self.strays += not self.welcomed
+                self.abandoned_hellos += not self.welcomed
                 time.sleep(0.05)
 
-    def converse(self):
+    def run_connection(self):
         self.send(wire.hello(self.ticket, *((0, self.next) if self.game else (1, self.before))))
         stream = b""
         while not self.over:
             if taken := wire.take_message(stream):
                 (name, message), stream = taken
                 getattr(self, "on_" + name, lambda **_: None)(**message)
-                self.speak()
+                self.send_ready_and_ping()
             elif data := self.socket.recv(65536):
                 stream += data
             else:
@@ -86,7 +91,7 @@ class Client:
         self.last_sent = time.monotonic()
         self.socket.sendall(data)
 
-    def speak(self):
+    def send_ready_and_ping(self):
         if self.seat is None or not self.welcomed or self.over:
             return
         if self.game and not self.ready and self.next >= self.goal:
@@ -102,9 +107,9 @@ class Client:
             self.seq, self.goal = first_seq, head
         if not self.game and min(head, self.before) == 0:
             self.begin()
-        again = [wire.input_(seq, payload) for seq, payload in self.unsettled] + self.reports
+        again = [wire.input_(seq, payload) for seq, payload in self.unsaved] + self.reports
         self.send(b"".join(again + [wire.READY] * self.ready))
-        say("connected")
+        log("connected")
 
     def begin(self):
         self.game = Game(self.spec["seed"].to_bytes(8, "big"))
@@ -124,9 +129,10 @@ class Client:
         if state is None or blake3(state) != claim["digest"] or Game(state).hash() != claim["hash"]:
             self.fall_back()
         self.game, self.next, self.link = Game(state), claim["turn"] + 1, self.header["link"]
-        say("restored", claim["turn"])
+        log("restored", claim["turn"])
 
     def fall_back(self):
+        """Rejects the current snapshot, and reconnects to ask for an older one."""
         self.before = self.header["claim"]["turn"]
         raise Reconnect()
 
@@ -141,18 +147,18 @@ class Client:
         self.next, self.link = number + 1, turn[-8:]
         self.settle(items)
         self.game.play(items)
-        say("turn", number)
+        log("turn", number)
         names = {name for name, _ in items}
         self.compare(number, items)
         if "Ended" in names:
             self.over = True
             # The final hash is that of the turn with Ending. The world has moved on since then.
-            say("ended", self.hashes[self.ending].hex())
+            log("ended", self.hashes[self.ending].hex())
         elif self.seat is not None:
-            self.answer(number, names)
+            self.respond(number, names)
 
     def compare(self, number, items):
-        """Says so if our hash differs from a player's, and is not that of a majority."""
+        """Logs a desync if our hash differs from another player's and has no majority."""
         self.hashes[number] = self.game.hash()
         self.hashes.pop(number - 1000, None)
         for name, item in items:
@@ -162,51 +168,53 @@ class Client:
                 turn = item["turn"] if name == "Diverged" else self.ending
                 votes = [vote["hash"] for vote in item["hashes"]]
                 if votes and turn in self.hashes and 2 * votes.count(self.hashes[turn]) <= len(votes):
-                    say("out of sync", turn)
+                    log("out of sync", turn)
 
     def settle(self, items):
+        """Removes our inputs that this turn holds. Any earlier ones were lost."""
         for name, item in items:
             own = name == "Input" and item["seat"] == self.seat
-            while own and self.unsettled and self.unsettled[0][0] <= item["seq"]:
-                seq, payload = self.unsettled.pop(0)
-                say("saved" if (seq, payload) == (item["seq"], item["payload"]) else "lost", payload.decode())
+            while own and self.unsaved and self.unsaved[0][0] <= item["seq"]:
+                seq, payload = self.unsaved.pop(0)
+                log("saved" if (seq, payload) == (item["seq"], item["payload"]) else "lost", payload.decode())
 
-    def answer(self, number, names):
-        # All is noted before any is sent, since sending may fail.
+    def respond(self, number, names):
+        """Sends the hash, the snapshot claim and the input that are due after this turn."""
+        # Every message is recorded before any is sent, so that it is resent if sending fails.
         out = []
         if "SnapshotDue" in names:
-            self.kept = dict([*self.kept.items(), (number, self.game.state())][-256:])
+            self.saved_states = dict([*self.saved_states.items(), (number, self.game.state())][-256:])
             out.append(wire.vouch(number, self.game.hash(), self.game.state()))
         elif "Ending" in names or number % self.spec["hash_every_turns"] == 0 and number + 40 >= self.goal:
             out.append(wire.report(number, self.game.hash()))
         self.reports = (self.reports + out)[-32:]
-        if self.ready and self.inputs_left and len(self.unsettled) < 256:
-            self.unsettled.append((self.seq, str(self.inputs_left).encode()))
-            out.append(wire.input_(*self.unsettled[-1]))
+        if self.ready and self.inputs_left and len(self.unsaved) < 256:
+            self.unsaved.append((self.seq, str(self.inputs_left).encode()))
+            out.append(wire.input_(*self.unsaved[-1]))
             self.seq, self.inputs_left = self.seq + 1, self.inputs_left - 1
         if out:
             self.send(b"".join(out))
 
     def on_UploadWanted(self, turn):
-        if turn not in self.kept:
+        if turn not in self.saved_states:
             return self.send(wire.cannot_upload(turn))
-        packed = lz4_pack(self.kept[turn])
-        for offset in range(0, len(packed), PIECE):
-            self.send(wire.upload(turn, len(packed), offset, packed[offset:offset + PIECE]))
+        packed = lz4_pack(self.saved_states[turn])
+        for offset in range(0, len(packed), CHUNK_BYTES):
+            self.send(wire.upload(turn, len(packed), offset, packed[offset:offset + CHUNK_BYTES]))
 
     def on_Move(self, edges):
         self.edges = edges + [edge for edge in self.edges if edge not in edges]
         raise Reconnect()
 
     def on_Bye(self, why, detail):
-        if why == "Displaced" and self.strays:
-            self.strays -= 1
+        if why == "Displaced" and self.abandoned_hellos:
+            self.abandoned_hellos -= 1
         elif why not in TEMPORARY:
-            sys.exit(f"dismissed: {why} {detail}")
+            sys.exit(f"the edge closed the connection: {why} {detail}")
         raise Reconnect()
 
 
-def say(*words):
+def log(*words):
     print(*words, flush=True)
 
 

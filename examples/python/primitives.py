@@ -1,4 +1,4 @@
-"""BLAKE3 and LZ4 blocks, short and slow, so that this example needs nothing installed."""
+"""Short, slow implementations of BLAKE3 and LZ4, so that this example needs no packages."""
 
 import struct
 
@@ -45,7 +45,7 @@ def blake3(data):
 
 
 def lz4_pack(data):
-    """A block of literals alone: valid, though no smaller."""
+    """Returns an LZ4 block of literals only, which is valid but no smaller than `data`."""
     if len(data) < 15:
         return bytes([len(data) << 4]) + data
     more, last = divmod(len(data) - 15, 255)
@@ -53,7 +53,7 @@ def lz4_pack(data):
 
 
 def lz4_unpack(block, length):
-    """None unless the block gives exactly `length` bytes."""
+    """Decompresses an LZ4 block. Returns None unless the result has exactly `length` bytes."""
     out, rest = bytearray(), iter(block)
 
     def count(start):

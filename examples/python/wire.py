@@ -1,4 +1,7 @@
-"""Sections 2 to 4 of docs/protocol.md, as tables. Run it with the path of vectors.json to check them."""
+"""Encodes and decodes the messages in sections 2 to 4 of docs/protocol.md.
+
+Run it with the path of docs/vectors.json to check it against the test vectors.
+"""
 
 import json
 import sys
@@ -127,7 +130,7 @@ ITEM = tagged(
 
 
 def take_message(stream):
-    """The first message of `stream` and the bytes after it, or None if it is not all there."""
+    """Returns the first message of `stream` and the bytes after it, or None if it is incomplete."""
     reader = Reader(stream)
     try:
         length = v32(reader)
@@ -168,7 +171,7 @@ def sized(data):
 
 
 def frame(*parts):
-    """Numbers go as varints, which for one below 128 is the same as a tag or a `u8`."""
+    """Builds a frame. Numbers become varints, which below 128 also encode a tag or a `u8`."""
     return sized(b"".join(varint(part) if isinstance(part, int) else part for part in parts))
 
 
@@ -203,12 +206,12 @@ def cannot_upload(turn):
 READY, FINISH, LEAVE = frame(1, 5), frame(1, 7), frame(1, 8)
 
 
-def want_pause(wish):
-    return frame(1, 6, int(wish))
+def want_pause(pause):
+    return frame(1, 6, int(pause))
 
 
 def leaves(value):
-    """The numbers and strings in a value, sorted: the vectors nest and name some differently."""
+    """Returns a value's numbers and strings, sorted, since the vectors nest some differently."""
     if isinstance(value, bytes):
         return [value.hex()]
     if isinstance(value, (dict, list, tuple)):

@@ -1,4 +1,4 @@
-// The reference game as the SDK sees it.
+// Adapts the demo game to the SDK's `Game` interface.
 
 import type { Game } from "ironfield";
 import { decodeWorld, encodeWorld, hashWorld } from "./state.js";

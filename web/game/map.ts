@@ -1,6 +1,6 @@
 // The one map: bases on an outer ring, mines on an inner ring, and a rich mine in the middle.
 
-/** Both coordinates run from 0 to just below this. */
+/** The map's size. Both coordinates run from 0 to just below this. */
 export const MAP_SIZE = 1024;
 
 export type Point = Readonly<{ x: number; y: number }>;
@@ -12,7 +12,7 @@ const BASES = [
   ...[at(824, 824), at(512, 952), at(200, 824), at(72, 512)],
 ];
 
-/** One in front of each place for a base, then the rich one. */
+/** The mines: one in front of each possible base, and then the rich one. */
 export const MINES = [
   ...[at(328, 328), at(512, 252), at(696, 328), at(772, 512)],
   ...[at(696, 696), at(512, 772), at(328, 696), at(252, 512)],
@@ -21,17 +21,17 @@ export const MINES = [
 
 export const RICH_MINE = 8;
 
-/** Which of the eight places a seat has: they are spread evenly round the ring. */
+/** Returns which of the eight base positions a seat has. Seats are spread evenly round the ring. */
 export function place(seat: number, seats: number): number {
   return Math.floor((seat * BASES.length) / seats) % BASES.length;
 }
 
-/** Where a seat's units are born, and bring their gold. */
+/** Returns the position of a seat's base, where its units spawn and deliver their gold. */
 export function base(seat: number, seats: number): Point {
   return BASES[place(seat, seats)]!;
 }
 
-/** The longer of the two distances along the axes. */
+/** The Chebyshev distance, which is the longer of the distances along the two axes. */
 export function distance(from: Point, to: Point): number {
   return Math.max(Math.abs(to.x - from.x), Math.abs(to.y - from.y));
 }
@@ -43,7 +43,9 @@ export function towards(from: Point, to: Point, speed: number): Point {
   );
 }
 
-/** The spot by `point` for a seat's unit number `rank`, so that a squad is not one dot. */
+/**
+ * Returns a position near `point` for a seat's unit number `rank`, so that a squad is spread out.
+ */
 export function formation(point: Point, rank: number): Point {
   return onMap(point.x + (rank % 3) * 20 - 20, point.y + Math.floor(rank / 3) * 20 - 10);
 }

@@ -1,6 +1,9 @@
 // The game's only source of hashes and of chance. Every word is an unsigned 32-bit integer.
 
-/** Two lanes. Each step is one-to-one, so states that once differ in a word stay different. */
+/**
+ * The state of the hash, in two words. Each step is one-to-one, so two states that differ stay
+ * different while they absorb the same words.
+ */
 export type Mix = [number, number];
 
 export const MIX_START: Readonly<Mix> = [0x811c9dc5, 0x9e3779b9];

@@ -1,4 +1,5 @@
-// What an input means. Only its first four bytes are an order; missing ones count as 0.
+// Encodes and decodes orders. An order is the first four bytes of an input, and missing bytes count
+// as 0.
 
 import { MINES, type Point } from "./map.js";
 

@@ -1,4 +1,5 @@
-// A world's canonical bytes and its hash: little-endian 32-bit words, then padding from the seed.
+// Saves, loads and hashes a world. The saved form is little-endian 32-bit words, followed by
+// padding made from the seed.
 
 import { MAP_SIZE, MINES, type Point } from "./map.js";
 import { absorb, MIX_START, scramble, type Mix } from "./mix.js";
@@ -18,7 +19,7 @@ export function hashWorld(world: World): bigint {
 export function encodeWorld(world: World): Uint8Array {
   const words = wordsOf(world);
   const len = Math.max(4 * words.length, world.stateBytes);
-  // With room for the last run of noise to overshoot.
+  // The buffer has room for the last run of noise to overshoot.
   const out = new DataView(new ArrayBuffer(len + RUN_BYTES));
   words.forEach((word, index) => out.setUint32(4 * index, word, true));
   let counter = world.seed;

@@ -1,9 +1,10 @@
-// A replay that can be sought: worlds are kept at intervals, so any turn is a short way from one.
+// Makes a replay seekable. It keeps a copy of the world at intervals, so that any turn can be
+// reached quickly from one of them.
 
 import type { Replay } from "ironfield";
 import { newWorld, step, type World } from "./world.js";
 
-/** A seek plays at most this many turns, and an hour's match keeps 144 worlds. */
+/** The number of turns between two kept worlds. An hour's match keeps 144 of them. */
 const KEYFRAME_TURNS = 250;
 
 export class Timeline {
@@ -15,7 +16,7 @@ export class Timeline {
     this.keyframes = [structuredClone(this.world)];
   }
 
-  /** The world after this many turns. It is good until the next call. */
+  /** Returns the world after this many turns. The result is valid until the next call. */
   seek(turns: number): World {
     const nearest = Math.min(Math.floor(turns / KEYFRAME_TURNS), this.keyframes.length - 1);
     if (turns < this.world.turns || nearest * KEYFRAME_TURNS > this.world.turns) {

@@ -7,20 +7,20 @@ export const SPEED = 6;
 export const NO_FOE = 255;
 const DIG_TURNS = 15;
 
-/** In the order of their numbers in a saved state. */
+/** A unit's possible jobs. An entry's index is its number in a saved state. */
 export const JOBS = ["march", "gather", "carry"] as const;
 
 export interface Unit {
   at: Point;
   goal: Point;
-  /** 0 while it is dead. */
+  /** The unit's health, which is 0 while it is dead. */
   health: number;
   job: (typeof JOBS)[number];
-  /** An index into `MINES`. */
+  /** The mine that the unit works, as an index into `MINES`. */
   mine: number;
   /** The index of the unit that it is fighting, or `NO_FOE`. */
   foe: number;
-  /** Turns spent digging or, if it is dead, waiting to be born again. */
+  /** How many turns the unit has spent digging or, if it is dead, waiting to respawn. */
   timer: number;
 }
 

@@ -16,7 +16,7 @@ const REBIRTH_TURNS = 50;
 const GOLD_PER_LEVEL = 200;
 const STATE_BYTES_MAX = 64 << 20;
 
-/** In the order of their numbers in a saved state. */
+/** A player's possible standings. An entry's index is its number in a saved state. */
 export const STANDINGS = ["expected", "present", "dropped", "left"] as const;
 
 export interface Player {
@@ -31,9 +31,9 @@ export interface World {
   /** The length that the canonical bytes are padded to. */
   stateBytes: number;
   seed: number;
-  /** How many turns it has played. */
+  /** How many turns the world has played. */
   turns: number;
-  /** Every input and change of standing so far. */
+  /** A running hash of every input and every change of standing so far. */
   history: Mix;
   players: Player[];
   /** Seat 0's units, then seat 1's, and so on. */
@@ -129,7 +129,7 @@ function setStanding(world: World, seat: number, standing: Player["standing"]): 
   if (player) player.standing = standing;
 }
 
-/** Picks the nearest enemy in sight, and of equals the first. */
+/** Picks the nearest enemy in sight. Among equally near ones, it picks the first. */
 function lookAround({ units }: World, index: number): void {
   const looker = units[index]!;
   if (looker.health === 0) return;

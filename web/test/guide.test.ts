@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import type { Pass } from "../sdk/src/index.js";
-import { PATIENCE_MS, program, startDev } from "./support/server.js";
+import { TIMEOUT_MS, program, startDev } from "./support/server.js";
 
 const read = (path: string) => readFileSync(new URL(path, import.meta.url), "utf8");
 
@@ -20,7 +20,7 @@ test("the example plays a match against the Rust one, and both end on one hash",
   const spec = { seats: 2, turn_hz: 30 };
   const { passes } = await api.json<{ passes: Pass[] }>("/v1/matches", { spec });
   const run = async (seat: number, command: string, ...args: string[]) => {
-    const options = { cwd: new URL("..", import.meta.url), timeout: PATIENCE_MS };
+    const options = { cwd: new URL("..", import.meta.url), timeout: TIMEOUT_MS };
     const { stdout } = await promisify(execFile)(
       command,
       [...args, JSON.stringify(passes[seat])],

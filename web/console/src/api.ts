@@ -1,7 +1,7 @@
-// Requests to the server that the console came from, with the operator's key.
+// Sends API requests, with the operator's key, to the server that served the console.
 
 const KEY_ITEM = "ironfield-key";
-/** A frozen host never answers. */
+/** The timeout of a request. Without one, a request to a frozen host would never finish. */
 const ANSWER_MS_MAX = 10_000;
 
 export class ApiError extends Error {
@@ -13,7 +13,7 @@ export class ApiError extends Error {
   }
 }
 
-/** The key lasts as long as the tab. */
+/** The API key is kept in session storage, so it is forgotten when the tab closes. */
 export function setKey(key: string | null): void {
   if (key === null) sessionStorage.removeItem(KEY_ITEM);
   else sessionStorage.setItem(KEY_ITEM, key);
@@ -46,7 +46,7 @@ export async function download(path: string): Promise<Uint8Array<ArrayBuffer>> {
   return new Uint8Array(await (await request("GET", path)).arrayBuffer());
 }
 
-/** Fails unless the server takes `key`. */
+/** Throws unless the server accepts `key`. */
 export async function checkKey(key: string): Promise<void> {
   await request("GET", "/v1/cluster", undefined, key);
 }
@@ -58,9 +58,9 @@ async function request(
   key = sessionStorage.getItem(KEY_ITEM),
 ): Promise<Response> {
   const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
-  const patience = new AbortController();
-  const timer = setTimeout(() => patience.abort(), ANSWER_MS_MAX);
-  const response = await fetch(path, { method, headers, body, signal: patience.signal })
+  const timeout = new AbortController();
+  const timer = setTimeout(() => timeout.abort(), ANSWER_MS_MAX);
+  const response = await fetch(path, { method, headers, body, signal: timeout.signal })
     .catch(() => Promise.reject(new ApiError(0, "The server does not answer.")))
     .finally(() => clearTimeout(timer));
   if (response.ok) return response;

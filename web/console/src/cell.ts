@@ -1,4 +1,5 @@
-// The cell that the console is looking at. It is polled on every page, so its history has no holes.
+// The state of the cell that the console shows. It is polled on every page, so that its history has
+// no gaps.
 
 import { createContext } from "preact";
 import { useContext, useMemo } from "preact/hooks";
@@ -10,7 +11,7 @@ import type { Cluster, Dev } from "./wire.js";
 export interface Cell {
   cluster: Cluster;
   history: Sample[];
-  /** `null` except under `ironfield dev`. */
+  /** The development cluster's hosts, or `null` on a real cluster. */
   dev: Dev | null;
 }
 

@@ -1,4 +1,4 @@
-// Numbers as people read them.
+// Formats numbers, times and ids for display.
 
 export function count(value: number): string {
   return Math.round(value).toLocaleString("en-US");
@@ -21,7 +21,7 @@ export function mebibytes(bytes: number): string {
   return `${count(bytes / 2 ** 20)} MiB`;
 }
 
-/** `12:05`, or `1:12:05`. */
+/** Formats a duration as `12:05` or `1:12:05`. */
 export function clock(seconds: number): string {
   const two = (value: number) => String(Math.floor(value)).padStart(2, "0");
   const [hours, minutes] = [Math.floor(seconds / 3600), Math.floor(seconds / 60) % 60];
@@ -48,7 +48,9 @@ export function hostList(hosts: number[]): string {
   return hosts.toSorted((a, b) => a - b).join(", ");
 }
 
-/** An id begins with its cell and group, so its end is what tells it from its neighbours. */
+/**
+ * Shortens a match id to its end. The beginning names the cell and group, which many matches share.
+ */
 export function matchName(match: { id: string; label: string }): string {
   return match.label || `Match ${match.id.slice(-8)}`;
 }

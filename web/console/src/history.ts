@@ -1,9 +1,13 @@
-// Rates over time, from counters polled while the console is open. Prometheus keeps the long view.
+// Computes rates from the counters that the console polls while it is open. For a longer history,
+// use Prometheus.
 
 import type { NodeStatus } from "./wire.js";
 
 export const HISTORY_MS = 10 * 60_000;
-/** Turns close ten times a second, so a rate over one poll would swing by a tenth. */
+/**
+ * The interval that a rate is measured over. Turns close ten times a second, so a rate over a
+ * single poll would swing by a tenth.
+ */
 const RATE_OVER_MS = 2500;
 
 export interface Load {
@@ -15,7 +19,9 @@ export interface Load {
 
 export interface Sample {
   at: number;
-  /** By node. One that did not answer has no entry, which is a gap in its line. */
+  /**
+   * The load of each node. A node that did not answer has no entry, which leaves a gap in its line.
+   */
   loads: Map<number, Load>;
   counters: Map<number, NodeStatus>;
 }

@@ -1,12 +1,15 @@
 import { useEffect, useState } from "preact/hooks";
 
 export interface Fetched<T> {
-  /** The last good answer, which is kept through an error. */
+  /** The last successful response, which is kept when a later request fails. */
   value?: T;
   error?: Error;
 }
 
-/** Loads when `deps` change and then `everyMs` after each answer, so requests never pile up. */
+/**
+ * Loads a value when `deps` change, and again `everyMs` after each response, so that requests never
+ * pile up.
+ */
 export function useFetched<T>(
   load: () => Promise<T>,
   deps: unknown[],
@@ -57,7 +60,7 @@ export function useTicks(everyMs: number, tick?: () => void): void {
   }, [everyMs]);
 }
 
-/** A parameter of the page, as in `#/matches?search=final`. */
+/** Reads a parameter from the URL's fragment, such as `search` in `#/matches?search=final`. */
 export function pageParameter(name: string): string {
   return new URLSearchParams(location.hash.split("?")[1]).get(name) ?? "";
 }

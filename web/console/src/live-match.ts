@@ -1,4 +1,4 @@
-// A match played or watched through the SDK, with what the page shows about it.
+// Plays or watches a match through the SDK, and keeps the state that the live page shows.
 
 import { Client, formatHash, periodMs, Runner, SendError } from "ironfield";
 import type { Notice, Pass, Turn } from "ironfield";
@@ -9,10 +9,13 @@ import type { Scene } from "../../game/view/units.js";
 import { step, type World } from "../../game/world.js";
 import { count } from "./format.js";
 import { reportedHash } from "./parts/other-game.js";
-import { linesOf, type Line } from "./story.js";
+import { linesOf, type Line } from "./event-log.js";
 
 const LINES_KEPT = 100;
-/** Half a frame at 60 Hz, so that the page stays alive while it catches up. */
+/**
+ * The time that one frame may spend on playing turns. It is half a frame at 60 Hz, so that the page
+ * stays responsive while it catches up.
+ */
 const ADVANCE_MS_MAX = 8;
 
 export class LiveMatch {
@@ -20,9 +23,12 @@ export class LiveMatch {
   lines: Line[] = [];
   state: "joining" | "live" | "reconnecting" | "ended" | Error = "joining";
   commandsSaved = 0;
-  /** From sending the last command until it came back in a turn. */
+  /** The time from sending the last command until it came back in a turn. */
   commandMs: number | null = null;
-  /** `null` for a match of another game, which is followed but not simulated. */
+  /**
+   * Simulates the demo game. It is `null` for a match of any other game, whose turns are only
+   * listed.
+   */
   private readonly runner: Runner<World> | null = null;
   private reportedHash: string | null = null;
   private readonly sentAt = new Map<number, number>();
@@ -68,10 +74,10 @@ export class LiveMatch {
   }
 
   private followEvents(): void {
-    for (let duty; (duty = this.client.nextDuty());) {
-      if (duty.kind !== "play") continue;
-      this.reportedHash = reportedHash(duty.turn);
-      this.keep(linesOf(duty.turn));
+    for (let request; (request = this.client.nextRequest());) {
+      if (request.kind !== "play") continue;
+      this.reportedHash = reportedHash(request.turn);
+      this.keep(linesOf(request.turn));
     }
   }
 

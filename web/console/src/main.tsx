@@ -1,4 +1,5 @@
-// The console: a key, a frame with the navigation, and a page chosen by the URL's fragment.
+// The console's entry point. It asks for an API key, draws the navigation, and shows the page that
+// the URL's fragment names.
 
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";

@@ -37,7 +37,7 @@ export interface SeatStatus {
 
 export interface Divergence {
   turn: number;
-  /** Bit `n` is seat `n`. */
+  /** A set of seats, in which bit `n` stands for seat `n`. */
   minority: number;
   hashes: [seat: number, hash: string][];
 }
@@ -67,7 +67,7 @@ export interface NodeStatus {
   groups_led: number;
   groups_held: number;
   rss_bytes: number;
-  // These count up from the node's start.
+  // These are counters, which start at zero when the node starts.
   cpu_ms: number;
   turns_saved: number;
   commit_us: number;
@@ -84,7 +84,7 @@ export interface GroupStatus {
   waiting_for: number[];
 }
 
-/** Only `ironfield dev` answers `GET /dev`. */
+/** The response to `GET /dev`, a route that only `ironfield dev` has. */
 export interface Dev {
   hosts: { id: number; running: boolean }[];
 }

@@ -1,4 +1,5 @@
-// The mouse. Click or drag to select; click elsewhere to march there, or on a mine to work it.
+// Mouse controls. Click or drag to select units. Then click on the ground to move them, or on a
+// mine to work it.
 
 import { distance, MINES, onMap, type Point } from "../map.js";
 import type { Order } from "../order.js";
@@ -11,7 +12,7 @@ const MINE_HIT = 40;
 const DRAG_MIN = 12;
 
 export class Controls {
-  /** Bit `n` is the seat's unit number `n`. */
+  /** The selected units. Bit `n` stands for the seat's unit number `n`. */
   selection = EVERY_UNIT;
   drag: { from: Point; to: Point } | null = null;
 
@@ -30,7 +31,7 @@ export class Controls {
     if (this.drag) this.drag.to = to;
   }
 
-  /** Returns the order that was given, if it was one. */
+  /** Handles the release of the button, and returns the order that it gave, if any. */
   release(to: Point, world: World): Order | null {
     const from = this.drag?.from;
     this.drag = null;

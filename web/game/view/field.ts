@@ -1,4 +1,4 @@
-// The battlefield on a canvas of any size: the map is centred, and as large as will fit.
+// Draws the battlefield on a canvas of any size. The map is centred, and as large as will fit.
 
 import { MAP_SIZE, type Point } from "../map.js";
 import type { Order } from "../order.js";
@@ -15,7 +15,10 @@ export class Field {
   private groundIsFor = "";
   private scene: Scene | null = null;
   private controls: Controls | null = null;
-  /** Shown at once, so that a click feels answered before its turn comes back. */
+  /**
+   * The last order's marker. It is shown at once, so that a click has feedback before its turn
+   * arrives.
+   */
   private mark: { at: Point; since: number } | null = null;
 
   constructor(private readonly canvas: HTMLCanvasElement) {

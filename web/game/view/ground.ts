@@ -1,4 +1,4 @@
-// What never changes in a match: the ground, the roads, the mines and the bases.
+// Draws the parts that never change in a match: the ground, the roads, the mines and the bases.
 
 import { base, MAP_SIZE, MINES, place, RICH_MINE, type Point } from "../map.js";
 import { scramble } from "../mix.js";
@@ -25,7 +25,9 @@ export function drawGround(pen: Pen, seats: number): void {
   homes.forEach((home, seat) => drawBase(pen, home, seat));
 }
 
-/** Height lines, which reach past the map so that a wide screen is not empty at its sides. */
+/**
+ * Draws contour lines. They reach past the map, so that a wide screen is not empty at its sides.
+ */
 function drawContours(pen: Pen): void {
   const POINTS = 180;
   for (let radius = 90; radius < 1500; radius += 44) {

@@ -1,4 +1,4 @@
-// The armies, drawn part of the way from where they were a turn ago to where they are.
+// Draws the units, interpolated between their positions before and after the last turn.
 
 import { distance, type Point } from "../map.js";
 import { HEALTH_MAX, SPEED, type Unit } from "../unit.js";
@@ -11,7 +11,7 @@ export interface Scene {
   world: World;
   /** Where each unit was before the last turn. */
   before: Point[];
-  /** How far the last turn has been shown, from 0 to 1. */
+  /** The progress of the interpolation, from 0 to 1. */
   progress: number;
 }
 
@@ -35,7 +35,9 @@ export function drawUnits(pen: Pen, scene: Scene, selected: (index: number) => b
   });
 }
 
-/** A unit that moved further than it can walk was born again, and does not slide home. */
+/**
+ * Interpolates a position. A unit that moved further than it can walk has respawned, so it jumps.
+ */
 function between(from: Point | undefined, to: Point, part: number): Point {
   if (!from || distance(from, to) > SPEED) return to;
   return { x: from.x + (to.x - from.x) * part, y: from.y + (to.y - from.y) * part };

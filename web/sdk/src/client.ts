@@ -1,65 +1,96 @@
-// The side of a client that faces the game: duties out; inputs, hashes and wishes in.
+// The half of the SDK that faces the game. The game takes requests and notices from it, and gives
+// it inputs and hashes. `session.ts` is the half that faces the network.
 
 import { dialDefault, type Dial } from "./connection.js";
 import type { EdgeAddress } from "./messages.js";
 import { SendError, type Notice } from "./notice.js";
 import { claimOf } from "./packing.js";
-import type { Duty } from "./playback.js";
+import type { Request } from "./playback.js";
 import { checkU64 } from "./postcard.js";
 import { Session } from "./session.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 
-/** All that a client needs in order to join, as the matchmaker got it from the HTTP API. */
+/** Everything that a client needs in order to join. The matchmaker gets it from the HTTP API. */
 export interface Pass {
+  /** The match's id, in hexadecimal. */
   match_id: string;
-  /** `null` for a spectator. */
+  /** The seat that this pass admits to, or `null` for a spectator. */
   seat: number | null;
+  /** The signed credential that an edge checks. */
   ticket: string;
+  /** The servers to connect to, in the order in which to try them. */
   edges: EdgeAddress[];
 }
 
+/** Settings for a `Client`. Every one has a default. */
 export interface Options {
-  /** Whether to hold turns back a little on a rough link, to play them evenly. Default: true. */
+  /**
+   * Whether to delay turns slightly on a jittery connection, so that they are played at an even
+   * pace. The default is true.
+   */
   jitterBuffer?: boolean;
-  /** Play the whole log, and ask for no snapshot. Default: false. */
+  /**
+   * Whether to play every turn from the start instead of loading a snapshot. The default is false.
+   */
   fromSeed?: boolean;
-  /** Opens a WebSocket. In Node, this is where to trust a private certificate authority. */
+  /**
+   * The function that opens a WebSocket. In Node, give your own to trust a private certificate
+   * authority.
+   */
   dial?: Dial;
 }
 
-/** Figures for a game's network display. */
+/** Measurements for a game's network display. */
 export interface Stats {
+  /** The round-trip time to the edge, as measured when the connection was made. */
   roundTripMs: number;
-  /** How far the time between turns strays from the period, on average. */
+  /** The mean difference between the turn period and the actual gap between two turns. */
   jitterMs: number;
+  /** How many times the client has connected again since it first joined. */
   reconnects: number;
+  /** How many turns have arrived that the game has not played yet. */
   turnsWaiting: number;
+  /** How many inputs have been queued and have not come back in a turn yet. */
   inputsWaiting: number;
   /** The seats that are away or far behind, as of the last turn played. */
   lagging: number[];
 }
 
-/** A report waits this long for an input to ride on, and is still prompt: in by the tenth turn. */
-const RIDE_TURNS = 7;
-const RIDE_MS_MAX = 700;
-/** Hashes of turns further than this before the join are history, and are not reported. */
+/**
+ * A hash report waits this many turns for an input, so that the two can share a packet. The room
+ * still counts it as on time, which it does until the tenth turn.
+ */
+const PIGGYBACK_TURNS = 7;
+const PIGGYBACK_MS_MAX = 700;
+/**
+ * Hashes are not reported for turns more than this many before the join, since the room has already
+ * compared them.
+ */
 const RECENT_TURNS = 40;
 
 /**
- * One seat in a match, or one view of it. It connects, fails over and resends by itself, and never
- * calls the game: the game's loop takes duties from it. Hashes are unsigned 64-bit `bigint`s.
+ * A player's or a spectator's connection to one match.
+ *
+ * It connects, fails over and resends by itself. It never calls the game: the game's loop takes
+ * requests from it with `nextRequest`. Hashes are unsigned 64-bit `bigint`s.
  */
 export class Client {
   private readonly session: Session;
 
+  /** Starts joining the match. The notice `connected` says when that has worked. */
   constructor(pass: Pass, options: Options = {}) {
     const { jitterBuffer = true, fromSeed = false, dial = dialDefault } = options;
     this.session = new Session(pass.seat ?? null, { jitterBuffer, fromSeed, dial });
     this.renew(pass);
   }
 
-  /** Call it until it gives `null`, once a frame. A game that is behind may stop early. */
-  nextDuty(): Duty | null {
+  /**
+   * Returns the next thing that the game must do, or `null` if there is nothing to do yet.
+   *
+   * Once a frame, call this until it returns `null`, and carry out each request before asking for
+   * the next. A game that is catching up may stop early in order to draw.
+   */
+  nextRequest(): Request | null {
     const { session } = this;
     if (session.stage === "ended") return null;
     const { desync } = this.playback;
@@ -71,7 +102,7 @@ export class Client {
     if (!session.caughtUp && playback.isBetweenTurns && playback.played >= playback.goal) {
       session.caughtUp = true;
       session.notify({ kind: "caught_up" });
-      session.outbox.wish({ kind: "ready" });
+      session.outbox.setIntent({ kind: "ready" });
       session.flush();
     }
     if (session.stage === "complete" && playback.isEmpty) {
@@ -81,12 +112,19 @@ export class Client {
     return session.spec && playback.next(performance.now(), session.spec, session.seat);
   }
 
-  /** The oldest are dropped if thousands go unread. */
+  /** @deprecated Use `nextRequest`. */
+  nextDuty(): Request | null {
+    return this.nextRequest();
+  }
+
+  /** Returns the oldest unread notice. If thousands go unread, the oldest are dropped. */
   nextNotice(): Notice | null {
     return this.session.notices.shift() ?? null;
   }
 
-  /** The answer to `restore`: the hash of the loaded world, or `null` if it did not load. */
+  /**
+   * Answers a `restore` request with the loaded world's hash, or with `null` if it did not load.
+   */
   restored(hash: bigint | null): void {
     const { origin } = this.playback;
     if (typeof origin === "string" || origin.loaded) return;
@@ -95,19 +133,22 @@ export class Client {
     this.playback.remember(origin.claim.turn, hash);
   }
 
-  /** The answer to `hash`. */
+  /** Answers a `hash` request with the world's hash after `turn`. */
   report(turn: number, hash: bigint): void {
     checkU64(hash);
     const { session, playback, spec } = this;
     playback.remember(turn, hash);
     const awaited = playback.ending === turn;
     if (!spec || this.seat === null || (!awaited && turn + RECENT_TURNS < playback.goal)) return;
-    const ride = awaited ? 0 : Math.min(RIDE_TURNS * periodMs(spec), RIDE_MS_MAX);
-    session.outbox.pushReport({ kind: "report", turn, hash }, performance.now() + ride);
+    const delay = awaited ? 0 : Math.min(PIGGYBACK_TURNS * periodMs(spec), PIGGYBACK_MS_MAX);
+    session.outbox.pushReport({ kind: "report", turn, hash }, performance.now() + delay);
     session.flush();
   }
 
-  /** The answer to `save`. The client keeps `state` in case the room asks for it: leave it be. */
+  /**
+   * Answers a `save` request with the world's hash and bytes. The client keeps `state` without
+   * copying it, in case the room asks for it, so do not change it afterwards.
+   */
   save(turn: number, hash: bigint, state: Uint8Array): void {
     checkU64(hash);
     const { session, spec } = this;
@@ -123,8 +164,8 @@ export class Client {
   }
 
   /**
-   * Queues an input and returns its number, or throws a `SendError`. It lands in one turn at most,
-   * after all earlier ones, whatever fails.
+   * Queues an input and returns its sequence number, or throws a `SendError`. Whatever fails, the
+   * input appears in at most one turn, and after all of this client's earlier inputs.
    */
   send(payload: Uint8Array): number {
     const { session } = this;
@@ -135,41 +176,44 @@ export class Client {
     return seq;
   }
 
-  /** Asks for a pause, or for its end. It takes the other players' agreement. */
+  /** Votes to pause the match, or to resume it. The other players must agree. */
   wantPause(pause: boolean): void {
-    this.session.outbox.wish({ kind: "want_pause", pause });
+    this.session.outbox.setIntent({ kind: "want_pause", pause });
     this.session.flush();
   }
 
   /** Says that the game is over. The match ends when the other players say so too. */
   finish(): void {
-    this.session.outbox.wish({ kind: "finish" });
+    this.session.outbox.setIntent({ kind: "finish" });
     this.session.flush();
   }
 
   /** Gives up the seat for good, or stops watching. The notice `ended` says when that is done. */
   leave(): void {
     const { session } = this;
-    session.outbox.wish({ kind: "leave" });
+    session.outbox.setIntent({ kind: "leave" });
     if (this.seat === null && session.stage === "receiving") session.stop("complete");
     session.flush();
   }
 
-  /** Hangs up at once and keeps the seat: a new `Client` with the same pass rejoins. */
+  /** Disconnects at once but keeps the seat, so a new `Client` with the same pass can rejoin. */
   close(): void {
     this.session.stop("ended");
   }
 
-  /** Takes a fresh pass for the same seat or view. A client that has failed tries again. */
+  /**
+   * Switches to a new pass for the same seat or spectator. A client that has failed tries again.
+   */
   renew(pass: Pass): void {
     this.session.renew(pass.ticket, pass.edges);
   }
 
-  /** `null` until the match has been joined. */
+  /** The match's settings, or `null` until the match has been joined. */
   get spec(): MatchSpec | null {
     return this.session.spec;
   }
 
+  /** This client's seat, or `null` for a spectator. */
   get seat(): number | null {
     return this.session.seat;
   }
@@ -179,41 +223,45 @@ export class Client {
     return this.playback.played;
   }
 
-  /** How many turns the match is known to have, less a spectator's delay. */
+  /** How many turns the match is known to have. For a spectator, the delayed turns do not count. */
   get head(): number {
     return Math.max(this.session.head, this.session.stream.received);
   }
 
-  /** The node that it is connected to. */
+  /** The id of the node that the client is connected to, or `null` between connections. */
   get edge(): number | null {
     return this.session.route.current?.node ?? null;
   }
 
-  /** Whether this is a player in a match that still takes inputs, connected just now or not. */
+  /**
+   * Whether this is a player in a match that still takes inputs. It stays true during a failover.
+   */
   get canSend(): boolean {
     const { seat, spec, stage, outbox } = this.session;
     return seat !== null && spec !== null && stage === "receiving" && !outbox.isLeaving;
   }
 
   /**
-   * The hash that the game gave for the turn that held `ending`, once it has played that turn.
-   * This is the hash that the server records in `final_hashes`. A few more turns follow it, so
-   * the hash of the world after the last turn is a different one in any game with a clock.
+   * The game's hash after the turn that held `ending`, or `null` until that turn has been played.
+   *
+   * This is the hash that the server records in `final_hashes`. A few more turns follow that one,
+   * so in a game with a clock the world's hash after the very last turn is different.
    */
   get finalHash(): bigint | null {
     return this.playback.finalHash;
   }
 
-  /** Why a connection last failed: the place to look when a client never gets in. */
+  /** Why a connection last failed. Look here when a client never manages to join. */
   get lastError(): Error | null {
     return this.session.route.lastError;
   }
 
-  /** Whether it has ended or failed. */
+  /** Whether the client has ended or failed. */
   get isOver(): boolean {
     return this.session.stage === "ended" || this.session.stage === "failed";
   }
 
+  /** Returns the current measurements of the connection and the queues. */
   stats(): Stats {
     const { route, jitter, welcomes, outbox } = this.session;
     return {

@@ -1,4 +1,4 @@
-// One WebSocket to one edge, as a stream of messages.
+// Turns one WebSocket to one edge into a stream of protocol messages.
 
 import WebSocket from "#websocket";
 import { FrameSplitter } from "./frames.js";
@@ -6,33 +6,41 @@ import { SERVER_FRAME_MAX } from "./limits.js";
 import { decode, encode, type ClientMessage, type ServerMessage } from "./messages.js";
 import { Malformed } from "./postcard.js";
 
-/** What the client needs of a WebSocket. A browser's and the `ws` package's both fit. */
+/** The part of a WebSocket that the client uses. A browser's and the `ws` package's both fit. */
 export interface Socket {
+  /** The client sets this to `arraybuffer`. */
   binaryType: string;
+  /** Listens for the socket opening or closing. */
   addEventListener(type: "open" | "close", listener: () => void): void;
+  /** Listens for errors. An event's `message`, if it has one, goes into `Client.lastError`. */
   addEventListener(type: "error", listener: (event: object) => void): void;
+  /** Listens for incoming messages. */
   addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
+  /** Sends one binary message. */
   send(bytes: Uint8Array<ArrayBuffer>): void;
+  /** Starts the closing handshake. */
   close(): void;
-  /** Hangs up without waiting for the other end, which may be dead. Browsers have no such thing. */
+  /** Disconnects without waiting for the other end, which may be dead. Only Node has this. */
   terminate?(): void;
 }
 
+/** A function that opens a WebSocket to `url`. */
 export type Dial = (url: string) => Socket;
 
 export const dialDefault: Dial = (url) => new WebSocket(url);
 
+/** Receives the events of one `Connection`. */
 export interface Listener {
   opened(): void;
-  /** Bytes have arrived, even if they complete no message. */
+  /** Called whenever bytes arrive, even if they complete no message. */
   heard(): void;
-  /** Throwing `Malformed` loses the connection. */
+  /** Called for each message. If it throws `Malformed`, the connection counts as lost. */
   message(message: ServerMessage): void;
-  /** `why` is a few words for a person. */
+  /** Called when the connection fails. `why` is a short explanation for a person. */
   lost(why: string): void;
 }
 
-/** Once it is closed, its listener hears nothing more. */
+/** A WebSocket that speaks the protocol. After `close`, its listener is never called again. */
 export class Connection {
   private readonly frames = new FrameSplitter(SERVER_FRAME_MAX);
   private socket: Socket | null = null;
@@ -46,7 +54,8 @@ export class Connection {
     try {
       this.socket = dial(url);
     } catch (error) {
-      // The URL is bad, or is `ws:` in an `https:` page. The listener is not ready to hear it yet.
+      // The URL is invalid, or is `ws:` in an `https:` page. The error is reported later, because
+      // the caller is still constructing this connection.
       queueMicrotask(() => this.isClosed || listener.lost(String(error)));
       return;
     }
@@ -55,7 +64,7 @@ export class Connection {
     this.socket.addEventListener("open", () => this.socket && listener.opened());
     this.socket.addEventListener("message", ({ data }) => this.socket && this.receive(data));
     this.socket.addEventListener("close", () => lost("the connection closed"));
-    // Node says what went wrong. A browser tells only its own console.
+    // Node says what went wrong, but a browser only logs it to its own console.
     this.socket.addEventListener("error", (event) =>
       lost(("message" in event && String(event.message)) || "the connection failed"),
     );

@@ -1,11 +1,15 @@
-// Finds, offline, the bugs that would split a match: run it on a replay before a game ships.
+// An offline check for the bugs that make players' worlds diverge. Run it on a replay before a game
+// ships.
 
 import { equalBytes } from "./postcard.js";
 import { tryLoad, type Game } from "./runner.js";
 import type { MatchSpec } from "./spec.js";
 import { hasEvent, type Turn } from "./turn.js";
 
-/** It is prime, so that saves do not keep falling at the same point in a game's own cycles. */
+/**
+ * How often the checked world is saved and loaded again. The number is prime, so that the saves do
+ * not keep falling at the same point of a cycle in the game.
+ */
 const RELOAD_EVERY_TURNS = 13;
 
 /**

@@ -1,4 +1,5 @@
-// Frames: a varint length, then that many bytes. WebSocket messages may cut them anywhere.
+// Splits a byte stream into frames. A frame is a varint length followed by that many bytes, and a
+// WebSocket message may end anywhere inside one.
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import { Malformed, Reader } from "./postcard.js";

@@ -1,11 +1,11 @@
-// The Ironfield client for browsers and Node. docs/guide.md takes a game to its first match.
+// The Ironfield client for browsers and Node. For a tutorial, see docs/guide.md in the repository.
 
 export { Client, type Options, type Pass, type Stats } from "./client.js";
 export type { Dial, Socket } from "./connection.js";
 export { checkDeterminism } from "./determinism.js";
-export type { EdgeAddress, Farewell, Refusal } from "./messages.js";
+export type { CloseReason, EdgeAddress, Farewell, Refusal } from "./messages.js";
 export { Failure, SendError, type Notice } from "./notice.js";
-export type { Duty } from "./playback.js";
+export type { Duty, Request } from "./playback.js";
 export { Malformed } from "./postcard.js";
 export { readReplay, type Replay } from "./replay.js";
 export { Runner, type Game } from "./runner.js";

@@ -1,23 +1,26 @@
-// Evens out the times at which turns reach the game.
+// A jitter buffer, which evens out the times at which turns reach the game.
 //
-// After a late turn the next ones are held back by as much, so the next late one causes no hitch.
-// The delay then drains away. On a steady link it is zero, and it needs no clock but the client's.
-// A stall too long to hide, such as a lost TCP packet causes, is not worth any delay afterwards.
+// After a late turn, the following turns are delayed by the same amount, so that the next late one
+// causes no stutter. The delay then shrinks back to zero. A stall that is too long to hide, such as
+// a lost TCP packet causes, adds no delay. Only the client's own clock is used.
 
-/** With a period of 100 ms, this keeps a command under the 250 ms that players notice. */
+/**
+ * The longest delay that the buffer adds. With a period of 100 ms, a command still takes less than
+ * the 250 ms that players notice.
+ */
 const DELAY_MS_MAX = 120;
-/** Turns are released faster than the match's pace by one part in this, which nobody can see. */
+/** The delay shrinks by the period divided by this on every turn, which is too little to see. */
 const DRAIN = 64;
 
 export class Jitter {
-  /** The mean distance of a gap between turns from the period. */
+  /** The mean difference between the period and the actual gap between two turns. */
   meanMs = 0;
   private lastArrival: number | null = null;
   private lastRelease = 0;
-  /** The turns now arriving were held up by a stall. */
+  /** Whether the turns that are now arriving were held up by a stall. */
   private stalled = false;
 
-  /** When the live turn that has just arrived should be played. */
+  /** Returns the time at which to play the live turn that has just arrived. */
   release(now: number, periodMs: number): number {
     if (this.lastArrival === null) return (this.lastArrival = this.lastRelease = now);
     const gap = now - this.lastArrival;

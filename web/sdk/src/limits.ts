@@ -1,4 +1,4 @@
-// The bounds that both ends of a connection rely on. docs/protocol.md gives their reasons.
+// The limits that both ends of a connection rely on. docs/protocol.md explains each of them.
 
 export const INPUT_BYTES_MAX = 1024;
 /** How many inputs, and how many bytes of them, a seat may have sent and not yet seen in a turn. */

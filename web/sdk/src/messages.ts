@@ -1,14 +1,16 @@
-// What a client and an edge say to each other, one message to a frame. See docs/protocol.md.
+// The messages between a client and an edge, one to a frame. docs/protocol.md specifies them.
 
 import { Reader, Writer } from "./postcard.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 
 export const VERSION = 1;
 
-/** Where a stream of turns begins: at a turn, or after the newest snapshot older than one. */
+/**
+ * Where a client asks to start: at a given turn, or from the newest snapshot before a given turn.
+ */
 export type Start = { kind: "turn"; turn: number } | { kind: "snapshot"; before: number };
 
-/** What one seat says its state was after `turn`. */
+/** A seat's description of its saved state after `turn`. Seats vote by sending equal claims. */
 export interface SnapshotClaim {
   turn: number;
   hash: bigint;
@@ -19,7 +21,7 @@ export interface SnapshotClaim {
 
 export interface SnapshotHeader {
   claim: SnapshotClaim;
-  /** The link of turn `claim.turn`, from which the client checks the chain. */
+  /** The hash chain's value at `claim.turn`, from which the client verifies later turns. */
   link: bigint;
   packedLen: number;
 }
@@ -40,21 +42,26 @@ export type ClientMessage =
 
 export interface Welcome {
   spec: MatchSpec;
-  /** `null` for a spectator. */
+  /** The client's seat, or `null` for a spectator. */
   seat: number | null;
   /** The number of turns that this client may have now. */
   head: number;
   firstSeq: number;
-  /** The longest that a working edge stays silent. */
+  /** The longest time for which a working edge sends nothing. */
   silenceMs: number;
 }
 
-/** Where clients reach one edge. This SDK uses only `websocket`, which is a URL. */
+/** The addresses of one edge, which is a server that accepts clients. */
 export interface EdgeAddress {
+  /** The edge's node id. */
   node: number;
+  /** The `host:port` for plain TCP, which this SDK does not use. */
   tcp?: string | null;
+  /** The `host:port` for TLS, which this SDK does not use. */
   tls?: string | null;
+  /** The URL for WebSocket. This SDK skips an edge that has none. */
   websocket?: string | null;
+  /** The `host:port` for UDP, which this SDK does not use. */
   udp?: string | null;
 }
 
@@ -67,9 +74,9 @@ export type ServerMessage =
   | { kind: "alive" }
   | { kind: "pong"; token: number }
   | { kind: "move"; edges: EdgeAddress[] }
-  | { kind: "bye"; why: Farewell; detail: string };
+  | { kind: "bye"; why: CloseReason; detail: string };
 
-// Each of these lists is in the order of its tags.
+// In each of these lists, an entry's index is its tag on the wire.
 const ACTIONS = [
   ...["input", "report", "vouch", "upload", "cannot_upload"],
   ...["ready", "want_pause", "finish", "leave"],
@@ -79,20 +86,25 @@ const SERVER_MESSAGES = [
   ...["upload_wanted", "alive", "pong", "move", "bye"],
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
-const FAREWELLS = [
+const CLOSE_REASONS = [
   ...["ended", "unreachable", "overloaded", "timed_out", "displaced"],
   ...["malformed", "bad_version", "bad_ticket", "expired_ticket", "no_such_match"],
 ] as const;
 
+/** Why an edge refused one copy of an input. */
 export type Refusal = (typeof REFUSALS)[number];
-export type Farewell = (typeof FAREWELLS)[number];
+/** Why an edge closed a connection. */
+export type CloseReason = (typeof CLOSE_REASONS)[number];
+
+/** @deprecated Use `CloseReason`. */
+export type Farewell = CloseReason;
 
 /** Whether connecting again, here or elsewhere, can help. */
-export function isTemporary(why: Farewell): boolean {
+export function isTemporary(why: CloseReason): boolean {
   return why === "unreachable" || why === "overloaded" || why === "timed_out";
 }
 
-/** `message` as one frame. */
+/** Encodes `message` as one frame. */
 export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
   const to = new Writer();
   if (message.kind === "hello") {
@@ -159,7 +171,7 @@ function readMessage(from: Reader): ServerMessage {
     case "move":
       return { kind, edges: from.list(() => readEdge(from)) };
     case "bye":
-      return { kind, why: from.oneOf(FAREWELLS), detail: from.string() };
+      return { kind, why: from.oneOf(CLOSE_REASONS), detail: from.string() };
   }
 }
 

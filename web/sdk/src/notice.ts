@@ -1,8 +1,10 @@
-// What a client tells its owner. A game may ignore all of it and still stay in step.
+// The notices and errors that a client gives to the game.
 
-import type { Farewell, Refusal } from "./messages.js";
+import type { CloseReason, Refusal } from "./messages.js";
 
+/** News for the game's user interface. A game may ignore every notice and still stay in sync. */
 export type Notice =
+  /** An edge has accepted the client. `again` is true for every connection after the first. */
   | { kind: "connected"; node: number; again: boolean }
   /** The connection was lost, or the first cannot be made. The client goes on trying. */
   | { kind: "interrupted" }
@@ -10,11 +12,11 @@ export type Notice =
   | { kind: "caught_up" }
   /** A turn that holds this input has arrived. */
   | { kind: "input_saved"; seq: number }
-  /** One copy was refused. `input_saved` or `input_lost` is still to come. */
+  /** An edge refused one copy of this input. `input_saved` or `input_lost` will still follow. */
   | { kind: "input_refused"; seq: number; why: Refusal }
   /** This input is in no turn, and never will be. */
   | { kind: "input_lost"; seq: number }
-  /** The client is falling back to an older snapshot, or to the seed. */
+  /** The snapshot of `turn` was wrong, so the client falls back to an older one or to the seed. */
   | { kind: "snapshot_rejected"; turn: number }
   /** The state is over the match's `snapshotBytesMax`, so only its hash was reported. */
   | { kind: "state_too_large"; turn: number }
@@ -25,11 +27,12 @@ export type Notice =
   | { kind: "out_of_sync"; turn: number }
   /** The last turn has been played, or this client has left. */
   | { kind: "ended" }
+  /** The client has stopped trying to connect. */
   | { kind: "failed"; failure: Failure };
 
 export type Notify = (notice: Notice) => void;
 
-const FAILURES: Record<Farewell | "broken_chain" | "no_edges", string> = {
+const FAILURES: Record<CloseReason | "broken_chain" | "no_edges", string> = {
   ended: "the match is over",
   unreachable: "the edge cannot reach the match",
   overloaded: "the edge is full",
@@ -44,10 +47,11 @@ const FAILURES: Record<Farewell | "broken_chain" | "no_edges", string> = {
   no_edges: "the pass lists no edge with a WebSocket address",
 };
 
-/** Why a client has stopped trying. `renew` starts it again. */
+/** The reason why a client has stopped trying to connect. `Client.renew` makes it try again. */
 export class Failure extends Error {
   override name = "Failure";
 
+  /** `why` is a code for programs, and `message` is a sentence for people. */
   constructor(readonly why: keyof typeof FAILURES) {
     super(FAILURES[why]);
   }
@@ -61,10 +65,11 @@ const SEND_ERRORS = {
   over: "the match is over for this client",
 };
 
-/** The input was not queued, and will be in no turn. */
+/** Thrown by `Client.send`. The input was not queued, and will not appear in any turn. */
 export class SendError extends Error {
   override name = "SendError";
 
+  /** `why` is a code for programs, and `message` is a sentence for people. */
   constructor(readonly why: keyof typeof SEND_ERRORS) {
     super(SEND_ERRORS[why]);
   }

@@ -1,7 +1,8 @@
-// What a player has to say, kept until it can no longer need saying again.
+// The messages that a player has to send, each kept until it can no longer need resending.
 //
-// A new connection starts from nothing: it gets every unsaved input in order, the recent reports,
-// and the standing wishes. The room ignores what it already has.
+// There are three kinds: inputs, hash reports, and intents such as "I am ready". A new connection
+// is sent every unsaved input in order, the recent reports and all intents. The room ignores
+// duplicates.
 
 import { INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS } from "./limits.js";
 import type { Action, ClientMessage, Refusal } from "./messages.js";
@@ -9,13 +10,19 @@ import { SendError, type Notify } from "./notice.js";
 import { equalBytes } from "./postcard.js";
 import type { Input } from "./turn.js";
 
-/** One window on its way, and three more waiting here. */
+/** The outbox holds this many send windows of inputs: one in flight, and the rest waiting. */
 const BACKLOG_WINDOWS = 4;
-/** A report has no acknowledgement. It counts as saved once turns have flowed this long after it. */
-const REPORT_DOUBT_MS = 3000;
-/** Longer than any period. A turn this late may be older than a report, so the flow begins anew. */
+/**
+ * A report is never acknowledged. It is resent after a reconnect until turns have kept arriving for
+ * this long after it was sent, by which time the room must have saved it.
+ */
+const REPORT_RESEND_WINDOW_MS = 3000;
+/**
+ * A gap between turns that counts as a stall, being longer than any period. Turns that arrive after
+ * a stall may have been made before a report was sent, so they do not show that it was saved.
+ */
 const STALL_MS = 1500;
-/** `REPORT_DOUBT_MS` at 60 reports a second, and some over. */
+/** The most reports kept: enough for the resend window at 60 reports a second, with a margin. */
 const REPORTS_MAX = 256;
 const RETRY_REFUSED_MS = 200;
 
@@ -24,11 +31,12 @@ export type Send = (message: ClientMessage) => void;
 interface Pending {
   seq: number;
   payload: Uint8Array;
-  /** What has become of it on this connection. */
+  /** What has happened to this input on the current connection. */
   state: "unsent" | "sent" | "refused";
 }
 
-type Wish = "ready" | "want_pause" | "finish" | "leave";
+/** A standing statement by the player, which is sent again on every new connection. */
+type Intent = "ready" | "want_pause" | "finish" | "leave";
 
 export class Outbox {
   private nextSeq = 0;
@@ -37,7 +45,7 @@ export class Outbox {
   private lastTurnAt = 0;
   private flowingSince = 0;
   private reports: { action: Action; due: number; sentAt: number | null }[] = [];
-  private readonly wishes = new Map<Wish, { action: Action; sent: boolean }>();
+  private readonly intents = new Map<Intent, { action: Action; sent: boolean }>();
 
   constructor(private readonly notify: Notify) {}
 
@@ -46,7 +54,7 @@ export class Outbox {
   }
 
   get isLeaving(): boolean {
-    return this.wishes.has("leave");
+    return this.intents.has("leave");
   }
 
   numberFrom(seq: number): void {
@@ -64,40 +72,48 @@ export class Outbox {
     return this.nextSeq++;
   }
 
-  /** It leaves with the next input, which saves a packet, or at `due`. */
+  /** Queues a report. It is sent with the next input, which saves a packet, or else at `due`. */
   pushReport(action: Action, due: number): void {
     if (this.reports.push({ action, due, sentAt: null }) > REPORTS_MAX) this.reports.shift();
   }
 
-  wish(action: Action & { kind: Wish }): void {
-    // A game may say `finish` on every frame from then on.
-    if (action.kind !== "want_pause" && this.wishes.has(action.kind)) return;
-    this.wishes.set(action.kind, { action, sent: false });
+  setIntent(action: Action & { kind: Intent }): void {
+    // A game may call `finish` on every frame, and the repeats need not be sent.
+    if (action.kind !== "want_pause" && this.intents.has(action.kind)) return;
+    this.intents.set(action.kind, { action, sent: false });
   }
 
-  /** Sent again after a failover, a wish that was granted would be a new one. */
+  /**
+   * Forgets a pause vote that has taken effect. If it were resent after a failover, the room would
+   * take it for a new vote.
+   */
   granted(paused: boolean): void {
-    const wish = this.wishes.get("want_pause")?.action;
-    if (wish?.kind === "want_pause" && wish.pause === paused) this.wishes.delete("want_pause");
+    const intent = this.intents.get("want_pause")?.action;
+    if (intent?.kind === "want_pause" && intent.pause === paused) this.intents.delete("want_pause");
   }
 
-  /** A new connection has heard none of it. */
+  /** Marks everything as unsent, for a new connection. */
   rewind(): void {
     this.retryAt = null;
     for (const input of this.inputs) input.state = "unsent";
     for (const report of this.reports) [report.due, report.sentAt] = [0, null];
-    for (const wish of this.wishes.values()) wish.sent = false;
+    for (const intent of this.intents.values()) intent.sent = false;
   }
 
-  /** A turn that is no catch-up has arrived, so this connection leads to the room. */
+  /** Notes the arrival of a live turn, which shows that the connection reaches the room. */
   turnArrived(now: number): void {
     if (now - this.lastTurnAt > STALL_MS) this.flowingSince = now;
     this.lastTurnAt = now;
-    if (now < this.flowingSince + REPORT_DOUBT_MS) return;
-    this.reports = this.reports.filter(({ sentAt }) => now < (sentAt ?? now) + REPORT_DOUBT_MS);
+    if (now < this.flowingSince + REPORT_RESEND_WINDOW_MS) return;
+    this.reports = this.reports.filter(
+      ({ sentAt }) => now < (sentAt ?? now) + REPORT_RESEND_WINDOW_MS,
+    );
   }
 
-  /** A turn holds this input of our seat. Inputs land in order, so it settles all before it too. */
+  /**
+   * Notes that a turn holds this input from our seat. Inputs are saved in order, so any earlier
+   * input that is still waiting has been lost.
+   */
   settle(landed: Input): void {
     this.numberFrom(landed.seq + 1);
     while (this.inputs[0] && this.inputs[0].seq <= landed.seq) {
@@ -107,12 +123,15 @@ export class Outbox {
     }
   }
 
-  /** The last turn has arrived. */
+  /** Reports every waiting input as lost, because the match's last turn has arrived. */
   abandon(): void {
     for (const { seq } of this.inputs.splice(0)) this.notify({ kind: "input_lost", seq });
   }
 
-  /** The input stays: a copy that went through another edge may still land. */
+  /**
+   * Notes a refusal. The input is kept, because a copy sent through another edge may still be
+   * saved.
+   */
   refused(now: number, seq: number, why: Refusal): void {
     const input = this.inputs.find((input) => input.seq === seq && input.state === "sent");
     if (!input) return;
@@ -123,24 +142,28 @@ export class Outbox {
 
   flush(now: number, send: Send): void {
     if (this.retryAt !== null && now >= this.retryAt) this.takeBackRefused();
-    const spoke = this.retryAt === null && this.flushInputs(send);
-    const wishes = [...this.wishes.values()].filter(({ sent }) => !sent);
+    const sentInput = this.retryAt === null && this.flushInputs(send);
+    const intents = [...this.intents.values()].filter(({ sent }) => !sent);
     const reports = this.reports.filter(({ sentAt }) => sentAt === null);
-    if (!spoke && wishes.length === 0 && reports.every(({ due }) => now < due)) return;
+    if (!sentInput && intents.length === 0 && reports.every(({ due }) => now < due)) return;
     for (const report of reports) {
       send(report.action);
       report.sentAt = now;
     }
     const inputsHeld = this.inputs.at(-1)?.state === "unsent";
-    for (const wish of wishes) {
-      // These two may end the seat's play, so they must not overtake an input.
-      if (inputsHeld && (wish.action.kind === "finish" || wish.action.kind === "leave")) continue;
-      send(wish.action);
-      wish.sent = true;
+    for (const intent of intents) {
+      // `finish` and `leave` may end the seat's play, so they must not overtake an input.
+      if (inputsHeld && (intent.action.kind === "finish" || intent.action.kind === "leave"))
+        continue;
+      send(intent.action);
+      intent.sent = true;
     }
   }
 
-  /** Only the newest can go again: any other would come after a later one. */
+  /**
+   * Marks refused inputs for resending. Only those after the last sent input qualify, since any
+   * other would arrive out of order.
+   */
   private takeBackRefused(): void {
     this.retryAt = null;
     const lastSent = this.inputs.findLastIndex(({ state }) => state === "sent");
@@ -148,14 +171,14 @@ export class Outbox {
   }
 
   private flushInputs(send: Send): boolean {
-    let [bytes, spoke] = [0, false];
+    let [bytes, sentInput] = [0, false];
     for (const input of this.inputs.slice(0, WINDOW_INPUTS)) {
       bytes += input.payload.length;
       if (bytes > WINDOW_BYTES) break;
       if (input.state !== "unsent") continue;
       send({ kind: "input", seq: input.seq, payload: input.payload });
-      [input.state, spoke] = ["sent", true];
+      [input.state, sentInput] = ["sent", true];
     }
-    return spoke;
+    return sentInput;
   }
 }

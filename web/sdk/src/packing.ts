@@ -1,18 +1,19 @@
-// A snapshot travels as one LZ4 block, and is known by the BLAKE3 of what is in the block.
+// Snapshot compression. A snapshot is sent as one LZ4 block, and is identified by the BLAKE3 digest
+// of its uncompressed bytes.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import lz4 from "lz4js";
 import type { SnapshotClaim } from "./messages.js";
 import { equalBytes, Writer } from "./postcard.js";
 
-/** The size of table that `compressBlock` expects. */
+/** The size of the hash table that `compressBlock` expects. */
 const LZ4_TABLE_SLOTS = 1 << 16;
 
 export function claimOf(turn: number, hash: bigint, state: Uint8Array): SnapshotClaim {
   return { turn, hash, digest: blake3(state), len: state.length };
 }
 
-/** The most that `len` bytes can take once packed, with any LZ4 library. */
+/** The largest size that `len` bytes can have once compressed, with any LZ4 library. */
 export function packedLenMax(len: number): number {
   return Math.ceil(len * 1.1) + 32;
 }
@@ -24,9 +25,10 @@ export function pack(state: Uint8Array): Uint8Array {
   return len > 0 ? packed.subarray(0, len) : literalBlock(state);
 }
 
-/** The state in `packed`, or `null` if that is not the state that was claimed. */
+/** Decompresses `packed`. Returns `null` if the result is not the state that `claim` describes. */
 export function unpack(claim: SnapshotClaim, packed: Uint8Array): Uint8Array | null {
-  // A write past the end of a typed array is dropped, so a bomb cannot take more than this.
+  // A write past the end of a typed array is dropped, so a decompression bomb cannot use more
+  // memory than this.
   const state = new Uint8Array(claim.len);
   if (lz4.decompressBlock(packed, state, 0, packed.length, 0) !== claim.len) return null;
   return equalBytes(blake3(state), claim.digest) ? state : null;

@@ -1,4 +1,4 @@
-// What has arrived and been checked, waiting for the game; and the hashes that the game gave back.
+// The queue of verified turns that wait for the game, and the hashes that the game has given back.
 
 import type { SnapshotClaim } from "./messages.js";
 import type { MatchSpec } from "./spec.js";
@@ -6,10 +6,12 @@ import type { MatchEvent, SeatHash, Turn } from "./turn.js";
 import { usefulTurns } from "./uploads.js";
 
 /**
- * What a game must do, in order, to stay in step. The first duty is `begin` or `restore`. Either
- * may come again, if a snapshot turns out to be wrong: it replaces the world.
+ * Something that the game must do to stay in sync. Requests must be carried out in order.
+ *
+ * The first request is `begin` or `restore`. Either may come again if a snapshot turns out to be
+ * wrong, and it then replaces the world.
  */
-export type Duty =
+export type Request =
   /** Make the world from the match's seed and setup. */
   | { kind: "begin"; spec: MatchSpec }
   /** Load the world as it was after `turn`, and answer with `restored`. */
@@ -21,19 +23,31 @@ export type Duty =
   /** Answer with `save`, the world's hash and its bytes. Equal worlds must give equal bytes. */
   | { kind: "save"; turn: number };
 
-/** A browser cannot stop reading, so above this the client hangs up until half is played. */
+/** @deprecated Use `Request`. */
+export type Duty = Request;
+
+/**
+ * The most bytes of turns that may wait for the game. A browser cannot stop reading from a
+ * WebSocket, so above this the client disconnects until half of them have been played.
+ */
 const WAITING_BYTES_MAX = 16 << 20;
-/** Roughly what holding a parsed turn costs beside its bytes. */
+/** The approximate memory cost of a parsed turn, in addition to its bytes. */
 const TURN_OVERHEAD_BYTES = 512;
-/** More turns than the jitter buffer holds at 60 a second: the game is behind, so hold none back. */
+/**
+ * When more turns than this are waiting, the game is behind and none is delayed. The jitter buffer
+ * never holds this many, even at 60 turns a second.
+ */
 const BEHIND_TURNS = 10;
-/** A divergence is flagged within 40 turns of its reports, which may themselves be late. */
+/**
+ * How many turns a hash is remembered for. The room announces a divergence within 40 turns of the
+ * reports, which may themselves be late.
+ */
 const REMEMBERED_TURNS = 128;
 
-/** The players' hashes of one turn differ, and this game's is not that of a majority. */
+/** A turn for which the players' hashes differ, and this game's hash has no majority. */
 interface Desync {
   turn: number;
-  /** Another hash has a majority. If none has, nobody can tell which game is wrong. */
+  /** Whether another hash has a majority. If none has, nobody can tell which game is wrong. */
   isOutvoted: boolean;
 }
 
@@ -44,18 +58,18 @@ export class Playback {
   played = 0;
   /** The number of turns that the match had when this playback began. */
   goal = 0;
-  /** The turn that held `ending`: the room is waiting for its hash. */
+  /** The turn that held `ending`, whose hash the room is waiting for. */
   ending: number | null = null;
   /** The game's hash after that turn. */
   finalHash: bigint | null = null;
-  /** A desync that the owner has not been told of yet. */
+  /** A desync that the game has not been told about yet. */
   desync: Desync | null = null;
   lagging: number[] = [];
-  /** Whether the rest should wait in the server's log. */
+  /** Whether the queue is so long that further turns should wait on the server. */
   isFull = false;
-  /** It comes before the next turn. */
-  private duty: Duty | null = null;
-  /** By number, which makes a queue whose front is cheap to take however long it is. */
+  /** A request that must be handed out before the next turn. */
+  private request: Request | null = null;
+  /** The waiting turns, by number. Unlike an array, a map is cheap to take the first entry from. */
   private readonly turns = new Map<number, { turn: Turn; release: number }>();
   private waitingBytes = 0;
   private hashes: { turn: number; hash: bigint }[] = [];
@@ -64,23 +78,23 @@ export class Playback {
     return this.turns.size;
   }
 
-  /** Whether the game has a world, and has been given every duty up to its next turn. */
+  /** Whether the game has a world, and has been given every request that precedes its next turn. */
   get isBetweenTurns(): boolean {
     const { origin } = this;
-    return !this.duty && (typeof origin === "string" ? origin === "seed" : origin.loaded);
+    return !this.request && (typeof origin === "string" ? origin === "seed" : origin.loaded);
   }
 
   get isEmpty(): boolean {
-    return !this.duty && this.turns.size === 0;
+    return !this.request && this.turns.size === 0;
   }
 
   begin(spec: MatchSpec): void {
-    [this.origin, this.duty] = ["seed", { kind: "begin", spec }];
+    [this.origin, this.request] = ["seed", { kind: "begin", spec }];
   }
 
   restore(claim: SnapshotClaim, state: Uint8Array): void {
     this.origin = { claim, loaded: false };
-    this.duty = { kind: "restore", turn: claim.turn, state };
+    this.request = { kind: "restore", turn: claim.turn, state };
     this.played = claim.turn + 1;
   }
 
@@ -90,12 +104,12 @@ export class Playback {
     this.isFull ||= this.waitingBytes > WAITING_BYTES_MAX;
   }
 
-  /** The next duty that is due. `seat` is `null` for a spectator. */
-  next(now: number, spec: MatchSpec, seat: number | null): Duty | null {
-    const [duty, waiting] = [this.duty, this.turns.get(this.played)];
-    if (duty) {
-      this.duty = null;
-      return duty;
+  /** Returns the next request that is due. `seat` is `null` for a spectator. */
+  next(now: number, spec: MatchSpec, seat: number | null): Request | null {
+    const [request, waiting] = [this.request, this.turns.get(this.played)];
+    if (request) {
+      this.request = null;
+      return request;
     }
     if (!waiting || !this.isBetweenTurns) return null;
     if (now < waiting.release && this.turns.size <= BEHIND_TURNS) return null;
@@ -103,10 +117,10 @@ export class Playback {
     this.turns.delete(this.played++);
     this.waitingBytes -= turn.bytes.length + TURN_OVERHEAD_BYTES;
     this.isFull &&= this.waitingBytes > WAITING_BYTES_MAX / 2;
-    if (turn.number % spec.hashEveryTurns === 0) this.duty = { kind: "hash", turn: turn.number };
+    if (turn.number % spec.hashEveryTurns === 0) this.request = { kind: "hash", turn: turn.number };
     const worthSaving = seat !== null && turn.number + usefulTurns(spec) >= this.goal;
     for (const item of turn.items) {
-      if (item.kind !== "input") this.witness(turn.number, item, seat, worthSaving);
+      if (item.kind !== "input") this.observe(turn.number, item, seat, worthSaving);
     }
     return { kind: "play", turn };
   }
@@ -117,16 +131,16 @@ export class Playback {
     if (turn === this.ending) this.finalHash = hash;
   }
 
-  private witness(
+  private observe(
     turn: number,
     event: MatchEvent,
     seat: number | null,
     worthSaving: boolean,
   ): void {
     if (event.kind === "snapshot_due") {
-      this.duty = { kind: worthSaving ? "save" : "hash", turn };
+      this.request = { kind: worthSaving ? "save" : "hash", turn };
     } else if (event.kind === "ending") {
-      this.duty ??= { kind: "hash", turn };
+      this.request ??= { kind: "hash", turn };
       this.ending = turn;
     } else if (event.kind === "lagging") {
       this.lagging = event.seats;
@@ -140,8 +154,8 @@ export class Playback {
   /** Compares the game's hash of `turn` with those that the players reported. */
   private compare(turn: number, votes: SeatHash[], seat: number | null): void {
     const remembered = this.hashes.findLast((kept) => kept.turn === turn);
-    // A flag may come after the hash is forgotten. It holds this seat's own report, which came
-    // from this game if the turn is one that it played live.
+    // A `diverged` event may arrive after the hash has been forgotten. The event includes this
+    // seat's own report, which came from this game if it played that turn live.
     const reported = votes.find((vote) => vote.seat === seat && turn >= this.goal);
     const own = (remembered ?? reported)?.hash;
     const hasMajority = (hash: bigint) => {
@@ -149,7 +163,7 @@ export class Playback {
       return backers >= 2 && 2 * backers > votes.length;
     };
     if (own === undefined || hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
-    // Of several flags in one turn, one that has a majority says the most.
+    // If one turn has several `diverged` events, one with a majority is the most informative.
     const isOutvoted = votes.some(({ hash }) => hasMajority(hash));
     if (isOutvoted || !this.desync) this.desync = { turn, isOutvoted };
   }

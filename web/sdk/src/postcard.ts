@@ -1,13 +1,15 @@
 // The part of the postcard wire format that Ironfield uses: varints, bytes, strings and options.
 
-/** Bytes from outside could not be read. */
+/** Thrown when bytes from the network or from a file cannot be decoded. */
 export class Malformed extends Error {
   override name = "Malformed";
 }
 
 const utf8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
-/** Takes values off the front of some bytes. Every method throws `Malformed` rather than guess. */
+/**
+ * Reads values from the front of a byte array. Every method throws `Malformed` on invalid input.
+ */
 export class Reader {
   private at = 0;
 
@@ -48,14 +50,14 @@ export class Reader {
     throw new Malformed("a number does not fit in 64 bits");
   }
 
-  /** A view of the source, not a copy. */
+  /** Returns the next `len` bytes as a view of the source, without copying them. */
   fixed(len: number): Uint8Array {
     if (len > this.remaining) throw new Malformed("the message ends too soon");
     this.at += len;
     return this.source.subarray(this.at - len, this.at);
   }
 
-  /** Eight bytes, big-endian: a state hash or a link. */
+  /** Reads eight big-endian bytes, which is how state hashes and hash chain values are sent. */
   hash(): bigint {
     const bytes = this.fixed(8);
     return new DataView(bytes.buffer, bytes.byteOffset).getBigUint64(0);
@@ -84,21 +86,23 @@ export class Reader {
     return items;
   }
 
-  /** An enum's tag, as its entry in `variants`. */
+  /** Reads an enum's tag, and returns the entry of `variants` at that index. */
   oneOf<const T>(variants: readonly T[], tag = this.u32()): T {
     const variant = variants[tag];
     if (variant === undefined) throw new Malformed(`there is no variant ${tag}`);
     return variant;
   }
 
-  /** Passes on `value`, which must have used up the bytes. */
+  /** Returns `value`, after checking that no bytes are left over. */
   finish<T>(value: T): T {
     if (this.remaining > 0) throw new Malformed("bytes are left over after the message");
     return value;
   }
 }
 
-/** Appends values to a growing buffer. A number out of range throws; it is never cut to fit. */
+/**
+ * Appends values to a growing buffer. A number that is out of range throws, and is never truncated.
+ */
 export class Writer {
   private buffer = new Uint8Array(64);
   private len = 0;
@@ -140,7 +144,7 @@ export class Writer {
     return this.fixed(bytes);
   }
 
-  /** A length and then the bytes, which is also what a frame is. */
+  /** Writes a length and then the bytes. A frame has the same layout. */
   bytes(bytes: Uint8Array): this {
     return this.u32(bytes.length).fixed(bytes);
   }

@@ -1,4 +1,4 @@
-// The replay file of docs/replay.md. Browsers have no Zstandard, so ask for `?codec=plain`.
+// Reads the replay files that docs/replay.md specifies.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
@@ -6,11 +6,15 @@ import { equalBytes, Malformed, Reader } from "./postcard.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 import { follows, genesis, hasEvent, parseTurn, type Turn } from "./turn.js";
 
+/** The complete record of a match. */
 export interface Replay {
+  /** The match's id, in hexadecimal. */
   matchId: string;
+  /** The label that the matchmaker gave to the match. */
   label: string;
+  /** The match's settings. */
   spec: MatchSpec;
-  /** Consecutive from 0, and chained to the spec's seed. */
+  /** Every turn from turn 0, each verified against the hash chain that starts at the seed. */
   turns: Turn[];
 }
 
@@ -19,7 +23,10 @@ const VERSION = 1;
 const CODEC_PLAIN = 0;
 const CHECKSUM_BYTES = 32;
 
-/** Checks a whole file. Throws `Malformed` if anything in it is wrong. */
+/**
+ * Decodes and verifies a whole replay file, and throws `Malformed` if anything in it is wrong.
+ * Browsers have no Zstandard, so download the file with `?codec=plain`.
+ */
 export function readReplay(file: Uint8Array): Replay {
   const body = open(file);
   const header = new Reader(body.bytes());

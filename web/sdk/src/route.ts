@@ -1,170 +1,194 @@
-// Which edge to talk to, and when to give up on one.
+// Chooses the edge to connect to, and decides when to fail over to another.
 //
-// A dead machine sends no reset, and a frozen one even accepts connections. So the route acts on
-// silence, races the pass's edges with a stagger, and keeps the old connection until a new one is
-// welcomed: a false alarm then costs no turn.
+// A dead machine sends no reset, and a frozen one even accepts connections. So the route treats
+// silence as failure, and then tries the pass's edges in a staggered race. It keeps the old
+// connection until a new one is welcomed, so a false alarm costs no turn.
 
 import { Connection, type Dial } from "./connection.js";
 import { isTemporary, VERSION } from "./messages.js";
-import type { EdgeAddress, Farewell, ServerMessage, Start } from "./messages.js";
+import type { EdgeAddress, CloseReason, ServerMessage, Start } from "./messages.js";
 import { Failure, type Notify } from "./notice.js";
 
+/** How long one attempt runs alone before the next edge is tried as well. */
 const STAGGER_MS = 250;
-/** An edge that answers but cannot welcome is waiting out an election. Others would do the same. */
+/**
+ * How long to hold off other attempts while an edge answers but cannot welcome the client yet. Such
+ * an edge is waiting for a leader election, and any other edge would have to wait too.
+ */
 const ELECTION_MS = 1500;
-/** Long enough for TCP, TLS and the upgrade on a slow path. Other edges are tried meanwhile. */
-const PATIENCE_MS = 4000;
+/**
+ * How long a silent attempt is kept. This allows for the TCP, TLS and WebSocket handshakes on a
+ * slow path, and other edges are tried in the meantime.
+ */
+const ATTEMPT_TIMEOUT_MS = 4000;
 const BACKOFF_MS_MIN = 50;
 const BACKOFF_MS_MAX = 750;
-/** One edge may have a wrong clock or an old key, so the others get this long to overrule it. */
-const APPEAL_MS = 10_000;
-/** For this long after a start, a `hello` of the page before a reload may still be on its way. */
-const INHERITANCE_MS = 30_000;
-const STRAYS_MAX = 8;
-/** No connection outlives an outage this long, so no `hello` is on its way for longer. */
-const STRAY_LIFE_MS = 600_000;
+/**
+ * After one edge rejects the ticket, the others have this long to accept it before the client
+ * fails. A single edge may have a wrong clock or an old key.
+ */
+const REJECTION_GRACE_MS = 10_000;
+/**
+ * For this long after the client starts, a `hello` sent before the page was reloaded may still
+ * arrive at an edge.
+ */
+const RELOAD_GRACE_MS = 30_000;
+const ABANDONED_HELLOS_MAX = 8;
+/**
+ * The longest that an abandoned `hello` can take to arrive. No connection survives a longer outage.
+ */
+const ABANDONED_HELLO_LIFE_MS = 600_000;
 const EDGES_MAX = 16;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
 
+/** An edge that may be dialled, with its retry state. */
 interface Candidate {
   node: number;
   url: string;
   notBefore: number;
   backoffMs: number;
-  /** It has turned this client away for a reason that time will not mend. */
-  dismissed: boolean;
+  /** Whether this edge has rejected the client for a reason that retrying will not fix. */
+  rejected: boolean;
 }
 
-export interface Leg {
+/** A connection to an edge: either an attempt in progress, or the current connection. */
+export interface EdgeConnection {
   node: number;
   url: string;
   connection: Connection;
-  /** What its `hello` asked for, once that is sent. */
+  /** Where its `hello` asked to start, or `null` until the `hello` is sent. */
   start: Start | null;
   dialed: number;
-  greeted: number;
+  helloSent: number;
   heard: number;
   roundTripMs: number | null;
-  /** Its edge has said `move`. */
+  /** Whether the edge has sent `move`, which means that it is about to shut down. */
   leaving: boolean;
 }
 
-export interface Rider {
+/** What a route needs from the session that owns it. */
+export interface RouteOwner {
   dial: Dial;
   notify: Notify;
   hello(): { ticket: string; start: Start };
-  message(leg: Leg, message: ServerMessage): void;
+  message(conn: EdgeConnection, message: ServerMessage): void;
 }
 
 export class Route {
   /** The connection that was welcomed last. */
-  current: Leg | null = null;
+  current: EdgeConnection | null = null;
   /** Why a connection or an attempt last failed. */
   lastError: Error | null = null;
-  /** At most one for each edge. */
-  private attempts: Leg[] = [];
+  /** The connections that have not been welcomed yet. There is at most one for each edge. */
+  private attempts: EdgeConnection[] = [];
   private edges: Candidate[] = [];
   private nextEdge = 0;
   private nextDial = 0;
-  /** When `hello`s were abandoned. Each may yet arrive, and displace this very client. */
-  private strays: number[] = [];
-  private inheritsUntil = performance.now() + INHERITANCE_MS;
-  private firstDismissal: number | null = null;
+  /**
+   * The times at which attempts were abandoned after sending `hello`. Each of those messages may
+   * still reach the room, which would then disconnect this same client as displaced.
+   */
+  private abandonedHellos: number[] = [];
+  private reloadGraceUntil = performance.now() + RELOAD_GRACE_MS;
+  private firstRejection: number | null = null;
   private silenceMs = 0;
   private jitterMs = 0;
   private interrupted = false;
 
-  constructor(private readonly rider: Rider) {}
+  constructor(private readonly owner: RouteOwner) {}
 
   get hasEdges(): boolean {
     return this.edges.length > 0;
   }
 
-  /** Puts `addresses` ahead of those already known, and forgives them all. */
+  /** Puts `addresses` ahead of the edges already known, and clears every backoff and rejection. */
   prefer(addresses: EdgeAddress[]): void {
     const given = addresses.flatMap(({ node, websocket: url }) => (url ? [{ node, url }] : []));
     const known = this.edges.filter((edge) => given.every(({ node }) => node !== edge.node));
-    const fresh = { notBefore: 0, backoffMs: BACKOFF_MS_MIN, dismissed: false };
+    const fresh = { notBefore: 0, backoffMs: BACKOFF_MS_MIN, rejected: false };
     this.edges = [...given, ...known].slice(0, EDGES_MAX).map((edge) => ({ ...edge, ...fresh }));
-    [this.nextEdge, this.firstDismissal] = [0, null];
+    [this.nextEdge, this.firstRejection] = [0, null];
   }
 
-  /** An attempt has been welcomed: it becomes the only connection. */
-  adopt(leg: Leg, silenceMs: number): void {
-    this.attempts = this.attempts.filter((attempt) => attempt !== leg);
+  /** Makes an attempt that has been welcomed the current connection, and closes all others. */
+  adopt(conn: EdgeConnection, silenceMs: number): void {
+    this.attempts = this.attempts.filter((attempt) => attempt !== conn);
     this.closeAll();
-    this.nextEdge = this.edges.findIndex((edge) => edge.node === leg.node) + 1;
-    for (const edge of this.edges) edge.dismissed = false;
-    [this.current, this.silenceMs] = [leg, silenceMs];
-    [this.firstDismissal, this.interrupted] = [null, false];
+    this.nextEdge = this.edges.findIndex((edge) => edge.node === conn.node) + 1;
+    for (const edge of this.edges) edge.rejected = false;
+    [this.current, this.silenceMs] = [conn, silenceMs];
+    [this.firstRejection, this.interrupted] = [null, false];
   }
 
-  /** A live turn has come, so whatever trouble there was is over. */
+  /** Resets the backoff, because a live turn has shown that the connection works. */
   progressed(jitterMs: number): void {
     this.jitterMs = jitterMs;
     for (const edge of this.edges) edge.backoffMs = BACKOFF_MS_MIN;
   }
 
-  moved(leg: Leg, addresses: EdgeAddress[]): void {
+  moved(conn: EdgeConnection, addresses: EdgeAddress[]): void {
     this.prefer(addresses);
-    if (leg === this.current) leg.leaving = true;
-    else this.drop(leg, "the edge is about to stop");
+    if (conn === this.current) conn.leaving = true;
+    else this.drop(conn, "the edge is about to stop");
   }
 
-  /** Returns whether the farewell is final. */
-  dismissed(leg: Leg, why: Farewell): boolean {
-    const [now, wasCurrent] = [performance.now(), leg === this.current];
-    this.drop(leg, new Failure(why).message);
-    if (why === "displaced") return wasCurrent && this.attempts.length === 0 && !this.blameAStray();
-    if (isTemporary(why) || (this.current && now < this.due(this.current))) return false;
-    for (const edge of this.edges) edge.dismissed ||= edge.node === leg.node;
-    this.firstDismissal ??= now;
+  /** Handles an edge's `bye`. Returns true if the client should stop trying to connect. */
+  closedByEdge(conn: EdgeConnection, why: CloseReason): boolean {
+    const [now, wasCurrent] = [performance.now(), conn === this.current];
+    this.drop(conn, new Failure(why).message);
+    if (why === "displaced")
+      return wasCurrent && this.attempts.length === 0 && !this.mayHaveDisplacedItself();
+    if (isTemporary(why) || (this.current && now < this.silenceDeadline(this.current)))
+      return false;
+    for (const edge of this.edges) edge.rejected ||= edge.node === conn.node;
+    this.firstRejection ??= now;
     return (
       (wasCurrent && why === "malformed") ||
-      this.edges.every((edge) => edge.dismissed) ||
-      now >= this.firstDismissal + APPEAL_MS
+      this.edges.every((edge) => edge.rejected) ||
+      now >= this.firstRejection + REJECTION_GRACE_MS
     );
   }
 
   closeAll(): void {
-    for (const leg of this.attempts) this.abandon(leg);
+    for (const conn of this.attempts) this.abandon(conn);
     this.current?.connection.close();
     [this.current, this.nextDial] = [null, 0];
   }
 
   tick(): void {
     const now = performance.now();
-    for (const leg of this.attempts)
-      if (now >= leg.heard + PATIENCE_MS) this.drop(leg, "no answer came");
+    for (const conn of this.attempts)
+      if (now >= conn.heard + ATTEMPT_TIMEOUT_MS) this.drop(conn, "no answer came");
     const { current } = this;
-    const silent = current !== null && now >= this.due(current);
+    const silent = current !== null && now >= this.silenceDeadline(current);
     if (silent) {
       if (!this.interrupted) this.lastError = new Error(`${current.url}: the edge went silent`);
       this.interrupt();
     } else if (current && this.interrupted && this.attempts.length === 0) {
       this.interrupted = false;
-      this.rider.notify({ kind: "connected", node: current.node, again: true });
+      this.owner.notify({ kind: "connected", node: current.node, again: true });
     }
     if ((current && !current.leaving && !silent) || now < this.nextDial) return;
-    // Once a leaving connection is silent, its edge may have stopped unheard and come back.
+    // An edge that said `move` is not dialled again while its connection works. Once that goes
+    // silent, the edge may have restarted, so it is worth trying.
     const busy =
       current?.leaving && !this.interrupted ? [...this.attempts, current] : this.attempts;
     const rotation = [...this.edges.slice(this.nextEdge), ...this.edges.slice(0, this.nextEdge)];
-    const isFree = (edge: Candidate) => busy.every((leg) => leg.node !== edge.node);
+    const isFree = (edge: Candidate) => busy.every((conn) => conn.node !== edge.node);
     const edge = rotation.find((edge) => now >= edge.notBefore && isFree(edge));
     if (edge) this.dial(edge, now);
   }
 
   private dial(edge: Candidate, now: number): void {
-    const connection = new Connection(this.rider.dial, edge.url, {
-      opened: () => this.greet(leg),
-      heard: () => this.heard(leg),
-      message: (message) => this.rider.message(leg, message),
-      lost: (why) => this.drop(leg, why),
+    const connection = new Connection(this.owner.dial, edge.url, {
+      opened: () => this.sendHello(conn),
+      heard: () => this.heard(conn),
+      message: (message) => this.owner.message(conn, message),
+      lost: (why) => this.drop(conn, why),
     });
-    const times = { dialed: now, greeted: now, heard: now, roundTripMs: null };
-    const leg: Leg = {
+    const times = { dialed: now, helloSent: now, heard: now, roundTripMs: null };
+    const conn: EdgeConnection = {
       node: edge.node,
       url: edge.url,
       connection,
@@ -172,65 +196,72 @@ export class Route {
       leaving: false,
       ...times,
     };
-    this.attempts.push(leg);
+    this.attempts.push(conn);
     [this.nextEdge, this.nextDial] = [this.edges.indexOf(edge) + 1, now + STAGGER_MS];
   }
 
-  private greet(leg: Leg): void {
-    const { ticket, start } = this.rider.hello();
-    leg.start = start;
-    leg.greeted = leg.heard = performance.now();
-    leg.connection.send({ kind: "hello", version: VERSION, ticket, start });
+  private sendHello(conn: EdgeConnection): void {
+    const { ticket, start } = this.owner.hello();
+    conn.start = start;
+    conn.helloSent = conn.heard = performance.now();
+    conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
   }
 
-  private heard(leg: Leg): void {
-    const now = (leg.heard = performance.now());
-    if (leg === this.current) return;
-    leg.roundTripMs ??= now - leg.greeted;
-    const wait = Math.min(now + 2 * STAGGER_MS, leg.dialed + ELECTION_MS);
+  private heard(conn: EdgeConnection): void {
+    const now = (conn.heard = performance.now());
+    if (conn === this.current) return;
+    conn.roundTripMs ??= now - conn.helloSent;
+    const wait = Math.min(now + 2 * STAGGER_MS, conn.dialed + ELECTION_MS);
     this.nextDial = Math.max(this.nextDial, wait);
   }
 
-  private drop(leg: Leg, why: string): void {
-    this.lastError = new Error(`${leg.url}: ${why}`);
-    if (leg === this.current) {
-      leg.connection.close();
+  private drop(conn: EdgeConnection, why: string): void {
+    this.lastError = new Error(`${conn.url}: ${why}`);
+    if (conn === this.current) {
+      conn.connection.close();
       this.current = null;
     } else {
-      this.abandon(leg);
+      this.abandon(conn);
     }
     if (!this.current) this.interrupt();
     if (this.attempts.length === 0) this.nextDial = 0;
-    const edge = this.edges.find(({ node }) => node === leg.node);
+    const edge = this.edges.find(({ node }) => node === conn.node);
     if (!edge) return;
-    edge.notBefore = leg.dialed + edge.backoffMs * (0.5 + Math.random() / 2);
+    edge.notBefore = conn.dialed + edge.backoffMs * (0.5 + Math.random() / 2);
     edge.backoffMs = Math.min(2 * edge.backoffMs, BACKOFF_MS_MAX);
   }
 
-  private abandon(attempt: Leg): void {
+  private abandon(attempt: EdgeConnection): void {
     attempt.connection.close();
-    this.attempts = this.attempts.filter((leg) => leg !== attempt);
-    if (attempt.start) this.strays = [...this.strays, performance.now()].slice(-STRAYS_MAX);
+    this.attempts = this.attempts.filter((conn) => conn !== attempt);
+    if (attempt.start)
+      this.abandonedHellos = [...this.abandonedHellos, performance.now()].slice(
+        -ABANDONED_HELLOS_MAX,
+      );
   }
 
-  /** Each stray explains one displacement, so two real rivals cannot fight for ever. */
-  private blameAStray(): boolean {
+  /**
+   * Whether a `displaced` close may have been caused by a late `hello` from this client itself.
+   * Each abandoned `hello` excuses only one, so two real clients cannot keep taking a seat from
+   * each other.
+   */
+  private mayHaveDisplacedItself(): boolean {
     const now = performance.now();
-    if (now < (this.strays.pop() ?? -Infinity) + STRAY_LIFE_MS) return true;
-    const inherited = now < this.inheritsUntil;
-    this.inheritsUntil = 0;
-    return inherited;
+    if (now < (this.abandonedHellos.pop() ?? -Infinity) + ABANDONED_HELLO_LIFE_MS) return true;
+    const mayBeFromReload = now < this.reloadGraceUntil;
+    this.reloadGraceUntil = 0;
+    return mayBeFromReload;
   }
 
   private interrupt(): void {
-    if (!this.interrupted) this.rider.notify({ kind: "interrupted" });
+    if (!this.interrupted) this.owner.notify({ kind: "interrupted" });
     this.interrupted = true;
   }
 
-  /** When `leg` will have been silent for too long. */
-  private due(leg: Leg): number {
-    const path = Math.min(leg.roundTripMs ?? 0, SLACK_PART_MS_MAX);
+  /** The time at which `conn` will have been silent for long enough to count as dead. */
+  private silenceDeadline(conn: EdgeConnection): number {
+    const path = Math.min(conn.roundTripMs ?? 0, SLACK_PART_MS_MAX);
     const jitter = Math.min(4 * this.jitterMs, SLACK_PART_MS_MAX);
-    return leg.heard + this.silenceMs + SLACK_MS_MIN + path + jitter;
+    return conn.heard + this.silenceMs + SLACK_MS_MIN + path + jitter;
   }
 }

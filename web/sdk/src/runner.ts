@@ -1,56 +1,64 @@
-// Does a client's duties for a game that can be described in five functions.
+// Carries out a client's requests for any game that implements the five functions of `Game`.
 
 import type { Client } from "./client.js";
-import type { Duty } from "./playback.js";
+import type { Request } from "./playback.js";
 import type { MatchSpec } from "./spec.js";
 import type { Turn } from "./turn.js";
 
-/** Each must depend on nothing but its arguments. */
+/** A deterministic game. Each function must depend on nothing but its arguments. */
 export interface Game<World> {
+  /** Creates the world from the match's seed and setup. */
   begin(spec: MatchSpec): World;
-  /** Changes `world` in place. */
+  /** Advances `world` by one turn, in place. */
   step(world: World, turn: Turn): void;
-  /** An unsigned 64-bit number. */
+  /** Returns the world's hash, as an unsigned 64-bit number. */
   hash(world: World): bigint;
-  /** Equal worlds must give equal bytes. */
+  /** Serialises the world. Equal worlds must give equal bytes. */
   save(world: World): Uint8Array;
-  /** Throws if `state` is not something that `save` gave. */
+  /** Deserialises a world. It must throw if `state` is not something that `save` returned. */
   load(state: Uint8Array): World;
 }
 
+/** Keeps a game's world in sync with a match, by carrying out a client's requests. */
 export class Runner<World> {
-  /** `null` until the match has been joined. It is replaced if a snapshot proves wrong. */
+  /**
+   * The world, or `null` until the match has been joined. It is replaced if a snapshot was wrong.
+   */
   world: World | null = null;
 
+  /** The runner takes every request of `client`, so nothing else should call `nextRequest`. */
   constructor(
     private readonly client: Client,
     private readonly game: Game<World>,
   ) {}
 
-  /** Call it once a frame. A game that is catching up stops after `budgetMs`, to draw. */
+  /**
+   * Carries out the requests that are due. Call it once a frame. It stops after `budgetMs`, so that
+   * a game that is catching up can still draw.
+   */
   advance(budgetMs = Infinity): void {
     const until = performance.now() + budgetMs;
-    for (let duty; (duty = this.client.nextDuty());) {
-      this.perform(duty);
+    for (let request; (request = this.client.nextRequest());) {
+      this.perform(request);
       if (performance.now() >= until) return;
     }
   }
 
-  private perform(duty: Duty): void {
+  private perform(request: Request): void {
     const { client, game } = this;
     const world = this.world!;
-    switch (duty.kind) {
+    switch (request.kind) {
       case "begin":
-        return void (this.world = game.begin(duty.spec));
+        return void (this.world = game.begin(request.spec));
       case "restore":
-        this.world = tryLoad(game, duty.state);
+        this.world = tryLoad(game, request.state);
         return client.restored(this.world === null ? null : game.hash(this.world));
       case "play":
-        return game.step(world, duty.turn);
+        return game.step(world, request.turn);
       case "hash":
-        return client.report(duty.turn, game.hash(world));
+        return client.report(request.turn, game.hash(world));
       case "save":
-        return client.save(duty.turn, game.hash(world), game.save(world));
+        return client.save(request.turn, game.hash(world), game.save(world));
     }
   }
 }

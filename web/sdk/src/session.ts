@@ -1,4 +1,5 @@
-// The side of a client that faces the network: it reads what edges say, and keeps a connection.
+// The half of the SDK that faces the network. It keeps a connection to an edge and handles the
+// edge's messages. `client.ts` is the half that faces the game.
 
 import type { Dial } from "./connection.js";
 import { Jitter } from "./jitter.js";
@@ -6,21 +7,29 @@ import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "
 import { Failure, type Notice } from "./notice.js";
 import { Outbox } from "./outbox.js";
 import { Malformed } from "./postcard.js";
-import { Route, type Leg } from "./route.js";
+import { Route, type EdgeConnection } from "./route.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 import { Stream } from "./stream.js";
 import { parseTurn, type Turn } from "./turn.js";
 import { CHUNK_TOKEN, Uploads } from "./uploads.js";
 
 const TICK_MS = 20;
-/** A tick this late was kept waiting by the page, and so were messages: they go first. */
+/**
+ * A tick that is this late is skipped. The page was busy, so messages are probably waiting too, and
+ * they must be read before the route mistakes the delay for a dead edge.
+ */
 const TICK_MS_LATE = 100;
-/** An edge gives up on a player that is silent for three times this. */
+/**
+ * An idle player sends a ping this often. An edge disconnects a player after three times as long.
+ */
 const PING_AFTER_MS = 5000;
 const NOTICES_MAX = 4096;
-/** One edge may be at fault. When this many connections agree, it is this client's history. */
+/**
+ * How many connections in a row may send a turn that breaks the hash chain. One edge may be faulty,
+ * but if this many agree, the client's own history is wrong.
+ */
 const CHAIN_BREAKS_MAX = 4;
-/** After this many bad snapshots the log is the surer way. */
+/** After this many bad snapshots, the client plays the match from the seed instead. */
 const REJECTIONS_MAX = 3;
 
 const FROM_SEED: Start = { kind: "turn", turn: 0 };
@@ -33,9 +42,9 @@ export interface Settings {
 }
 
 export class Session {
-  /** `complete`: every turn is here, and the game has some left to play. */
+  /** The session's progress. In `complete`, every turn has arrived but some are still unplayed. */
   stage: "receiving" | "complete" | "ended" | "failed" = "failed";
-  /** Known from the first welcome on. */
+  /** The match's settings, which arrive with the first welcome. */
   spec: MatchSpec | null = null;
   head = 0;
   welcomes = 0;
@@ -61,11 +70,11 @@ export class Session {
       dial: settings.dial,
       notify: (notice) => this.notify(notice),
       hello: () => ({ ticket: this.ticket, start: this.stream.start }),
-      message: (leg, message) => this.read(leg, message),
+      message: (conn, message) => this.read(conn, message),
     });
   }
 
-  /** A session that has not begun, or has failed, starts. */
+  /** Takes a ticket and edges, and starts connecting if the session is new or has failed. */
   renew(ticket: string, edges: EdgeAddress[]): void {
     this.ticket = ticket;
     this.route.prefer(edges);
@@ -84,10 +93,10 @@ export class Session {
   }
 
   flush(): void {
-    const [leg, now] = [this.route.current, performance.now()];
-    if (!leg || this.seat === null) return;
+    const [conn, now] = [this.route.current, performance.now()];
+    if (!conn || this.seat === null) return;
     const send = (message: ClientMessage) => {
-      leg.connection.send(message);
+      conn.connection.send(message);
       this.lastSent = now;
     };
     // An input sent before the stream has begun could land in a turn that a snapshot then skips.
@@ -120,7 +129,7 @@ export class Session {
     let [last, skipped] = [performance.now(), false];
     this.timer = setInterval(() => {
       const now = performance.now();
-      // Never twice running: in a hidden tab every tick is late.
+      // Two ticks in a row are never skipped, because in a hidden tab every tick is late.
       [skipped, last] = [!skipped && now - last > TICK_MS_LATE, now];
       if (!skipped) this.tick();
     }, TICK_MS);
@@ -137,42 +146,42 @@ export class Session {
     this.notify({ kind: "failed", failure: new Failure(why) });
   }
 
-  private read(leg: Leg, message: ServerMessage): void {
-    const welcomed = leg === this.route.current;
+  private read(conn: EdgeConnection, message: ServerMessage): void {
+    const welcomed = conn === this.route.current;
     if (message.kind === "move") {
-      this.route.moved(leg, message.edges);
+      this.route.moved(conn, message.edges);
     } else if (message.kind === "bye") {
       if (message.why === "ended" && welcomed) this.stop("complete");
-      else if (this.route.dismissed(leg, message.why)) this.fail(message.why);
+      else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
-      this.readWelcomed(leg, message, this.spec);
+      this.readWelcomed(conn, message, this.spec);
     } else if (message.kind === "welcome") {
-      this.readWelcome(leg, message.welcome);
+      this.readWelcome(conn, message.welcome);
     } else if (message.kind !== "alive" && message.kind !== "pong") {
       throw new Malformed("a message before the welcome");
     }
     this.flush();
   }
 
-  private readWelcome(leg: Leg, welcome: Welcome): void {
+  private readWelcome(conn: EdgeConnection, welcome: Welcome): void {
     const { spec, seat, head, firstSeq, silenceMs } = welcome;
     // While this attempt asked for a snapshot, the old connection may have delivered one.
-    const outdated = this.stream.isFlowing && leg.start?.kind !== "turn";
+    const outdated = this.stream.isFlowing && conn.start?.kind !== "turn";
     const known = Object.values(this.spec ?? spec);
     if (outdated || Object.values(spec).some((value, at) => value !== known[at])) {
       throw new Malformed("a welcome that does not fit what came before");
     }
-    this.route.adopt(leg, silenceMs);
-    this.notify({ kind: "connected", node: leg.node, again: this.welcomes > 0 });
+    this.route.adopt(conn, silenceMs);
+    this.notify({ kind: "connected", node: conn.node, again: this.welcomes > 0 });
     if (this.welcomes++ === 0) this.outbox.numberFrom(firstSeq);
     [this.spec, this.seat, this.head] = [spec, seat, Math.max(this.head, head)];
-    this.lastSent = leg.greeted;
+    this.lastSent = conn.helloSent;
     this.outbox.rewind();
     this.uploads.rewind();
     this.stream.welcomed(welcome);
   }
 
-  private readWelcomed(leg: Leg, message: ServerMessage, spec: MatchSpec): void {
+  private readWelcomed(conn: EdgeConnection, message: ServerMessage, spec: MatchSpec): void {
     const now = performance.now();
     switch (message.kind) {
       case "turn":
@@ -191,7 +200,7 @@ export class Session {
         return this.uploads.wanted(message.turn);
       case "pong":
         if (message.token === CHUNK_TOKEN)
-          this.uploads.answered(now, leg.roundTripMs ?? 0, this.jitter.meanMs);
+          this.uploads.answered(now, conn.roundTripMs ?? 0, this.jitter.meanMs);
         return;
       case "welcome":
         throw new Malformed("a second welcome");

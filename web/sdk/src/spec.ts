@@ -2,20 +2,31 @@ import type { Reader } from "./postcard.js";
 
 /** A match's settings, fixed when it is created. */
 export interface MatchSpec {
+  /** How many players the match has, from 2 to 8. */
   seats: number;
+  /** How many turns the room makes each second. */
   turnHz: number;
+  /** The seed for the game's random numbers. */
   seed: bigint;
   /** The game's own description of the match. The server only passes it on. */
   setup: string;
+  /** How many turns spectators are kept behind the players. */
   spectatorDelayTurns: number;
+  /** How many turns lie between two hash reports. */
   hashEveryTurns: number;
-  /** 0 is never. */
+  /** How many turns lie between two snapshots. With 0, no snapshots are made. */
   snapshotEveryTurns: number;
+  /** The size of the largest saved state that can become a snapshot. */
   snapshotBytesMax: number;
+  /** How many bytes of input each seat may send in a second. */
   seatBytesPerS: number;
+  /** How many seconds the room waits for missing players before it starts without them. */
   startTimeoutS: number;
+  /** How many seconds a player may be away before the `dropped` event. */
   dropAfterS: number;
+  /** How many seconds the match goes on with no player connected before it is ended. */
   abandonAfterS: number;
+  /** How many seconds the match may spend paused in total. */
   pauseLimitS: number;
 }
 
@@ -37,6 +48,7 @@ export function readSpec(from: Reader): MatchSpec {
   };
 }
 
+/** Returns the time between two turns of the match, in milliseconds. */
 export function periodMs(spec: MatchSpec): number {
   return 1000 / Math.max(spec.turnHz, 1);
 }

@@ -1,5 +1,5 @@
-// One attempt to follow a match: perhaps a snapshot, then turns. Nothing gets through unless it
-// follows from what came before. If a snapshot proves wrong, the client starts a new stream.
+// The verified stream of a match: an optional snapshot, and then turns. A turn is accepted only if
+// it continues the hash chain. If a snapshot turns out to be wrong, the client starts a new stream.
 
 import type { SnapshotHeader, Start, Welcome } from "./messages.js";
 import { packedLenMax, unpack } from "./packing.js";
@@ -10,7 +10,10 @@ import { follows, genesis, type Turn } from "./turn.js";
 
 export class Stream {
   readonly playback = new Playback();
-  /** `link` is that of the turn before `next`. `null` until the edge shows where it starts. */
+  /**
+   * The next turn's number, and the hash chain's value at the turn before it. This is `null` until
+   * the edge has shown whether it starts with a snapshot or with turn 0.
+   */
   private position: { next: number; link: bigint } | null = null;
   private download: { header: SnapshotHeader; packed: Uint8Array; len: number } | null = null;
 
@@ -25,7 +28,7 @@ export class Stream {
     return this.position?.next ?? 0;
   }
 
-  /** What a new connection should ask for. */
+  /** Where a new connection should ask to start. */
   get start(): Start {
     return this.position ? { kind: "turn", turn: this.position.next } : this.origin;
   }
@@ -37,7 +40,7 @@ export class Stream {
     if (head === 0 || this.origin.kind === "turn") this.beginFromSeed(spec);
   }
 
-  /** Returns false if the snapshot is no good. */
+  /** Starts downloading a snapshot. Returns false if its header is over the match's size limit. */
   header(header: SnapshotHeader, spec: MatchSpec): boolean {
     const { origin } = this;
     if (this.position || origin.kind !== "snapshot" || header.claim.turn >= origin.before) {
@@ -49,7 +52,7 @@ export class Stream {
     return true;
   }
 
-  /** Returns the snapshot's turn if it is complete and no good. */
+  /** Adds a chunk to the download. If that completes an invalid snapshot, returns its turn. */
   chunk(bytes: Uint8Array): number | null {
     const { download } = this;
     if (!download || download.len + bytes.length > download.packed.length) {
@@ -67,7 +70,7 @@ export class Stream {
     return null;
   }
 
-  /** Moves past `turn` if it is the next one. */
+  /** Checks `turn` against the hash chain, and advances the stream if it is the next one. */
   turn(turn: Turn, spec: MatchSpec): "next" | "repeat" | "broken" {
     if (!this.position && turn.number === 0) this.beginFromSeed(spec);
     if (!this.position) throw new Malformed("a turn with nothing to play it on");

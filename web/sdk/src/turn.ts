@@ -1,44 +1,64 @@
-// A turn: its number, its items, and the link that chains it to the turn before.
+// Decodes turns and verifies their hash chain. A turn has a number, a list of items, and a link,
+// which is a hash of the turn together with the previous turn's link.
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { Reader, Writer } from "./postcard.js";
 import type { MatchSpec } from "./spec.js";
 
-/** A player's command. Finding it in a turn is its only acknowledgement. */
+/** A player's command. It is acknowledged only by appearing in a turn. */
 export interface Input {
+  /** Tells an input from an event among a turn's items. */
   kind: "input";
+  /** The seat that sent it. */
   seat: number;
+  /** Its sequence number among that seat's inputs. */
   seq: number;
+  /** The bytes that the player sent. The server does not check them, so the game must. */
   payload: Uint8Array;
 }
 
-/** Everything that happens to a match happens in a turn, so all see it at the same point. */
+/**
+ * A change in the match itself. Events are in turns, so every client sees them at the same point.
+ */
 export type MatchEvent =
+  /** Play begins, with the seats in `present` connected. */
   | { kind: "started"; present: number[] }
+  /** A seat has joined late or again, has left for good, or has been away for too long. */
   | { kind: "joined" | "left" | "dropped"; seat: number }
+  /** These are now the seats that are away or far behind, or that vote for a pause. */
   | { kind: "lagging" | "pause_asked"; seats: number[] }
+  /** The match has paused or resumed, or players should save their state after this turn. */
   | { kind: "paused" | "resumed" | "snapshot_due" }
+  /** The players' hashes after `turn` differ. `minority` is empty if there is no majority. */
   | { kind: "diverged"; turn: number; minority: number[]; hashes: SeatHash[] }
+  /** No later turn has inputs. The hash after this turn is the match's final hash. */
   | { kind: "ending"; reason: "requested" | "finished" | "abandoned" }
+  /** This is the last turn. It has the final hashes that the players reported. */
   | { kind: "ended"; hashes: SeatHash[] };
 
+/** The hash that one seat reported for a turn. */
 export interface SeatHash {
+  /** The seat that reported it. */
   seat: number;
+  /** The hash of that seat's world. */
   hash: bigint;
 }
 
+/** One step of a match. Every client gets the same turns. */
 export interface Turn {
+  /** The turn's position in the match, counting from 0. */
   number: number;
   /** Inputs and events, in the order in which the game should apply them. */
   items: (Input | MatchEvent)[];
+  /** The hash chain's value at this turn, which covers all turns so far. */
   link: bigint;
-  /** The turn as it was saved, which is the same for everyone. */
+  /** The turn's encoded bytes, exactly as the server saved them. */
   bytes: Uint8Array;
 }
 
 const LINK_BYTES = 8;
 
-/** In the order of their tags. */
+/** The kinds of event. An entry's index is its tag on the wire. */
 const EVENTS = [
   ...["started", "joined", "left", "dropped", "lagging", "pause_asked"],
   ...["paused", "resumed", "snapshot_due", "diverged", "ending", "ended"],
@@ -52,15 +72,17 @@ export function parseTurn(bytes: Uint8Array): Turn {
   return turn;
 }
 
+/** Returns a turn's inputs, without its events. */
 export function inputsOf(turn: Turn): Input[] {
   return turn.items.filter((item) => item.kind === "input");
 }
 
+/** Whether `turn` holds an event of this kind. */
 export function hasEvent(turn: Turn, kind: MatchEvent["kind"]): boolean {
   return turn.items.some((item) => item.kind === kind);
 }
 
-/** What turn 0 is chained to. */
+/** Returns the start of the hash chain, which turn 0 is chained to. */
 export function genesis(spec: Pick<MatchSpec, "seats" | "seed" | "setup">): bigint {
   const seed = new Writer().hash(spec.seed).finish().reverse();
   const setup = new TextEncoder().encode(spec.setup);
@@ -76,7 +98,7 @@ export function nextLink(previous: bigint, body: Uint8Array): bigint {
   return new Reader(blake3(new Writer().hash(previous).fixed(body).finish())).hash();
 }
 
-/** A state hash or a link, as the server's API and tools print it. */
+/** Formats a hash as 16 hexadecimal digits, as the server's API and tools do. */
 export function formatHash(hash: bigint): string {
   return hash.toString(16).padStart(16, "0");
 }

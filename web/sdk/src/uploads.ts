@@ -1,42 +1,50 @@
-// Keeps the states that a player vouched for, and sends one without holding up its inputs.
+// Keeps the states that a player has saved, and uploads one when the room asks for it.
 //
-// No fixed rate suits both a data centre and a home uplink. So a ping follows each chunk, and the
-// number of unanswered chunks grows only while the answers show that no queue is building.
+// An upload must not delay the player's inputs, and no fixed rate suits both a data centre and a
+// home uplink. So a ping follows each chunk, and the window of unacknowledged chunks grows only
+// while the pongs show that no queue is building up.
 
 import type { Send } from "./outbox.js";
 import { pack } from "./packing.js";
 import type { MatchSpec } from "./spec.js";
 
-/** A room spaces its snapshots out so that no more than this fall within its spectator delay. */
+/** The most states kept. A room never has more snapshots than this within its spectator delay. */
 const STATES_MAX = 256;
-/** The longest that a vote stays open: 3 s at 60 turns a second. */
+/** The most turns for which a snapshot vote stays open, which is 3 s at 60 turns a second. */
 const VOTE_TURNS = 180;
 const STATE_BYTES_MAX = 256 << 20;
-/** 33 ms of a 2 Mbit/s uplink. */
+/** The size of one chunk, which takes 33 ms to send on a 2 Mbit/s uplink. */
 const CHUNK_BYTES = 8 * 1024;
-/** However slow the answers, a chunk goes this often on average: a room wants 32 KiB a second. */
+/**
+ * The longest mean time between chunks, however slow the pongs. A room requires 32 KiB a second.
+ */
 const CHUNK_EVERY_MS_MAX = 125;
-/** 256 KiB a round trip, which is 3 MB/s at 80 ms. */
+/** The largest window, in chunks. It allows 3 MB/s at a round trip of 80 ms. */
 const WINDOW_MAX = 32;
-/** What an upload may add to an input's journey. */
+/** The most queueing delay that an upload may add to an input. */
 const QUEUE_MS_MAX = 15;
 const REQUESTS_MAX = 8;
 
-/** The token of a ping that follows a chunk. Pongs come in order, so they need no number. */
+/** The token of the ping that follows a chunk. Pongs arrive in order, so one token does for all. */
 export const CHUNK_TOKEN = 1;
 
-/** How many turns back a snapshot may still be wanted: by a delayed spectator, with one to spare. */
+/**
+ * Returns how many turns a saved state stays useful for. A delayed spectator needs an older
+ * snapshot, and one more is kept in case that one is bad.
+ */
 export function usefulTurns({ spectatorDelayTurns, snapshotEveryTurns }: MatchSpec): number {
   const apart = Math.max(snapshotEveryTurns, spectatorDelayTurns / (STATES_MAX / 2));
   return Math.max(spectatorDelayTurns, VOTE_TURNS) + 2 * apart;
 }
 
 export class Uploads {
-  /** Oldest first. Most are never asked for, so none is compressed until it is. */
+  /**
+   * The saved states, oldest first. Most are never asked for, so each is compressed only on demand.
+   */
   private states: { turn: number; state: Uint8Array }[] = [];
   private requests: number[] = [];
   private transfer: { turn: number; packed: Uint8Array; offset: number } | null = null;
-  /** When each unanswered chunk was sent. */
+  /** The time at which each unacknowledged chunk was sent. */
   private inFlight: number[] = [];
   private window = 1;
 
@@ -48,12 +56,15 @@ export class Uploads {
     while (bytes() > STATE_BYTES_MAX) this.states.shift();
   }
 
-  /** A request belongs to one connection: after a move, the room asks again. */
+  /** Drops the uploads of the old connection. If the room still wants one, it asks again. */
   rewind(): void {
     [this.requests, this.transfer, this.inFlight, this.window] = [[], null, [], 1];
   }
 
-  /** Asked for the one in progress, it starts over: a new leader has none of it. */
+  /**
+   * Queues an upload. If that state is already being uploaded it starts again, because the request
+   * then comes from a new leader, which has none of the earlier chunks.
+   */
   wanted(turn: number): void {
     if (this.transfer?.turn === turn) this.transfer = null;
     if (!this.requests.includes(turn) && this.requests.length < REQUESTS_MAX) {

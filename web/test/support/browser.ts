@@ -5,7 +5,7 @@ import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
 import { chromium, type Browser, type Page } from "playwright-core";
-import { PATIENCE_MS } from "./server.js";
+import { TIMEOUT_MS } from "./server.js";
 
 const NAMES = ["chromium", "chromium-browser", "google-chrome"];
 
@@ -31,7 +31,7 @@ export async function openPage(t: TestContext, url: string): Promise<Page> {
     await browser.close();
     assert.deepEqual(errors, []);
   });
-  page.setDefaultTimeout(PATIENCE_MS);
+  page.setDefaultTimeout(TIMEOUT_MS);
   await page.goto(url);
   return page;
 }

@@ -102,8 +102,8 @@ export class Edge extends EventTarget {
     return this.say(header.u32(packed.length)).say(new Writer().u32(3).bytes(packed));
   }
 
-  bye(farewell: number): this {
-    return this.say(new Writer().u32(9).u32(farewell).string(""));
+  bye(closeReason: number): this {
+    return this.say(new Writer().u32(9).u32(closeReason).string(""));
   }
 }
 

@@ -14,8 +14,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import type { MatchStatus } from "../../console/src/wire.js";
 
-/** Long enough that only a hang runs into it, however slow the machine. */
-export const PATIENCE_MS = 60_000;
+/**
+ * The timeout of every wait. It is long enough that only a hang reaches it, however slow the
+ * machine.
+ */
+export const TIMEOUT_MS = 60_000;
 
 /** The path of a debug build of one of this checkout's Rust programs or examples. */
 export function program(name: string): string {
@@ -35,7 +38,7 @@ export function program(name: string): string {
 
 /** Asks until the answer is truthy. */
 export async function until<T>(what: string, ask: () => T | Promise<T>): Promise<NonNullable<T>> {
-  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(20)) {
+  for (const deadline = Date.now() + TIMEOUT_MS; Date.now() < deadline; await sleep(20)) {
     const answer = await ask();
     if (answer) return answer;
   }

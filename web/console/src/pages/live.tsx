@@ -1,5 +1,5 @@
-// Watching a match as a spectator or, under `ironfield dev`, playing a seat against bots.
-// The field shows the reference game. For a match of another game there are only turns and events.
+// The live page, for watching a match or, under `ironfield dev`, playing against bots. It draws the
+// demo game. For a match of any other game it lists only turns and events.
 
 import { formatHash, type Pass } from "ironfield";
 import { useEffect } from "preact/hooks";
@@ -23,7 +23,10 @@ import { OtherGame } from "../parts/other-game.js";
 import type { MatchStatus } from "../wire.js";
 import { EndMatch, useMatch } from "./match.js";
 
-/** Also keeps the match going while the tab is hidden and gets no frames. */
+/**
+ * How often the panels are redrawn. The same timer advances the match while the tab is hidden,
+ * since a hidden tab gets no animation frames.
+ */
 const PANEL_MS = 200;
 const PASS_ITEM = "ironfield-pass";
 const VIEW = { spectators: 1 };
@@ -39,7 +42,7 @@ export function LivePage({ watch }: { watch?: string }) {
   return live ? <Live live={live} /> : <Problem error={error} />;
 }
 
-/** The seat that this tab had, while its match goes on, and otherwise one in a new match. */
+/** Returns this tab's pass if its match is still going, and otherwise a pass for a new match. */
 async function seatAgainstBots(): Promise<Pass> {
   const held: Pass | null = JSON.parse(sessionStorage.getItem(PASS_ITEM) ?? "null");
   const match = held && (await get<MatchStatus>(`/v1/matches/${held.match_id}`).catch(() => null));

@@ -1,15 +1,16 @@
-// One match: its seats and their lag, its snapshots, its divergences and its settings.
+// The page of one match, which shows its seats and their lag, its snapshots, its divergences and
+// its settings.
 
 import { download, get, post } from "../api.js";
 import { clock, count, hostList, matchName, plural, seatList, sentence } from "../format.js";
 import { useFetched } from "../hooks.js";
-import { Action, Badge, Card, Empty, Facts, Figure, Heading } from "../parts/basics.js";
+import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/basics.js";
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
 import { MatchFaults } from "../parts/dev.js";
 import type { Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
 
 const REFRESH_MS = 1000;
-/** The lag that fills a seat's bar. */
+/** The lag at which a seat's bar is full. */
 const LAG_S_FULL = 5;
 /** A client may hold a report this long, to send it along with an input. */
 const PROMPT_TURNS = 10;
@@ -35,24 +36,24 @@ export function MatchPage({ id }: { id: string }) {
       <Problem error={error} />
       <div class="columns four">
         <Card>
-          <Figure name="Turns" note={`${spec.turn_hz} a second`}>
+          <Metric name="Turns" note={`${spec.turn_hz} a second`}>
             {count(room.turns)}
-          </Figure>
+          </Metric>
         </Card>
         <Card>
-          <Figure name="Length" note={room.end_reason ? `ended: ${room.end_reason}` : "so far"}>
+          <Metric name="Length" note={room.end_reason ? `ended: ${room.end_reason}` : "so far"}>
             {clock(room.turns / spec.turn_hz)}
-          </Figure>
+          </Metric>
         </Card>
         <Card>
-          <Figure name="Connected" note={`of ${spec.seats} seats`}>
+          <Metric name="Connected" note={`of ${spec.seats} seats`}>
             {room.seats.filter((seat) => presenceOf(seat, room.phase).connected).length}
-          </Figure>
+          </Metric>
         </Card>
         <Card>
-          <Figure name="Leader" note={leader !== null && `replicas ${hostList(match.replicas)}`}>
+          <Metric name="Leader" note={leader !== null && `replicas ${hostList(match.replicas)}`}>
             {leader === null ? "Archived" : `Host ${leader}`}
-          </Figure>
+          </Metric>
         </Card>
       </div>
       <div class="columns aside">

@@ -48,7 +48,7 @@ function useSettled(text: string): string {
 }
 
 function Pages({ search, phase }: { search: string; phase: string }) {
-  /** Where each page up to this one began. */
+  /** The cursor at which each page began, up to the current page. */
   const [cursors, setCursors] = useState([""]);
   const after = cursors.at(-1) ?? "";
   const load = () => loadPage(search, phase, after);
@@ -91,7 +91,10 @@ function Pages({ search, phase }: { search: string; phase: string }) {
   );
 }
 
-/** A server bounds its work for one request, so a rare search may need a few to fill a page. */
+/**
+ * The most requests made to fill one page. A server limits its work for one request, so a search
+ * with few hits may need several.
+ */
 const REQUESTS_PER_PAGE_MAX = 16;
 
 async function loadPage(search: string, phase: string, after: string): Promise<MatchPage> {

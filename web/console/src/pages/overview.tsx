@@ -1,9 +1,9 @@
-// One cell at a glance: its load over time, its nodes and its groups.
+// The overview page, which shows one cell's load over time, its nodes and its Raft groups.
 
 import { useCell } from "../cell.js";
 import { age, count, hostList, mebibytes, plural, sentence, sum } from "../format.js";
 import type { Load } from "../history.js";
-import { Badge, Card, Empty, Figure, Heading, Swatch, Table, type Tone } from "../parts/basics.js";
+import { Badge, Card, Empty, Metric, Heading, Swatch, Table, type Tone } from "../parts/basics.js";
 import { Chart, nodeColour, ranked } from "../parts/chart.js";
 import { HostSwitch } from "../parts/dev.js";
 import type { GroupStatus, NodeStatus } from "../wire.js";
@@ -48,17 +48,20 @@ function isHost(node: NodeStatus): boolean {
   return node.info.trunk !== null;
 }
 
-/** The figure is the sum over the nodes or, if `worst` describes it, the highest of them. */
+/**
+ * A metric and its chart. The headline is the sum over all nodes or, if `worst` is given, the
+ * highest.
+ */
 function Trend(props: { name: string; measure: keyof Load; unit: string; worst?: string }) {
   const { history } = useCell();
   const values = ranked(history.at(-1), props.measure).map(({ value }) => value);
-  const figure = props.worst ? values[0]?.toFixed(1) : values.length > 0 && count(sum(values));
+  const metric = props.worst ? values[0]?.toFixed(1) : values.length > 0 && count(sum(values));
   return (
     <Card>
-      <Figure name={props.name} note={props.worst ?? "in all; a line for each node"}>
-        {figure || "–"}
-        {figure && <small>{props.unit}</small>}
-      </Figure>
+      <Metric name={props.name} note={props.worst ?? "in all; a line for each node"}>
+        {metric || "–"}
+        {metric && <small>{props.unit}</small>}
+      </Metric>
       <Chart history={history} measure={props.measure} unit={props.unit} />
     </Card>
   );
@@ -79,7 +82,7 @@ function describeVersion({ version }: NodeStatus): string {
 function Nodes() {
   const { cluster, history } = useCell();
   const columns = ["#Matches led", "#Held", "#Clients", "#CPU", "#Memory", "#Up for", "#Version"];
-  const figures = (node: NodeStatus) => {
+  const metrics = (node: NodeStatus) => {
     if (node.state === "unreachable") return columns.map(() => "–");
     const cpu = history.at(-1)?.loads.get(node.info.id)?.cpuPercent;
     return [
@@ -106,8 +109,8 @@ function Nodes() {
               <Badge tone={NODE_TONES[node.state]}>{sentence(node.state)}</Badge>
             </td>
             <td class="dim">{[node.info.machine, node.info.zone].filter(Boolean).join(" · ")}</td>
-            {figures(node).map((figure) => (
-              <td class="number">{figure}</td>
+            {metrics(node).map((metric) => (
+              <td class="number">{metric}</td>
             ))}
             <td class="number control">
               <HostSwitch host={node.info.id} />

@@ -1,4 +1,4 @@
-// One replay, checked and played in the browser, with a bar to seek through it.
+// The replay page, which verifies one replay and plays it in the browser, with a seek bar.
 
 import { formatHash, inputsOf, periodMs, readReplay, type Replay } from "ironfield";
 import { useMemo } from "preact/hooks";
@@ -12,7 +12,7 @@ import { useFetched, useTicks } from "../hooks.js";
 import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { OtherGame, reportedHash } from "../parts/other-game.js";
-import { linesOf, type Line } from "../story.js";
+import { linesOf, type Line } from "../event-log.js";
 
 const SPEEDS = [1, 4, 16, 64];
 const PANEL_MS = 100;
@@ -47,7 +47,7 @@ export function ReplayPage({ id }: { id: string }) {
 
 const commandsIn = ({ turns }: Replay) => sum(turns.map((turn) => inputsOf(turn).length));
 
-/** All that can be said of a replay without its game's rules. */
+/** Summarises a replay of a game whose rules the console does not know. */
 function Summary({ replay }: { replay: Replay }) {
   const { spec, turns } = replay;
   const facts = {
@@ -70,7 +70,7 @@ function Summary({ replay }: { replay: Replay }) {
   );
 }
 
-/** Where the viewer is, in turns and parts of a turn. */
+/** The playback position, in turns. It may be fractional. */
 class Playhead {
   position = 0;
   speed = 1;

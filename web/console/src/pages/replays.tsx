@@ -1,4 +1,4 @@
-// Finished matches, as the feed of results tells of them, and a way to open any other by its id.
+// The replays page. It lists finished matches from the results feed, and opens any other by its id.
 
 import { useMemo } from "preact/hooks";
 import { get } from "../api.js";
@@ -10,7 +10,10 @@ import { MatchTable } from "./matches.js";
 
 const REFRESH_MS = 2000;
 const ROWS = 50;
-/** The feed reads only forwards, and a league's is too long to read to its end in a browser. */
+/**
+ * The limit on how much of the results feed is read. The feed can only be read forwards, and a
+ * league's is too long for a browser to reach its end.
+ */
 const EVENTS_MAX = 5000;
 
 export function ReplaysPage() {

@@ -1,4 +1,4 @@
-// The small pieces that every page is made of.
+// The small components that every page is built from.
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
@@ -46,9 +46,9 @@ export function Card(props: { title?: string; note?: ComponentChildren } & Child
   );
 }
 
-export function Figure(props: { name: string; note?: ComponentChildren } & Children) {
+export function Metric(props: { name: string; note?: ComponentChildren } & Children) {
   return (
-    <div class="figure">
+    <div class="metric">
       <span>{props.name}</span>
       <strong>{props.children}</strong>
       <span>{props.note}</span>
@@ -56,7 +56,7 @@ export function Figure(props: { name: string; note?: ComponentChildren } & Child
   );
 }
 
-/** A column whose name begins with `#` holds numbers, and is set to the right. */
+/** A table. A column whose name begins with `#` holds numbers, and is aligned to the right. */
 export function Table({ columns, children }: { columns: string[] } & Children) {
   return (
     <div class="scrolls">
@@ -135,7 +135,9 @@ export function Problem({ error }: { error?: Error }) {
   );
 }
 
-/** A button that cannot be pressed again while it works, and that says so when it fails. */
+/**
+ * A button for an asynchronous action. It is disabled while the action runs, and reports a failure.
+ */
 export function Action(props: { run: () => Promise<unknown>; class?: string } & Children) {
   const [busy, setBusy] = useState(false);
   const click = () => {

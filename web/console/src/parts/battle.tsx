@@ -1,16 +1,17 @@
-// What the live page and the replay page share: the field, the scores and the events.
+// The components that the live page and the replay page share: the field, the scores and the
+// events.
 
 import { useEffect, useRef } from "preact/hooks";
 import { Field } from "../../../game/view/field.js";
 import type { Scene } from "../../../game/view/units.js";
 import type { World } from "../../../game/world.js";
 import { clock, count } from "../format.js";
-import type { Line } from "../story.js";
+import type { Line } from "../event-log.js";
 import { Card, SeatName, Table } from "./basics.js";
 
 const LINES_SHOWN = 100;
 
-/** Draws what `frame` returns, for every frame of the screen. */
+/** A canvas that draws the result of `frame` on every animation frame. */
 export function FieldCanvas(props: { frame: () => Scene | null; setUp?: (field: Field) => void }) {
   const canvas = useRef<HTMLCanvasElement>(null);
   useEffect(() => {
@@ -36,8 +37,8 @@ export function Scores({ world, own }: { world: World; own?: number | null }) {
               <td>
                 <SeatName seat={seat} /> {seat === own && <span class="dim">(you)</span>}
               </td>
-              {[player.gold, player.kills, player.level].map((figure) => (
-                <td class="number">{count(figure)}</td>
+              {[player.gold, player.kills, player.level].map((metric) => (
+                <td class="number">{count(metric)}</td>
               ))}
             </tr>
           ))}

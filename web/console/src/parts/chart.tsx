@@ -1,4 +1,5 @@
-// One measure over time, a line for each node, with the values under the pointer.
+// A chart of one metric over time. It has a line for each node, and shows the values under the
+// pointer.
 
 import { useState } from "preact/hooks";
 import { seatColour } from "../../../game/view/palette.js";
@@ -72,14 +73,14 @@ export function Chart(props: { history: Sample[]; measure: keyof Load; unit: str
   );
 }
 
-/** The nodes that have this measure, highest first. */
+/** Returns the nodes that report this metric, highest value first. */
 export function ranked(sample: Sample | undefined, measure: keyof Load) {
   return [...(sample?.loads ?? [])]
     .flatMap(([node, { [measure]: value }]) => (value === undefined ? [] : [{ node, value }]))
     .sort((a, b) => b.value - a.value);
 }
 
-/** The next round number, so that the axis reads well. */
+/** Rounds up to a number that makes a readable axis label. */
 function roundUp(value: number): number {
   const scale = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
   return scale * ([2, 3, 4, 5, 6, 8, 10].find((step) => step * scale > value) ?? 10);

@@ -1,4 +1,4 @@
-// Buttons that break things. Only `ironfield dev` has the routes behind them.
+// Buttons that inject faults. Only `ironfield dev` has the routes that they call.
 
 import { post } from "../api.js";
 import { useCell } from "../cell.js";
@@ -15,7 +15,10 @@ export function HostSwitch({ host, name = "" }: { host: number | null; name?: st
   );
 }
 
-/** Offers the leader only while every host runs: a second death would lose the majority. */
+/**
+ * The fault buttons of one match. Killing the leader is offered only while every host is running,
+ * because a second failure would lose the quorum.
+ */
 export function MatchFaults({ id, leader }: { id: string; leader: number | null }) {
   const { dev } = useCell();
   if (!dev) return null;

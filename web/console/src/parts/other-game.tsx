@@ -1,4 +1,4 @@
-// What the live page and the replay page show in place of the field, for a game that is not ours.
+// The components that replace the field when a match is not of the demo game.
 
 import { formatHash, type Turn } from "ironfield";
 import { Empty } from "./basics.js";

@@ -1,4 +1,4 @@
-// A turn's events, in sentences.
+// Describes a turn's events in sentences, for the event log beside a match.
 
 import type { MatchEvent, Turn } from "ironfield";
 import { count, seatList, sentence } from "./format.js";
@@ -12,12 +12,14 @@ export interface Line {
 
 export function linesOf(turn: Turn): Line[] {
   return turn.items.flatMap((item) => {
-    const told = item.kind === "input" ? null : tell(item);
-    return told ? [{ turn: turn.number, tone: told[0], text: sentence(told[1]) }] : [];
+    const described = item.kind === "input" ? null : describe(item);
+    return described
+      ? [{ turn: turn.number, tone: described[0], text: sentence(described[1]) }]
+      : [];
   });
 }
 
-function tell(event: MatchEvent): [Tone, string] | null {
+function describe(event: MatchEvent): [Tone, string] | null {
   switch (event.kind) {
     case "started":
       return ["idle", "the match started"];
