@@ -4,7 +4,7 @@
  *   cc crates/sdk/c/examples/play.c -Icrates/sdk/c/include -Ltarget/release -lironfield_c -o play
  *   LD_LIBRARY_PATH=target/release ./play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM]]
  *
- * A player sends INPUTS inputs, one a turn, and then goes on until the match is ended. */
+ * A player sends INPUTS inputs, one in each turn, and then keeps playing until the match is ended. */
 
 #include <inttypes.h>
 #include <stdio.h>
@@ -16,37 +16,37 @@ static uint64_t world;
 
 static void absorb(uint8_t byte) { world = (world ^ byte) * 0x100000001b3; }
 
-static void play(const IronfieldDuty *duty) {
+static void play(const IronfieldRequest *request) {
     absorb(0xff); /* The world has a clock: it changes even in a turn with no input. */
-    for (const IronfieldItem *item = duty->items; item < duty->items + duty->item_count; item++) {
+    for (const IronfieldItem *item = request->items; item < request->items + request->item_count; item++) {
         if (item->kind != IRONFIELD_ITEM_KIND_INPUT) continue;
         absorb(item->seat);
         for (size_t at = 0; at < item->len; at++) absorb(item->payload[at]);
     }
-    printf("turn %" PRIu32 "\n", duty->turn);
+    printf("turn %" PRIu32 "\n", request->turn);
 }
 
-static void perform(IronfieldClient *client, const IronfieldDuty *duty) {
+static void perform(IronfieldClient *client, const IronfieldRequest *request) {
     uint8_t state[8];
-    switch (duty->kind) {
-    case IRONFIELD_DUTY_KIND_BEGIN:
-        world = duty->seed;
+    switch (request->kind) {
+    case IRONFIELD_REQUEST_KIND_BEGIN:
+        world = request->seed;
         break;
-    case IRONFIELD_DUTY_KIND_RESTORE:
-        for (size_t at = 0; at < duty->len; at++) world = world << 8 | duty->bytes[at];
-        ironfield_restored(client, duty->len == sizeof state, world);
-        printf("restored %" PRIu32 "\n", duty->turn);
+    case IRONFIELD_REQUEST_KIND_RESTORE:
+        for (size_t at = 0; at < request->len; at++) world = world << 8 | request->bytes[at];
+        ironfield_restored(client, request->len == sizeof state, world);
+        printf("restored %" PRIu32 "\n", request->turn);
         break;
-    case IRONFIELD_DUTY_KIND_PLAY:
-        play(duty);
+    case IRONFIELD_REQUEST_KIND_PLAY:
+        play(request);
         break;
-    case IRONFIELD_DUTY_KIND_HASH:
-        ironfield_report(client, duty->turn, world);
+    case IRONFIELD_REQUEST_KIND_HASH:
+        ironfield_report(client, request->turn, world);
         break;
-    case IRONFIELD_DUTY_KIND_SAVE:
+    case IRONFIELD_REQUEST_KIND_SAVE:
         /* Byte by byte, so that every platform saves the same bytes. */
         for (int at = 0; at < 8; at++) state[at] = (uint8_t)(world >> (56 - 8 * at));
-        ironfield_save(client, duty->turn, world, state, sizeof state);
+        ironfield_save(client, request->turn, world, state, sizeof state);
         break;
     }
 }
@@ -76,18 +76,18 @@ int main(int argc, char **argv) {
     if (!client) return fprintf(stderr, "%s\n", ironfield_error()), 1;
 
     int inputs_left = atoi(argv[2]);
-    bool well = true;
+    bool ok = true;
     while (!ironfield_status(client).over) {
         ironfield_wait(client, 16); /* An engine would draw a frame here. */
-        for (IronfieldDuty duty; ironfield_next_duty(client, &duty);) {
-            perform(client, &duty);
-            if (duty.kind != IRONFIELD_DUTY_KIND_PLAY || inputs_left == 0) continue;
+        for (IronfieldRequest request; ironfield_next_request(client, &request);) {
+            perform(client, &request);
+            if (request.kind != IRONFIELD_REQUEST_KIND_PLAY || inputs_left == 0) continue;
             char order[16];
             size_t len = (size_t)snprintf(order, sizeof order, "%d", inputs_left);
             if (ironfield_send(client, (uint8_t *)order, len, NULL) == IRONFIELD_SEND_QUEUED) inputs_left--;
         }
-        for (IronfieldNotice notice; ironfield_next_notice(client, &notice);) well &= show(client, &notice);
+        for (IronfieldNotice notice; ironfield_next_notice(client, &notice);) ok &= show(client, &notice);
     }
     ironfield_close(client);
-    return !well;
+    return !ok;
 }

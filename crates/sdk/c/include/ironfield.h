@@ -1,10 +1,10 @@
-/* Ironfield's SDK for C and for game engines. Link with libironfield_c.
- * Generated: BLESS=1 cargo test -p ironfield-client-c
+/* Ironfield's SDK for C and C++. Link with libironfield_c.
+ * This file is generated. To update it, run: BLESS=1 cargo test -p ironfield-client-c
  *
- * Call ironfield_next_duty every frame until it returns false, and do what each duty says.
- * Only ironfield_wait blocks. Nothing calls back. A client may move between threads, but only one
- * may use it at a time. Bytes that you pass in are copied. Hashes are any 64 bits that you like.
- * examples/play.c is a whole game. */
+ * On every frame, call ironfield_next_request until it returns false, and carry out each request.
+ * The library never calls back, and only ironfield_wait blocks. It copies any bytes that you pass
+ * in. A client may move between threads, but only one thread may use it at a time. A hash is any
+ * 64-bit number that your game computes from its state. examples/play.c is a whole game. */
 
 #ifndef IRONFIELD_H
 #define IRONFIELD_H
@@ -13,26 +13,37 @@
 #include <stddef.h>
 #include <stdint.h>
 
-typedef enum IronfieldDutyKind {
-  // Make the world from `seats`, `seed` and the match's setup, which is in `bytes`.
-  // It may come again, as may `RESTORE`: it then replaces the world.
-  IRONFIELD_DUTY_KIND_BEGIN,
-  // Load the world from `bytes`, and answer with `ironfield_restored`.
-  IRONFIELD_DUTY_KIND_RESTORE,
-  // Apply `items` in order, and advance the world by one turn.
-  IRONFIELD_DUTY_KIND_PLAY,
-  // Answer with `ironfield_report`.
-  IRONFIELD_DUTY_KIND_HASH,
-  // Answer with `ironfield_save`. Equal worlds must give equal bytes.
-  IRONFIELD_DUTY_KIND_SAVE,
-} IronfieldDutyKind;
+/* Deprecated: a request used to be called a duty. Code that uses the old names still compiles. */
+#define IronfieldDuty IronfieldRequest
+#define IronfieldDutyKind IronfieldRequestKind
+#define IRONFIELD_DUTY_KIND_BEGIN IRONFIELD_REQUEST_KIND_BEGIN
+#define IRONFIELD_DUTY_KIND_RESTORE IRONFIELD_REQUEST_KIND_RESTORE
+#define IRONFIELD_DUTY_KIND_PLAY IRONFIELD_REQUEST_KIND_PLAY
+#define IRONFIELD_DUTY_KIND_HASH IRONFIELD_REQUEST_KIND_HASH
+#define IRONFIELD_DUTY_KIND_SAVE IRONFIELD_REQUEST_KIND_SAVE
 
+// The kinds of thing that a game must do to stay in sync.
+typedef enum IronfieldRequestKind {
+  // Create the world from `seats`, `seed` and the match's setup, which is in `bytes`. This
+  // request or `RESTORE` may come again if a snapshot was wrong, and it then replaces the world.
+  IRONFIELD_REQUEST_KIND_BEGIN,
+  // Load the world from `bytes`, and answer with `ironfield_restored`.
+  IRONFIELD_REQUEST_KIND_RESTORE,
+  // Apply `items` in order, and advance the world by one turn.
+  IRONFIELD_REQUEST_KIND_PLAY,
+  // Answer with `ironfield_report`.
+  IRONFIELD_REQUEST_KIND_HASH,
+  // Answer with `ironfield_save`. Equal worlds must give equal bytes.
+  IRONFIELD_REQUEST_KIND_SAVE,
+} IronfieldRequestKind;
+
+// The kinds of input and event that a turn can hold.
 typedef enum IronfieldItemKind {
   // `seat` sent `payload`, which may be any bytes at all. `number` is its sequence number.
   IRONFIELD_ITEM_KIND_INPUT,
-  // Play begins with `seats` in.
+  // Play begins, with `seats` connected.
   IRONFIELD_ITEM_KIND_STARTED,
-  // `seat` is in, late or again.
+  // `seat` has joined late, or has come back after being dropped.
   IRONFIELD_ITEM_KIND_JOINED,
   // `seat` has gone for good.
   IRONFIELD_ITEM_KIND_LEFT,
@@ -42,32 +53,36 @@ typedef enum IronfieldItemKind {
   IRONFIELD_ITEM_KIND_LAGGING,
   // `seats` now ask for a pause.
   IRONFIELD_ITEM_KIND_PAUSE_ASKED,
+  // The match is paused.
   IRONFIELD_ITEM_KIND_PAUSED,
+  // The pause is over.
   IRONFIELD_ITEM_KIND_RESUMED,
-  // A `SAVE` duty follows, if one is wanted.
+  // A `SAVE` request follows, if this client's state is wanted.
   IRONFIELD_ITEM_KIND_SNAPSHOT_DUE,
   // Hashes after turn `number` differ. `seats` are outside the majority, if there is one.
   IRONFIELD_ITEM_KIND_DIVERGED,
   // No later turn has inputs. `number` is 0 if the matchmaker ended the match, 1 if its players
   // did, and 2 if it was abandoned.
   IRONFIELD_ITEM_KIND_ENDING,
+  // This is the match's last turn.
   IRONFIELD_ITEM_KIND_ENDED,
 } IronfieldItemKind;
 
+// The kinds of news that a client has for the game's user interface.
 typedef enum IronfieldNoticeKind {
-  // `number` is the edge's node.
+  // The edge with node id `number` has accepted the client.
   IRONFIELD_NOTICE_KIND_CONNECTED,
-  // The connection closed, went silent, or is slow to come about. The search for one goes on.
+  // The connection was lost, or cannot be made. The client keeps trying.
   IRONFIELD_NOTICE_KIND_INTERRUPTED,
   // The game has played every turn that the match had when it joined.
   IRONFIELD_NOTICE_KIND_CAUGHT_UP,
   // A turn that holds input `number` has arrived.
   IRONFIELD_NOTICE_KIND_INPUT_SAVED,
-  // One copy of input `number` was refused. It is still to be saved or lost.
+  // One copy of input `number` was refused. `INPUT_SAVED` or `INPUT_LOST` will still follow.
   IRONFIELD_NOTICE_KIND_INPUT_REFUSED,
   // Input `number` will be in no turn.
   IRONFIELD_NOTICE_KIND_INPUT_LOST,
-  // The snapshot of turn `number` was wrong. The client is falling back.
+  // The snapshot of turn `number` was wrong, so the client uses an older one or the seed.
   IRONFIELD_NOTICE_KIND_SNAPSHOT_REJECTED,
   // The state after turn `number` is too large to be a snapshot.
   IRONFIELD_NOTICE_KIND_STATE_TOO_LARGE,
@@ -80,77 +95,107 @@ typedef enum IronfieldNoticeKind {
   IRONFIELD_NOTICE_KIND_FAILED,
 } IronfieldNoticeKind;
 
+// The result of `ironfield_send`. Only `QUEUED` is a success.
 typedef enum IronfieldSend {
-  // It lands in one turn at most, after all earlier ones, whatever fails.
+  // Whatever fails, the input will appear in at most one turn, after all earlier inputs.
   IRONFIELD_SEND_QUEUED,
-  // Wait for the first `CONNECTED` notice.
+  // The match has not been joined yet. Wait for the first `CONNECTED` notice.
   IRONFIELD_SEND_NOT_JOINED,
+  // A spectator cannot send inputs.
   IRONFIELD_SEND_SPECTATOR,
-  // Over 1,024 bytes.
+  // The input is over 1,024 bytes.
   IRONFIELD_SEND_TOO_LARGE,
   // Too many inputs are waiting for a turn.
   IRONFIELD_SEND_BACKLOG,
+  // The match is over for this client.
   IRONFIELD_SEND_OVER,
 } IronfieldSend;
 
+// A player's or a spectator's connection to one match. It fails over and resends by itself.
 typedef struct IronfieldClient IronfieldClient;
 
-// All zeros is the default.
+// Settings for `ironfield_connect`. A struct of all zeros gives the defaults.
 typedef struct IronfieldOptions {
-  // "tcp", "tls", "websocket" or "udp". Null: TLS where an edge offers it, and otherwise TCP.
+  // One of "tcp", "tls", "websocket" and "udp". If it is null, the client uses TLS where an edge
+  // offers it, and otherwise TCP.
   const char *transport;
-  // The text of the cluster's trust.pem. Null: the public authorities that browsers believe.
+  // The text of the cluster's trust.pem. If it is null, the public authorities are trusted.
   const char *trust_pem;
-  // Hand over each turn as it arrives, however unevenly.
+  // If true, each turn is handed over as soon as it arrives, instead of at an even pace.
   bool no_jitter_buffer;
-  // Play the whole log, and ask for no snapshot.
+  // If true, the client plays every turn from the start instead of loading a snapshot.
   bool from_seed;
 } IronfieldOptions;
 
-// Fields that its kind does not name are 0.
+// One input or event in a turn. Fields that its kind does not use are 0.
 typedef struct IronfieldItem {
+  // What this item is.
   enum IronfieldItemKind kind;
+  // The seat that it concerns.
   uint8_t seat;
-  // Bit n stands for seat n.
+  // A set of seats, in which bit n stands for seat n.
   uint8_t seats;
+  // A number whose meaning depends on the kind.
   uint32_t number;
+  // An input's bytes. The server does not check them, so the game must.
   const uint8_t *payload;
+  // The length of `payload`.
   size_t len;
 } IronfieldItem;
 
-// Its pointers are good until the next `ironfield_next_duty` or `ironfield_close`.
-typedef struct IronfieldDuty {
-  enum IronfieldDutyKind kind;
+// Something that the game must do. Its pointers are valid until the next call to
+// `ironfield_next_request` or `ironfield_close`.
+typedef struct IronfieldRequest {
+  // What the game must do.
+  enum IronfieldRequestKind kind;
+  // The turn to play, or the turn after which the world is hashed, saved or loaded.
   uint32_t turn;
+  // The seed for the game's random numbers.
   uint64_t seed;
+  // How many players the match has.
   uint8_t seats;
+  // How many turns the match has in a second.
   uint8_t turn_hz;
-  // Not ended by a zero.
+  // The setup for `BEGIN`, the state for `RESTORE`, or the encoded turn for `PLAY`. The bytes
+  // are not followed by a zero.
   const uint8_t *bytes;
+  // The length of `bytes`.
   size_t len;
+  // The turn's inputs and events, for `PLAY`.
   const struct IronfieldItem *items;
+  // The length of `items`.
   size_t item_count;
-} IronfieldDuty;
+} IronfieldRequest;
 
+// News for the game's user interface.
 typedef struct IronfieldNotice {
+  // What has happened.
   enum IronfieldNoticeKind kind;
+  // A number whose meaning depends on the kind.
   uint32_t number;
 } IronfieldNotice;
 
+// A client's state, and measurements for a network display.
 typedef struct IronfieldStatus {
-  // -1 for a spectator.
+  // This client's seat, or -1 for a spectator.
   int32_t seat;
-  // How many turns the match is known to have, and how many the game has played.
+  // How many turns the match is known to have.
   uint32_t head;
+  // How many turns the game has played.
   uint32_t played;
+  // The round-trip time to the edge.
   uint32_t round_trip_ms;
+  // The mean difference between the turn period and the actual gap between two turns.
   uint32_t jitter_ms;
+  // How many times the client has connected again since it first joined.
   uint32_t reconnects;
+  // How many inputs have been queued and have not come back in a turn yet.
   uint32_t inputs_waiting;
   // Bit n is set if seat n is away or far behind.
   uint8_t lagging;
+  // Whether the client has a connection to an edge.
   bool connected;
-  // It has ended or failed.
+  // Whether the client has ended or failed.
   bool over;
 } IronfieldStatus;
 
@@ -166,67 +211,77 @@ extern "C" {
 struct IronfieldClient *ironfield_connect(const char *pass_json,
                                           const struct IronfieldOptions *options);
 
-// Hangs up and frees the client, which may be null. The seat can still be rejoined.
+// Disconnects and frees the client, which may be null. A new client can still rejoin the seat.
 //
 // # Safety
-// The client is not used again.
+//
+// The client must not be used again.
 void ironfield_close(struct IronfieldClient *client);
 
-// The last failure on this thread, as UTF-8. It is good until this thread's next call.
+// Returns the last error on this thread, as UTF-8. It is valid until this thread's next call.
 const char *ironfield_error(void);
 
-// Why a connection last failed, or an empty string: the place to look if a client never gets in.
-// It is good until this thread's next call.
+// Returns why a connection last failed, or an empty string. Look here if a client never joins. The
+// string is valid until this thread's next call.
 const char *ironfield_connection_error(const struct IronfieldClient *client);
 
-// Does the network's work, and fills `duty` if there is one. Call it in menus and pauses too.
-bool ironfield_next_duty(struct IronfieldClient *client, struct IronfieldDuty *duty);
+// Does the pending network I/O. If the game has something to do, fills `request` and returns true.
+// The client has no thread of its own, so call this in menus and pauses too.
+bool ironfield_next_request(struct IronfieldClient *client, struct IronfieldRequest *request);
 
-// Fills `notice` if there is one. A game may ignore them all and still stay in step.
+// Deprecated: this is the old name of `ironfield_next_request`.
+bool ironfield_next_duty(struct IronfieldClient *client, struct IronfieldRequest *request);
+
+// Fills `notice` with the oldest unread notice and returns true, if there is one. A game may
+// ignore every notice and still stay in sync.
 bool ironfield_next_notice(struct IronfieldClient *client, struct IronfieldNotice *notice);
 
-// Sleeps until there may be a duty or a notice, or for `timeout_ms`. For loops with no frames.
+// Blocks until there may be a request or a notice, or for `timeout_ms` at most. It is for programs
+// that have no frame loop.
 void ironfield_wait(struct IronfieldClient *client, uint32_t timeout_ms);
 
-// Sends an input. `seq`, unless it is null, gets the number by which notices will name it.
+// Queues an input. Unless `seq` is null, it receives the sequence number that notices will use.
 //
 // # Safety
-// `payload` points to `len` bytes.
+//
+// `payload` must point to `len` bytes.
 enum IronfieldSend ironfield_send(struct IronfieldClient *client,
                                   const uint8_t *payload,
                                   size_t len,
                                   uint32_t *seq);
 
-// The answer to a `HASH` duty.
+// Answers a `HASH` request with the world's hash after `turn`.
 void ironfield_report(struct IronfieldClient *client, uint32_t turn, uint64_t hash);
 
-// The answer to a `SAVE` duty.
+// Answers a `SAVE` request with the world's hash and bytes.
 //
 // # Safety
-// `state` points to `len` bytes.
+//
+// `state` must point to `len` bytes.
 void ironfield_save(struct IronfieldClient *client,
                     uint32_t turn,
                     uint64_t hash,
                     const uint8_t *state,
                     size_t len);
 
-// The answer to a `RESTORE` duty: whether the state loaded, and the world's hash if it did.
+// Answers a `RESTORE` request with whether the state loaded, and the world's hash if it did.
 void ironfield_restored(struct IronfieldClient *client, bool loaded, uint64_t hash);
 
-// Asks for a pause, or for its end. It takes the other players' agreement.
+// Votes to pause the match, or to resume it. The other players must agree.
 void ironfield_want_pause(struct IronfieldClient *client, bool paused);
 
 // Says that the game is over. The match ends when the other players say so too.
 void ironfield_finish(struct IronfieldClient *client);
 
-// Gives up the seat for good, or stops watching. Go on until the client is over.
+// Gives up the seat for good, or stops watching. Keep polling until the status says `over`.
 void ironfield_leave(struct IronfieldClient *client);
 
-// Takes a fresh pass for the same seat or view; a client that has failed tries again.
+// Switches to a new pass for the same seat or spectator. A client that has failed tries again.
 // Returns false if the pass is not valid.
 //
 // # Safety
-// `pass_json` ends with a zero.
+//
+// `pass_json` must end with a zero.
 bool ironfield_renew(struct IronfieldClient *client, const char *pass_json);
 
 // Gives the hash that the game reported for the turn that held `ENDING`, or returns false if it has
@@ -234,6 +289,7 @@ bool ironfield_renew(struct IronfieldClient *client, const char *pass_json);
 // turns follow it, so the world's hash after the last turn differs in any game with a clock.
 bool ironfield_final_hash(const struct IronfieldClient *client, uint64_t *hash);
 
+// Returns the client's current state and measurements.
 struct IronfieldStatus ironfield_status(const struct IronfieldClient *client);
 
 #ifdef __cplusplus

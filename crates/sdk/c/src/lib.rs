@@ -1,12 +1,16 @@
-//! The C interface to the SDK. `include/ironfield.h` is generated from this crate.
+//! The C interface to the Rust SDK. `include/ironfield.h` is generated from this crate, so the
+//! comments on public items are written for a C programmer.
 //!
-//! A client is passed as a reference, so C must give a pointer that `ironfield_connect` returned.
+//! Functions take the client as a Rust reference. A C caller must therefore pass a pointer that
+//! `ironfield_connect` returned, and never null.
 
-mod duty;
+#![deny(missing_docs)]
+
 mod notice;
+mod request;
 
-pub use duty::{IronfieldDuty, IronfieldDutyKind, IronfieldItem, IronfieldItemKind};
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
+pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
 
 use ironfield_client::{Client, Config, Notice, Options, Request, Transport, Trust};
 use ironfield_protocol::api::Pass;
@@ -19,27 +23,29 @@ thread_local! {
     static ERROR: RefCell<CString> = RefCell::default();
 }
 
+/// A player's or a spectator's connection to one match. It fails over and resends by itself.
 pub struct IronfieldClient {
     client: Client,
-    /// What the last duty's pointers point into.
-    duty: Option<Request>,
+    /// The last request, kept alive because the struct given to C points into it.
+    request: Option<Request>,
     items: Vec<IronfieldItem>,
 }
 
-/// All zeros is the default.
+/// Settings for `ironfield_connect`. A struct of all zeros gives the defaults.
 #[repr(C)]
 pub struct IronfieldOptions {
-    /// "tcp", "tls", "websocket" or "udp". Null: TLS where an edge offers it, and otherwise TCP.
+    /// One of "tcp", "tls", "websocket" and "udp". If it is null, the client uses TLS where an edge
+    /// offers it, and otherwise TCP.
     pub transport: *const c_char,
-    /// The text of the cluster's trust.pem. Null: the public authorities that browsers believe.
+    /// The text of the cluster's trust.pem. If it is null, the public authorities are trusted.
     pub trust_pem: *const c_char,
-    /// Hand over each turn as it arrives, however unevenly.
+    /// If true, each turn is handed over as soon as it arrives, instead of at an even pace.
     pub no_jitter_buffer: bool,
-    /// Play the whole log, and ask for no snapshot.
+    /// If true, the client plays every turn from the start instead of loading a snapshot.
     pub from_seed: bool,
 }
 
-fn complain(error: impl ToString) {
+fn set_error(error: impl ToString) {
     ERROR.set(CString::new(error.to_string().replace('\0', "")).unwrap_or_default());
 }
 
@@ -102,18 +108,19 @@ pub unsafe extern "C" fn ironfield_connect(
         let options = options.transpose()?.unwrap_or_default();
         Client::connect(read_pass(pass)?, options).map_err(|error| error.to_string())
     };
-    match connect().map_err(complain) {
+    match connect().map_err(set_error) {
         Ok(client) => {
-            Box::into_raw(Box::new(IronfieldClient { client, duty: None, items: Vec::new() }))
+            Box::into_raw(Box::new(IronfieldClient { client, request: None, items: Vec::new() }))
         }
         Err(()) => std::ptr::null_mut(),
     }
 }
 
-/// Hangs up and frees the client, which may be null. The seat can still be rejoined.
+/// Disconnects and frees the client, which may be null. A new client can still rejoin the seat.
 ///
 /// # Safety
-/// The client is not used again.
+///
+/// The client must not be used again.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ironfield_close(client: *mut IronfieldClient) {
     if !client.is_null() {
@@ -122,36 +129,52 @@ pub unsafe extern "C" fn ironfield_close(client: *mut IronfieldClient) {
     }
 }
 
-/// The last failure on this thread, as UTF-8. It is good until this thread's next call.
+/// Returns the last error on this thread, as UTF-8. It is valid until this thread's next call.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_error() -> *const c_char {
     ERROR.with_borrow(|error| error.as_ptr())
 }
 
-/// Why a connection last failed, or an empty string: the place to look if a client never gets in.
-/// It is good until this thread's next call.
+/// Returns why a connection last failed, or an empty string. Look here if a client never joins. The
+/// string is valid until this thread's next call.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_connection_error(client: &IronfieldClient) -> *const c_char {
-    complain(client.client.last_error().map(ToString::to_string).unwrap_or_default());
+    set_error(client.client.last_error().map(ToString::to_string).unwrap_or_default());
     ironfield_error()
 }
 
-/// Does the network's work, and fills `duty` if there is one. Call it in menus and pauses too.
+/// Does the pending network I/O. If the game has something to do, fills `request` and returns true.
+/// The client has no thread of its own, so call this in menus and pauses too.
 #[unsafe(no_mangle)]
-pub extern "C" fn ironfield_next_duty(
+pub extern "C" fn ironfield_next_request(
     client: &mut IronfieldClient,
-    duty: &mut MaybeUninit<IronfieldDuty>,
+    request: &mut MaybeUninit<IronfieldRequest>,
 ) -> bool {
-    client.duty = client.client.next_request();
-    let (Some(next), Some(spec)) = (&client.duty, client.client.session().spec()) else {
+    client.request = client.client.next_request();
+    let (Some(next), Some(spec)) = (&client.request, client.client.session().spec()) else {
         return false;
     };
-    let flat = duty::flatten(next, &mut client.items);
-    duty.write(IronfieldDuty { seed: spec.seed, seats: spec.seats, turn_hz: spec.turn_hz, ..flat });
+    let flat = request::flatten(next, &mut client.items);
+    request.write(IronfieldRequest {
+        seed: spec.seed,
+        seats: spec.seats,
+        turn_hz: spec.turn_hz,
+        ..flat
+    });
     true
 }
 
-/// Fills `notice` if there is one. A game may ignore them all and still stay in step.
+/// Deprecated: this is the old name of `ironfield_next_request`.
+#[unsafe(no_mangle)]
+pub extern "C" fn ironfield_next_duty(
+    client: &mut IronfieldClient,
+    request: &mut MaybeUninit<IronfieldRequest>,
+) -> bool {
+    ironfield_next_request(client, request)
+}
+
+/// Fills `notice` with the oldest unread notice and returns true, if there is one. A game may
+/// ignore every notice and still stay in sync.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_next_notice(
     client: &mut IronfieldClient,
@@ -159,22 +182,24 @@ pub extern "C" fn ironfield_next_notice(
 ) -> bool {
     let Some(next) = client.client.next_notice() else { return false };
     if let Notice::Failed(failure) = next {
-        complain(failure);
+        set_error(failure);
     }
     notice.write(next.into());
     true
 }
 
-/// Sleeps until there may be a duty or a notice, or for `timeout_ms`. For loops with no frames.
+/// Blocks until there may be a request or a notice, or for `timeout_ms` at most. It is for programs
+/// that have no frame loop.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_wait(client: &mut IronfieldClient, timeout_ms: u32) {
     client.client.wait(Duration::from_millis(timeout_ms.into()));
 }
 
-/// Sends an input. `seq`, unless it is null, gets the number by which notices will name it.
+/// Queues an input. Unless `seq` is null, it receives the sequence number that notices will use.
 ///
 /// # Safety
-/// `payload` points to `len` bytes.
+///
+/// `payload` must point to `len` bytes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ironfield_send(
     client: &mut IronfieldClient,
@@ -191,22 +216,23 @@ pub unsafe extern "C" fn ironfield_send(
             IronfieldSend::Queued
         }
         Err(error) => {
-            complain(error);
+            set_error(error);
             error.into()
         }
     }
 }
 
-/// The answer to a `HASH` duty.
+/// Answers a `HASH` request with the world's hash after `turn`.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_report(client: &mut IronfieldClient, turn: u32, hash: u64) {
     client.client.report(turn, hash);
 }
 
-/// The answer to a `SAVE` duty.
+/// Answers a `SAVE` request with the world's hash and bytes.
 ///
 /// # Safety
-/// `state` points to `len` bytes.
+///
+/// `state` must point to `len` bytes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ironfield_save(
     client: &mut IronfieldClient,
@@ -219,13 +245,13 @@ pub unsafe extern "C" fn ironfield_save(
     client.client.save(turn, hash, unsafe { read_bytes(state, len) }.to_vec());
 }
 
-/// The answer to a `RESTORE` duty: whether the state loaded, and the world's hash if it did.
+/// Answers a `RESTORE` request with whether the state loaded, and the world's hash if it did.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_restored(client: &mut IronfieldClient, loaded: bool, hash: u64) {
     client.client.restored(loaded.then(|| hash.into()));
 }
 
-/// Asks for a pause, or for its end. It takes the other players' agreement.
+/// Votes to pause the match, or to resume it. The other players must agree.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_want_pause(client: &mut IronfieldClient, paused: bool) {
     client.client.want_pause(paused);
@@ -237,17 +263,18 @@ pub extern "C" fn ironfield_finish(client: &mut IronfieldClient) {
     client.client.finish();
 }
 
-/// Gives up the seat for good, or stops watching. Go on until the client is over.
+/// Gives up the seat for good, or stops watching. Keep polling until the status says `over`.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_leave(client: &mut IronfieldClient) {
     client.client.leave();
 }
 
-/// Takes a fresh pass for the same seat or view; a client that has failed tries again.
+/// Switches to a new pass for the same seat or spectator. A client that has failed tries again.
 /// Returns false if the pass is not valid.
 ///
 /// # Safety
-/// `pass_json` ends with a zero.
+///
+/// `pass_json` must end with a zero.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ironfield_renew(
     client: &mut IronfieldClient,
@@ -255,7 +282,7 @@ pub unsafe extern "C" fn ironfield_renew(
 ) -> bool {
     // SAFETY: as the caller promises.
     let pass = read_pass(unsafe { read_text(pass_json) });
-    pass.map(|pass| client.client.renew(pass)).map_err(complain).is_ok()
+    pass.map(|pass| client.client.renew(pass)).map_err(set_error).is_ok()
 }
 
 /// Gives the hash that the game reported for the turn that held `ENDING`, or returns false if it has
@@ -269,6 +296,7 @@ pub extern "C" fn ironfield_final_hash(
     client.client.final_hash().map(|found| hash.write(found.into())).is_some()
 }
 
+/// Returns the client's current state and measurements.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_status(client: &IronfieldClient) -> IronfieldStatus {
     client.client.session().into()

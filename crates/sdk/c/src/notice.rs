@@ -1,23 +1,24 @@
-//! Notices, figures and errors as flat values.
+//! Notices, measurements and errors as plain C values.
 
 use ironfield_client::{Notice, SendError, Session};
 
+/// The kinds of news that a client has for the game's user interface.
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub enum IronfieldNoticeKind {
-    /// `number` is the edge's node.
+    /// The edge with node id `number` has accepted the client.
     Connected,
-    /// The connection closed, went silent, or is slow to come about. The search for one goes on.
+    /// The connection was lost, or cannot be made. The client keeps trying.
     Interrupted,
     /// The game has played every turn that the match had when it joined.
     CaughtUp,
     /// A turn that holds input `number` has arrived.
     InputSaved,
-    /// One copy of input `number` was refused. It is still to be saved or lost.
+    /// One copy of input `number` was refused. `INPUT_SAVED` or `INPUT_LOST` will still follow.
     InputRefused,
     /// Input `number` will be in no turn.
     InputLost,
-    /// The snapshot of turn `number` was wrong. The client is falling back.
+    /// The snapshot of turn `number` was wrong, so the client uses an older one or the seed.
     SnapshotRejected,
     /// The state after turn `number` is too large to be a snapshot.
     StateTooLarge,
@@ -30,9 +31,12 @@ pub enum IronfieldNoticeKind {
     Failed,
 }
 
+/// News for the game's user interface.
 #[repr(C)]
 pub struct IronfieldNotice {
+    /// What has happened.
     pub kind: IronfieldNoticeKind,
+    /// A number whose meaning depends on the kind.
     pub number: u32,
 }
 
@@ -56,18 +60,21 @@ impl From<Notice> for IronfieldNotice {
     }
 }
 
+/// The result of `ironfield_send`. Only `QUEUED` is a success.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IronfieldSend {
-    /// It lands in one turn at most, after all earlier ones, whatever fails.
+    /// Whatever fails, the input will appear in at most one turn, after all earlier inputs.
     Queued,
-    /// Wait for the first `CONNECTED` notice.
+    /// The match has not been joined yet. Wait for the first `CONNECTED` notice.
     NotJoined,
+    /// A spectator cannot send inputs.
     Spectator,
-    /// Over 1,024 bytes.
+    /// The input is over 1,024 bytes.
     TooLarge,
     /// Too many inputs are waiting for a turn.
     Backlog,
+    /// The match is over for this client.
     Over,
 }
 
@@ -83,21 +90,28 @@ impl From<SendError> for IronfieldSend {
     }
 }
 
+/// A client's state, and measurements for a network display.
 #[repr(C)]
 pub struct IronfieldStatus {
-    /// -1 for a spectator.
+    /// This client's seat, or -1 for a spectator.
     pub seat: i32,
-    /// How many turns the match is known to have, and how many the game has played.
+    /// How many turns the match is known to have.
     pub head: u32,
+    /// How many turns the game has played.
     pub played: u32,
+    /// The round-trip time to the edge.
     pub round_trip_ms: u32,
+    /// The mean difference between the turn period and the actual gap between two turns.
     pub jitter_ms: u32,
+    /// How many times the client has connected again since it first joined.
     pub reconnects: u32,
+    /// How many inputs have been queued and have not come back in a turn yet.
     pub inputs_waiting: u32,
     /// Bit n is set if seat n is away or far behind.
     pub lagging: u8,
+    /// Whether the client has a connection to an edge.
     pub connected: bool,
-    /// It has ended or failed.
+    /// Whether the client has ended or failed.
     pub over: bool,
 }
 

@@ -1,7 +1,9 @@
 use ironfield_c::*;
 use std::ffi::CStr;
+use std::io::Write;
 use std::mem::MaybeUninit;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::ptr::null;
 
 #[test]
@@ -30,14 +32,14 @@ fn bad_arguments_give_an_error_that_says_why() {
     // SAFETY: every string is null or a literal, and the client is used only until it is closed.
     unsafe {
         let error = || CStr::from_ptr(ironfield_error()).to_str().unwrap().to_owned();
-        for (pass, options, complaint) in [
+        for (pass, options, message) in [
             (null(), None, "the pass"),
             (c"{".as_ptr(), None, "the pass"),
             (pass.as_ptr(), Some(options(c"pigeon".as_ptr(), null())), "the transport"),
             (pass.as_ptr(), Some(options(null(), c"".as_ptr())), "trust_pem"),
         ] {
             assert!(ironfield_connect(pass, options.as_ref()).is_null());
-            assert!(error().starts_with(complaint), "{}", error());
+            assert!(error().starts_with(message), "{}", error());
         }
         let client = ironfield_connect(pass.as_ptr(), None);
         assert!(ironfield_next_notice(&mut *client, &mut MaybeUninit::uninit()));
@@ -45,4 +47,20 @@ fn bad_arguments_give_an_error_that_says_why() {
         assert_eq!(ironfield_send(&mut *client, null(), 0, None), IronfieldSend::Over);
         ironfield_close(client);
     }
+}
+
+#[test]
+fn a_program_that_uses_the_old_names_still_compiles() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let example = std::fs::read_to_string(root.join("examples/play.c")).unwrap();
+    let old =
+        example.replace("request", "duty").replace("Request", "Duty").replace("REQUEST", "DUTY");
+    let mut cc = Command::new("cc")
+        .current_dir(root)
+        .args(["-std=c99", "-Wall", "-Werror", "-Iinclude", "-fsyntax-only", "-xc", "-"])
+        .stdin(Stdio::piped())
+        .spawn()
+        .unwrap();
+    cc.stdin.take().unwrap().write_all(old.as_bytes()).unwrap();
+    assert!(cc.wait().unwrap().success());
 }

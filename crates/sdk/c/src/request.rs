@@ -1,14 +1,15 @@
-//! Duties and turns as flat structs, which every engine's bindings can read.
+//! Requests and turns as flat structs, which every engine's bindings can read.
 
 use ironfield_client::Request;
 use ironfield_protocol::turn::{Event, Item};
 use ironfield_protocol::{Seat, SeatSet};
 
+/// The kinds of thing that a game must do to stay in sync.
 #[repr(C)]
 #[derive(Clone, Copy)]
-pub enum IronfieldDutyKind {
-    /// Make the world from `seats`, `seed` and the match's setup, which is in `bytes`.
-    /// It may come again, as may `RESTORE`: it then replaces the world.
+pub enum IronfieldRequestKind {
+    /// Create the world from `seats`, `seed` and the match's setup, which is in `bytes`. This
+    /// request or `RESTORE` may come again if a snapshot was wrong, and it then replaces the world.
     Begin,
     /// Load the world from `bytes`, and answer with `ironfield_restored`.
     Restore,
@@ -20,29 +21,40 @@ pub enum IronfieldDutyKind {
     Save,
 }
 
-/// Its pointers are good until the next `ironfield_next_duty` or `ironfield_close`.
+/// Something that the game must do. Its pointers are valid until the next call to
+/// `ironfield_next_request` or `ironfield_close`.
 #[repr(C)]
-pub struct IronfieldDuty {
-    pub kind: IronfieldDutyKind,
+pub struct IronfieldRequest {
+    /// What the game must do.
+    pub kind: IronfieldRequestKind,
+    /// The turn to play, or the turn after which the world is hashed, saved or loaded.
     pub turn: u32,
+    /// The seed for the game's random numbers.
     pub seed: u64,
+    /// How many players the match has.
     pub seats: u8,
+    /// How many turns the match has in a second.
     pub turn_hz: u8,
-    /// Not ended by a zero.
+    /// The setup for `BEGIN`, the state for `RESTORE`, or the encoded turn for `PLAY`. The bytes
+    /// are not followed by a zero.
     pub bytes: *const u8,
+    /// The length of `bytes`.
     pub len: usize,
+    /// The turn's inputs and events, for `PLAY`.
     pub items: *const IronfieldItem,
+    /// The length of `items`.
     pub item_count: usize,
 }
 
+/// The kinds of input and event that a turn can hold.
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub enum IronfieldItemKind {
     /// `seat` sent `payload`, which may be any bytes at all. `number` is its sequence number.
     Input,
-    /// Play begins with `seats` in.
+    /// Play begins, with `seats` connected.
     Started,
-    /// `seat` is in, late or again.
+    /// `seat` has joined late, or has come back after being dropped.
     Joined,
     /// `seat` has gone for good.
     Left,
@@ -52,35 +64,43 @@ pub enum IronfieldItemKind {
     Lagging,
     /// `seats` now ask for a pause.
     PauseAsked,
+    /// The match is paused.
     Paused,
+    /// The pause is over.
     Resumed,
-    /// A `SAVE` duty follows, if one is wanted.
+    /// A `SAVE` request follows, if this client's state is wanted.
     SnapshotDue,
     /// Hashes after turn `number` differ. `seats` are outside the majority, if there is one.
     Diverged,
     /// No later turn has inputs. `number` is 0 if the matchmaker ended the match, 1 if its players
     /// did, and 2 if it was abandoned.
     Ending,
+    /// This is the match's last turn.
     Ended,
 }
 
-/// Fields that its kind does not name are 0.
+/// One input or event in a turn. Fields that its kind does not use are 0.
 #[repr(C)]
 pub struct IronfieldItem {
+    /// What this item is.
     pub kind: IronfieldItemKind,
+    /// The seat that it concerns.
     pub seat: u8,
-    /// Bit n stands for seat n.
+    /// A set of seats, in which bit n stands for seat n.
     pub seats: u8,
+    /// A number whose meaning depends on the kind.
     pub number: u32,
+    /// An input's bytes. The server does not check them, so the game must.
     pub payload: *const u8,
+    /// The length of `payload`.
     pub len: usize,
 }
 
-/// The result points into `duty` and `items`.
-pub(crate) fn flatten(duty: &Request, items: &mut Vec<IronfieldItem>) -> IronfieldDuty {
-    use IronfieldDutyKind as Kind;
+/// Converts a request to its C form. The result points into `request` and `items`.
+pub(crate) fn flatten(request: &Request, items: &mut Vec<IronfieldItem>) -> IronfieldRequest {
+    use IronfieldRequestKind as Kind;
     items.clear();
-    let (kind, turn, bytes) = match duty {
+    let (kind, turn, bytes) = match request {
         Request::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
         Request::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
         Request::Play(saved) => {
@@ -91,7 +111,7 @@ pub(crate) fn flatten(duty: &Request, items: &mut Vec<IronfieldItem>) -> Ironfie
         Request::Hash { turn } => (Kind::Hash, *turn, &[][..]),
         Request::Save { turn } => (Kind::Save, *turn, &[][..]),
     };
-    IronfieldDuty {
+    IronfieldRequest {
         kind,
         turn,
         seed: 0,
