@@ -1,5 +1,5 @@
-//! The C example, and the Python client that shares no code with the SDK. They play the same game
-//! and print the same lines, so each checks the other.
+//! The clients in other languages: the C and C# examples, and the Python client that shares no code
+//! with the SDK. They play the same game and print the same lines, so each checks the others.
 
 use crate::{Running, in_repository, start};
 use ironfield_client::{Client, Options, Request};
@@ -90,6 +90,35 @@ fn c_player(running: &Running, pass: &Pass, transport: &str) -> Player {
     // Cargo's search path may lead to an older build of the library than the one beside this test.
     let mut play = Command::new(running.dir.path().join("play"));
     Player::spawn(play.env_remove("LD_LIBRARY_PATH").args(arguments))
+}
+
+/// Compiles the Unity package's code, and its sample, with Mono. A public item without a
+/// documentation comment is a warning, and so fails the build.
+fn compile_csharp(running: &Running) {
+    let output = |name| running.dir.path().join(name).display().to_string();
+    let (library, docs) = (output("Ironfield.dll"), output("Ironfield.xml"));
+    for arguments in [
+        &["-target:library", &format!("-doc:{docs}"), &format!("-out:{library}"), "Runtime/*.cs"][..],
+        &[
+            &format!("-r:{library}"),
+            &format!("-out:{}", output("Play.exe")),
+            "Samples~/Play/Play.cs",
+        ],
+    ] {
+        let mut mcs = Command::new("mcs");
+        let status =
+            mcs.current_dir(in_repository("unity")).arg("-warnaserror").args(arguments).status();
+        assert!(status.expect("Mono's compiler is installed (apt install mono-mcs)").success());
+    }
+}
+
+fn csharp_player(running: &Running, pass: &Pass, transport: &str) -> Player {
+    let pass = serde_json::to_string(pass).unwrap();
+    let arguments = [&pass, &INPUTS.to_string(), transport, &running.cluster.access().trust_pem];
+    let test = std::env::current_exe().unwrap();
+    let mut mono = Command::new("mono");
+    mono.env("LD_LIBRARY_PATH", test.parent().unwrap()).arg(running.dir.path().join("Play.exe"));
+    Player::spawn(mono.args(arguments))
 }
 
 /// Two players lose their edge, which is also their leader; then two spectators join from a snapshot.
@@ -184,6 +213,84 @@ fn c_plays_through_a_frozen_host_over_tls_and_over_websocket() {
         compile_c(&running);
         let freeze = |host| running.cluster.signal(host, libc::SIGSTOP);
         play_through(&running, freeze, |_, pass| c_player(&running, pass, name));
+    }
+}
+
+#[test]
+fn csharp_and_c_play_each_other_through_a_killed_host_over_tls() {
+    let running = start(Transport::Tls);
+    compile_c(&running);
+    compile_csharp(&running);
+    let spawn = |at, pass: &Pass| {
+        if at == 0 { csharp_player(&running, pass, "tls") } else { c_player(&running, pass, "tls") }
+    };
+    play_through(&running, |host| running.cluster.kill(host), spawn);
+}
+
+/// The C# enums are written by hand, so a value that is added to the C ones could be forgotten.
+#[test]
+fn csharp_has_the_enum_values_and_functions_of_the_c_header() {
+    let read = |path: &str| std::fs::read_to_string(in_repository(path)).unwrap();
+    let header = read("crates/sdk/c/include/ironfield.h");
+    let csharp =
+        ["Native", "Notice", "Request"].map(|name| read(&format!("unity/Runtime/{name}.cs")));
+    let csharp = csharp.concat();
+    let values = |source: &str, name: &str, prefix: &str| -> Vec<String> {
+        let body = source.split_once(&format!("enum {name}")).unwrap().1.split_once('}').unwrap().0;
+        let code = body.lines().map(str::trim).filter(|line| !line.starts_with("//"));
+        let names = code.filter_map(|line| line.strip_suffix(','));
+        names.map(|name| name.replace('_', "").to_lowercase().replacen(prefix, "", 1)).collect()
+    };
+    for (in_c, in_csharp) in [
+        ("IronfieldRequestKind", "RequestKind"),
+        ("IronfieldItemKind", "ItemKind"),
+        ("IronfieldNoticeKind", "NoticeKind"),
+        ("IronfieldSend", "SendResult"),
+    ] {
+        let expected = values(&header, in_c, &in_c.to_lowercase());
+        assert!(!expected.is_empty());
+        assert_eq!(values(&csharp, in_csharp, ""), expected, "{in_csharp}");
+    }
+    for line in header.lines().filter(|line| !line.starts_with(['/', ' ', '#'])) {
+        let function = line.split_once('(').and_then(|(start, _)| start.rsplit([' ', '*']).next());
+        if let Some(function) = function.filter(|&name| name != "ironfield_next_duty") {
+            assert!(csharp.contains(&format!(" {function}(")), "Native.cs lacks {function}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "compiles Bevy, which takes minutes"]
+fn bevy_plays_through_a_killed_host() {
+    let example = in_repository("examples/bevy");
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.current_dir(&example).args(["build", "--target-dir", "target"]);
+    assert!(cargo.status().unwrap().success());
+    let spawn = |pass: &Pass| {
+        let mut game = Command::new(example.join("target/debug/ironfield-bevy-example"));
+        Player::spawn(game.arg(serde_json::to_string(pass).unwrap()))
+    };
+
+    let running = start(Transport::Tcp);
+    let spec = MatchSpec { turn_hz: 30, snapshot_every_turns: 20, ..MatchSpec::default() };
+    let created = running.api.create("bevy", &spec).unwrap();
+    let (id, leader) = (created.status.id, created.status.leader.unwrap());
+    let mut clients: Vec<_> = created.passes.iter().map(spawn).collect();
+    clients[0].await_said("saved", 20);
+    running.cluster.kill(leader);
+    clients[0].await_said("saved", 60);
+    let survivor = running.api.only(leader.0 as usize % 3);
+    let request = PassRequest { spectators: 1, ..PassRequest::default() };
+    clients.push(spawn(&survivor.passes(id, &request).unwrap()[0]));
+    clients.iter_mut().for_each(|client| client.await_said("ended", 1));
+
+    let replay = Replay::read(&survivor.replay(id).unwrap(), BODY_BYTES_MAX).unwrap();
+    assert_eq!(replay.turns().flat_map(|turn| turn.inputs()).count(), 2 * INPUTS);
+    assert!(clients[..2].iter().all(|player| player.said("connected").len() >= 2));
+    assert_eq!(clients[2].said("restored").len(), 1);
+    for client in &clients {
+        assert_eq!(client.said("ended"), clients[0].said("ended"));
+        assert!(client.said("OutOfSync").is_empty());
     }
 }
 

@@ -1,0 +1,146 @@
+using System;
+
+namespace Ironfield
+{
+    /// <summary>
+    /// A player's or a spectator's connection to one match. It connects, fails over and resends by
+    /// itself. It has no thread and never calls back, so call <see cref="TryNextRequest"/> on every
+    /// frame, in menus and pauses too. Only one thread may use a client at a time.
+    /// </summary>
+    public sealed class Client : IDisposable
+    {
+        private readonly ClientHandle handle;
+
+        /// <summary>Starts joining a match, with a pass exactly as the HTTP API gave it.</summary>
+        /// <exception cref="IronfieldException">The pass or the options are not valid.</exception>
+        public Client(string passJson, Options options = null)
+        {
+            var native = (options ?? new Options()).ToNative();
+            handle = Native.ironfield_connect(Native.ToCString(passJson), ref native);
+            if (handle.IsInvalid) throw new IronfieldException(Native.LastError());
+        }
+
+        /// <summary>The client's current state and measurements.</summary>
+        public Status Status => Native.ironfield_status(handle);
+
+        /// <summary>Why the client last stopped trying. The notice <c>Failed</c> sets it.</summary>
+        public string Failure { get; private set; }
+
+        /// <summary>Why a connection last failed. Look here when a client never joins.</summary>
+        public string ConnectionError => Native.FromCString(Native.ironfield_connection_error(handle));
+
+        /// <summary>
+        /// The game's hash after the turn that held <c>Ending</c>, or null until that turn has been
+        /// played. This is the hash that the server records in <c>final_hashes</c>.
+        /// </summary>
+        public ulong? FinalHash =>
+            Native.ironfield_final_hash(handle, out ulong hash) != 0 ? hash : (ulong?)null;
+
+        /// <summary>
+        /// Does the pending network I/O, and gets the next thing that the game must do. Call it until
+        /// it returns false, and carry out each request before asking for the next.
+        /// </summary>
+        public bool TryNextRequest(out Request request)
+        {
+            bool found = Native.ironfield_next_request(handle, out Native.Request native) != 0;
+            request = found ? new Request(native) : null;
+            // The finaliser must not free the native bytes while they are being copied.
+            GC.KeepAlive(handle);
+            return found;
+        }
+
+        /// <summary>Gets the oldest unread notice. A game may ignore them and stay in sync.</summary>
+        public bool TryNextNotice(out Notice notice)
+        {
+            if (Native.ironfield_next_notice(handle, out notice) == 0) return false;
+            if (notice.Kind == NoticeKind.Failed) Failure = Native.LastError();
+            return true;
+        }
+
+        /// <summary>Blocks until there may be a request or a notice. It is for loops without frames.</summary>
+        public void Wait(uint timeoutMs) => Native.ironfield_wait(handle, timeoutMs);
+
+        /// <summary>
+        /// Queues an input of up to 1,024 bytes, and gives the sequence number by which notices will
+        /// name it. Do not apply it yet: it comes back in a turn, like everyone else's.
+        /// </summary>
+        public SendResult Send(byte[] payload, out uint sequence) =>
+            Native.ironfield_send(handle, payload, (UIntPtr)payload.Length, out sequence);
+
+        /// <summary>Answers a <c>Hash</c> request with the world's hash after that turn.</summary>
+        public void Report(uint turn, ulong hash) => Native.ironfield_report(handle, turn, hash);
+
+        /// <summary>Answers a <c>Save</c> request with the world's hash and bytes.</summary>
+        public void Save(uint turn, ulong hash, byte[] state) =>
+            Native.ironfield_save(handle, turn, hash, state, (UIntPtr)state.Length);
+
+        /// <summary>Answers a <c>Restore</c> request with the world's hash, or null if it did not load.</summary>
+        public void Restored(ulong? hash) =>
+            Native.ironfield_restored(handle, Native.ToByte(hash.HasValue), hash ?? 0);
+
+        /// <summary>Votes to pause the match, or to resume it. The other players must agree.</summary>
+        public void WantPause(bool paused) => Native.ironfield_want_pause(handle, Native.ToByte(paused));
+
+        /// <summary>Says that the game is over. The match ends when the other players say so too.</summary>
+        public void Finish() => Native.ironfield_finish(handle);
+
+        /// <summary>Gives up the seat for good, or stops watching. Keep polling until it is over.</summary>
+        public void Leave() => Native.ironfield_leave(handle);
+
+        /// <summary>Switches to a new pass for the same seat. A client that has failed tries again.</summary>
+        /// <exception cref="IronfieldException">The pass is not valid.</exception>
+        public void Renew(string passJson)
+        {
+            if (Native.ironfield_renew(handle, Native.ToCString(passJson)) == 0)
+                throw new IronfieldException(Native.LastError());
+        }
+
+        /// <summary>Disconnects but keeps the seat, so a new client with the same pass can rejoin.</summary>
+        public void Dispose() => handle.Dispose();
+    }
+
+    /// <summary>Settings for a <see cref="Client"/>. Every one has a default.</summary>
+    public sealed class Options
+    {
+        /// <summary>How to connect to an edge.</summary>
+        public Transport Transport { get; set; }
+
+        /// <summary>The text of the cluster's trust.pem. If null, the public authorities are trusted.</summary>
+        public string TrustPem { get; set; }
+
+        /// <summary>Whether to delay turns slightly on a jittery connection, for an even pace.</summary>
+        public bool JitterBuffer { get; set; } = true;
+
+        /// <summary>Whether to play every turn from the start instead of loading a snapshot.</summary>
+        public bool FromSeed { get; set; }
+
+        internal Native.Options ToNative() => new Native.Options
+        {
+            Transport = Transport == Transport.Auto ? null : Transport.ToString().ToLowerInvariant(),
+            TrustPem = TrustPem,
+            NoJitterBuffer = Native.ToByte(!JitterBuffer),
+            FromSeed = Native.ToByte(FromSeed),
+        };
+    }
+
+    /// <summary>How a client connects to an edge.</summary>
+    public enum Transport
+    {
+        /// <summary>TLS if the edge offers it, and otherwise plain TCP.</summary>
+        Auto,
+        /// <summary>Unencrypted TCP, for development.</summary>
+        Tcp,
+        /// <summary>TLS over TCP.</summary>
+        Tls,
+        /// <summary>WebSocket, encrypted if the edge's URL begins with <c>wss:</c>.</summary>
+        WebSocket,
+        /// <summary>Encrypted UDP, with TLS as the fallback where UDP is blocked.</summary>
+        Udp,
+    }
+
+    /// <summary>Thrown when a pass or an option is not valid.</summary>
+    public sealed class IronfieldException : Exception
+    {
+        internal IronfieldException(string message) : base(message) { }
+    }
+}
