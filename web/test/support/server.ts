@@ -111,9 +111,14 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
   return hosts;
 }
 
-/** `ironfield dev`, and the link to the console that it prints. */
-export async function startDev(t: TestContext): Promise<{ link: string; api: Api }> {
-  const dev = spawn(program("ironfield"), ["dev", "--port=0"], {
+/** A test, or anything else that runs clean-up functions when it ends. */
+interface Scope {
+  after(cleanUp: () => Promise<void>): void;
+}
+
+/** Starts `ironfield dev`, and returns its API and the link to its console. */
+export async function startDev(t: Scope, ...flags: string[]): Promise<{ link: string; api: Api }> {
+  const dev = spawn(program("ironfield"), ["dev", "--port=0", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   t.after(() => stop(dev, "SIGINT"));
@@ -124,11 +129,11 @@ export async function startDev(t: TestContext): Promise<{ link: string; api: Api
   return { link: link!, api: new Api(url!, key!) };
 }
 
-async function stop(child: ChildProcess, signal: NodeJS.Signals): Promise<void> {
+export async function stop(child: ChildProcess, signal: NodeJS.Signals): Promise<void> {
   if (child.kill(signal)) await once(child, "exit");
 }
 
-async function freeAddresses(count: number): Promise<string[]> {
+export async function freeAddresses(count: number): Promise<string[]> {
   const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
   await Promise.all(servers.map((server) => once(server, "listening")));
   const ports = servers.map((server) => (server.address() as AddressInfo).port);
