@@ -141,7 +141,7 @@ impl Cell {
 
     fn join(&mut self, grant: Grant) {
         let seat = if let Grant::Seat(seat) = grant { Some(seat) } else { None };
-        let ticket = keys().sign(&Ticket { room: self.room, grant, expires_unix_s: u64::MAX });
+        let ticket = keys().sign(&Ticket { match_id: self.room, grant, expires_unix_s: u64::MAX });
         let pass = Pass { match_id: self.room, seat, ticket, edges: vec![EdgeAddress::default()] };
         self.players.push(Player::new(self.now, pass, self.players.len() == 4));
     }

@@ -6,73 +6,102 @@ use crate::{CellId, GroupId, MatchId, NodeId, Seat, StateHash, TurnNumber};
 use crate::{EdgeAddress, MatchSpec, NodeInfo};
 use serde::{Deserialize, Serialize};
 
-/// All that a game client needs in order to join. The matchmaker hands it over as it is.
+/// Everything that a game client needs in order to join a match. The matchmaker hands it to the
+/// client unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass {
+    /// The match that the pass is for.
     pub match_id: MatchId,
-    /// `None` for a spectator.
+    /// The player's seat, or `None` for a spectator.
     pub seat: Option<Seat>,
+    /// The secret that the client shows to an edge.
     pub ticket: String,
-    /// Best first. Any of them can serve the match.
+    /// The edges to try, best first. Any of them can serve the match.
     pub edges: Vec<EdgeAddress>,
 }
 
+/// A match as the API shows it: the answer to `GET /v1/matches/{id}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MatchStatus {
+    /// The match's id.
     pub id: MatchId,
     /// The matchmaker's own name for the match, or empty.
     pub label: String,
+    /// The match's settings.
     pub spec: MatchSpec,
-    /// `None` once the match is only in the archive.
+    /// The host that leads the match, or `None` once the match is only in the archive.
     pub leader: Option<NodeId>,
+    /// The hosts that hold a copy of the match.
     pub replicas: Vec<NodeId>,
-    /// Some of its earlier turns are damaged or missing on every running host, so it has no replay.
+    /// Whether some of the match's earlier turns are damaged or missing on every running host. If
+    /// so, it has no replay.
     #[serde(default)]
     pub turns_lost: bool,
+    /// How far the match has got, and who is in it.
     pub room: RoomStatus,
 }
 
+/// The part of a match's status that follows from its saved turns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoomStatus {
+    /// The stage that the match has reached.
     pub phase: Phase,
     /// How many turns are saved.
     pub turns: TurnNumber,
+    /// One entry for each seat, in order.
     pub seats: Vec<SeatStatus>,
     /// The turns of the newest snapshots that won their vote.
     pub snapshots: Vec<TurnNumber>,
-    /// The first few. The replay has them all.
+    /// The first few divergences. The replay has all of them.
     pub divergences: Vec<Divergence>,
+    /// Why the match ended, once it has begun to end.
     pub end_reason: Option<EndReason>,
+    /// Each seat's hash after the turn that holds `Ending`. It is empty until the match has ended.
     pub final_hashes: Vec<(Seat, StateHash)>,
 }
 
+/// The stages of a match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
-    /// Its recorded log is still being saved.
+    /// The match was created from a recorded log, which is still being saved.
     Loading,
+    /// The match is waiting for its players, and has no new turns yet.
     Waiting,
+    /// Turns are closing at the match's rate.
     Playing,
+    /// No turns close until the pause is over.
     Paused,
+    /// The match takes no more inputs, and is waiting for the players' final hashes.
     Ending,
+    /// The last turn is saved.
     Ended,
 }
 
+/// One seat of a match's status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeatStatus {
+    /// Whether the seat's player is in the match.
     pub presence: Presence,
+    /// Whether the seat is in play, but away or far behind.
     pub lagging: bool,
-    /// The newest turn that it has reported a hash for.
+    /// The newest turn that the seat has reported a hash for.
     pub reported_turn: Option<TurnNumber>,
 }
 
+/// Whether a seat's player is in the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Presence {
+    /// The player has never connected.
     Expected,
+    /// The player has a connection, or lost it only a moment ago.
     Connected,
+    /// The player has lost its connection, but has not been dropped yet.
     Away,
+    /// The player has been away for `drop_after_s`. It may still come back.
     Dropped,
+    /// The player has gone for good.
     Left,
 }
 
@@ -80,10 +109,13 @@ pub enum Presence {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CreateMatch {
+    /// The match's settings.
     pub spec: MatchSpec,
+    /// The matchmaker's own name for the match.
     pub label: String,
-    /// Left out: any cell with room.
+    /// The cell to create the match in. By default, any cell that has capacity.
     pub cell: Option<CellId>,
+    /// For how many seconds the passes can be used to connect.
     pub ticket_ttl_s: Option<u32>,
 }
 
@@ -91,18 +123,23 @@ pub struct CreateMatch {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ResumeMatch {
-    /// Left out: the replay's own.
+    /// The new match's label. By default, the replay's own.
     pub label: Option<String>,
-    /// How many of its turns to keep. Left out: all that come before the match began to end.
+    /// How many of the replay's turns to keep. By default, all that come before the match began to
+    /// end.
     pub turns: Option<TurnNumber>,
+    /// The cell to create the match in. By default, any cell that has capacity.
     pub cell: Option<CellId>,
+    /// For how many seconds the passes can be used to connect.
     pub ticket_ttl_s: Option<u32>,
 }
 
+/// The answer to a request that creates a match.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Created {
+    /// The new match.
     pub status: MatchStatus,
-    /// One for each seat, in order.
+    /// One pass for each seat, in order.
     pub passes: Vec<Pass>,
 }
 
@@ -110,17 +147,21 @@ pub struct Created {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PassRequest {
+    /// The seat to issue a pass for, if any.
     pub seat: Option<Seat>,
+    /// How many spectators' passes to issue.
     pub spectators: u32,
-    /// How many are expected to watch in all, if more than are asked for here. A large audience is
-    /// spread over the gateways of other cells.
+    /// How many spectators are expected in all, if that is more than `spectators`. A large audience
+    /// is spread over the gateways of other cells.
     pub audience: u32,
+    /// For how many seconds the passes can be used to connect.
     pub ticket_ttl_s: Option<u32>,
 }
 
+/// The answer to a [`PassRequest`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Passes {
-    /// The seat's, if one was asked for, and then the spectators'.
+    /// The seat's pass, if one was asked for, and then the spectators' passes.
     pub passes: Vec<Pass>,
 }
 
@@ -128,24 +169,29 @@ pub struct Passes {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MatchQuery {
-    /// Part of an id or of a label.
+    /// Only matches whose id or label contains this text.
     pub search: Option<String>,
+    /// Only matches in this phase.
     pub phase: Option<Phase>,
+    /// Only matches in this cell.
     pub cell: Option<CellId>,
-    /// The `next` of the page before.
+    /// Where to begin: the `next` of the page before.
     pub after: Option<MatchId>,
+    /// The most matches that the page may hold.
     pub limit: Option<usize>,
 }
 
-/// Matches that are not yet in the archive, in the order of their ids.
+/// One page of the matches that are not yet in the archive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MatchPage {
+    /// The matches, in the order of their ids.
     pub matches: Vec<MatchStatus>,
-    /// Where to go on, even if this page is short. `None` at the end.
+    /// The `after` for the next page, or `None` if this is the last. A short page may not be the
+    /// last.
     pub next: Option<MatchId>,
-    /// Hosts that did not answer. Matches that they led until just now may be missing.
+    /// The hosts that did not answer. Matches that they led until just now may be missing.
     pub unreachable: Vec<NodeId>,
-    /// Groups that have no leader just now. Their matches are missing, though they still exist.
+    /// How many groups have no leader just now. Their matches are missing, though they still exist.
     #[serde(default)]
     pub leaderless_groups: usize,
 }
@@ -153,77 +199,105 @@ pub struct MatchPage {
 /// One cell, as its nodes see it: the answer to `GET /v1/cluster`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
+    /// The cell that is described.
     pub cell: CellId,
-    /// Every cell there is.
+    /// Every cell of the cluster.
     pub cells: Vec<CellId>,
+    /// The cell's hosts and gateways.
     pub nodes: Vec<NodeStatus>,
+    /// The cell's Raft groups.
     pub groups: Vec<GroupStatus>,
-    /// What an operator should know, in sentences. Empty only if it is safe to take one more host
-    /// away.
+    /// What an operator should know, in sentences. It is empty only if it is safe to take one more
+    /// host away.
     pub problems: Vec<String>,
 }
 
-/// Also the answer to `GET /v1/node`.
+/// One host or gateway of a [`Cluster`]. It is also the answer to `GET /v1/node`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// The node's identity and addresses.
     pub info: NodeInfo,
+    /// Whether the node can serve.
     pub state: NodeState,
-    /// `None` if it does not answer.
+    /// What the node runs, or `None` if it does not answer.
     pub version: Option<NodeVersion>,
+    /// The seconds since the node started.
     pub uptime_s: u64,
-    /// Its archived matches are not known to have enough copies. The cell's `problems` say why.
+    /// Whether the node's archived matches may have too few copies. The cell's `problems` say why.
     pub repairing_archive: bool,
+    /// How many players and spectators are connected to the node's edge.
     pub clients: u64,
+    /// How many threads serve those clients.
     #[serde(default)]
     pub edge_threads: usize,
+    /// How many matches the node leads.
     pub rooms_led: u64,
+    /// How many matches the node holds a replica of.
     pub rooms_held: u64,
+    /// How many groups the node leads.
     pub groups_led: u64,
+    /// How many groups the node holds a replica of.
     pub groups_held: u64,
-    /// These four count up from its start. `commit_us / commits` is the mean time to save a turn.
+    /// How many turns the node has saved as a leader since it started.
     pub turns_saved: u64,
+    /// How many commits the node has timed since it started.
     pub commits: u64,
+    /// The total time of those commits. `commit_us / commits` is the mean time to save a turn.
     pub commit_us: u64,
+    /// How many elections the node has counted since it started.
     pub elections: u64,
-    /// User and system time since it started.
+    /// The user and system time that the node has used since it started.
     pub cpu_ms: u64,
+    /// The node's resident memory.
     pub rss_bytes: u64,
 }
 
+/// The program that a node runs, and the formats that it speaks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeVersion {
     /// The program's version and commit, such as `0.1.0+a3b3c74`.
     pub build: String,
-    /// The newest format that it speaks. It speaks all earlier ones too.
+    /// The newest format that the node speaks. It speaks all earlier ones too.
     pub newest_format: Format,
-    /// The format that it knows its cell to use.
+    /// The format that the node knows its cell to use.
     pub format_in_use: Format,
 }
 
+/// Whether a node can serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
+    /// The node is serving.
     Ready,
-    /// Up, but cut off from its cell, or unable to save.
+    /// The node is running, but is cut off from its cell or unable to save.
     Unready,
+    /// The node is handing its work to others before it stops.
     Draining,
+    /// The node does not answer.
     #[default]
     Unreachable,
 }
 
+/// One Raft group of a [`Cluster`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {
+    /// The group's id.
     pub id: GroupId,
+    /// The host that leads the group, if any does.
     pub leader: Option<NodeId>,
+    /// The group's Raft term.
     pub term: u64,
+    /// The hosts that hold a copy of the group.
     pub replicas: Vec<NodeId>,
+    /// How many matches the group holds.
     pub rooms: u64,
-    /// Whether its matches stand still: it has no leader, or one that cannot save turns.
+    /// Whether the group's matches stand still, because it has no leader or one that cannot save
+    /// turns.
     #[serde(default)]
     pub stalled: bool,
-    /// Replicas that are unreachable or still catching up.
+    /// The replicas that are unreachable or still catching up.
     pub behind: Vec<NodeId>,
-    /// Replicas that a restarted one must hear from before the group can go on.
+    /// The replicas that a restarted replica must hear from before the group can go on.
     pub waiting_for: Vec<NodeId>,
 }
 
@@ -231,29 +305,36 @@ pub struct GroupStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AddNode {
-    /// The base URL of its API.
+    /// The base URL of the new node's API.
     pub api: String,
 }
 
 /// The answer to `GET /v1/feed`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedPage {
+    /// The events that follow the request's cursor.
     pub events: Vec<FeedEvent>,
-    /// Save it once the events are dealt with, and send it with the next request.
+    /// Where this page ends. Save it once the events are dealt with, and send it with the next
+    /// request.
     pub cursor: String,
 }
 
-/// Each comes at least once.
+/// One event of the results feed. Each is delivered at least once, so a reader must deduplicate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum FeedEvent {
     /// The match is over, and its replay is in the archive.
     Result {
+        /// The match's last status.
         status: MatchStatus,
     },
+    /// The seats of a running match have reported different hashes.
     Divergence {
+        /// The match's id.
         match_id: MatchId,
+        /// The matchmaker's own name for the match.
         label: String,
+        /// The turn and the hashes that differ.
         divergence: Divergence,
     },
 }
@@ -261,25 +342,28 @@ pub enum FeedEvent {
 /// The body of every answer that is not a success.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Problem {
+    /// The kind of problem, for programs.
     pub code: ProblemCode,
+    /// What went wrong, for people.
     pub message: String,
 }
 
+/// The kinds of [`Problem`]. Each has one HTTP status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemCode {
-    /// 400.
+    /// 400: the request is not valid.
     BadRequest,
-    /// 401.
+    /// 401: the request has no valid API key.
     Unauthorized,
-    /// 404.
+    /// 404: there is no such route, match or node.
     NotFound,
     /// 409: the match is not in a state for that, or an idempotency key was used for another request.
     Conflict,
-    /// 413.
+    /// 413: the request's body is too large.
     TooLarge,
-    /// 503: there is no room for more just now.
+    /// 503: the cluster has no capacity for more just now.
     Overloaded,
-    /// 503: whoever could answer is not to be reached. It is safe to ask again.
+    /// 503: the node that could answer cannot be reached. It is safe to ask again.
     Unavailable,
 }

@@ -1,18 +1,31 @@
-//! What a client and an edge say to each other, one message to a frame, on any transport.
+//! The messages between a client and an edge. Each frame holds one message, on any transport.
 
 use crate::{Digest, EdgeAddress, InputSeq, Link, MatchSpec, Seat, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
+/// The version of the client protocol, which a client names in its `Hello`.
 pub const VERSION: u8 = 1;
 
+/// A message from a client to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage<'a> {
-    /// Always first. A player's `Hello` displaces any earlier connection of its seat.
-    Hello { version: u8, ticket: &'a str, start: Start },
-    /// Only from a player. It may follow `Hello` at once if the player knows its next number.
+    /// The first message of a connection. A player's `Hello` displaces any earlier connection of
+    /// its seat.
+    Hello {
+        /// The client's protocol version: [`VERSION`].
+        version: u8,
+        /// The ticket from the client's pass.
+        ticket: &'a str,
+        /// Where the client's stream of turns should begin.
+        start: Start,
+    },
+    /// A player's action. It may follow `Hello` at once, if the player knows its next input number.
     Act(#[serde(borrow)] Action<'a>),
-    /// Answered by `Pong`. A player that has nothing else to say sends one every 5 s.
-    Ping { token: u32 },
+    /// Asks for a `Pong`. A player that has nothing else to say sends one every 5 s.
+    Ping {
+        /// Any number. The `Pong` returns it.
+        token: u32,
+    },
 }
 
 /// Where a client's stream of turns should begin.
@@ -21,51 +34,68 @@ pub enum Start {
     /// At this turn: 0 from the seed, or wherever the last connection ended.
     Turn(TurnNumber),
     /// After the newest snapshot older than turn `before`, or at 0 if there is none.
-    Snapshot { before: TurnNumber },
+    Snapshot {
+        /// The first turn whose snapshot is not wanted.
+        before: TurnNumber,
+    },
 }
 
 /// What a player does. The edge passes these on to the room's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action<'a> {
-    /// Sending one again is harmless: the room takes only numbers above the last it took.
+    /// A command for the game. Sending it again is harmless, because the room takes only numbers
+    /// above the last that it took.
     Input {
+        /// The input's number among those of its seat.
         seq: InputSeq,
+        /// The command, which only the game understands.
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
-    /// The game's hash after `turn`.
+    /// The game's hash after a turn.
     Report {
+        /// The turn that the game had just played.
         turn: TurnNumber,
+        /// The hash of the game's state.
         hash: StateHash,
     },
     /// The answer to `SnapshotDue`. It counts as a `Report` too.
     Vouch(SnapshotClaim),
-    /// The next piece of the LZ4 block, `packed_len` bytes in all, that `UploadWanted` asked for.
+    /// The next piece of the snapshot that `UploadWanted` asked for, packed as one LZ4 block.
     Upload {
+        /// The snapshot's turn.
         turn: TurnNumber,
+        /// The length of the whole block.
         packed_len: u32,
+        /// Where in the block this piece belongs.
         offset: u32,
+        /// The piece.
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
     /// The player no longer holds the snapshot that it was asked for.
     CannotUpload {
+        /// The snapshot's turn.
         turn: TurnNumber,
     },
     /// The game has loaded, and has played every turn that the match had when it joined.
     Ready,
-    /// Whether this seat wants the match paused. A wish stands until it is granted or changed.
+    /// Whether this seat wants the match paused. The request stands until it is granted or changed.
     WantPause(bool),
     /// The game is over, as far as this seat can tell.
     Finish,
+    /// The player gives up its seat for good.
     Leave,
 }
 
-/// What one seat says its state was after `turn`.
+/// What one seat says about its game's state after a turn. It is that seat's vote on a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotClaim {
+    /// The turn that the game had just played.
     pub turn: TurnNumber,
+    /// The game's own hash of the state.
     pub hash: StateHash,
+    /// The BLAKE3 of the state's bytes.
     pub digest: Digest,
     /// The state's length before compression.
     pub len: u32,
@@ -74,87 +104,121 @@ pub struct SnapshotClaim {
 /// A snapshot whose bytes the server has checked against a claim that won its vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotHeader {
+    /// The claim that won.
     pub claim: SnapshotClaim,
     /// The link of turn `claim.turn`, from which the client checks the chain.
     pub link: Link,
+    /// The length of the snapshot as an LZ4 block.
     pub packed_len: u32,
 }
 
+/// A message from an edge to a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerMessage<'a> {
-    /// Always in order, with no gaps.
+    /// A saved turn. Turns come in order, with no gaps.
     Turn(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The answer to a `Hello` that the edge accepts.
     Welcome(Welcome),
-    /// `Chunk`s follow, `packed_len` bytes in all, and then the turns after it.
+    /// Begins a snapshot. `Chunk`s follow, `packed_len` bytes in all, and then the turns after the
+    /// snapshot.
     Snapshot(SnapshotHeader),
+    /// The next piece of a snapshot.
     Chunk(#[serde(with = "serde_bytes")] &'a [u8]),
     /// This copy of an input will be in no turn. Later inputs are not held up by it.
     Refused {
+        /// The input's number.
         seq: InputSeq,
+        /// Why it was refused.
         why: Refusal,
     },
+    /// Asks a player for the bytes of a snapshot that it vouched for.
     UploadWanted {
+        /// The snapshot's turn.
         turn: TurnNumber,
     },
-    /// There is nothing to send, but this edge is in touch with its cell: stay.
+    /// A heartbeat. The edge has nothing to send, but is in touch with its cell, so the client
+    /// should stay.
     Alive,
+    /// The answer to a `Ping`.
     Pong {
+        /// The `Ping`'s token.
         token: u32,
     },
-    /// This edge is about to stop. It serves on while the client connects to one of these.
+    /// This edge is about to stop. It goes on serving while the client connects to another.
     Move {
+        /// The edges to try, best first.
         edges: Vec<EdgeAddress>,
     },
-    /// Always last.
+    /// The last message of a connection.
     Bye {
+        /// Why the edge is closing the connection.
         why: CloseReason,
+        /// The same, for people.
         detail: &'a str,
     },
 }
 
+/// What a client learns when an edge accepts it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
+    /// The match's settings.
     pub spec: MatchSpec,
-    /// `None` for a spectator.
+    /// The client's seat, or `None` for a spectator.
     pub seat: Option<Seat>,
-    /// The number of turns that this client may have now, a spectator's delay taken off.
+    /// How many turns the client may have now. For a spectator, the delay is taken off.
     pub head: TurnNumber,
-    /// Where a player that remembers no inputs starts numbering: clear of any still on their way.
+    /// The number that a player gives its first input, if it remembers none. It is above any that
+    /// an earlier connection may still have on its way.
     pub first_seq: InputSeq,
     /// The longest that a working edge stays silent.
     pub silence_ms: u32,
 }
 
+/// Why an edge refused an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
+    /// The payload is longer than [`INPUT_BYTES_MAX`](crate::limits::INPUT_BYTES_MAX).
     #[error("the input is too large")]
     TooLarge,
+    /// The seat has too many inputs that are not yet in a turn. The input may be sent again.
     #[error("too many inputs are waiting for a turn")]
     WindowFull,
+    /// An input with a higher number came first.
     #[error("the input's number is below one that was sent before it")]
     OutOfOrder,
 }
 
+/// Why an edge closed a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CloseReason {
+    /// The match is over, and the client has been sent every turn.
     #[error("the match is over and every turn was sent")]
     Ended,
+    /// The edge cannot reach the match, or is stopping.
     #[error("this edge cannot reach the match; try another")]
     Unreachable,
+    /// The edge has no capacity for the client.
     #[error("this edge is full; try another")]
     Overloaded,
+    /// The client was silent, or did not read, for too long.
     #[error("the client was silent, or did not read, for too long")]
     TimedOut,
+    /// A newer connection has the seat.
     #[error("a newer connection took this seat")]
     Displaced,
+    /// The client broke the protocol.
     #[error("the client broke the protocol")]
     Malformed,
+    /// The edge does not speak the client's version.
     #[error("this protocol version is not supported")]
     BadVersion,
+    /// The ticket is not valid.
     #[error("the ticket is not valid")]
     BadTicket,
+    /// The ticket was valid, but its time is up.
     #[error("the ticket has expired")]
     ExpiredTicket,
+    /// The match never existed, or has gone to the archive.
     #[error("there is no such match, or it has gone to the archive")]
     NoSuchMatch,
 }

@@ -7,18 +7,19 @@ use crate::{Digest, MatchId, NodeId};
 pub struct EdgeOrder([u8; 16]);
 
 impl EdgeOrder {
-    /// A match's players share one, so that they stay together even after their edge has died. A
-    /// turn then crosses one upstream connection, and a failover opens one feed.
+    /// The order that all of a match's players share, so that they stay together even after their
+    /// edge has died. A turn then crosses one upstream connection, and a failover opens one feed.
     pub fn for_players_of(id: MatchId) -> EdgeOrder {
         EdgeOrder(id.0)
     }
 
-    /// Each spectator has its own, so that a crowd spreads out.
+    /// A random order. Each spectator has its own, so that a crowd spreads over the edges.
     pub fn drawn(random: u128) -> EdgeOrder {
         EdgeOrder(random.to_le_bytes())
     }
 
-    /// The lowest comes first.
+    /// The place of an edge that has this many threads. The edge with the lowest rank is tried
+    /// first.
     pub fn rank(self, edge: NodeId, threads: usize) -> u64 {
         let Digest([a, b, c, d, ..]) = Digest::of(&[&self.0[..], &edge.0.to_le_bytes()].concat());
         let chance = f64::from(u32::from_le_bytes([a, b, c, d])) / f64::from(u32::MAX);

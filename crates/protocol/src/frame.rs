@@ -5,15 +5,23 @@ use serde::{Deserialize, Serialize};
 /// Why bytes from outside could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
+    /// A frame is longer than its reader allows.
     #[error("a frame of {len} bytes is over the limit of {max}")]
-    TooLong { len: usize, max: usize },
+    TooLong {
+        /// The length that the frame claims.
+        len: usize,
+        /// The longest that is allowed.
+        max: usize,
+    },
+    /// A frame's length is not a varint, or reaches past the end of the bytes.
     #[error("a frame's length is not a valid number")]
     BadLength,
+    /// A frame does not hold exactly one value of the expected type.
     #[error("the bytes are not a valid message")]
     BadMessage,
 }
 
-/// A `u32` takes at most five bytes as a varint.
+/// The longest length prefix: a `u32` takes at most five bytes as a varint.
 const PREFIX_MAX: usize = 5;
 
 /// Appends `value` with no frame around it.
@@ -66,7 +74,8 @@ pub fn take<'a>(stream: &mut &'a [u8], max: usize) -> Result<Option<&'a [u8]>, M
     }))
 }
 
-/// The bodies in `bytes`, which must hold whole frames only. It ends after an error.
+/// The body of each frame in `bytes`, which must hold whole frames only. The iterator ends after an
+/// error.
 pub fn each(mut bytes: &[u8]) -> impl Iterator<Item = Result<&[u8], Malformed>> {
     std::iter::from_fn(move || {
         if bytes.is_empty() {

@@ -1,4 +1,5 @@
-//! Names for things, and the fixed-size hashes. Long ones are hexadecimal in JSON.
+//! Identifiers, sets of seats, and fixed-size hashes. The long ones are hexadecimal strings in
+//! JSON.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
@@ -72,11 +73,11 @@ macro_rules! bytes {
 }
 
 number! {
-    /// A host or gateway, unique in the cluster and never 0.
+    /// The id of a host or gateway. It is unique in the cluster, and never 0.
     NodeId(u32)
 }
 number! {
-    /// The hosts and gateways that talk to each other.
+    /// The id of a cell: a set of hosts and gateways that talk to each other.
     CellId(u16)
 }
 number! {
@@ -84,11 +85,13 @@ number! {
     Seat(u8)
 }
 bytes! {
-    /// A set of rooms that share three replicas. Drawn at random, so none is ever founded twice.
+    /// The id of a Raft group: a set of rooms that share three replicas. It is drawn at random, so
+    /// no id is ever used twice.
     GroupId(6)
 }
 bytes! {
-    /// Cell, group and a random part: the id alone leads to the room, with no directory of matches.
+    /// The id of a match. It holds the match's cell, its group and a random part, so the id alone
+    /// leads to the room and no directory of matches is needed.
     MatchId(16)
 }
 bytes! {
@@ -96,7 +99,8 @@ bytes! {
     Digest(32)
 }
 bytes! {
-    /// Ties a turn to every turn before it, and to the match's seed.
+    /// A turn's link in the hash chain. It ties the turn to every turn before it, and to the
+    /// match's seed.
     Link(8)
 }
 bytes! {
@@ -105,6 +109,7 @@ bytes! {
 }
 
 impl MatchId {
+    /// The id of a match in this cell and group.
     pub fn new(cell: CellId, group: GroupId, random: u64) -> MatchId {
         let mut id = [0; 16];
         id[..2].copy_from_slice(&cell.0.to_be_bytes());
@@ -113,16 +118,19 @@ impl MatchId {
         MatchId(id)
     }
 
+    /// The cell that holds the match.
     pub fn cell(self) -> CellId {
         CellId(u16::from_be_bytes([self.0[0], self.0[1]]))
     }
 
+    /// The group that holds the match.
     pub fn group(self) -> GroupId {
         GroupId(std::array::from_fn(|i| self.0[2 + i]))
     }
 }
 
 impl Digest {
+    /// The BLAKE3 of `bytes`.
     pub fn of(bytes: &[u8]) -> Digest {
         Digest(blake3::hash(bytes).into())
     }
@@ -141,16 +149,18 @@ impl From<StateHash> for u64 {
 }
 
 impl Seat {
+    /// The seat's number, for indexing an array.
     pub fn index(self) -> usize {
         self.0.into()
     }
 }
 
-/// Some of a match's seats: bit `n` is seat `n`.
+/// A set of a match's seats, in which bit `n` stands for seat `n`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SeatSet(pub u8);
 
 impl SeatSet {
+    /// The set with no seats.
     pub const EMPTY: SeatSet = SeatSet(0);
 
     /// Every seat of a match that has `seats` of them.
@@ -162,22 +172,27 @@ impl SeatSet {
         1u8.checked_shl(seat.0.into()).unwrap_or(0)
     }
 
+    /// Whether `seat` is in the set.
     pub fn contains(self, seat: Seat) -> bool {
         self.0 & Self::bit(seat) != 0
     }
 
+    /// Adds `seat` to the set.
     pub fn insert(&mut self, seat: Seat) {
         self.0 |= Self::bit(seat);
     }
 
+    /// Takes `seat` out of the set.
     pub fn remove(&mut self, seat: Seat) {
         self.0 &= !Self::bit(seat);
     }
 
+    /// How many seats the set has.
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
+    /// Whether the set has no seats.
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
@@ -187,6 +202,7 @@ impl SeatSet {
         (other - self).is_empty()
     }
 
+    /// The set's seats, lowest first.
     pub fn iter(self) -> impl Iterator<Item = Seat> {
         (0..8).map(Seat).filter(move |&seat| self.contains(seat))
     }

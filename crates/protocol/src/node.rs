@@ -1,29 +1,39 @@
+//! How to reach a node.
+
 use crate::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// How to reach a host or a gateway, and what fails together with it.
+/// The addresses of a host or a gateway, and the machine and zone that it would fail with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
+    /// The node's id.
     pub id: NodeId,
+    /// The cell that the node belongs to.
     pub cell: CellId,
-    /// No two replicas of a group share a machine.
+    /// The node's machine. No two replicas of a group share one.
     pub machine: String,
-    /// Nor a zone, where there are enough of them. Empty if there are none.
+    /// The node's zone, or empty. No two replicas of a group share one if there are enough zones.
     pub zone: String,
-    /// `host:port` for peer connections. A gateway has none.
+    /// The `host:port` at which other nodes connect to it. A gateway has none.
     #[serde(rename = "trunk")]
     pub peer_address: Option<String>,
-    /// The base URL of its HTTP API.
+    /// The base URL of the node's HTTP API.
     pub api: Option<String>,
+    /// Where clients reach the node.
     pub edge: EdgeAddress,
 }
 
-/// Where clients reach one edge. Each is `host:port`, except for `websocket`, which is a URL.
+/// Where clients reach one edge. An address is `None` if the edge does not offer that transport.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgeAddress {
+    /// The node that the edge runs on.
     pub node: NodeId,
+    /// The `host:port` for unencrypted TCP.
     pub tcp: Option<String>,
+    /// The `host:port` for TLS.
     pub tls: Option<String>,
+    /// The `ws://` or `wss://` URL for WebSocket.
     pub websocket: Option<String>,
+    /// The `host:port` for the encrypted UDP transport.
     pub udp: Option<String>,
 }

@@ -1,3 +1,5 @@
+//! A match's settings, and their limits.
+
 use crate::limits::{SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -6,18 +8,23 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MatchSpec {
+    /// How many players the match has.
     pub seats: u8,
+    /// How many turns close each second.
     pub turn_hz: u8,
+    /// The seed for the game's random numbers.
     pub seed: u64,
     /// The game's own description of the match. The server only passes it on.
     pub setup: String,
+    /// How many turns behind the players the spectators are kept.
     pub spectator_delay_turns: u32,
     /// Players report their state hash after each turn whose number is a multiple of this.
     pub hash_every_turns: u32,
-    /// How often players are asked to vouch for a snapshot; 0 is never.
+    /// How often players are asked to vouch for a snapshot, or 0 for never.
     pub snapshot_every_turns: u32,
+    /// The largest game state that can be a snapshot.
     pub snapshot_bytes_max: u32,
-    /// How much of a seat's input goes into turns. What is over waits, in order.
+    /// The rate at which a seat's inputs go into turns. Inputs beyond that rate wait, in order.
     pub seat_bytes_per_s: u32,
     /// The match starts this long after it was created, even if someone is missing.
     pub start_timeout_s: u32,
@@ -25,7 +32,7 @@ pub struct MatchSpec {
     pub drop_after_s: u32,
     /// The match ends once every seat has been away this long.
     pub abandon_after_s: u32,
-    /// The time that a match may spend paused, in all.
+    /// The total time that the players may keep the match paused.
     pub pause_limit_s: u32,
 }
 
@@ -49,6 +56,7 @@ impl Default for MatchSpec {
     }
 }
 
+/// A setting is outside its limits.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("`{field}` is {value}, but must be from {min} to {max}")]
 pub struct SpecError {
@@ -59,11 +67,12 @@ pub struct SpecError {
 }
 
 impl MatchSpec {
-    /// The time between turns, rounded up so that a match is never fast.
+    /// The time between turns. It is rounded up, so that a match never runs fast.
     pub fn period(&self) -> Duration {
         Duration::from_nanos(1_000_000_000u64.div_ceil(self.turn_hz.max(1).into()))
     }
 
+    /// Checks that every setting is within its limits.
     pub fn check(&self) -> Result<(), SpecError> {
         const DAY_S: u64 = 86_400;
         let bounds = [
@@ -71,7 +80,7 @@ impl MatchSpec {
             ("turn_hz", self.turn_hz.into(), 1, TURN_HZ_MAX.into()),
             ("setup's length", self.setup.len() as u64, 0, SETUP_BYTES_MAX as u64),
             ("spectator_delay_turns", self.spectator_delay_turns.into(), 0, 108_000),
-            // Any rarer, and a divergence could not be flagged within 40 turns of its start.
+            // With rarer hashes, a divergence could not be flagged within 40 turns of its start.
             ("hash_every_turns", self.hash_every_turns.into(), 1, 20),
             ("snapshot_bytes_max", self.snapshot_bytes_max.into(), 1, 64 << 20),
             ("seat_bytes_per_s", self.seat_bytes_per_s.into(), 256, 256 << 10),

@@ -1,5 +1,5 @@
-//! Tickets: the matchmaker's signed, expiring word that the bearer may have one seat, or one view,
-//! of one match. To a client a ticket is an opaque string.
+//! Tickets. A ticket is a signed statement that its bearer may take one seat of one match, or watch
+//! that match, until a set time. To a client it is an opaque string.
 
 use crate::client::CloseReason;
 use crate::{MatchId, Seat, frame};
@@ -7,23 +7,32 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde::{Deserialize, Serialize};
 
+/// What a ticket says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    pub room: MatchId,
+    /// The match that it admits to.
+    pub match_id: MatchId,
+    /// What its bearer may do there.
     pub grant: Grant,
+    /// The time from which it opens no new connection.
     pub expires_unix_s: u64,
 }
 
+/// What a ticket allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
+    /// Playing in this seat.
     Seat(Seat),
-    /// `serial` tells views apart: a second connection to an edge with one view displaces the first.
+    /// Watching the match.
     View {
+        /// A number that tells spectators apart. A second connection to an edge with the same
+        /// number displaces the first.
         serial: u64,
     },
 }
 
-/// The first key signs and all of them verify, so a key can be rotated while matches run.
+/// The keys that sign and verify tickets. One key signs and several verify, so a key can be rotated
+/// while matches run.
 #[derive(Clone)]
 pub struct TicketKeys {
     signing: [u8; 32],
@@ -31,10 +40,13 @@ pub struct TicketKeys {
 }
 
 impl TicketKeys {
+    /// Keys that sign with `signing`, and accept tickets signed with it or with any of
+    /// `also_accepted`.
     pub fn new(signing: [u8; 32], also_accepted: Vec<[u8; 32]>) -> TicketKeys {
         TicketKeys { signing, also_accepted }
     }
 
+    /// The string that a client is given for `ticket`.
     pub fn sign(&self, ticket: &Ticket) -> String {
         let mut bytes = Vec::new();
         frame::put_value(&mut bytes, ticket);
@@ -43,6 +55,7 @@ impl TicketKeys {
         BASE64.encode(bytes)
     }
 
+    /// Checks a ticket's signature and its expiry, and returns what it says.
     pub fn verify(&self, text: &str, now_unix_s: u64) -> Result<Ticket, CloseReason> {
         let bytes = BASE64.decode(text).map_err(|_| CloseReason::BadTicket)?;
         let (claims, mac) = bytes.split_last_chunk::<32>().ok_or(CloseReason::BadTicket)?;
@@ -65,7 +78,7 @@ mod tests {
     use super::*;
 
     const TICKET: Ticket =
-        Ticket { room: MatchId([3; 16]), grant: Grant::Seat(Seat(1)), expires_unix_s: 100 };
+        Ticket { match_id: MatchId([3; 16]), grant: Grant::Seat(Seat(1)), expires_unix_s: 100 };
 
     #[test]
     fn a_ticket_holds_until_it_expires_or_its_key_is_retired() {

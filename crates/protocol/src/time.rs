@@ -1,18 +1,25 @@
+//! The time as the cores see it.
+
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
-/// A moment on one process's monotonic clock. The cores never read a clock: they are handed this.
+/// A moment on one process's monotonic clock. The cores never read a clock: their callers pass this
+/// in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(u64);
 
 impl Time {
+    /// The start of the clock.
     pub const ZERO: Time = Time(0);
+    /// A time that never comes.
     pub const NEVER: Time = Time(u64::MAX);
 
+    /// The time this many nanoseconds after the start of the clock.
     pub const fn from_nanos(nanos: u64) -> Time {
         Time(nanos)
     }
 
+    /// The nanoseconds since the start of the clock.
     pub const fn as_nanos(self) -> u64 {
         self.0
     }
@@ -42,7 +49,7 @@ impl Sub<Duration> for Time {
     }
 }
 
-/// Zero if `earlier` is in fact later.
+/// The time from `earlier` until `self`, or zero if `earlier` is in fact later.
 impl Sub for Time {
     type Output = Duration;
     fn sub(self, earlier: Time) -> Duration {

@@ -6,74 +6,94 @@ use crate::frame::{self, Malformed};
 use crate::{InputSeq, Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
+/// One thing that a turn holds. A game applies a turn's items in their order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Item<'a> {
+    /// A player's command.
     Input(#[serde(borrow)] Input<'a>),
+    /// Something that happened to the match.
     Event(Event),
 }
 
 /// A player's command. Finding it in a turn is its only acknowledgement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input<'a> {
+    /// The seat that sent it.
     pub seat: Seat,
+    /// Its number among that seat's inputs.
     pub seq: InputSeq,
+    /// The command, which only the game understands.
     #[serde(with = "serde_bytes")]
     pub payload: &'a [u8],
 }
 
-/// Everything that happens to a match happens in a turn, so every client sees it at the same point.
+/// Something that happened to a match. Events are part of turns, so every client sees each at the
+/// same point in the game.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
-    /// Play begins, or begins again after a recorded log, with these seats in.
+    /// Play begins, or begins again after a recorded log.
     Started {
+        /// The seats that are in play.
         present: SeatSet,
     },
-    /// A seat that was missing at the start, or was dropped, is in.
+    /// A seat that was missing at the start, or was dropped, is now in play.
     Joined {
+        /// That seat.
         seat: Seat,
     },
     /// A seat gave up its place for good.
     Left {
+        /// That seat.
         seat: Seat,
     },
     /// A seat has been away for `drop_after_s`.
     Dropped {
+        /// That seat.
         seat: Seat,
     },
-    /// The seats that are now away or far behind. It replaces the last such event.
+    /// The set of seats that are away or far behind has changed.
     Lagging {
+        /// The whole set, which replaces that of the last such event.
         seats: SeatSet,
     },
-    /// The seats that now ask for a pause or, while paused, for its end.
+    /// The set of seats that ask for a pause has changed.
     PauseAsked {
+        /// The whole set, which replaces that of the last such event.
         seats: SeatSet,
     },
     /// No turn follows this one until the pause is over.
     Paused,
+    /// The pause is over.
     Resumed,
     /// Players should keep their state as it is after this turn, and vouch for it.
     SnapshotDue,
+    /// The seats have reported different hashes for one turn.
     Diverged(Divergence),
     /// The last turn with inputs. Players should report their hash after it at once.
     Ending {
+        /// Why the match is ending.
         reason: EndReason,
     },
-    /// The last turn of all, with the hashes reported for the turn that held `Ending`.
+    /// The last turn of the match.
     Ended {
+        /// Each seat's hash after the turn that held `Ending`.
         hashes: Vec<(Seat, StateHash)>,
     },
 }
 
-/// Reports for one turn differ.
+/// A turn after which the seats reported different hashes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Divergence {
+    /// That turn.
     pub turn: TurnNumber,
-    /// The seats outside the majority; empty if there is no majority.
+    /// The seats outside the majority. It is empty if there is no majority.
     pub minority: SeatSet,
+    /// The hashes that were reported. A seat that reported two may appear twice.
     pub hashes: Vec<(Seat, StateHash)>,
 }
 
+/// Why a match ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EndReason {
@@ -81,11 +101,13 @@ pub enum EndReason {
     Requested,
     /// Its players said that the game is over, or all left.
     Finished,
+    /// Every player was away for `abandon_after_s`.
     Abandoned,
 }
 
 impl Link {
-    /// What turn 0 is chained to. It leaves the match's id out, so a log can seed a new match.
+    /// The link that turn 0 is chained to. It does not depend on the match's id, so the turns of
+    /// one match can begin a new one.
     pub fn genesis(spec: &MatchSpec) -> Link {
         let mut bytes = vec![spec.seats];
         bytes.extend_from_slice(&spec.seed.to_le_bytes());
@@ -115,16 +137,19 @@ pub struct TurnWriter<'a> {
 }
 
 impl<'a> TurnWriter<'a> {
+    /// Begins the turn with this number at the end of `out`.
     pub fn new(out: &'a mut Vec<u8>, number: TurnNumber) -> TurnWriter<'a> {
         let start = out.len();
         frame::put_value(out, &number);
         TurnWriter { out, start }
     }
 
+    /// Adds an input.
     pub fn input(&mut self, input: Input) {
         frame::put_value(self.out, &Item::Input(input));
     }
 
+    /// Adds an event.
     pub fn event(&mut self, event: Event) {
         frame::put_value(self.out, &Item::Event(event));
     }
@@ -147,6 +172,7 @@ pub struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
+    /// Checks that `bytes` are a well-formed turn. [`Turn::follows`] checks its link.
     pub fn parse(bytes: &'a [u8]) -> Result<Turn<'a>, Malformed> {
         let (mut items, link) = bytes.split_last_chunk().ok_or(Malformed::BadMessage)?;
         let number = frame::take_value(&mut items)?;
@@ -157,14 +183,17 @@ impl<'a> Turn<'a> {
         Ok(Turn { bytes, items, number, link: Link(*link) })
     }
 
+    /// The whole turn, as it is saved and sent.
     pub fn bytes(&self) -> &'a [u8] {
         self.bytes
     }
 
+    /// The turn's position in its match.
     pub fn number(&self) -> TurnNumber {
         self.number
     }
 
+    /// The link that the next turn is chained to.
     pub fn link(&self) -> Link {
         self.link
     }
@@ -174,11 +203,13 @@ impl<'a> Turn<'a> {
         previous.next(&self.bytes[..self.bytes.len() - size_of::<Link>()]) == self.link
     }
 
+    /// The turn's inputs and events, in order.
     pub fn items(&self) -> impl Iterator<Item = Item<'a>> + use<'a> {
         let mut rest = self.items;
         std::iter::from_fn(move || frame::take_value(&mut rest).ok())
     }
 
+    /// The turn's inputs, in order.
     pub fn inputs(&self) -> impl Iterator<Item = Input<'a>> + use<'a> {
         self.items().filter_map(|item| match item {
             Item::Input(input) => Some(input),
@@ -186,6 +217,7 @@ impl<'a> Turn<'a> {
         })
     }
 
+    /// The turn's events, in order.
     pub fn events(&self) -> impl Iterator<Item = Event> + use<'a> {
         self.items().filter_map(|item| match item {
             Item::Event(event) => Some(event),
@@ -193,6 +225,7 @@ impl<'a> Turn<'a> {
         })
     }
 
+    /// Whether this is the last turn of its match.
     pub fn is_last(&self) -> bool {
         self.events().any(|event| matches!(event, Event::Ended { .. }))
     }

@@ -1,12 +1,13 @@
-//! What an edge and a host say to each other over an upstream connection, one message to a frame.
+//! The messages between an edge and a host, over an *upstream connection*. Each frame holds one
+//! message, in the newest [format](crate::format) that both ends speak.
 //!
-//! An edge opens one *feed* for each room that it has clients in, at that room's leader, so a turn
-//! crosses an upstream connection once however many want it. Feeds and attachments end with the upstream connection and with the
-//! leader's term. The edge then opens them again and resends what it has not seen saved, in order.
+//! An edge opens one *feed* for each match that it has clients in, at that match's leader. A turn
+//! therefore crosses the connection once, however many clients want it. A player's connection is
+//! then *attached* to its seat through the feed.
 //!
-//! While that upstream connection is stalled, the edge may have a follower *relay* the feed's turns.
-//!
-//! An upstream connection speaks the newest [format](crate::format) that both its ends do.
+//! Feeds and attachments end when the connection closes, and when the leader's term ends. The edge
+//! then opens them again, and resends in order what it has not seen saved. While the connection to
+//! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
 use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, Seat, TurnNumber};
@@ -16,14 +17,18 @@ use std::time::Duration;
 /// How long a host goes on relaying after it was last asked to.
 pub const RELAY_LEASE: Duration = Duration::from_millis(1500);
 
-/// Chosen by the edge, and never used twice on one upstream connection: so no late answer meets the wrong room.
+/// The id of a feed. The edge chooses it, and never uses it twice on one connection, so a late
+/// answer cannot be taken for another match's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FeedId(pub u64);
 
-/// Orders the connections of one seat, across leaders: the highest holds the seat.
+/// A fencing token for a seat. It orders the seat's connections across leaders, and the connection
+/// with the highest epoch holds the seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
+    /// The Raft term of the leader that issued it.
     pub term: u64,
+    /// A number that rises with each epoch that this leader issues.
     pub count: u64,
 }
 
@@ -34,127 +39,89 @@ pub enum Urgency {
     Spectator,
 }
 
+/// A message from an edge to a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToHost<'a> {
-    /// Ignored unless this feed holds the seat.
+    /// A player's action. It is ignored unless this feed holds the seat.
     Act {
         feed: FeedId,
         seat: Seat,
         #[serde(borrow)]
         action: Action<'a>,
     },
-    /// Answered by `Opened` or `Closed`. Live turns follow, from `from` if the host has that turn
-    /// in memory and otherwise from the newest. If the room has all the feeds that it may, one that
-    /// a player waits for takes the place of one that only spectators use.
-    Open {
-        feed: FeedId,
-        room: MatchId,
-        from: Option<TurnNumber>,
-        urgency: Urgency,
-    },
-    Close {
-        feed: FeedId,
-    },
-    /// Answered by `Attached` or `Displaced`; may follow `Open` at once. `conn` is the edge's name
-    /// for the connection, and `epoch` is `None` unless an earlier leader gave it one.
-    Attach {
-        feed: FeedId,
-        seat: Seat,
-        conn: u64,
-        epoch: Option<Epoch>,
-    },
-    Detach {
-        feed: FeedId,
-        seat: Seat,
-        conn: u64,
-    },
-    /// Answered by one `Page`.
-    Fetch {
-        feed: FeedId,
-        from: TurnNumber,
-        urgency: Urgency,
-    },
-    /// Answered by `Snapshot` within about a second: the newest of a turn below `before`.
-    FindSnapshot {
-        feed: FeedId,
-        before: TurnNumber,
-    },
-    /// Answered by one `SnapshotPart`.
-    FetchSnapshot {
-        feed: FeedId,
-        turn: TurnNumber,
-        offset: u32,
-    },
-    /// Answered by `Pong`.
+    /// Opens a feed, and is answered by `Opened` or `Closed`. Live turns follow: from turn `from`
+    /// if the host has that turn in memory, and otherwise from the newest. If the room already has
+    /// the most feeds that it may, one that a player waits for replaces one that only spectators
+    /// use.
+    Open { feed: FeedId, match_id: MatchId, from: Option<TurnNumber>, urgency: Urgency },
+    /// Closes a feed, and detaches its seats.
+    Close { feed: FeedId },
+    /// Gives a seat to a connection, and is answered by `Attached` or `Displaced`. It may follow
+    /// `Open` at once. `conn` is the edge's id for the connection. `epoch` is `None` unless an
+    /// earlier leader gave the connection one.
+    Attach { feed: FeedId, seat: Seat, conn: u64, epoch: Option<Epoch> },
+    /// Says that a seat's connection has closed.
+    Detach { feed: FeedId, seat: Seat, conn: u64 },
+    /// Asks for old turns, and is answered by one `Page`.
+    Fetch { feed: FeedId, from: TurnNumber, urgency: Urgency },
+    /// Asks for the newest snapshot of a turn below `before`, and is answered by `Snapshot` within
+    /// about a second.
+    FindSnapshot { feed: FeedId, before: TurnNumber },
+    /// Asks for some of a snapshot's bytes, and is answered by one `SnapshotPart`.
+    FetchSnapshot { feed: FeedId, turn: TurnNumber, offset: u32 },
+    /// Checks that the host is alive, and is answered by `Pong`.
     Ping,
-    /// About a feed that is open at another host. A replica of the room that is not recovering
-    /// sends `Relayed` turns from `from` on, for [`RELAY_LEASE`], if those so far are in memory
-    /// and come to no more than the largest turn. Any other host says nothing.
-    Relay {
-        feed: FeedId,
-        room: MatchId,
-        from: TurnNumber,
-    },
-    /// Answered by `Disbanded` if that is so, and otherwise not at all.
-    CheckGroup {
-        group: GroupId,
-    },
+    /// Asks a follower for the turns of a feed that is open at another host. A replica that is not
+    /// recovering sends `Relayed` turns, from turn `from`, for [`RELAY_LEASE`]. It does so only if
+    /// the turns so far are in memory and together no longer than the largest turn. Any other host
+    /// does not answer.
+    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber },
+    /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
+    /// not at all.
+    CheckGroup { group: GroupId },
 }
 
+/// A message from a host to an edge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToEdge<'a> {
-    /// A saved turn. Those of one feed are consecutive.
+    /// A saved turn. The turns of one feed are consecutive.
     Turn {
         feed: FeedId,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
-    /// This host leads the group and is ready for feeds. The highest term wins. Sent for every
-    /// group that it leads when an upstream connection opens, and for each that it comes to lead.
-    Leads {
-        group: GroupId,
-        term: u64,
-    },
-    /// The room has `head` saved turns, and `Turn`s follow from number `from`.
-    Opened {
-        feed: FeedId,
-        spec: MatchSpec,
-        head: TurnNumber,
-        from: TurnNumber,
-        ended: bool,
-    },
-    Closed {
-        feed: FeedId,
-        why: Closure,
-    },
+    /// This host leads the group and is ready for feeds. If two hosts say so, the higher term wins.
+    /// A host sends this for every group that it leads when a connection opens, and for each that
+    /// it comes to lead later.
+    Leads { group: GroupId, term: u64 },
+    /// The feed is open. The match has `head` saved turns, and `Turn`s follow from number `from`.
+    Opened { feed: FeedId, spec: MatchSpec, head: TurnNumber, from: TurnNumber, ended: bool },
+    /// The host has closed the feed, or refused to open it.
+    Closed { feed: FeedId, why: FeedCloseReason },
+    /// The connection now holds the seat.
     Attached {
         feed: FeedId,
         seat: Seat,
         conn: u64,
         epoch: Epoch,
         first_seq: InputSeq,
-        /// The seat has had an input with the highest number, so not even `first_seq` can land.
+        /// Whether the seat has used the highest input number, so that not even an input numbered
+        /// `first_seq` can go into a turn.
         out_of_numbers: bool,
     },
-    Displaced {
-        feed: FeedId,
-        seat: Seat,
-        conn: u64,
-    },
-    /// Framed turns from number `from`, about 64 KiB of them. Empty means: ask again shortly.
+    /// The connection does not hold the seat, because a newer one does.
+    Displaced { feed: FeedId, seat: Seat, conn: u64 },
+    /// About 64 KiB of framed turns, from number `from`. If it is empty, the edge should ask again
+    /// shortly.
     Page {
         feed: FeedId,
         from: TurnNumber,
         #[serde(with = "serde_bytes")]
         turns: &'a [u8],
     },
-    /// `None`: start from the seed.
-    Snapshot {
-        feed: FeedId,
-        before: TurnNumber,
-        header: Option<SnapshotHeader>,
-    },
-    /// Empty if the host no longer has that snapshot.
+    /// The answer to `FindSnapshot`. With no header, the client starts from the seed.
+    Snapshot { feed: FeedId, before: TurnNumber, header: Option<SnapshotHeader> },
+    /// Some of a snapshot's bytes. It is empty if the host no longer has that snapshot.
     SnapshotPart {
         feed: FeedId,
         turn: TurnNumber,
@@ -162,33 +129,29 @@ pub enum ToEdge<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
-    UploadWanted {
-        feed: FeedId,
-        seat: Seat,
-        turn: TurnNumber,
-    },
-    /// `connected`: whether the host hears from other hosts. A cut-off host is no use to an edge.
-    Pong {
-        connected: bool,
-    },
-    /// A saved turn, the same bytes as its `Turn`. Either may come first.
+    /// Asks the seat's player to upload a snapshot.
+    UploadWanted { feed: FeedId, seat: Seat, turn: TurnNumber },
+    /// The answer to `Ping`. `connected` says whether the host hears from other hosts, since a host
+    /// that is cut off is of no use to an edge.
+    Pong { connected: bool },
+    /// A saved turn from a follower. It has the same bytes as the leader's `Turn`, and either may
+    /// come first.
     Relayed {
         feed: FeedId,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
     /// The group is gone for good, and all its matches with it.
-    Disbanded {
-        group: GroupId,
-    },
+    Disbanded { group: GroupId },
 }
 
+/// Why a host closed a feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Closure {
-    /// Wait for the group's next `Leads`.
+pub enum FeedCloseReason {
+    /// The host does not lead the match's group. The edge should wait for the group's next `Leads`.
     NotLeader { hint: Option<NodeId> },
-    /// The leader knows no such room: it never was, or it has gone to the archive.
+    /// The leader knows no such match: it never existed, or has gone to the archive.
     NoSuchMatch,
-    /// The room has all the feeds that it may have.
+    /// The room already has the most feeds that it may.
     Overloaded,
 }

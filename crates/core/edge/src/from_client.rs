@@ -147,8 +147,8 @@ impl Edge {
         self.gate.authenticated(id);
         self.make_room(now, ticket)?;
         self.gate.leave(now, id, &mut self.scheduler);
-        self.drop_refused_feed(now, ticket.room);
-        let is_new_feed = self.feeds.of_room(ticket.room).is_none();
+        self.drop_refused_feed(now, ticket.match_id);
+        let is_new_feed = self.feeds.of_room(ticket.match_id).is_none();
         let key = self.feed_for(now, ticket, start);
         let feed = &mut self.feeds[key];
         let serial = self.next_serial;
@@ -197,8 +197,8 @@ impl Edge {
         if self.draining {
             return Err((CloseReason::Unreachable, "this edge is about to stop"));
         }
-        self.reach(now, ticket.room)?;
-        let feed = self.feeds.of_room(ticket.room).map(|key| &self.feeds[key]);
+        self.reach(now, ticket.match_id)?;
+        let feed = self.feeds.of_room(ticket.match_id).map(|key| &self.feeds[key]);
         // Asking the host afresh would take the end of the match from those who are still watching.
         if let Some(Feed { supply: Supply::Refused(why), ended: true, .. }) = feed
             && feed.is_some_and(Feed::has_clients)
@@ -245,12 +245,12 @@ impl Edge {
     }
 
     fn feed_for(&mut self, now: Time, ticket: Ticket, start: Start) -> FeedKey {
-        self.feeds.of_room(ticket.room).unwrap_or_else(|| {
+        self.feeds.of_room(ticket.match_id).unwrap_or_else(|| {
             let first_wanted = match start {
                 Start::Turn(turn) => Some(turn.saturating_sub(RESUME_MARGIN_TURNS)),
                 Start::Snapshot { .. } => None,
             };
-            self.feeds.insert(Feed::new(now, ticket.room, first_wanted))
+            self.feeds.insert(Feed::new(now, ticket.match_id, first_wanted))
         })
     }
 

@@ -8,7 +8,7 @@ use crate::{ConnId, Edge};
 use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::upstream::{Closure, FeedId, ToEdge};
+use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
@@ -149,15 +149,15 @@ impl Edge {
         }
     }
 
-    fn on_closed(&mut self, now: Time, key: FeedKey, why: Closure) {
+    fn on_closed(&mut self, now: Time, key: FeedKey, why: FeedCloseReason) {
         let supply = match why {
-            Closure::NotLeader { .. } => Supply::Unrouted { retry_at: now + REOPEN_AFTER },
-            Closure::NoSuchMatch => Supply::Refused(CloseReason::NoSuchMatch),
+            FeedCloseReason::NotLeader { .. } => Supply::Unrouted { retry_at: now + REOPEN_AFTER },
+            FeedCloseReason::NoSuchMatch => Supply::Refused(CloseReason::NoSuchMatch),
             // The player may have come after the feed was asked for in the name of spectators.
-            Closure::Overloaded if self.feeds[key].has_players() => {
+            FeedCloseReason::Overloaded if self.feeds[key].has_players() => {
                 Supply::Unrouted { retry_at: now + REOPEN_AFTER }
             }
-            Closure::Overloaded => Supply::Refused(CloseReason::Overloaded),
+            FeedCloseReason::Overloaded => Supply::Refused(CloseReason::Overloaded),
         };
         self.feeds.unroute(now, key, supply);
     }

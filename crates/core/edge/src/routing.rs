@@ -100,7 +100,12 @@ impl Edge {
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
         let players = feed.players;
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
-        self.upstream(route).send_now(&ToHost::Open { feed: route.id, room, from, urgency });
+        self.upstream(route).send_now(&ToHost::Open {
+            feed: route.id,
+            match_id: room,
+            from,
+            urgency,
+        });
         self.counts.feeds_opened += 1;
         players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
     }

@@ -107,5 +107,5 @@ fn is_silent(now: Time, leader: &Upstream) -> bool {
 /// Asks for what a feed lacks, unless that is nothing or is not yet known.
 fn relay(feed: &Feed) -> Option<ToHost<'static>> {
     let route = feed.route().filter(|_| feed.spec.is_some() && !feed.ended)?;
-    Some(ToHost::Relay { feed: route.id, room: feed.room, from: feed.ring.next() })
+    Some(ToHost::Relay { feed: route.id, match_id: feed.room, from: feed.ring.next() })
 }

@@ -219,7 +219,7 @@ pub enum Done {
     },
     LateReportsJudged {
         token: u64,
-        answer: Result<ironfield_core_room::Recalled, SegmentNumber>,
+        answer: Result<ironfield_core_room::ScanResult, SegmentNumber>,
     },
     /// `None` if it is missing.
     SegmentExported {

@@ -25,7 +25,7 @@ use calls::Waiters;
 use feeds::Subscribers;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_protocol::turn::{Event, Turn};
-use ironfield_protocol::upstream::{Closure, ToEdge};
+use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use maintenance::{Maintenance, Retirement};
 use std::collections::{BTreeMap, VecDeque};
@@ -148,7 +148,7 @@ impl Leader {
     pub fn resign(mut self, successor: Option<NodeId>, cx: &mut Context) {
         self.waiters.refuse_all(successor, cx);
         for led in self.rooms.into_iter().flatten() {
-            led.subscribers.dismiss(Closure::NotLeader { hint: successor }, cx);
+            led.subscribers.dismiss(FeedCloseReason::NotLeader { hint: successor }, cx);
         }
     }
 
@@ -250,7 +250,7 @@ impl Leading<'_> {
             }
             Outcome::Released(slot) => {
                 if let Some(led) = self.leader.rooms[slot.0 as usize].take() {
-                    led.subscribers.dismiss(Closure::NoSuchMatch, self.cx);
+                    led.subscribers.dismiss(FeedCloseReason::NoSuchMatch, self.cx);
                 }
             }
             _ => {}

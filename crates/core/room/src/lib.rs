@@ -1,22 +1,24 @@
-//! One match's rules, with no clock, I/O or randomness.
+//! The rules of one match. This crate reads no clock, does no I/O and draws no random numbers.
 //!
-//! They come in two halves. A [`Room`] is what every replica knows: it changes only by applying
-//! saved *records*, and never decides anything. A [`Sequencer`] exists only on the leader: it hears
-//! the players, makes every decision and writes it into the next record. So a new leader needs
-//! nothing but its `Room` to carry on.
+//! The rules come in two halves. A [`Room`] is the state that every replica holds. It changes only
+//! by applying saved *records*, and never decides anything. A [`Sequencer`] exists only on the
+//! leader. It receives the players' actions, makes every decision, and writes each decision into
+//! the next record. A new leader therefore needs nothing but its `Room` to carry on.
 //!
-//! Left to the caller: the pace of turns, storing them, and which connection holds a seat.
+//! The caller decides when each turn closes, stores the records, and tracks which connection holds
+//! each seat.
 
-mod ballot;
-mod ledger;
-mod life;
 mod record;
+mod report_log;
 mod room;
 mod sequencer;
 mod snapshot;
+mod snapshot_vote;
+mod state;
 
 pub use room::{PreloadError, Room};
-pub use sequencer::{RecallRequest, Recalled, RoomEffect, Sequencer, UploadPolicy};
+pub use sequencer::{ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};
 pub use snapshot::check_snapshot;
 
+/// The length of the arrays that hold one value for each seat.
 const SEATS: usize = ironfield_protocol::limits::SEATS_MAX as usize;

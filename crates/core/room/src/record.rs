@@ -1,43 +1,52 @@
-//! A record is what one tick adds to a room: a frame of notes, then the turn if there is one.
+//! The record: what one tick adds to a room. It is a frame of *notes*, followed by a turn if the
+//! tick has one.
 //!
-//! Notes are saved like turns, so they survive a failover, but no client is ever sent them: a seat
-//! that could read another's hash could copy it. **The order of variants is the disk format.**
+//! Notes are saved like turns, so they survive a failover. They are never sent to clients, because
+//! a seat that could read another seat's hash could copy it.
+//!
+//! **The order of the variants below is the disk format.**
 
-use crate::life::Roll;
+use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber, frame};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+/// A fact that the replicas must keep and that clients must not see.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
-    Filed(Filing),
+    /// An entry for the report log.
+    Reported(ReportEntry),
+    /// A seat's claim in a snapshot vote.
     Vouched(Seat, SnapshotClaim),
     /// Every seat has voted on the snapshot of this turn, or has had ample time to.
-    BallotClosed(TurnNumber),
-    /// The oldest turn that may still be owed a flag. The next leader judges again from there.
-    Unjudged(Option<TurnNumber>),
-    Roll(Roll),
-    /// This much more time went by with no turns, before the start or in a pause.
-    Idled {
-        ms: u32,
-    },
+    SnapshotVoteClosed(TurnNumber),
+    /// The oldest turn that may still need a divergence flag. The next leader compares from there.
+    Uncompared(Option<TurnNumber>),
+    /// A seat has connected, gone away or asked for something.
+    Attendance(Attendance),
+    /// This much more time has gone by without turns, before the start or in a pause.
+    Idled { ms: u32 },
 }
 
-/// What is kept for as long as the match, so that a report can be judged however late it comes.
+/// An entry of the report log. Entries are kept for as long as the match, so that a report can be
+/// compared with the others however late it comes.
 ///
-/// Segments hold these with no format tag. So a later format may add a variant, but no field.
+/// Segments hold entries with no format tag. A later format may therefore add a variant, but no
+/// field.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Filing {
+pub(crate) enum ReportEntry {
+    /// A seat's hash of the game's state after `turn`.
     Report { turn: TurnNumber, seat: Seat, hash: StateHash },
+    /// A `Diverged` event has pointed at `suspects` for `turn`, so it need not be raised again.
     Flagged { turn: TurnNumber, suspects: SeatSet },
 }
 
-impl Filing {
+impl ReportEntry {
     pub fn turn(self) -> TurnNumber {
         match self {
-            Filing::Report { turn, .. } | Filing::Flagged { turn, .. } => turn,
+            ReportEntry::Report { turn, .. } | ReportEntry::Flagged { turn, .. } => turn,
         }
     }
 }

@@ -1,8 +1,9 @@
-//! The replicated half of a match. It holds no turns, and its size does not depend on its age.
+//! The replicated half of a match. It holds no turns, so its size does not depend on the match's
+//! age.
 
-use crate::ledger::Ledger;
-use crate::life::Life;
 use crate::record::Note;
+use crate::report_log::ReportLog;
+use crate::state::MatchState;
 use ironfield_protocol::api::{Phase, RoomStatus, SeatStatus};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
@@ -10,60 +11,69 @@ use ironfield_protocol::turn::{Divergence, Event, Item, Turn};
 use ironfield_protocol::{Link, MatchSpec, SeatSet, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
-/// How many divergences a status shows. The turns hold them all.
+/// How many divergences a match's status shows. The turns hold all of them.
 const DIVERGENCES_KEPT: usize = 8;
 
 /// Why a turn of a recorded log cannot go into a new match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PreloadError {
+    /// The match has finished loading, or never took a log.
     #[error("the match is no longer taking a recorded log")]
     NotLoading,
+    /// The turn cannot be decoded, or is too large.
     #[error("turn {0} of the log is not a valid turn")]
     Malformed(TurnNumber),
+    /// The turn is not the next one.
     #[error("the log has turn {found} where turn {expected} should be")]
     OutOfPlace { expected: TurnNumber, found: TurnNumber },
+    /// The turn's link does not follow from the turn before it.
     #[error("turn {0} does not follow from the match's seats, seed, setup and earlier turns")]
     BrokenChain(TurnNumber),
+    /// The turn holds an input that no room would have taken.
     #[error("turn {0} has an input that is too large, out of order or from no seat")]
     BadInput(TurnNumber),
+    /// The turn ends the match, so nobody could play on from it.
     #[error("turn {0} ends the match; to play on, cut the log before it")]
     Ends(TurnNumber),
 }
 
+/// What every replica knows about one match. It changes only by applying saved records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
     #[serde(deserialize_with = "checked_spec")]
     spec: MatchSpec,
-    pub(crate) life: Life,
-    pub(crate) ledger: Ledger,
+    pub(crate) state: MatchState,
+    pub(crate) report_log: ReportLog,
     divergences: Vec<Divergence>,
 }
 
-/// Everything else divides and indexes by these settings, so a checkpoint with wrong ones is damaged.
+/// Reads a checkpoint's settings, and treats invalid ones as damage. The rest of the crate divides
+/// and indexes by these values without checking them again.
 fn checked_spec<'de, D: serde::Deserializer<'de>>(from: D) -> Result<MatchSpec, D::Error> {
     let spec = MatchSpec::deserialize(from)?;
     spec.check().map(|()| spec).map_err(serde::de::Error::custom)
 }
 
 impl Room {
-    /// If `loading`, the room takes a recorded log through [`Room::preload`] before anything else.
+    /// A room with no turns. If `loading` is set, it takes a recorded log through [`Room::preload`]
+    /// before the match begins.
     pub fn new(spec: MatchSpec, loading: bool) -> Room {
-        let life = Life::new(&spec, if loading { Phase::Loading } else { Phase::Waiting });
-        Room { spec, life, ledger: Ledger::default(), divergences: Vec::new() }
+        let state = MatchState::new(&spec, if loading { Phase::Loading } else { Phase::Waiting });
+        Room { spec, state, report_log: ReportLog::default(), divergences: Vec::new() }
     }
 
     /// Adds the next turn of a recorded log. On an error nothing changes.
     pub fn preload(&mut self, bytes: &[u8]) -> Result<(), PreloadError> {
         self.check_recorded(bytes)?;
-        self.add_turn(bytes).map_err(|_| PreloadError::Malformed(self.life.turns))?;
-        // The log's own starts and pauses are history: they do not start this match.
-        self.life.phase = Phase::Loading;
+        self.add_turn(bytes).map_err(|_| PreloadError::Malformed(self.state.turns))?;
+        // The starts and pauses in the log are history. They must not start this match.
+        self.state.phase = Phase::Loading;
         Ok(())
     }
 
     fn check_recorded(&self, bytes: &[u8]) -> Result<(), PreloadError> {
-        let expected = self.life.turns;
-        if self.life.phase != Phase::Loading {
+        let expected = self.state.turns;
+        if self.state.phase != Phase::Loading {
             return Err(PreloadError::NotLoading);
         }
         let turn = Turn::parse(bytes).ok().filter(|_| bytes.len() <= TURN_BYTES_MAX);
@@ -71,10 +81,10 @@ impl Room {
         if turn.number() != expected {
             return Err(PreloadError::OutOfPlace { expected, found: turn.number() });
         }
-        if !turn.follows(self.life.link) {
+        if !turn.follows(self.state.link) {
             return Err(PreloadError::BrokenChain(expected));
         }
-        let mut last_seq = self.life.last_seq;
+        let mut last_seq = self.state.last_seq;
         for item in turn.items() {
             match item {
                 Item::Input(input) => {
@@ -97,24 +107,28 @@ impl Room {
         Ok(())
     }
 
+    /// Ends the loading of a recorded log. The match then waits for its players.
     pub fn finish_loading(&mut self) {
-        if self.life.phase == Phase::Loading {
-            self.life.phase = Phase::Waiting;
+        if self.state.phase == Phase::Loading {
+            self.state.phase = Phase::Waiting;
         }
     }
 
-    /// Applies a saved record of [`Sequencer::close`](crate::Sequencer::close), and returns the bytes
-    /// of its turn if it has one. After an error the room is half changed, and must not be used.
+    /// Applies a saved record that [`Sequencer::close`](crate::Sequencer::close) wrote, and returns
+    /// the bytes of its turn if it has one. After an error the room is half changed, and must not
+    /// be used.
     pub fn apply<'a>(&mut self, mut record: &'a [u8]) -> Result<Option<&'a [u8]>, Malformed> {
         let mut notes = frame::take(&mut record, usize::MAX)?.ok_or(Malformed::BadLength)?;
         while !notes.is_empty() {
             let note = frame::take_value(&mut notes)?;
             match note {
-                Note::Filed(filing) => self.ledger.file(filing, self.life.turns, &self.spec),
-                Note::Unjudged(turn) => self.ledger.unjudged = turn,
+                Note::Reported(entry) => {
+                    self.report_log.append(entry, self.state.turns, &self.spec)
+                }
+                Note::Uncompared(turn) => self.report_log.uncompared = turn,
                 _ => {}
             }
-            self.life.note(note);
+            self.state.note(note);
         }
         if record.is_empty() {
             return Ok(None);
@@ -122,65 +136,77 @@ impl Room {
         self.add_turn(record).map(|()| Some(record))
     }
 
-    /// Our own sequencer wrote `turn`, or `check_recorded` passed it, so this is its only reading.
+    /// Applies a turn in a single pass. It is not validated first, because either a sequencer wrote
+    /// it or `check_recorded` has accepted it.
     fn add_turn(&mut self, turn: &[u8]) -> Result<(), Malformed> {
         let (mut items, link) = turn.split_last_chunk().ok_or(Malformed::BadMessage)?;
         frame::take_value::<TurnNumber>(&mut items)?;
         while !items.is_empty() {
             match frame::take_value(&mut items)? {
-                Item::Input(input) => self.life.input(input.seat, input.seq),
+                Item::Input(input) => self.state.input(input.seat, input.seq),
                 Item::Event(Event::Diverged(flag)) if self.divergences.len() < DIVERGENCES_KEPT => {
                     self.divergences.push(flag);
                 }
-                Item::Event(event) => self.life.event(&event),
+                Item::Event(event) => self.state.event(&event),
             }
         }
-        self.life.advance(Link(*link), &self.spec);
+        self.state.advance(Link(*link), &self.spec);
         Ok(())
     }
 
-    /// The hash reports since the last call, to be compacted beside the turns.
+    /// Removes and returns the hash reports since the last call. The caller stores them in a
+    /// segment, beside the turns.
     pub fn take_reports(&mut self) -> Vec<u8> {
-        std::mem::take(&mut self.ledger.uncompacted)
+        std::mem::take(&mut self.report_log.uncompacted)
     }
 
+    /// The hash reports that [`Room::take_reports`] would return.
     pub fn uncompacted_reports(&self) -> &[u8] {
-        &self.ledger.uncompacted
+        &self.report_log.uncompacted
     }
 
+    /// The match's settings.
     pub fn spec(&self) -> &MatchSpec {
         &self.spec
     }
 
     /// How many turns are saved.
     pub fn turns(&self) -> TurnNumber {
-        self.life.turns
+        self.state.turns
     }
 
+    /// The match's phase, as of the last saved record.
     pub fn phase(&self) -> Phase {
-        self.life.phase
+        self.state.phase
     }
 
+    /// Whether the match's last turn is saved.
     pub fn is_ended(&self) -> bool {
-        self.life.phase == Phase::Ended
+        self.state.phase == Phase::Ended
     }
 
+    /// The match's status, as the HTTP API shows it.
     pub fn status(&self) -> RoomStatus {
-        let life = &self.life;
+        let state = &self.state;
         let seats = SeatSet::all(self.spec.seats).iter().map(|seat| SeatStatus {
-            presence: life.presence(seat),
-            lagging: life.lagging.contains(seat),
-            reported_turn: life.reported[seat.index()],
+            presence: state.presence(seat),
+            lagging: state.lagging.contains(seat),
+            reported_turn: state.reported[seat.index()],
         });
         RoomStatus {
-            phase: life.phase,
-            turns: life.turns,
+            phase: state.phase,
+            turns: state.turns,
             seats: seats.collect(),
-            snapshots: life.ballots.iter().filter_map(|b| b.winner().map(|_| b.turn)).collect(),
+            snapshots: state
+                .snapshot_votes
+                .iter()
+                .filter_map(|b| b.winner().map(|_| b.turn))
+                .collect(),
             divergences: self.divergences.clone(),
-            end_reason: life.ending.map(|(_, reason)| reason),
-            // Until the last turn shows them to all, one seat could copy another's.
-            final_hashes: if self.is_ended() { life.final_hashes.clone() } else { Vec::new() },
+            end_reason: state.ending.map(|(_, reason)| reason),
+            // The hashes stay hidden until the last turn shows them, or one seat could copy
+            // another's.
+            final_hashes: if self.is_ended() { state.final_hashes.clone() } else { Vec::new() },
         }
     }
 }

@@ -1,97 +1,103 @@
-//! The leader's half of a match: it hears the seats, decides, and writes one record a tick.
+//! The leader's half of a match. It receives the seats' actions, decides what happens, and writes
+//! one record for each tick.
 //!
-//! Records are saved a little after they are written, so the sequencer keeps its own copy of the
-//! match's state and runs ahead of the [`Room`]. Whatever leaves the server is decided on the
-//! `Room`, which is saved; that is why some calls take one.
+//! A record is saved a little after it is written, so the sequencer keeps its own copy of the
+//! match's state, which runs ahead of the [`Room`]. Anything that leaves the server must rest on
+//! saved state, which is why some methods also take the `Room`.
 
-mod draft;
+mod divergence;
 mod inputs;
-mod judge;
-mod late_reports;
 mod lifecycle;
-mod recall;
-mod row;
+mod record_builder;
+mod report_scan;
+mod scan_schedule;
+mod turn_reports;
 mod uploads;
 
-pub use late_reports::{RecallRequest, Recalled};
+pub use report_scan::{ReportScan, ScanResult};
 
 use crate::record::Note;
-use crate::{Room, ballot};
-use draft::Draft;
+use crate::{Room, snapshot_vote};
+use divergence::DivergenceDetector;
 use inputs::Inputs;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, Time, TurnNumber};
-use judge::Judge;
 use lifecycle::Lifecycle;
+use record_builder::RecordBuilder;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use uploads::Uploads;
 
-/// When players are asked for the bytes of a snapshot that won its vote.
+/// When to ask a player for the bytes of a snapshot that has won its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum UploadPolicy {
-    /// When someone wants to join from it.
+    /// When a client wants to join from that snapshot.
     #[default]
     OnDemand,
-    /// As soon as it has won.
+    /// As soon as the snapshot has won.
     Periodic,
 }
 
-/// Something that the sequencer needs done.
+/// Work that the sequencer asks its host to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RoomEffect {
-    /// Ask this seat for a snapshot, which is `len` bytes long when unpacked.
+    /// Ask this seat to upload a snapshot, which is `len` bytes long when unpacked.
     AskUpload { seat: Seat, turn: TurnNumber, len: u32 },
     /// Run [`check_snapshot`](crate::check_snapshot), keep the bytes if they pass, and answer with
     /// [`Sequencer::snapshot_checked`].
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
-    /// The answer to [`Sequencer::find_snapshot`]: a snapshot that passed its check, or none.
-    Found { asker: u64, before: TurnNumber, turn: Option<TurnNumber> },
-    /// Run [`RecallRequest::judge`] on another thread, and answer with [`Sequencer::recalled`]. A
-    /// request that is not answered is repeated.
-    Recall(Arc<RecallRequest>),
+    /// The answer to [`Sequencer::find_snapshot`]: the turn of a snapshot that passed its check, if
+    /// there is one.
+    Found { requester: u64, before: TurnNumber, turn: Option<TurnNumber> },
+    /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
+    /// scan that is not answered is asked for again.
+    ScanReports(Arc<ReportScan>),
 }
 
+/// Turns the actions of a match's players into records. It lasts for one leader's term.
 #[derive(Debug)]
 pub struct Sequencer {
     spec: MatchSpec,
-    draft: Draft,
+    record: RecordBuilder,
     inputs: Inputs,
     lifecycle: Lifecycle,
-    judge: Judge,
+    detector: DivergenceDetector,
     uploads: Box<Uploads>,
-    /// Nobody is waiting for a snapshot, so most polls need not touch `uploads`.
+    /// Whether nobody is waiting for a snapshot. Most polls then need not touch `uploads`.
     uploads_idle: bool,
-    /// The first turn of this sequencer's own. A vote cut short by a failover gets its time anew.
+    /// The first turn that this sequencer wrote. A snapshot vote that a failover cut short gets its
+    /// full time again, counted from here.
     first_turn: TurnNumber,
     snapshot_every: TurnNumber,
-    /// No ballot is open, so most ticks need not look at them.
-    ballots_settled: bool,
+    /// Whether every snapshot vote is closed. Most ticks then need not look at them.
+    all_votes_closed: bool,
 }
 
 impl Sequencer {
-    /// `room` must have finished loading, and have applied every record written before.
+    /// Takes over a match. `room` must have finished loading, and must have applied every record
+    /// that earlier leaders wrote.
     pub fn new(room: &Room, now: Time, policy: UploadPolicy) -> Sequencer {
         let spec = room.spec().clone();
         Sequencer {
-            draft: Draft::new(room.life.clone()),
-            inputs: Inputs::new(&spec, &room.life),
-            lifecycle: Lifecycle::new(&room.life, now),
-            judge: Judge::new(room),
+            record: RecordBuilder::new(room.state.clone()),
+            inputs: Inputs::new(&spec, &room.state),
+            lifecycle: Lifecycle::new(&room.state, now),
+            detector: DivergenceDetector::new(room),
             uploads: Box::new(Uploads::new(policy, now)),
             uploads_idle: false,
             first_turn: room.turns(),
-            snapshot_every: ballot::interval(&spec),
-            ballots_settled: false,
+            snapshot_every: snapshot_vote::interval(&spec),
+            all_votes_closed: false,
             spec,
         }
     }
 
-    /// A connection takes `seat`, and will now send every input that it has not seen saved.
-    /// Returns where it should start numbering if it remembers none.
+    /// Gives `seat` to a new connection, which will now send every input that it has not seen
+    /// saved. Returns the number from which the client should count its inputs if it remembers
+    /// none.
     pub fn attach(&mut self, now: Time, seat: Seat) -> InputSeq {
         if seat.0 >= self.spec.seats {
             return 0;
@@ -100,9 +106,10 @@ impl Sequencer {
         self.detach(now, seat);
         self.lifecycle.attach(seat);
         self.uploads.attach(seat);
-        self.inputs.restart(seat, &self.draft.life, seen_before)
+        self.inputs.restart(seat, &self.record.state, seen_before)
     }
 
+    /// Notes that the seat's connection has gone.
     pub fn detach(&mut self, now: Time, seat: Seat) {
         if self.lifecycle.attached().contains(seat) {
             self.lifecycle.detach(now, seat);
@@ -110,131 +117,136 @@ impl Sequencer {
         }
     }
 
-    /// Whatever a seat has no right to do is ignored: the edge has already told its sender why.
+    /// Takes a player's action. An action that the seat has no right to is ignored: the edge has
+    /// already told the client why.
     pub fn act(&mut self, now: Time, seat: Seat, action: Action) {
-        let life = &self.draft.life;
-        if !self.lifecycle.attached().contains(seat) || life.phase == Phase::Ended {
+        let state = &self.record.state;
+        if !self.lifecycle.attached().contains(seat) || state.phase == Phase::Ended {
             return;
         }
         match action {
             Action::Input { seq, payload } => {
-                if self.lifecycle.admits_input(seat, life) {
+                if self.lifecycle.admits_input(seat, state) {
                     self.inputs.offer(seat, seq, payload);
                 }
             }
-            // A seat that has left may still watch, but it has no say about the turns since.
+            // A seat that has left may still watch, but it has no say about the turns after that.
             Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. })
-                if life.had_left_before(seat, turn) => {}
-            Action::Report { turn, hash } => self.judge.hear(seat, turn, hash, life.turns),
+                if state.had_left_before(seat, turn) => {}
+            Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
             Action::Vouch(claim) => self.vouch(seat, claim),
             Action::Upload { turn, packed_len, offset, bytes } => {
                 self.uploads.receive(now, seat, turn, uploads::Chunk { packed_len, offset, bytes });
             }
             Action::CannotUpload { turn } => self.uploads.decline(seat, turn),
-            Action::Ready => self.lifecycle.roll().ready.insert(seat),
-            Action::WantPause(true) => self.lifecycle.roll().want_pause.insert(seat),
-            Action::WantPause(false) => self.lifecycle.roll().want_pause.remove(seat),
-            Action::Finish => self.lifecycle.roll().finished.insert(seat),
+            Action::Ready => self.lifecycle.attendance_mut().ready.insert(seat),
+            Action::WantPause(true) => self.lifecycle.attendance_mut().want_pause.insert(seat),
+            Action::WantPause(false) => self.lifecycle.attendance_mut().want_pause.remove(seat),
+            Action::Finish => self.lifecycle.attendance_mut().finished.insert(seat),
             Action::Leave => self.lifecycle.leave(seat),
         }
     }
 
     /// Whether `seat` has had an input with the highest number, and so can have no more.
     pub fn is_out_of_input_numbers(&self, seat: Seat) -> bool {
-        self.draft.life.last_seq.get(seat.index()) == Some(&Some(InputSeq::MAX))
+        self.record.state.last_seq.get(seat.index()) == Some(&Some(InputSeq::MAX))
     }
 
     fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {
-        let life = &self.draft.life;
-        self.judge.hear(seat, claim.turn, claim.hash, life.turns);
-        if life.ballots.get(claim.turn).is_some_and(|ballot| ballot.is_news(seat, claim)) {
-            self.draft.note(Note::Vouched(seat, claim));
+        let state = &self.record.state;
+        self.detector.receive(seat, claim.turn, claim.hash, state.turns);
+        if state.snapshot_votes.get(claim.turn).is_some_and(|vote| vote.is_new(seat, claim)) {
+            self.record.note(Note::Vouched(seat, claim));
         }
     }
 
-    /// The matchmaker wants the match over. This is forgotten if the leader fails within a period.
+    /// Ends the match at the matchmaker's request. The request is lost if the leader fails before
+    /// the next record is saved.
     pub fn request_end(&mut self) {
         self.lifecycle.request_end();
     }
 
-    /// Call once a period, in every phase. Appends one record to `out`, or returns `false`.
+    /// Closes a tick: appends one record to `out`, or returns `false` if there is nothing to save.
+    /// Call it once a period, in every phase.
     pub fn close(&mut self, now: Time, out: &mut Vec<u8>) -> bool {
-        if matches!(self.draft.life.phase, Phase::Loading | Phase::Ended) {
+        if matches!(self.record.state.phase, Phase::Loading | Phase::Ended) {
             return false;
         }
-        self.judge.file_reports(&mut self.draft);
-        self.close_ballots();
-        let took_inputs = self.draft.life.phase != Phase::Ending;
+        self.detector.record_reports(&mut self.record);
+        self.close_snapshot_votes();
+        let took_inputs = self.record.state.phase != Phase::Ending;
         let has_turn =
-            self.lifecycle.review(now, &self.spec, self.inputs.waiting(), &mut self.draft);
+            self.lifecycle.review(now, &self.spec, self.inputs.waiting(), &mut self.record);
         if has_turn {
-            self.judge.flag(&mut self.draft);
+            self.detector.flag(&mut self.record);
             self.announce_snapshot();
         }
-        self.judge.note_unjudged(&mut self.draft);
+        self.detector.note_uncompared(&mut self.record);
         if !has_turn {
-            return self.draft.finish_without_turn(out);
+            return self.record.finish_without_turn(out);
         }
-        self.draft.finish(&self.spec, out, |turn, life| {
+        self.record.finish(&self.spec, out, |turn, state| {
             if took_inputs {
-                self.inputs.take(turn, life);
+                self.inputs.take(turn, state);
             }
         });
         true
     }
 
     fn announce_snapshot(&mut self) {
-        let life = &self.draft.life;
-        let due = life.turns > 0 && life.turns.is_multiple_of(self.snapshot_every);
-        if due && life.ending.is_none() {
-            self.draft.event(Event::SnapshotDue);
-            self.ballots_settled = false;
+        let state = &self.record.state;
+        let due = state.turns > 0 && state.turns.is_multiple_of(self.snapshot_every);
+        if due && state.ending.is_none() {
+            self.record.event(Event::SnapshotDue);
+            self.all_votes_closed = false;
         }
     }
 
-    fn close_ballots(&mut self) {
-        while !self.ballots_settled {
-            let life = &self.draft.life;
-            let electorate = SeatSet::all(self.spec.seats) - life.left;
-            let mut open = life.ballots.iter().filter(|ballot| !ballot.closed).peekable();
-            self.ballots_settled = open.peek().is_none();
-            let ripe = open.find(|ballot| {
-                let waited = life.turns - ballot.turn.max(self.first_turn);
-                ballot.voters().covers(electorate) || waited > ballot::voting_turns(&self.spec)
+    fn close_snapshot_votes(&mut self) {
+        while !self.all_votes_closed {
+            let state = &self.record.state;
+            let electorate = SeatSet::all(self.spec.seats) - state.left;
+            let mut open = state.snapshot_votes.iter().filter(|vote| !vote.closed).peekable();
+            self.all_votes_closed = open.peek().is_none();
+            let complete = open.find(|vote| {
+                let waited = state.turns - vote.turn.max(self.first_turn);
+                vote.voters().covers(electorate) || waited > snapshot_vote::voting_turns(&self.spec)
             });
-            let Some(turn) = ripe.map(|ballot| ballot.turn) else { return };
+            let Some(turn) = complete.map(|vote| vote.turn) else { return };
             drop(open);
-            self.draft.note(Note::BallotClosed(turn));
+            self.record.note(Note::SnapshotVoteClosed(turn));
         }
     }
 
-    /// Looks for the newest snapshot of a turn below `before`. [`RoomEffect::Found`] answers, at the
-    /// latest on the first poll a second from now.
-    pub fn find_snapshot(&mut self, now: Time, room: &Room, asker: u64, before: TurnNumber) {
-        self.uploads.find(now, room, asker, before);
+    /// Looks for the newest snapshot of a turn below `before`, on behalf of `requester`. The answer
+    /// is a [`RoomEffect::Found`], which comes no later than the first poll a second from now.
+    pub fn find_snapshot(&mut self, now: Time, room: &Room, requester: u64, before: TurnNumber) {
+        self.uploads.find(now, room, requester, before);
         self.uploads_idle = false;
     }
 
+    /// Takes the answer to a [`RoomEffect::Check`].
     pub fn snapshot_checked(&mut self, _now: Time, turn: TurnNumber, seat: Seat, ok: bool) {
         self.uploads.checked(turn, seat, ok);
     }
 
-    /// The caller no longer holds the bytes of this snapshot.
+    /// Notes that the caller no longer holds the bytes of this snapshot.
     pub fn snapshot_evicted(&mut self, turn: TurnNumber) {
         self.uploads.evicted(turn);
     }
 
-    /// The answer to [`RoomEffect::Recall`].
-    pub fn recalled(&mut self, _now: Time, answer: Recalled) {
-        self.judge.recalled(answer, self.draft.life.turns);
+    /// Takes the answer to a [`RoomEffect::ScanReports`].
+    pub fn scan_finished(&mut self, _now: Time, answer: ScanResult) {
+        self.detector.scan_finished(answer, self.record.state.turns);
     }
 
-    /// A [`RoomEffect::Recall`] met a damaged segment, which is being fetched from a peer.
-    pub fn recall_failed(&mut self, now: Time) {
-        self.judge.recall.failed(now);
+    /// Notes that a scan met a damaged segment, which the host is now fetching from a peer.
+    pub fn scan_failed(&mut self, now: Time) {
+        self.detector.scans.failed(now);
     }
 
-    /// Call until it returns `None`, after every other call but an input's.
+    /// Returns the next piece of work for the host. Call it until it returns `None`, after every
+    /// call to another method. Only an input needs no poll after it.
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         self.poll_within(now, room, u32::MAX)
     }
@@ -251,13 +263,13 @@ impl Sequencer {
         room: &Room,
         upload_len_max: u32,
     ) -> Option<RoomEffect> {
-        let room_effect = self.judge.poll(now, room);
-        if room_effect.is_some() || self.uploads_idle {
-            return room_effect;
+        let effect = self.detector.poll(now, room);
+        if effect.is_some() || self.uploads_idle {
+            return effect;
         }
         self.uploads.len_max = upload_len_max;
-        let room_effect = self.uploads.poll(now, room);
+        let effect = self.uploads.poll(now, room);
         self.uploads_idle = self.uploads.is_idle();
-        room_effect
+        effect
     }
 }

@@ -1,14 +1,17 @@
-//! Matching hashes do not vouch for bytes. This is the check that does.
+//! Checks the bytes of an uploaded snapshot.
+//!
+//! A vote settles only what a snapshot's digest should be. The player who uploads it could still
+//! send other bytes.
 
 use ironfield_protocol::Digest;
 use ironfield_protocol::client::SnapshotHeader;
 
-/// No byte of an LZ4 block stands for more than this many.
+/// The most bytes that one byte of an LZ4 block can unpack to.
 const LZ4_RATIO_MAX: usize = 255;
 
 /// Whether `packed` is an LZ4 block of exactly the state that won the vote.
 ///
-/// It never holds more than the length that was voted on, so a compression bomb costs nothing.
+/// It unpacks no more than the length that was voted on, so a compression bomb does no harm.
 pub fn check_snapshot(header: &SnapshotHeader, packed: &[u8]) -> bool {
     let len = header.claim.len as usize;
     if packed.len() != header.packed_len as usize || len > packed.len() * LZ4_RATIO_MAX {
@@ -19,7 +22,8 @@ pub fn check_snapshot(header: &SnapshotHeader, packed: &[u8]) -> bool {
         && Digest::of(&state) == header.claim.digest
 }
 
-/// The most that `len` bytes can take as an LZ4 block, with room for a careless encoder.
+/// The most bytes that a state of `len` bytes may take as an LZ4 block, with a margin for a
+/// careless encoder.
 pub(crate) fn packed_len_max(len: u32) -> u32 {
     len.saturating_add(len / 8 + 64)
 }

@@ -3,7 +3,8 @@
 use super::Format;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
-/// JSON names its fields, so it always carries them all. Postcard has only their order.
+/// Whether a field that format `added_in` introduced is written and read. JSON names its fields, so
+/// it can always carry all of them. Postcard has only their order to go by.
 fn is_present(added_in: u8, is_self_describing: bool) -> bool {
     is_self_describing || Format::current() >= Format(added_in)
 }
@@ -15,6 +16,7 @@ fn is_present(added_in: u8, is_self_describing: bool) -> bool {
 pub struct Since<const N: u8>;
 
 impl<const N: u8> Since<N> {
+    /// Writes the field. Serde calls this.
     pub fn serialize<T, S>(value: &T, to: S) -> Result<S::Ok, S::Error>
     where
         T: Serialize + Default + PartialEq,
@@ -26,6 +28,7 @@ impl<const N: u8> Since<N> {
         OptionalSince::<N>::serialize(value, to)
     }
 
+    /// Reads the field. Serde calls this.
     pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
     where
         T: Deserialize<'de> + Default,
@@ -41,6 +44,7 @@ impl<const N: u8> Since<N> {
 pub struct OptionalSince<const N: u8>;
 
 impl<const N: u8> OptionalSince<N> {
+    /// Writes the field. Serde calls this.
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
         match is_present(N, to.is_human_readable()) {
             true => value.serialize(to),
@@ -48,6 +52,7 @@ impl<const N: u8> OptionalSince<N> {
         }
     }
 
+    /// Reads the field. Serde calls this.
     pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
     where
         T: Deserialize<'de> + Default,
@@ -68,6 +73,7 @@ impl<const N: u8> OptionalSince<N> {
 pub struct Needs<const N: u8>(());
 
 impl<const N: u8> Needs<N> {
+    /// The marker, if `format` is `N` or later.
     pub fn met_by(format: Format) -> Option<Needs<N>> {
         (format >= Format(N)).then_some(Needs(()))
     }

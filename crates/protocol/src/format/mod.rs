@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::fmt;
 
+/// The number of a format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Format(pub u8);
 
@@ -29,38 +30,52 @@ thread_local! {
     static CURRENT: Cell<Format> = const { Cell::new(Format::FIRST) };
 }
 
-/// Why bytes that are not damaged could not be read all the same.
+/// Why bytes could not be read, although they are not damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
+    /// The bytes are in a later format than this node speaks.
     #[error("it is in format {found}, and this node speaks formats up to {newest}; upgrade it")]
-    TooNew { found: Format, newest: Format },
+    TooNew {
+        /// The format of the bytes.
+        found: Format,
+        /// The newest format that this node speaks.
+        newest: Format,
+    },
+    /// The bytes are older than the first format.
     #[error("it has no format number, so it is from before format 1, and no upgrade leads here")]
     Unversioned,
+    /// The bytes name a known format, but do not decode in it.
     #[error("it is not what this build takes format {0} to be; use the build that wrote it")]
     Mismatch(Format),
 }
 
-/// What a node met that it cannot read. It stops, and neither skips nor deletes that thing.
+/// Something that a node cannot read. The node then stops, and neither skips nor deletes that
+/// thing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot read {what}: {why}")]
 pub struct Unreadable {
+    /// What it is, for people.
     pub what: String,
+    /// Why it cannot be read.
     pub why: FormatError,
 }
 
-/// A value holds something that the format asked for has no place for.
+/// A value cannot be written in this format, because it uses something that a later format added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("that cannot be said in format {0}; finish upgrading the cluster first")]
 pub struct Inexpressible(pub Format);
 
 impl FormatError {
+    /// Adds what was being read when this error arose.
     pub fn in_reading(self, what: impl fmt::Display) -> Unreadable {
         Unreadable { what: what.to_string(), why: self }
     }
 }
 
 impl Format {
+    /// The oldest format.
     pub const FIRST: Format = Format(1);
+    /// The newest format that this build speaks.
     pub const NEWEST: Format = Format(1);
 
     /// A made-up successor of the newest format, with a command and a checkpoint field of its
@@ -115,6 +130,7 @@ impl Format {
         self.scope(|| frame::put_value(out, value));
     }
 
+    /// Like [`put_tagged`](Format::put_tagged), but into a new buffer.
     pub fn tagged<T: Serialize + ?Sized>(self, value: &T) -> Vec<u8> {
         let mut bytes = Vec::new();
         self.put_tagged(&mut bytes, value);

@@ -12,10 +12,12 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 pub struct Stamped<T> {
     #[serde(deserialize_with = "readable")]
     format: Format,
+    /// The record itself.
     pub value: T,
 }
 
 impl<T> Stamped<T> {
+    /// A record that every format can read.
     pub fn new(value: T) -> Stamped<T> {
         Stamped { format: Format::FIRST, value }
     }

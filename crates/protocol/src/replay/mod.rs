@@ -18,55 +18,77 @@ use crate::{Link, MatchId, MatchSpec, SpecError, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
+/// The `Content-Type` of a replay file.
 pub const MEDIA_TYPE: &str = "application/vnd.ironfield.replay";
 
-/// The default bound on an unpacked body: some 200 hours of an ordinary match.
+/// The default limit on an unpacked body. It holds some 200 hours of an ordinary match.
 pub const BODY_BYTES_MAX: usize = 512 << 20;
 
-/// The most bytes of turns in one match, by default. It leaves room in a body for the last turns.
+/// The default limit on the bytes of one match's turns. It is well below [`BODY_BYTES_MAX`], to
+/// leave space for the turns that end the match.
 pub const MATCH_BYTES_MAX: usize = 320 << 20;
 
 const MAGIC: &[u8; 8] = b"IFREPLAY";
 const VERSION: u8 = 1;
-/// The magic, the version and the codec.
+/// The length of the magic, the version and the codec together.
 const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 const ZSTD_LEVEL: i32 = 3;
 
+/// How a replay's body is compressed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Codec {
-    /// For readers that have no Zstandard, such as a browser.
+    /// Not compressed, for readers that have no Zstandard, such as a browser.
     Plain = 0,
+    /// One Zstandard frame.
     #[default]
     Zstd = 1,
 }
 
+/// What a replay says about its match, before the turns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
-    /// Zero for a log that no server has played.
+    /// The match's id. It is zero for a log that no server has played.
     pub match_id: MatchId,
+    /// The matchmaker's own name for the match.
     pub label: String,
+    /// The match's settings.
     pub spec: MatchSpec,
 }
 
+/// Why a replay is not valid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplayError {
+    /// The file does not begin with the magic bytes.
     #[error("this is not a replay file")]
     NotAReplay,
+    /// The file's version or codec is not one that this build knows.
     #[error("the replay has version {version} and codec {codec}, which this program cannot read")]
-    Unsupported { version: u8, codec: u8 },
+    Unsupported {
+        /// The file's version.
+        version: u8,
+        /// The file's codec.
+        codec: u8,
+    },
+    /// The file is damaged or cut short.
     #[error("the replay's checksum is wrong: it is damaged or cut short")]
     Checksum,
+    /// The body does not decompress.
     #[error("the replay does not unpack")]
     Packing,
+    /// The body is longer than this many bytes.
     #[error("the replay unpacks to more than {0} bytes")]
     TooLong(usize),
+    /// A frame of the body cannot be decoded.
     #[error("the replay is malformed: {0}")]
     Malformed(#[from] Malformed),
+    /// A setting is outside its limits.
     #[error("the replay's settings are wrong: {0}")]
     Spec(#[from] SpecError),
+    /// This turn is missing, or its link is wrong.
     #[error("turn {0} is missing, or is not chained to the turn before it")]
     Chain(TurnNumber),
+    /// This turn follows the one that holds `Ended`.
     #[error("turn {0} comes after the match's last turn")]
     AfterEnd(TurnNumber),
 }
@@ -80,6 +102,7 @@ pub struct Chain {
 }
 
 impl Chain {
+    /// A chain that expects turn 0 of a match with these settings.
     pub fn new(spec: &MatchSpec) -> Chain {
         Chain { count: 0, link: Link::genesis(spec), ended: false }
     }
@@ -100,12 +123,14 @@ impl Chain {
         Ok(turn)
     }
 
+    /// How many turns have been taken.
     pub fn turn_count(&self) -> TurnNumber {
         self.count
     }
 }
 
-/// Turns that are known to be well-formed, consecutive from 0 and chained to the header's seed.
+/// A match's header and turns, in memory. The turns are known to be well-formed, consecutive from 0
+/// and chained to the header's seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Replay {
     header: Header,
@@ -114,7 +139,7 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// One with no turns yet.
+    /// A replay with no turns yet.
     pub fn new(header: Header) -> Replay {
         Replay { chain: Chain::new(&header.spec), header, framed: Vec::new() }
     }
@@ -156,6 +181,7 @@ impl Replay {
         Ok(replay)
     }
 
+    /// The replay as a file.
     pub fn write(&self, codec: Codec) -> Vec<u8> {
         let mut body = Vec::new();
         frame::put(&mut body, &self.header);
@@ -168,10 +194,12 @@ impl Replay {
         file
     }
 
+    /// What the replay says about its match.
     pub fn header(&self) -> &Header {
         &self.header
     }
 
+    /// Every turn, from turn 0.
     pub fn turns(&self) -> impl Iterator<Item = Turn<'_>> {
         frame::each(&self.framed).map_while(|bytes| Turn::parse(bytes.ok()?).ok())
     }
@@ -181,16 +209,17 @@ impl Replay {
         &self.framed
     }
 
+    /// How many turns the replay has.
     pub fn turn_count(&self) -> TurnNumber {
         self.chain.count
     }
 
-    /// What the next turn must be chained to.
+    /// The link that the next turn must be chained to.
     pub fn link(&self) -> Link {
         self.chain.link
     }
 
-    /// Whether it reaches the match's last turn.
+    /// Whether the replay reaches the match's last turn.
     pub fn is_complete(&self) -> bool {
         self.chain.ended
     }

@@ -15,8 +15,10 @@ pub type Body = Box<dyn Read + Send>;
 /// Why a replay could not be read.
 #[derive(Debug, thiserror::Error)]
 pub enum StreamError {
+    /// The bytes are not a valid replay.
     #[error(transparent)]
     Replay(#[from] ReplayError),
+    /// The bytes could not be read.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -106,10 +108,12 @@ impl Turns {
         Ok(Turns { frames, chain: Chain::new(&header.spec), header })
     }
 
+    /// What the replay says about its match.
     pub fn header(&self) -> &Header {
         &self.header
     }
 
+    /// The next turn, or `None` at the end of the body.
     pub fn next_turn(&mut self) -> Result<Option<Turn<'_>>, ReplayError> {
         self.frames.next()?.map(|bytes| self.chain.push(bytes)).transpose()
     }

@@ -139,7 +139,7 @@ impl Node {
 
     fn pass(&self, id: MatchId, grant: Grant, lifetime: Duration, edges: Vec<EdgeAddress>) -> Pass {
         let ticket =
-            Ticket { room: id, grant, expires_unix_s: clock::unix_s() + lifetime.as_secs() };
+            Ticket { match_id: id, grant, expires_unix_s: clock::unix_s() + lifetime.as_secs() };
         let seat = match grant {
             Grant::Seat(seat) => Some(seat),
             Grant::View { .. } => None,

@@ -311,7 +311,7 @@ impl Matchmaker {
     pub fn pass(&self, seat: Option<Seat>, world: &mut World) -> Option<Pass> {
         let (room, rng) = (self.id?, &mut world.agenda.rng);
         let grant = seat.map_or_else(|| Grant::View { serial: rng.u64(..) }, Grant::Seat);
-        let ticket = Ticket { room, grant, expires_unix_s: UNIX_S + 86_400 };
+        let ticket = Ticket { match_id: room, grant, expires_unix_s: UNIX_S + 86_400 };
         let mut edges: Vec<_> = world.scenario.edges.iter().copied().map(edge::address).collect();
         rng.shuffle(&mut edges);
         Some(Pass { match_id: room, seat, ticket: edge::ticket_keys().sign(&ticket), edges })

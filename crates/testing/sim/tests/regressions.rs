@@ -226,7 +226,7 @@ fn a_deposed_leader_gives_a_restarted_player_no_used_input_numbers() {
 
 #[test]
 fn old_lies_are_flagged_in_time_at_a_high_rate() {
-    cov_mark::check!(recall_waits_for_its_allowance);
+    cov_mark::check!(report_scan_is_rate_limited);
     sweep(3, 8, |cell, _| {
         cell.matches = vec![duel(30)];
         cell.matches[0].spec.hash_every_turns = 1;

@@ -110,7 +110,7 @@ fn a_crowd_that_keeps_trying_does_not_keep_a_leaders_refusal_alive() {
     rig.spectator(Start::Turn(0));
     rig.wait_ms(100);
     let feed = rig.hosts[0].feed.unwrap();
-    let why = ironfield_protocol::upstream::Closure::Overloaded;
+    let why = ironfield_protocol::upstream::FeedCloseReason::Overloaded;
     rig.host_says(0, &ToEdge::Closed { feed, why });
     for _ in 0..100 {
         rig.spectator(Start::Turn(0));

@@ -93,7 +93,7 @@ fn a_reopened_upstream_gets_its_feeds_back_in_the_same_term() {
 fn a_leader_that_said_no_is_asked_again() {
     let (mut rig, player) = playing();
     let feed = rig.hosts[0].feed.take().unwrap();
-    rig.host_says(0, &ToEdge::Closed { feed, why: Closure::NotLeader { hint: None } });
+    rig.host_says(0, &ToEdge::Closed { feed, why: FeedCloseReason::NotLeader { hint: None } });
     rig.play(15);
     assert_eq!(rig.clients[player].turns(), run(0..18));
 }

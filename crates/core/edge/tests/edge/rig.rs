@@ -191,7 +191,7 @@ impl Rig {
     }
 
     pub fn hello(&mut self, room: MatchId, grant: Grant, start: Start) -> usize {
-        let ticket = keys().sign(&Ticket { room, grant, expires_unix_s: 1000 });
+        let ticket = keys().sign(&Ticket { match_id: room, grant, expires_unix_s: 1000 });
         let client = self.connect();
         self.says(client, &ClientMessage::Hello { version: VERSION, ticket: &ticket, start });
         client
@@ -265,11 +265,11 @@ impl Rig {
         let mut bytes = Vec::new();
         let answer = match message {
             ToHost::Ping => ToEdge::Pong { connected: !self.hosts[host].cut_off },
-            ToHost::Open { feed, room: asked, .. } if asked != room() => {
-                ToEdge::Closed { feed, why: Closure::NoSuchMatch }
+            ToHost::Open { feed, match_id: asked, .. } if asked != room() => {
+                ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch }
             }
             ToHost::Open { feed, urgency: Urgency::Spectator, .. } if self.hosts[host].full => {
-                ToEdge::Closed { feed, why: Closure::Overloaded }
+                ToEdge::Closed { feed, why: FeedCloseReason::Overloaded }
             }
             ToHost::Open { feed, .. } => {
                 self.hosts[host].feed = Some(feed);

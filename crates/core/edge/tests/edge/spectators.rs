@@ -166,7 +166,7 @@ fn a_crowd_gets_the_end_of_a_match_that_its_host_has_let_go() {
     let (mut rig, viewers) = crowd_at_the_end(300);
     rig.wait_ms(100);
     let feed = rig.hosts[0].feed.unwrap();
-    rig.host_says(0, &ToEdge::Closed { feed, why: Closure::NoSuchMatch });
+    rig.host_says(0, &ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch });
     let latecomer = rig.spectator(NEWEST);
     rig.wait_ms(4000);
     assert_eq!(rig.clients[latecomer].bye(), Some(CloseReason::NoSuchMatch));

@@ -5,7 +5,7 @@ use super::replicas::Replica;
 use crate::group::relays::RelayRequest;
 use crate::{EdgeId, Effect};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::upstream::{Closure, FeedId, ToEdge, ToHost};
+use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge, ToHost};
 
 impl Host {
     pub(super) fn on_edge_opened(&mut self, edge: EdgeId, format: Format, foreign: bool) {
@@ -33,13 +33,16 @@ impl Host {
             Ok(ToHost::Ping) => {
                 cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
             }
-            Ok(ToHost::Open { feed, room, from, urgency })
+            Ok(ToHost::Open { feed, match_id: room, from, urgency })
                 if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>
             {
                 let hint = cx.cell.last_leader(room.group()).filter(|&leader| leader != cx.me());
                 let is_disbanded = cx.cell.tombstones().contains(room.group());
-                let why =
-                    if is_disbanded { Closure::NoSuchMatch } else { Closure::NotLeader { hint } };
+                let why = if is_disbanded {
+                    FeedCloseReason::NoSuchMatch
+                } else {
+                    FeedCloseReason::NotLeader { hint }
+                };
                 self.replicas.wake(room.group());
                 match self.replicas.leading(room.group(), cx) {
                     Some(mut leading) => leading.open_feed(edge, feed, room, from, urgency),
@@ -60,7 +63,7 @@ impl Host {
                     cx.out.edge(edge, &ToEdge::Disbanded { group });
                 }
             }
-            Ok(ToHost::Relay { feed, room, from }) => {
+            Ok(ToHost::Relay { feed, match_id: room, from }) => {
                 if let Some(Replica::Active(group)) = self.replicas.wake(room.group()) {
                     group.relay(RelayRequest { edge, feed, from }, room, cx);
                 }

@@ -4,7 +4,7 @@ use super::Host;
 use super::replicas::Replica;
 use crate::leader::{self, Purpose};
 use crate::{Block, Done, SegmentId, SegmentNumber};
-use ironfield_core_room::{Recalled, Sequencer};
+use ironfield_core_room::{ScanResult, Sequencer};
 use ironfield_protocol::{MatchId, Time};
 
 impl Host {
@@ -68,14 +68,14 @@ impl Host {
         }
     }
 
-    fn on_late_reports_judged(&mut self, token: u64, answer: Result<Recalled, SegmentNumber>) {
+    fn on_late_reports_judged(&mut self, token: u64, answer: Result<ScanResult, SegmentNumber>) {
         let Some(Purpose::Recall { room, term }) = self.cx.pending.finish(token) else {
             return;
         };
         match answer {
             Ok(answer) => {
                 self.tell_sequencer(room, Some(term), |sequencer, now| {
-                    sequencer.recalled(now, answer)
+                    sequencer.scan_finished(now, answer)
                 });
             }
             Err(number) => {
@@ -87,7 +87,7 @@ impl Host {
                     let unread = self.segments_after(room, number);
                     self.cx.pending.probe(room, &unread, &mut self.cx.out);
                 }
-                self.tell_sequencer(room, Some(term), Sequencer::recall_failed);
+                self.tell_sequencer(room, Some(term), Sequencer::scan_failed);
             }
         }
     }

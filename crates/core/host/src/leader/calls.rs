@@ -8,7 +8,7 @@ use crate::group::command::{Command, Slot};
 use crate::group::state::{Hosted, Outcome};
 use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::upstream::{Closure, ToEdge, ToHost};
+use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -55,14 +55,14 @@ impl Waiter {
     fn refuse(self, hint: Option<NodeId>, cx: &mut Context) {
         match self.asker {
             Asker::Api(call, _) => cx.out.reply(call, Err(Refusal::NotLeader { hint })),
-            Asker::Edge(feed) => close(feed, Closure::NotLeader { hint }, cx),
+            Asker::Edge(feed) => close(feed, FeedCloseReason::NotLeader { hint }, cx),
             // Its feed closes with the term.
             Asker::Owed(..) => {}
         }
     }
 }
 
-fn close(feed: Feed, why: Closure, cx: &mut Context) {
+fn close(feed: Feed, why: FeedCloseReason, cx: &mut Context) {
     if cx.feeds.is_open(feed.edge) {
         cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
     }
@@ -145,7 +145,7 @@ impl Leading<'_> {
     /// "No such match" is final for a client, so it too is said only by a confirmed leader.
     pub(super) fn deny_once_confirmed(&mut self, feed: Feed) {
         if self.leader.waiters.len() >= WAITERS_MAX {
-            return close(feed, Closure::Overloaded, self.cx);
+            return close(feed, FeedCloseReason::Overloaded, self.cx);
         }
         let waiter = Waiter { asker: Asker::Edge(feed), until: self.cx.now + CALL_TIMEOUT };
         self.leader.waiters.unconfirmed.push(waiter);
@@ -157,7 +157,7 @@ impl Leading<'_> {
             // The edge opens the feed again shortly, and attaches its players again.
             cov_mark::hit!(welcome_refused_for_lack_of_room);
             self.on_feed(feed.edge, feed.id, slot, ToHost::Close { feed: feed.id });
-            return close(feed, Closure::NotLeader { hint: None }, self.cx);
+            return close(feed, FeedCloseReason::NotLeader { hint: None }, self.cx);
         }
         cov_mark::hit!(welcome_waits_for_confirmed_leadership);
         let (asker, until) = (Asker::Owed(feed, Box::new(message)), self.cx.now + CALL_TIMEOUT);
@@ -196,7 +196,7 @@ impl Leading<'_> {
     fn answer(&mut self, waiter: Waiter, outcome: &Outcome) {
         let (call, operation) = match &waiter.asker {
             Asker::Api(call, operation) => (*call, operation),
-            Asker::Edge(feed) => return close(*feed, Closure::NoSuchMatch, self.cx),
+            Asker::Edge(feed) => return close(*feed, FeedCloseReason::NoSuchMatch, self.cx),
             Asker::Owed(feed, message) => {
                 if self.cx.feeds.find(feed.edge, feed.id).is_some() {
                     self.cx.out.edge(feed.edge, message);

@@ -8,7 +8,7 @@ use crate::group::history::{self, Found, History};
 use crate::group::state::SavedTurn;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::SEATS_MAX;
-use ironfield_protocol::upstream::{Closure, Epoch, FeedId, ToEdge, ToHost, Urgency};
+use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{GroupId, MatchId, Seat, TurnNumber, frame};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -84,7 +84,7 @@ impl Subscribers {
         }
     }
 
-    pub fn dismiss(self, why: Closure, cx: &mut Context) {
+    pub fn dismiss(self, why: FeedCloseReason, cx: &mut Context) {
         for (feed, _) in self.feeds {
             cx.feeds.rooms.remove(&feed);
             cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
@@ -102,7 +102,10 @@ impl Subscribers {
         {
             let (feed, _) = self.feeds.remove(at);
             cx.feeds.rooms.remove(&feed);
-            cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why: Closure::Overloaded });
+            cx.out.edge(
+                feed.edge,
+                &ToEdge::Closed { feed: feed.id, why: FeedCloseReason::Overloaded },
+            );
         }
     }
 
@@ -139,7 +142,10 @@ impl Leading<'_> {
             led.sequencer.is_some() && led.subscribers.feeds.len() < FEEDS_PER_ROOM_MAX
         };
         let Some(led) = self.leader.led(slot).filter(has_place) else {
-            return self.cx.out.edge(edge, &ToEdge::Closed { feed: id, why: Closure::Overloaded });
+            return self
+                .cx
+                .out
+                .edge(edge, &ToEdge::Closed { feed: id, why: FeedCloseReason::Overloaded });
         };
         led.subscribers.feeds.push((feed, name));
         self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));

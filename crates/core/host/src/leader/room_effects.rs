@@ -5,7 +5,7 @@ use super::{Leading, Led};
 use crate::group::command::Slot;
 use crate::group::state::Hosted;
 use crate::{Job, LateReportsJob};
-use ironfield_core_room::{RecallRequest, RoomEffect, Sequencer};
+use ironfield_core_room::{ReportScan, RoomEffect, Sequencer};
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
 use std::sync::Arc;
@@ -45,22 +45,22 @@ impl Leading<'_> {
                     let token = self.cx.pending.begin(purpose);
                     self.cx.out.job(Job::CheckSnapshot { token, header, packed });
                 }
-                RoomEffect::Found { asker, before, turn } => {
+                RoomEffect::Found { requester, before, turn } => {
                     let header = turn.and_then(|turn| Some(self.cx.snapshots.get((room, turn))?.0));
-                    if let Some(feed) = subscribers.named(asker) {
+                    if let Some(feed) = subscribers.named(requester) {
                         self.cx
                             .out
                             .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
                     }
                 }
-                RoomEffect::Recall(request) => self.recall(hosted, request),
+                RoomEffect::ScanReports(request) => self.recall(hosted, request),
             }
         }
     }
 
     /// Has late reports judged on another thread. If the disk is too busy, or the room's last job is
     /// still out, this does nothing and the sequencer asks again.
-    fn recall(&mut self, hosted: &Hosted, request: Arc<RecallRequest>) {
+    fn recall(&mut self, hosted: &Hosted, request: Arc<ReportScan>) {
         let (room, term) = (hosted.id, self.leader.term);
         if !self.cx.pending.has_room(Urgency::Player)
             || self.cx.pending.is_judging_late_reports(room, term)

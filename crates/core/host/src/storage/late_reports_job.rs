@@ -2,7 +2,7 @@
 
 use crate::SegmentNumber;
 use bytes::Bytes;
-use ironfield_core_room::{RecallRequest, Recalled};
+use ironfield_core_room::{ReportScan, ScanResult};
 use ironfield_protocol::MatchId;
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ pub struct LateReportsJob {
     pub(crate) segments: Vec<SegmentNumber>,
     /// The compacted reports that were still in memory. They follow those in `segments`.
     pub(crate) warm: Vec<Bytes>,
-    pub(crate) request: Arc<RecallRequest>,
+    pub(crate) request: Arc<ReportScan>,
 }
 
 impl LateReportsJob {
@@ -21,14 +21,14 @@ impl LateReportsJob {
     pub fn run<Reports: Into<Bytes>>(
         self,
         mut read: impl FnMut(SegmentNumber) -> Option<Reports>,
-    ) -> Result<Recalled, SegmentNumber> {
+    ) -> Result<ScanResult, SegmentNumber> {
         let mut unreadable = None;
         let cold = self.segments.iter().map_while(|&number| {
             let reports = read(number);
             unreadable = reports.is_none().then_some(number);
             reports.map(Into::into)
         });
-        let answer = self.request.judge(cold.chain(self.warm));
+        let answer = self.request.run(cold.chain(self.warm));
         unreadable.map_or(Ok(answer), Err)
     }
 }

@@ -172,7 +172,12 @@ impl Cell {
         let from = Some(self.turns.len().saturating_sub(1) as u32);
         frame::put_value(
             &mut body,
-            &ToHost::Open { feed: FeedId(self.feeds), room, from, urgency: Urgency::Player },
+            &ToHost::Open {
+                feed: FeedId(self.feeds),
+                match_id: room,
+                from,
+                urgency: Urgency::Player,
+            },
         );
         self.give(leader, Input::Edge { from: EDGE, frame: &body });
     }
@@ -185,7 +190,7 @@ impl Cell {
 
     pub fn ask_for_relay(&mut self, host: NodeId, room: MatchId, from: usize) {
         let (mut body, from) = (Vec::new(), from as u32);
-        frame::put_value(&mut body, &ToHost::Relay { feed: FeedId(0), room, from });
+        frame::put_value(&mut body, &ToHost::Relay { feed: FeedId(0), match_id: room, from });
         self.give(host, Input::Edge { from: EDGE, frame: &body });
     }
 

@@ -13,7 +13,8 @@ fn attach(feed: u64, seat: u8) -> ToHost<'static> {
 fn a_player_takes_the_newest_feed_that_only_spectators_use() {
     let mut cell = Cell::new(3);
     let (room, [leader, ..]) = cell.play();
-    let open = |feed, urgency| ToHost::Open { feed: FeedId(feed), room, from: None, urgency };
+    let open =
+        |feed, urgency| ToHost::Open { feed: FeedId(feed), match_id: room, from: None, urgency };
     (1000..1300).for_each(|feed| cell.tell(leader, &open(feed, Urgency::Spectator)));
     cell.run_ms(10);
     let first_refused = cell.closed.drain(..).next().unwrap().0;
@@ -32,7 +33,7 @@ fn an_edge_is_told_when_a_seat_has_used_its_last_input_number() {
     let mut cell = Cell::new(3);
     let (room, [leader, ..]) = cell.play();
     let (feed, seat) = (FeedId(1000), Seat(0));
-    cell.tell(leader, &ToHost::Open { feed, room, from: None, urgency: Urgency::Player });
+    cell.tell(leader, &ToHost::Open { feed, match_id: room, from: None, urgency: Urgency::Player });
     for seq in [InputSeq::MAX - 1, InputSeq::MAX, InputSeq::MAX] {
         cell.tell(leader, &attach(1000, 0));
         cell.tell(leader, &ToHost::Act { feed, seat, action: Action::Input { seq, payload: &[] } });

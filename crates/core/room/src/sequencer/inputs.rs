@@ -1,28 +1,34 @@
-//! Inputs on their way into a turn: in order, once each, and no faster than the seat's byte rate.
+//! Queues each seat's inputs until they go into a turn: in order, once each, and no faster than the
+//! seat's byte rate.
 
-use crate::life::Life;
+use crate::state::MatchState;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::turn::{Input, TurnWriter};
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, TurnNumber};
 use std::collections::VecDeque;
 
-/// What an input costs beyond its payload: about its header, so that empty ones are not free.
+/// The bytes that an input is charged beyond its payload. This is about the size of its header, and
+/// keeps empty inputs from being free.
 const INPUT_OVERHEAD: usize = 4;
 
-/// A seat may save up its rate for as long as a failover may take, and then spend it at once.
+/// How many seconds of its byte rate a seat may save up and then spend at once. It covers the
+/// inputs that pile up during a failover.
 const BURST_S: u64 = 2;
 
-/// A connection has at most a window of inputs on their way, and may have had as many refused.
+/// How far a new connection's first input number is set beyond the last one known. The old
+/// connection may have had a window of inputs on their way, and as many again refused.
 const SEQ_CLEARANCE: InputSeq = 2 * WINDOW_INPUTS as InputSeq;
 
 #[derive(Debug)]
 pub(super) struct Inputs {
     queues: Vec<Queue>,
+    /// The seats whose queue is not empty.
     waiting: SeatSet,
     rate: Rate,
 }
 
-/// Credit is in bytes times the turn rate, so that a turn earns a whole number of it.
+/// The parameters of each seat's token bucket. Credit is counted in bytes times the turn rate, so
+/// that each turn earns a whole number of it.
 #[derive(Clone, Copy, Debug)]
 struct Rate {
     per_byte: u64,
@@ -35,8 +41,10 @@ struct Queue {
     /// Each input's number and length. Their payloads lie end to end in `payloads`.
     inputs: VecDeque<(InputSeq, u16)>,
     payloads: Vec<u8>,
+    /// The highest number that the seat has had queued or in a turn.
     newest: Option<InputSeq>,
-    /// An input that did not fit. Nothing later is taken until it comes again.
+    /// The number of an input that did not fit in the queue. No later input is taken until this one
+    /// is sent again.
     dropped: Option<InputSeq>,
     /// The last number that a connection was told to start from.
     first_seq: InputSeq,
@@ -45,14 +53,14 @@ struct Queue {
 }
 
 impl Inputs {
-    pub fn new(spec: &MatchSpec, life: &Life) -> Inputs {
+    pub fn new(spec: &MatchSpec, state: &MatchState) -> Inputs {
         let (per_byte, per_turn) = (u64::from(spec.turn_hz), u64::from(spec.seat_bytes_per_s));
         let burst = (BURST_S * per_turn).max((INPUT_BYTES_MAX + INPUT_OVERHEAD) as u64);
         let rate = Rate { per_byte, per_turn, most: burst * per_byte };
-        let queues = life.last_seq.iter().take(spec.seats.into()).map(|&newest| Queue {
+        let queues = state.last_seq.iter().take(spec.seats.into()).map(|&newest| Queue {
             newest,
             credit: rate.most,
-            credited_at: life.turns,
+            credited_at: state.turns,
             ..Queue::default()
         });
         Inputs { queues: queues.collect(), waiting: SeatSet::EMPTY, rate }
@@ -62,9 +70,12 @@ impl Inputs {
         self.waiting
     }
 
-    /// Forgets what the seat's last connection left waiting: the new one resends what it wants.
-    /// That way a queue never has to hold more than one connection's window.
-    pub fn restart(&mut self, seat: Seat, life: &Life, seen_before: bool) -> InputSeq {
+    /// Starts the seat's queue afresh for a new connection, and returns that connection's first
+    /// input number.
+    ///
+    /// What the last connection left waiting is forgotten, because the new one resends what it
+    /// still wants. A queue therefore never has to hold more than one connection's window.
+    pub fn restart(&mut self, seat: Seat, state: &MatchState, seen_before: bool) -> InputSeq {
         let queue = &mut self.queues[seat.index()];
         queue.first_seq = match queue.newest {
             None if !seen_before => 1,
@@ -72,12 +83,13 @@ impl Inputs {
         };
         queue.inputs.clear();
         queue.payloads.clear();
-        queue.newest = life.last_seq[seat.index()];
+        queue.newest = state.last_seq[seat.index()];
         queue.dropped = None;
         self.waiting.remove(seat);
         queue.first_seq
     }
 
+    /// Queues an input, unless it is too large, a repeat, or does not fit.
     pub fn offer(&mut self, seat: Seat, seq: InputSeq, payload: &[u8]) {
         let queue = &mut self.queues[seat.index()];
         if payload.len() > INPUT_BYTES_MAX
@@ -100,11 +112,11 @@ impl Inputs {
         self.waiting.insert(seat);
     }
 
-    /// Writes into `turn` as much as each seat has credit for.
-    pub fn take(&mut self, turn: &mut TurnWriter, life: &mut Life) {
+    /// Writes into `turn` as many of each seat's inputs as that seat has credit for.
+    pub fn take(&mut self, turn: &mut TurnWriter, state: &mut MatchState) {
         for seat in self.waiting.iter() {
             let queue = &mut self.queues[seat.index()];
-            queue.take(seat, self.rate, turn, life);
+            queue.take(seat, self.rate, turn, state);
             if queue.inputs.is_empty() {
                 self.waiting.remove(seat);
             }
@@ -113,12 +125,12 @@ impl Inputs {
 }
 
 impl Queue {
-    fn take(&mut self, seat: Seat, rate: Rate, turn: &mut TurnWriter, life: &mut Life) {
-        let earned = u64::from(life.turns - self.credited_at) * rate.per_turn;
+    fn take(&mut self, seat: Seat, rate: Rate, turn: &mut TurnWriter, state: &mut MatchState) {
+        let earned = u64::from(state.turns - self.credited_at) * rate.per_turn;
         self.credit = rate.most.min(self.credit + earned);
-        self.credited_at = life.turns;
+        self.credited_at = state.turns;
         let mut taken = 0;
-        // At most a window, whatever the credit: `TURN_BYTES_MAX` counts on it.
+        // A turn takes at most one window, whatever the credit. `TURN_BYTES_MAX` relies on this.
         for _ in 0..WINDOW_INPUTS {
             let Some(&(seq, len)) = self.inputs.front() else { break };
             let len = usize::from(len);
@@ -127,7 +139,7 @@ impl Queue {
                 break;
             }
             turn.input(Input { seat, seq, payload: &self.payloads[taken..taken + len] });
-            life.input(seat, seq);
+            state.input(seat, seq);
             self.inputs.pop_front();
             self.credit -= cost;
             taken += len;

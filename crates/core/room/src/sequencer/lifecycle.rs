@@ -1,54 +1,61 @@
-//! Decides a match's life: its start, who is in, pauses and its end.
+//! Decides when a match starts, who is in play, when it pauses and when it ends.
 //!
-//! How long a seat has been away is known only to one leader. The next starts counting again, so a
-//! failover can delay a drop or an abandonment but never cause one.
+//! Only the present leader knows how long a seat has been away. The next leader starts counting
+//! again, so a failover can delay a drop or an abandonment but never cause one.
 
-use super::draft::Draft;
+use super::record_builder::RecordBuilder;
 use crate::SEATS;
-use crate::life::{Life, Roll};
 use crate::record::Note;
+use crate::state::{Attendance, MatchState};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{MatchSpec, Seat, SeatSet, Time, TurnNumber};
 use std::time::Duration;
 
-/// A seat still counts as connected this long after its connection went: a failover and a margin.
+/// How long a seat still counts as connected after its connection has gone. It is the length of a
+/// failover, plus a margin.
 pub(super) const RECONNECT_GRACE: Duration = Duration::from_secs(3);
 
-/// After several machines fail together, clients may take this long to find the new leader.
+/// How long clients may take to find the new leader after several machines fail together. No match
+/// is abandoned in that time.
 const RECOVERY_GRACE: Duration = Duration::from_secs(30);
 
 /// How long the last turn waits for final hashes.
 const FINAL_HASH_WAIT: Duration = Duration::from_secs(2);
 
-/// Each new leader starts that wait again, but no match goes on ending for more turns than fit in this.
+/// The longest that a match spends ending, measured in turns. It bounds the wait for final hashes,
+/// which each new leader would otherwise begin again.
 const ENDING_MAX: Duration = Duration::from_secs(5);
 
-/// While no seat comes, goes or asks for anything, timers are looked at only this often.
+/// How often the timers are checked while no seat comes, goes or asks for anything.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
-/// Time without turns is saved in steps of this, so a failover loses no more of it.
+/// How often the time spent without turns is saved. A failover forgets no more than this much of
+/// it.
 const IDLE_STEP: Duration = Duration::from_secs(1);
 
-/// A seat lags once its reports are overdue by the first, until they are within the second.
+/// A seat starts to lag when its hash reports are this many seconds overdue.
 const LAG_ENTER_S: TurnNumber = 3;
+/// A seat stops lagging when its reports are no more than this many seconds overdue.
 const LAG_LEAVE_S: TurnNumber = 1;
 
 #[derive(Debug)]
 pub(super) struct Lifecycle {
-    roll: Roll,
+    /// The attendance as it is now. The next review saves it if it has changed.
+    attendance: Attendance,
+    /// The seats that have a connection to this leader.
     attached: SeatSet,
-    /// Seats that are leaving once their last inputs are in a turn. That is not saved before the
-    /// inputs are, or a failover would keep the goodbye and lose them.
-    parting: SeatSet,
+    /// The seats that will leave once their last inputs are in a turn. Their request is not saved
+    /// before those inputs are, or a failover could keep the request and lose the inputs.
+    leaving_after_inputs: SeatSet,
     away_since: [Time; SEATS],
-    /// Until then, a seat's absence may be the last leader's fault.
+    /// The end of the time in which a seat's absence may be due to the failover.
     settled_at: Time,
-    /// Abandonment is counted from no earlier than this.
-    deserted_from: Time,
-    /// When the present wait, pause or ending began, less what is already saved of it.
+    /// The earliest time from which abandonment is counted.
+    abandoned_from: Time,
+    /// The start of the part of the present wait, pause or ending that is not yet saved.
     since: Time,
-    /// Reports are not overdue for turns before this one.
+    /// The first turn for which a missing report counts as overdue.
     lag_from: TurnNumber,
     next_review: Time,
     end_requested: bool,
@@ -59,17 +66,17 @@ fn seconds(count: u32) -> Duration {
 }
 
 impl Lifecycle {
-    pub fn new(life: &Life, now: Time) -> Lifecycle {
-        let grace = |span| if life.roll.connected.is_empty() { now } else { now + span };
+    pub fn new(state: &MatchState, now: Time) -> Lifecycle {
+        let grace = |span| if state.attendance.connected.is_empty() { now } else { now + span };
         Lifecycle {
-            roll: life.roll,
+            attendance: state.attendance,
             attached: SeatSet::EMPTY,
-            parting: SeatSet::EMPTY,
+            leaving_after_inputs: SeatSet::EMPTY,
             away_since: [now; SEATS],
             settled_at: grace(RECONNECT_GRACE),
-            deserted_from: grace(RECOVERY_GRACE),
+            abandoned_from: grace(RECOVERY_GRACE),
             since: now,
-            lag_from: life.turns,
+            lag_from: state.turns,
             next_review: now,
             end_requested: false,
         }
@@ -80,20 +87,20 @@ impl Lifecycle {
     }
 
     pub fn has_seen(&self, seat: Seat) -> bool {
-        self.roll.seen.contains(seat)
+        self.attendance.seen.contains(seat)
     }
 
-    /// For changing it: the next tick will review the match.
-    pub fn roll(&mut self) -> &mut Roll {
+    /// The attendance, to be changed. The next tick will review the match.
+    pub fn attendance_mut(&mut self) -> &mut Attendance {
         self.next_review = Time::ZERO;
-        &mut self.roll
+        &mut self.attendance
     }
 
     pub fn attach(&mut self, seat: Seat) {
         self.attached.insert(seat);
-        self.parting.remove(seat);
-        self.roll().seen.insert(seat);
-        self.roll().connected.insert(seat);
+        self.leaving_after_inputs.remove(seat);
+        self.attendance_mut().seen.insert(seat);
+        self.attendance_mut().connected.insert(seat);
     }
 
     pub fn detach(&mut self, now: Time, seat: Seat) {
@@ -102,7 +109,7 @@ impl Lifecycle {
     }
 
     pub fn leave(&mut self, seat: Seat) {
-        self.parting.insert(seat);
+        self.leaving_after_inputs.insert(seat);
         self.next_review = Time::ZERO;
     }
 
@@ -111,175 +118,189 @@ impl Lifecycle {
         self.next_review = Time::ZERO;
     }
 
-    pub fn admits_input(&mut self, seat: Seat, life: &Life) -> bool {
-        // A game must hear that a seat is in before it sees that seat's inputs.
-        if life.phase != Phase::Waiting && !life.playing.contains(seat) {
-            self.roll().ready.insert(seat);
+    /// Whether an input from `seat` may go into a turn. An input also shows that its seat is ready.
+    pub fn admits_input(&mut self, seat: Seat, state: &MatchState) -> bool {
+        // A game must receive that a seat is in before it sees that seat's inputs.
+        if state.phase != Phase::Waiting && !state.playing.contains(seat) {
+            self.attendance_mut().ready.insert(seat);
         }
-        life.ending.is_none() && self.staying(life).contains(seat)
+        state.ending.is_none() && self.staying(state).contains(seat)
     }
 
-    /// Adds this tick's events to `draft`, and says whether it has a turn. `sending` are the seats
-    /// with inputs still to go into one.
+    /// Adds this tick's events to `record`, and returns whether the tick has a turn. `sending`
+    /// holds the seats that have inputs waiting.
     pub fn review(
         &mut self,
         now: Time,
         spec: &MatchSpec,
         sending: SeatSet,
-        draft: &mut Draft,
+        record: &mut RecordBuilder,
     ) -> bool {
-        if draft.life.phase == Phase::Playing && now < self.next_review {
+        if record.state.phase == Phase::Playing && now < self.next_review {
             return true;
         }
-        self.roll.leaving = self.roll.leaving | (self.parting - sending);
-        self.parting = self.parting & sending;
-        self.next_review = if self.parting.is_empty() { now + REVIEW_EVERY } else { now };
-        self.roll.connected = self.roll.connected - self.away_for(now, RECONNECT_GRACE);
-        let has_turn = match draft.life.phase {
-            Phase::Waiting => self.start(now, spec, draft),
-            Phase::Paused => self.resume(now, spec, draft),
+        self.attendance.leaving = self.attendance.leaving | (self.leaving_after_inputs - sending);
+        self.leaving_after_inputs = self.leaving_after_inputs & sending;
+        self.next_review =
+            if self.leaving_after_inputs.is_empty() { now + REVIEW_EVERY } else { now };
+        self.attendance.connected = self.attendance.connected - self.away_for(now, RECONNECT_GRACE);
+        let has_turn = match record.state.phase {
+            Phase::Waiting => self.start(now, spec, record),
+            Phase::Paused => self.resume(now, spec, record),
             _ => true,
         };
-        match draft.life.phase {
-            Phase::Playing => self.play(now, spec, sending, draft),
-            Phase::Ending => self.conclude(now, spec, draft),
+        match record.state.phase {
+            Phase::Playing => self.play(now, spec, sending, record),
+            Phase::Ending => self.conclude(now, spec, record),
             _ => {}
         }
-        if self.roll != draft.life.roll {
-            draft.note(Note::Roll(self.roll));
+        if self.attendance != record.state.attendance {
+            record.note(Note::Attendance(self.attendance));
         }
         has_turn
     }
 
+    /// The seats that have had no connection for at least `span`.
     fn away_for(&self, now: Time, span: Duration) -> SeatSet {
         let away = (SeatSet(u8::MAX) - self.attached).iter();
         away.filter(|seat| now >= self.settled_at && now - self.away_since[seat.index()] >= span)
             .collect()
     }
 
-    fn staying(&self, life: &Life) -> SeatSet {
-        SeatSet(u8::MAX) - self.parting - self.roll.leaving - life.left
+    /// The seats that have neither left nor asked to.
+    fn staying(&self, state: &MatchState) -> SeatSet {
+        SeatSet(u8::MAX) - self.leaving_after_inputs - self.attendance.leaving - state.left
     }
 
     /// The seats that have a say in a pause, and whose hashes are worth waiting for.
-    fn active(&self, life: &Life) -> SeatSet {
-        self.roll.connected & self.staying(life)
+    fn active(&self, state: &MatchState) -> SeatSet {
+        self.attendance.connected & self.staying(state)
     }
 
     /// Saves the time since the last call, if that is `step` or more.
-    fn save_idle_time(&mut self, now: Time, step: Duration, draft: &mut Draft) {
+    fn save_idle_time(&mut self, now: Time, step: Duration, record: &mut RecordBuilder) {
         let idled = now - self.since;
         if idled >= step {
-            draft.note(Note::Idled { ms: idled.as_millis().try_into().unwrap_or(u32::MAX) });
+            record.note(Note::Idled { ms: idled.as_millis().try_into().unwrap_or(u32::MAX) });
             self.since = now;
         }
     }
 
-    fn start(&mut self, now: Time, spec: &MatchSpec, draft: &mut Draft) -> bool {
-        self.save_idle_time(now, IDLE_STEP, draft);
-        let expected = SeatSet::all(spec.seats) & self.staying(&draft.life);
-        let present = expected & self.attached & self.roll.ready;
-        let waited = Duration::from_millis(draft.life.waited_ms.into()) + (now - self.since);
+    /// Starts the match if it is time to, and returns whether it did.
+    fn start(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) -> bool {
+        self.save_idle_time(now, IDLE_STEP, record);
+        let expected = SeatSet::all(spec.seats) & self.staying(&record.state);
+        let present = expected & self.attached & self.attendance.ready;
+        let waited = Duration::from_millis(record.state.waited_ms.into()) + (now - self.since);
         let timed_out = waited >= seconds(spec.start_timeout_s) && now >= self.settled_at;
         let starts = present == expected || timed_out || self.end_requested;
         if starts {
-            draft.event(Event::Started { present });
-            self.deserted_from = self.deserted_from.max(now);
+            record.event(Event::Started { present });
+            self.abandoned_from = self.abandoned_from.max(now);
         }
         starts
     }
 
-    fn resume(&mut self, now: Time, spec: &MatchSpec, draft: &mut Draft) -> bool {
-        self.save_idle_time(now, IDLE_STEP, draft);
-        let active = self.active(&draft.life);
-        let agreed = !active.is_empty() && (active & self.roll.want_pause).is_empty();
+    /// Ends the pause if it is time to, and returns whether it did.
+    fn resume(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) -> bool {
+        self.save_idle_time(now, IDLE_STEP, record);
+        let active = self.active(&record.state);
+        let agreed = !active.is_empty() && (active & self.attendance.want_pause).is_empty();
         let resumes = agreed
-            || now - self.since >= pause_left(spec, &draft.life)
-            || self.end_reason(now, spec, &draft.life).is_some();
+            || now - self.since >= pause_left(spec, &record.state)
+            || self.end_reason(now, spec, &record.state).is_some();
         if resumes {
-            self.save_idle_time(now, Duration::ZERO, draft);
-            self.roll.want_pause = SeatSet::EMPTY;
-            draft.event(Event::Resumed);
+            self.save_idle_time(now, Duration::ZERO, record);
+            self.attendance.want_pause = SeatSet::EMPTY;
+            record.event(Event::Resumed);
         }
         resumes
     }
 
-    fn play(&mut self, now: Time, spec: &MatchSpec, sending: SeatSet, draft: &mut Draft) {
-        self.update_seats(now, spec, sending, draft);
-        let lagging = self.lagging(spec, &draft.life);
-        if lagging != draft.life.lagging {
-            draft.event(Event::Lagging { seats: lagging });
+    fn play(&mut self, now: Time, spec: &MatchSpec, sending: SeatSet, record: &mut RecordBuilder) {
+        self.update_seats(now, spec, sending, record);
+        let lagging = self.lagging(spec, &record.state);
+        if lagging != record.state.lagging {
+            record.event(Event::Lagging { seats: lagging });
         }
-        if let Some(reason) = self.end_reason(now, spec, &draft.life) {
+        if let Some(reason) = self.end_reason(now, spec, &record.state) {
             self.since = now;
-            draft.event(Event::Ending { reason });
+            record.event(Event::Ending { reason });
             return;
         }
-        if pause_left(spec, &draft.life).is_zero() {
-            self.roll.want_pause = SeatSet::EMPTY;
+        if pause_left(spec, &record.state).is_zero() {
+            self.attendance.want_pause = SeatSet::EMPTY;
         }
-        let active = self.active(&draft.life);
-        let asking = active & self.roll.want_pause;
+        let active = self.active(&record.state);
+        let asking = active & self.attendance.want_pause;
         if asking == active && asking.len() >= 2 {
             self.since = now;
-            draft.event(Event::Paused);
-        } else if asking != draft.life.pause_asked {
-            draft.event(Event::PauseAsked { seats: asking });
+            record.event(Event::Paused);
+        } else if asking != record.state.pause_asked {
+            record.event(Event::PauseAsked { seats: asking });
         }
     }
 
-    fn update_seats(&mut self, now: Time, spec: &MatchSpec, sending: SeatSet, draft: &mut Draft) {
-        let Life { playing, left, .. } = draft.life;
-        let leaving = self.roll.leaving - left;
-        // No input comes before its seat's coming, or after its going.
-        let coming = ((self.attached & self.roll.ready) - leaving) | sending;
+    fn update_seats(
+        &mut self,
+        now: Time,
+        spec: &MatchSpec,
+        sending: SeatSet,
+        record: &mut RecordBuilder,
+    ) {
+        let MatchState { playing, left, .. } = record.state;
+        let leaving = self.attendance.leaving - left;
+        // A seat's inputs must come after its `Joined`, and before its `Dropped` or `Left`.
+        let coming = ((self.attached & self.attendance.ready) - leaving) | sending;
         let gone = self.away_for(now, seconds(spec.drop_after_s)) - sending - leaving;
-        (coming - playing - left).iter().for_each(|seat| draft.event(Event::Joined { seat }));
-        (gone & playing).iter().for_each(|seat| draft.event(Event::Dropped { seat }));
-        leaving.iter().for_each(|seat| draft.event(Event::Left { seat }));
+        (coming - playing - left).iter().for_each(|seat| record.event(Event::Joined { seat }));
+        (gone & playing).iter().for_each(|seat| record.event(Event::Dropped { seat }));
+        leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
     }
 
-    fn lagging(&self, spec: &MatchSpec, life: &Life) -> SeatSet {
+    fn lagging(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let is_behind = |seat: &Seat| {
-            let reported = life.reported[seat.index()].unwrap_or(0);
-            let (newest, slack_s) = match life.lagging.contains(*seat) {
+            let reported = state.reported[seat.index()].unwrap_or(0);
+            let (newest, slack_s) = match state.lagging.contains(*seat) {
                 true => (reported, LAG_LEAVE_S),
                 false => (reported.max(self.lag_from), LAG_ENTER_S),
             };
-            life.turns.saturating_sub(newest)
+            state.turns.saturating_sub(newest)
                 > spec.hash_every_turns + slack_s * TurnNumber::from(spec.turn_hz)
         };
-        life.playing.iter().filter(is_behind).collect::<SeatSet>()
-            | (life.playing - self.roll.connected)
+        state.playing.iter().filter(is_behind).collect::<SeatSet>()
+            | (state.playing - self.attendance.connected)
     }
 
-    fn end_reason(&self, now: Time, spec: &MatchSpec, life: &Life) -> Option<EndReason> {
-        let staying = SeatSet::all(spec.seats) - life.left;
+    fn end_reason(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Option<EndReason> {
+        let staying = SeatSet::all(spec.seats) - state.left;
         let limit = seconds(spec.abandon_after_s);
         if self.end_requested {
             Some(EndReason::Requested)
         } else if staying.is_empty()
-            || (!life.playing.is_empty() && self.roll.finished.covers(life.playing))
+            || (!state.playing.is_empty() && self.attendance.finished.covers(state.playing))
         {
             Some(EndReason::Finished)
-        } else if self.away_for(now, limit).covers(staying) && now >= self.deserted_from + limit {
+        } else if self.away_for(now, limit).covers(staying) && now >= self.abandoned_from + limit {
             Some(EndReason::Abandoned)
         } else {
             None
         }
     }
 
-    fn conclude(&mut self, now: Time, spec: &MatchSpec, draft: &mut Draft) {
-        let hashes = &draft.life.final_hashes;
+    /// Writes the last turn once the final hashes are in, or are overdue.
+    fn conclude(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) {
+        let hashes = &record.state.final_hashes;
         let heard: SeatSet = hashes.iter().map(|&(seat, _)| seat).collect();
-        let turns = draft.life.ending.map_or(0, |(last, _)| draft.life.turns - last);
+        let turns = record.state.ending.map_or(0, |(last, _)| record.state.turns - last);
         let is_overdue = now - self.since >= FINAL_HASH_WAIT || spec.period() * turns >= ENDING_MAX;
-        if heard.covers(self.active(&draft.life)) || is_overdue {
-            draft.event(Event::Ended { hashes: hashes.clone() });
+        if heard.covers(self.active(&record.state)) || is_overdue {
+            record.event(Event::Ended { hashes: hashes.clone() });
         }
     }
 }
 
-fn pause_left(spec: &MatchSpec, life: &Life) -> Duration {
-    seconds(spec.pause_limit_s).saturating_sub(Duration::from_millis(life.paused_ms.into()))
+/// How much of its allowance for pauses the match has left.
+fn pause_left(spec: &MatchSpec, state: &MatchState) -> Duration {
+    seconds(spec.pause_limit_s).saturating_sub(Duration::from_millis(state.paused_ms.into()))
 }

@@ -1,39 +1,45 @@
-//! Gets the bytes of a winning snapshot from one of its backers, and answers those who want one.
+//! Gets the bytes of a winning snapshot from one of the seats that backed it, and answers the edges
+//! that ask for a snapshot.
 //!
-//! One seat is asked at first. While no upload finishes, another backer is asked beside it every
+//! One seat is asked at first. Until an upload finishes, another backer is asked as well every
 //! `HEDGE_AFTER`, and the first to finish wins. So the fastest backer decides how long a snapshot
 //! takes, and a slow seat cannot hold it up. A seat has one upload at a time, of no more than the
-//! length that was voted on. None of this is saved: a new leader just asks again.
+//! length that was voted on. None of this is saved: a new leader simply asks again.
 
 use super::RoomEffect;
 use super::lifecycle::RECONNECT_GRACE;
-use crate::ballot::Ballot;
+use crate::snapshot_vote::SnapshotVote;
 use crate::{Room, UploadPolicy, snapshot};
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::{Seat, SeatSet, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// How long an asker waits for an upload before it gets an older snapshot or none.
-const ASKER_PATIENCE: Duration = Duration::from_millis(900);
+/// How long a request waits for an upload before it is answered with an older snapshot, or none.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(900);
 
-/// Edges ask once for all their clients, so a cell has far fewer. Any more do not wait.
-const ASKERS_MAX: usize = 256;
+/// The most requests that may wait. Any more are answered at once. An edge asks once for all its
+/// clients, so a cell makes far fewer than this.
+const REQUESTS_MAX: usize = 256;
 
-/// Snapshots being sought at once: one for players, one for delayed spectators, and fallbacks.
-const WISHES_MAX: usize = 4;
+/// The most snapshots that are sought at once: one for players, one for delayed spectators, and two
+/// older ones for clients that fall back.
+const SEARCHES_MAX: usize = 4;
 
-/// An upload may be silent for this long, and behind the least rate by this much.
+/// How long an upload may be silent, or behind the slowest allowed rate, before it is given up.
 const STALL: Duration = Duration::from_millis(1500);
+/// The slowest allowed rate of an upload.
 const BYTES_PER_S_MIN: u32 = 32 * 1024;
 
-/// How long the uploads under way have to themselves before another seat is asked as well. Less
-/// would often make several players pay for one snapshot.
+/// How long the uploads under way run before another seat is asked as well. A shorter time would
+/// often make several players upload one snapshot.
 const HEDGE_AFTER: Duration = Duration::from_secs(2);
 
-/// The check runs on another thread, behind whatever else is queued there.
+/// How long the check of an upload may take. It runs on another thread, behind whatever else is
+/// queued there.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// One piece of an upload.
 pub(super) struct Chunk<'a> {
     pub packed_len: u32,
     pub offset: u32,
@@ -43,43 +49,48 @@ pub(super) struct Chunk<'a> {
 #[derive(Debug)]
 pub(super) struct Uploads {
     policy: UploadPolicy,
-    /// No larger snapshot is asked for just now. A wish for one waits.
+    /// The largest snapshot that may be asked for just now. A search for a larger one waits.
     pub len_max: u32,
-    /// Until then, backers that are not attached may be on their way from the last leader.
+    /// The end of the time in which backers that are not attached may be on their way from the last
+    /// leader.
     settled_at: Time,
     attached: SeatSet,
-    /// Seats that sent wrong bytes are not asked again; those that stalled or were overtaken are
-    /// asked last.
+    /// The seats that sent wrong bytes. They are not asked again.
     liars: SeatSet,
+    /// The seats whose upload stalled or was overtaken. They are asked last.
     stallers: SeatSet,
+    /// For each snapshot, the seats that could not upload it.
     failed: BTreeMap<TurnNumber, SeatSet>,
+    /// The snapshots whose bytes passed their check, and which the host still holds.
     checked: BTreeMap<TurnNumber, SnapshotClaim>,
-    /// In the order in which they were asked for.
+    /// The uploads in progress, in the order in which they were asked for.
     under_way: Vec<Upload>,
-    askers: VecDeque<Asker>,
-    /// The `before` of recent askers. The search goes on after they have been answered.
-    wishes: Vec<TurnNumber>,
+    requests: VecDeque<Request>,
+    /// The `before` of recent requests. The search for a snapshot goes on after its request has
+    /// timed out, so that the next request finds it.
+    searches: Vec<TurnNumber>,
 }
 
 #[derive(Debug)]
 struct Upload {
     seat: Seat,
     header: SnapshotHeader,
-    stage: Stage,
+    stage: UploadStage,
     asked_at: Time,
     deadline: Time,
 }
 
 #[derive(Debug)]
-enum Stage {
+enum UploadStage {
     Receiving(Vec<u8>),
     Received(Vec<u8>),
     Checking,
 }
 
+/// An edge's request for the newest snapshot of a turn below `before`.
 #[derive(Clone, Copy, Debug)]
-struct Asker {
-    name: u64,
+struct Request {
+    requester: u64,
     before: TurnNumber,
     deadline: Time,
 }
@@ -96,8 +107,8 @@ impl Uploads {
             failed: BTreeMap::new(),
             checked: BTreeMap::new(),
             under_way: Vec::new(),
-            askers: VecDeque::new(),
-            wishes: Vec::new(),
+            requests: VecDeque::new(),
+            searches: Vec::new(),
         }
     }
 
@@ -113,26 +124,26 @@ impl Uploads {
         }
     }
 
-    pub fn find(&mut self, now: Time, room: &Room, name: u64, before: TurnNumber) {
-        let asker = Asker { name, before, deadline: now + ASKER_PATIENCE };
-        if self.askers.len() < ASKERS_MAX {
-            self.askers.push_back(asker);
+    pub fn find(&mut self, now: Time, room: &Room, requester: u64, before: TurnNumber) {
+        let request = Request { requester, before, deadline: now + REQUEST_TIMEOUT };
+        if self.requests.len() < REQUESTS_MAX {
+            self.requests.push_back(request);
         } else {
-            self.askers.push_front(Asker { deadline: now, ..asker });
+            self.requests.push_front(Request { deadline: now, ..request });
         }
-        // Askers who want the same ballot make one wish.
-        let newest = room.life.ballots.iter().rev().find(|b| b.turn < before && b.closed);
-        if let Some(before) = newest.map(|ballot| ballot.turn + 1)
-            && !self.wishes.contains(&before)
-            && self.wishes.len() < WISHES_MAX
+        // Requests that want the same snapshot share one search.
+        let newest = room.state.snapshot_votes.iter().rev().find(|b| b.turn < before && b.closed);
+        if let Some(before) = newest.map(|vote| vote.turn + 1)
+            && !self.searches.contains(&before)
+            && self.searches.len() < SEARCHES_MAX
         {
-            self.wishes.push(before);
+            self.searches.push(before);
         }
     }
 
     pub fn receive(&mut self, now: Time, seat: Seat, turn: TurnNumber, chunk: Chunk) {
         let Some(upload) = self.under_way.iter_mut().find(|u| u.is(seat, turn)) else { return };
-        let Stage::Receiving(packed) = &mut upload.stage else { return };
+        let UploadStage::Receiving(packed) = &mut upload.stage else { return };
         if chunk.offset == 0 {
             packed.clear();
             upload.header.packed_len = chunk.packed_len;
@@ -150,7 +161,7 @@ impl Uploads {
         }
         packed.extend_from_slice(chunk.bytes);
         if packed.len() == chunk.packed_len as usize {
-            upload.stage = Stage::Received(std::mem::take(packed));
+            upload.stage = UploadStage::Received(std::mem::take(packed));
             upload.deadline = now + CHECK_TIMEOUT;
         } else {
             let earned = Duration::from_secs(packed.len() as u64) / BYTES_PER_S_MIN;
@@ -165,9 +176,9 @@ impl Uploads {
     }
 
     pub fn checked(&mut self, turn: TurnNumber, seat: Seat, ok: bool) {
-        match self.take(|u| u.is(seat, turn) && matches!(u.stage, Stage::Checking)) {
+        match self.take(|u| u.is(seat, turn) && matches!(u.stage, UploadStage::Checking)) {
             Some(upload) if ok => self.accept(upload),
-            // Too late to say for which claim: the caller's bytes for that turn are now unknown.
+            // The upload has timed out, so nobody knows which claim the host's bytes now match.
             None if ok => self.evicted(turn),
             _ => self.liars.insert(seat),
         }
@@ -197,9 +208,9 @@ impl Uploads {
         self.under_way.iter().map(|upload| upload.header.claim.len).sum()
     }
 
-    /// If so, polls will find nothing to do until the next `find`.
+    /// Whether polls will find nothing to do until the next call to `find`.
     pub fn is_idle(&self) -> bool {
-        let unwanted = self.askers.is_empty() && self.wishes.is_empty();
+        let unwanted = self.requests.is_empty() && self.searches.is_empty();
         unwanted && self.under_way.is_empty() && self.policy == UploadPolicy::OnDemand
     }
 
@@ -219,83 +230,84 @@ impl Uploads {
             return None;
         }
         if self.policy == UploadPolicy::Periodic
-            && let Some(ballot) = winners(room, TurnNumber::MAX).next()
-            && let Some(room_effect) = self.ask_for(now, room, ballot)
+            && let Some(vote) = winners(room, TurnNumber::MAX).next()
+            && let Some(effect) = self.ask_for(now, room, vote)
         {
-            return Some(room_effect);
+            return Some(effect);
         }
         let mut at = 0;
-        while let Some(&before) = self.wishes.get(at) {
-            match self.best(now, room, before).filter(|ballot| !self.is_checked(ballot)) {
-                Some(ballot) => match self.ask_for(now, room, ballot) {
-                    Some(room_effect) => return Some(room_effect),
+        while let Some(&before) = self.searches.get(at) {
+            match self.best(now, room, before).filter(|vote| !self.is_checked(vote)) {
+                Some(vote) => match self.ask_for(now, room, vote) {
+                    Some(effect) => return Some(effect),
                     None => at += 1,
                 },
-                None => _ = self.wishes.remove(at),
+                None => _ = self.searches.remove(at),
             }
         }
         None
     }
 
-    fn ask_for(&mut self, now: Time, room: &Room, ballot: &Ballot) -> Option<RoomEffect> {
-        let (claim, _) = ballot
+    fn ask_for(&mut self, now: Time, room: &Room, vote: &SnapshotVote) -> Option<RoomEffect> {
+        let (claim, _) = vote
             .winner()
-            .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(ballot))?;
+            .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(vote))?;
         let busy: SeatSet = self.under_way.iter().map(|upload| upload.seat).collect();
-        let seat = ((self.untried(ballot) & self.attached) - busy).iter().min_by_key(|&seat| {
-            // All else being equal, seats take turns: an upload costs a player bandwidth.
-            let rota = seat.0.wrapping_add(ballot.link.0[0]) % room.spec().seats;
-            (self.stallers.contains(seat), room.life.lagging.contains(seat), rota)
+        let seat = ((self.untried(vote) & self.attached) - busy).iter().min_by_key(|&seat| {
+            // All else being equal, the seats upload in rotation, since an upload costs bandwidth.
+            let rotation = seat.0.wrapping_add(vote.link.0[0]) % room.spec().seats;
+            (self.stallers.contains(seat), room.state.lagging.contains(seat), rotation)
         })?;
-        let is_kept = |turn: &TurnNumber| room.life.ballots.get(*turn).is_some();
+        let is_kept = |turn: &TurnNumber| room.state.snapshot_votes.get(*turn).is_some();
         self.failed.retain(|turn, _| is_kept(turn));
         self.checked.retain(|turn, _| is_kept(turn));
         self.under_way.push(Upload {
             seat,
-            header: SnapshotHeader { claim, link: ballot.link, packed_len: 0 },
-            stage: Stage::Receiving(Vec::new()),
+            header: SnapshotHeader { claim, link: vote.link, packed_len: 0 },
+            stage: UploadStage::Receiving(Vec::new()),
             asked_at: now,
             deadline: now + STALL,
         });
-        Some(RoomEffect::AskUpload { seat, turn: ballot.turn, len: claim.len })
+        Some(RoomEffect::AskUpload { seat, turn: vote.turn, len: claim.len })
     }
 
     fn answer(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
-        let at = self.askers.iter().position(|asker| {
-            now >= asker.deadline
-                || self.best(now, room, asker.before).is_none_or(|best| self.is_checked(best))
+        let at = self.requests.iter().position(|request| {
+            now >= request.deadline
+                || self.best(now, room, request.before).is_none_or(|best| self.is_checked(best))
         })?;
-        let Asker { name, before, .. } = self.askers.remove(at)?;
-        let turn = winners(room, before).find(|b| self.is_checked(b)).map(|ballot| ballot.turn);
-        Some(RoomEffect::Found { asker: name, before, turn })
+        let Request { requester, before, .. } = self.requests.remove(at)?;
+        let turn = winners(room, before).find(|b| self.is_checked(b)).map(|vote| vote.turn);
+        Some(RoomEffect::Found { requester, before, turn })
     }
 
-    /// The newest snapshot that is here or may yet be had.
-    fn best<'a>(&self, now: Time, room: &'a Room, before: TurnNumber) -> Option<&'a Ballot> {
+    /// The vote of the newest snapshot that the host holds or may yet get.
+    fn best<'a>(&self, now: Time, room: &'a Room, before: TurnNumber) -> Option<&'a SnapshotVote> {
         let reachable =
-            if now < self.settled_at { room.life.roll.connected } else { SeatSet::EMPTY };
-        winners(room, before).find(|ballot| {
-            self.is_checked(ballot)
-                || self.under_way.iter().any(|upload| upload.header.claim.turn == ballot.turn)
-                || !(self.untried(ballot) & (self.attached | reachable)).is_empty()
+            if now < self.settled_at { room.state.attendance.connected } else { SeatSet::EMPTY };
+        winners(room, before).find(|vote| {
+            self.is_checked(vote)
+                || self.under_way.iter().any(|upload| upload.header.claim.turn == vote.turn)
+                || !(self.untried(vote) & (self.attached | reachable)).is_empty()
         })
     }
 
-    fn is_checked(&self, ballot: &Ballot) -> bool {
-        ballot.winner().is_some_and(|(claim, _)| self.checked.get(&ballot.turn) == Some(&claim))
+    fn is_checked(&self, vote: &SnapshotVote) -> bool {
+        vote.winner().is_some_and(|(claim, _)| self.checked.get(&vote.turn) == Some(&claim))
     }
 
-    fn untried(&self, ballot: &Ballot) -> SeatSet {
-        let failed = self.failed.get(&ballot.turn).copied().unwrap_or_default();
-        ballot.winner().map_or(SeatSet::EMPTY, |(_, backers)| backers - failed - self.liars)
+    /// The backers of a vote's winner that may still be asked for it.
+    fn untried(&self, vote: &SnapshotVote) -> SeatSet {
+        let failed = self.failed.get(&vote.turn).copied().unwrap_or_default();
+        vote.winner().map_or(SeatSet::EMPTY, |(_, backers)| backers - failed - self.liars)
     }
 }
 
-/// The ballots below `before` whose winner is not too large, newest first.
-fn winners(room: &Room, before: TurnNumber) -> impl Iterator<Item = &Ballot> {
-    room.life.ballots.iter().rev().filter(move |ballot| {
-        ballot.turn < before
-            && ballot.winner().is_some_and(|(claim, _)| claim.len <= room.spec().snapshot_bytes_max)
+/// The votes on turns below `before` that have a winner which is not too large, newest first.
+fn winners(room: &Room, before: TurnNumber) -> impl Iterator<Item = &SnapshotVote> {
+    room.state.snapshot_votes.iter().rev().filter(move |vote| {
+        vote.turn < before
+            && vote.winner().is_some_and(|(claim, _)| claim.len <= room.spec().snapshot_bytes_max)
     })
 }
 
@@ -305,13 +317,13 @@ impl Upload {
     }
 
     fn is_receiving(&self) -> bool {
-        matches!(self.stage, Stage::Receiving(_))
+        matches!(self.stage, UploadStage::Receiving(_))
     }
 
     fn check(&mut self) -> Option<RoomEffect> {
-        let Stage::Received(packed) = &mut self.stage else { return None };
+        let UploadStage::Received(packed) = &mut self.stage else { return None };
         let packed = std::mem::take(packed);
-        self.stage = Stage::Checking;
+        self.stage = UploadStage::Checking;
         Some(RoomEffect::Check { seat: self.seat, header: self.header, packed })
     }
 }

@@ -45,7 +45,7 @@ fn each_run_of_disagreement_gets_one_flag_whatever_leaders_come_and_go() {
             table.seat_everyone();
         }
     }
-    assert_eq!((table.flagged(), table.recalls), (vec![10, 30, 710], 0));
+    assert_eq!((table.flagged(), table.scans), (vec![10, 30, 710], 0));
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn a_second_different_report_counts_an_hour_later() {
 }
 
 #[test]
-fn a_late_report_is_judged_even_if_the_disk_and_then_the_leader_fail() {
+fn a_late_report_is_compared_even_if_the_disk_and_then_the_leader_fail() {
     let mut table = all_but_the_last_report(2);
     table.run_through(1000);
     table.disk_answers = false;
@@ -104,7 +104,7 @@ fn a_half_speed_player_is_flagged_once_and_rarely_touches_the_disk() {
         table.report(2, turn, if turn < 4000 { TRUE } else { WRONG });
     }
     assert!(matches!(table.flags()[..], [(8001..=8002, _)]), "{:?}", table.flags());
-    assert!((1..=5).contains(&table.recalls), "{} recalls", table.recalls);
+    assert!((1..=5).contains(&table.scans), "{} scans", table.scans);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn a_flood_of_reports_neither_fills_the_disk_nor_hides_a_divergence() {
         table.run(1);
     }
     assert!(table.room.uncompacted_reports().len() < 200_000);
-    assert!(table.recalls <= 20, "{} recalls in 30 s", table.recalls);
+    assert!(table.scans <= 20, "{} scans in 30 s", table.scans);
     table.run_through(3330);
     table.report(1, 3330, WRONG);
     table.run(1);
@@ -218,7 +218,7 @@ fn late_reports_give_the_sequencer_no_more_to_do_in_an_old_match_than_in_a_young
 }
 
 #[test]
-fn reports_that_come_while_the_disk_is_read_are_judged_too() {
+fn reports_that_come_while_the_disk_is_read_are_compared_too() {
     let mut table = all_but_the_last_report(3);
     table.run_through(6000);
     table.disk_answers = false;
@@ -241,7 +241,7 @@ fn reports_that_come_while_the_disk_is_read_are_judged_too() {
 }
 
 #[test]
-fn more_old_lies_than_one_recall_takes_are_all_flagged() {
+fn more_old_lies_than_one_scan_takes_are_all_flagged() {
     let mut table = all_but_the_last_report(2);
     table.run_through(40_000);
     table.disk_answers = false;

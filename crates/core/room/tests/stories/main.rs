@@ -2,7 +2,7 @@
 
 mod divergence;
 mod inputs;
-mod life;
+mod lifecycle;
 mod recorded;
 mod snapshots;
 mod table;

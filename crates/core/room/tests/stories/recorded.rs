@@ -33,7 +33,7 @@ fn a_recorded_match_plays_on_with_its_input_numbers() {
 }
 
 #[test]
-fn its_ballots_stay_open_while_the_players_replay_it() {
+fn its_snapshot_votes_stay_open_while_the_players_replay_it() {
     let mut table = resumed();
     for seat in 0..3 {
         table.run(100);

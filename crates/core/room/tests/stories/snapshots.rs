@@ -8,7 +8,7 @@ const STATE: &[u8] = &[1; 40_000];
 const FORGED: &[u8] = &[2; 40_000];
 const NEWEST: TurnNumber = TurnNumber::MAX;
 
-/// A match whose first ballot has just opened, on turn 600.
+/// A match whose first vote has just opened, on turn 600.
 fn voting(seats: u8) -> Table {
     let mut table = Table::playing(spec(seats));
     table.run_through(600);
@@ -194,12 +194,12 @@ fn a_verdict_outlives_its_leader_and_the_bytes_are_asked_for_again() {
 }
 
 #[test]
-fn ballots_cover_the_spectator_delay_and_the_last_win_outlasts_spoiled_votes() {
+fn snapshot_votes_cover_the_spectator_delay_and_the_last_win_outlasts_spoiled_votes() {
     for (spectator_delay_turns, spoiled_from, oldest) in [(6000, 99, 3600), (0, 3, 1200)] {
         let mut table = Table::playing(MatchSpec { spectator_delay_turns, ..spec(2) });
-        for ballot in 1..=20 {
-            table.run_through(ballot * 600);
-            vouch(&mut table, if ballot < spoiled_from { &[0, 1] } else { &[0] }, TRUE, STATE);
+        for vote in 1..=20 {
+            table.run_through(vote * 600);
+            vouch(&mut table, if vote < spoiled_from { &[0, 1] } else { &[0] }, TRUE, STATE);
         }
         assert_eq!(winners(&table)[0], oldest);
     }

@@ -1,8 +1,6 @@
 //! One room with its sequencer, and as little of a host around them as the stories need.
 
-use ironfield_core_room::{
-    RecallRequest, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot,
-};
+use ironfield_core_room::{ReportScan, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot};
 use ironfield_protocol::client::{Action, SnapshotClaim};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
@@ -18,11 +16,11 @@ pub struct Table {
     /// The room's length at each compaction, and the reports that went into it.
     compacted: Vec<(TurnNumber, Vec<u8>)>,
     ticks: u32,
-    pub recalls: u32,
+    pub scans: u32,
     pub disk_answers: bool,
     /// The last request that was made while the disk did not answer.
-    pub unanswered: Option<Arc<RecallRequest>>,
-    /// A measure of the most that one recall has given the sequencer to do.
+    pub unanswered: Option<Arc<ReportScan>>,
+    /// A measure of the most that one scan has given the sequencer to do.
     pub answer_size_max: usize,
     pub upload_len_max: u32,
     pub asked: Vec<(u8, TurnNumber)>,
@@ -54,7 +52,7 @@ impl Table {
             turns: Vec::new(),
             compacted: Vec::new(),
             ticks: 0,
-            recalls: 0,
+            scans: 0,
             disk_answers: true,
             unanswered: None,
             answer_size_max: 0,
@@ -93,7 +91,7 @@ impl Table {
 
     pub fn act(&mut self, seat: u8, action: Action) {
         self.sequencer.act(self.now, Seat(seat), action);
-        self.perform_room_effects();
+        self.perform_effects();
     }
 
     pub fn report(&mut self, seat: u8, turn: TurnNumber, hash: u64) {
@@ -125,7 +123,7 @@ impl Table {
             if self.ticks.is_multiple_of(COMPACT_EVERY_TICKS) {
                 self.compacted.push((self.room.turns(), self.room.take_reports()));
             }
-            self.perform_room_effects();
+            self.perform_effects();
         }
     }
 
@@ -136,32 +134,32 @@ impl Table {
 
     pub fn find_snapshot(&mut self, before: TurnNumber) {
         self.sequencer.find_snapshot(self.now, &self.room, 0, before);
-        self.perform_room_effects();
+        self.perform_effects();
     }
 
-    fn perform_room_effects(&mut self) {
-        while let Some(room_effect) =
+    fn perform_effects(&mut self) {
+        while let Some(effect) =
             self.sequencer.poll_within(self.now, &self.room, self.upload_len_max)
         {
-            match room_effect {
+            match effect {
                 RoomEffect::AskUpload { seat, turn, .. } => self.asked.push((seat.0, turn)),
                 RoomEffect::Found { turn, .. } => self.found.push(turn),
                 RoomEffect::Check { seat, header, packed } => {
                     let ok = check_snapshot(&header, &packed);
                     self.sequencer.snapshot_checked(self.now, header.claim.turn, seat, ok);
                 }
-                RoomEffect::Recall(request) if self.disk_answers => self.answer(&request),
-                RoomEffect::Recall(request) => self.unanswered = Some(request),
+                RoomEffect::ScanReports(request) if self.disk_answers => self.answer(&request),
+                RoomEffect::ScanReports(request) => self.unanswered = Some(request),
             }
         }
     }
 
-    pub fn answer(&mut self, request: &RecallRequest) {
-        self.recalls += 1;
+    pub fn answer(&mut self, request: &ReportScan) {
+        self.scans += 1;
         let compacted = self.compacted.iter().filter(|(turns, _)| *turns > request.first_turn());
-        let answer = request.judge(compacted.map(|(_, reports)| reports));
+        let answer = request.run(compacted.map(|(_, reports)| reports));
         self.answer_size_max = self.answer_size_max.max(format!("{answer:?}").len());
-        self.sequencer.recalled(self.now, answer);
+        self.sequencer.scan_finished(self.now, answer);
     }
 
     fn parsed(&self) -> impl Iterator<Item = Turn<'_>> {

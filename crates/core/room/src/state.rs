@@ -1,62 +1,82 @@
-//! Where a match stands: its phase, its newest turn and who is in it. It follows from the records.
+//! The state of a match: its phase, its newest turn and who is in it.
+//!
+//! The state follows from the saved records alone, so it is the same on every replica.
 
 use crate::SEATS;
-use crate::ballot::Ballots;
-use crate::record::{Filing, Note};
+use crate::record::{Note, ReportEntry};
+use crate::snapshot_vote::SnapshotVotes;
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{InputSeq, Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
-/// Who is here and what they have asked for. It is saved, so nobody has to ask a new leader again.
+/// Which seats are connected, and what each has asked for. This is saved, so that players need not
+/// repeat their requests to a new leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Roll {
+pub(crate) struct Attendance {
+    /// The seats that have ever connected.
     pub seen: SeatSet,
-    /// Attached, or gone too briefly to tell it from a failover.
+    /// The seats that have a connection, or lost it so recently that a failover could be the cause.
     pub connected: SeatSet,
+    /// The seats whose game has loaded and caught up.
     pub ready: SeatSet,
+    /// The seats that ask for a pause.
     pub want_pause: SeatSet,
+    /// The seats that say that the game is over.
     pub finished: SeatSet,
+    /// The seats that have asked to leave, and have no input still waiting for a turn.
     pub leaving: SeatSet,
 }
 
-/// A host touches thousands of these in turn, so what every turn changes is kept together, first.
+/// Everything that the rules need to know about a match's past.
+///
+/// A host updates thousands of these in each period. The fields that every turn changes come first,
+/// and `repr(C)` keeps them together in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(C)]
-pub(crate) struct Life {
+pub(crate) struct MatchState {
     pub phase: Phase,
-    /// The turn being added holds `SnapshotDue`, but its link is not known yet.
-    ballot_due: bool,
+    /// Whether the turn being added holds `SnapshotDue`. The vote opens once the turn's link is
+    /// known.
+    snapshot_due: bool,
+    /// How many turns the match has, which is also the number of the next one.
     pub turns: TurnNumber,
+    /// The link of the newest turn.
     pub link: Link,
+    /// For each seat, the number of its newest input that is in a turn.
     pub last_seq: [Option<InputSeq>; SEATS],
+    /// For each seat, the newest turn that it has reported a hash for.
     pub reported: [Option<TurnNumber>; SEATS],
-    pub roll: Roll,
-    /// The seats that the turns so far show as in the game.
+    pub attendance: Attendance,
+    /// The seats that are in play, according to the turns so far.
     pub playing: SeatSet,
     pub dropped: SeatSet,
     pub left: SeatSet,
     pub lagging: SeatSet,
     pub pause_asked: SeatSet,
+    /// The time spent waiting for the match to start.
     pub waited_ms: u32,
+    /// The time spent in pauses that the players asked for.
     pub paused_ms: u32,
+    /// The turn that holds `Ending`, and the reason that it gives.
     pub ending: Option<(TurnNumber, EndReason)>,
     /// The turn that holds `Left`, for each seat in `left`.
     left_at: Vec<(Seat, TurnNumber)>,
+    /// Each seat's hash after the turn that holds `Ending`, in the order of the seats.
     pub final_hashes: Vec<(Seat, StateHash)>,
-    pub ballots: Ballots,
+    pub snapshot_votes: SnapshotVotes,
 }
 
-impl Life {
-    pub fn new(spec: &MatchSpec, phase: Phase) -> Life {
-        Life {
+impl MatchState {
+    pub fn new(spec: &MatchSpec, phase: Phase) -> MatchState {
+        MatchState {
             phase,
-            ballot_due: false,
+            snapshot_due: false,
             turns: 0,
             link: Link::genesis(spec),
             last_seq: [None; SEATS],
             reported: [None; SEATS],
-            roll: Roll::default(),
+            attendance: Attendance::default(),
             playing: SeatSet::EMPTY,
             dropped: SeatSet::EMPTY,
             left: SeatSet::EMPTY,
@@ -67,28 +87,31 @@ impl Life {
             ending: None,
             left_at: Vec::new(),
             final_hashes: Vec::new(),
-            ballots: Ballots::default(),
+            snapshot_votes: SnapshotVotes::default(),
         }
     }
 
+    /// Applies a note of the record that is being added.
     pub fn note(&mut self, note: Note) {
         match note {
-            Note::Filed(Filing::Report { turn, seat, hash }) => self.report(turn, seat, hash),
-            Note::Vouched(seat, claim) => self.ballots.vouch(seat, claim),
-            Note::BallotClosed(turn) => self.ballots.close(turn),
-            Note::Roll(roll) => self.roll = roll,
+            Note::Reported(ReportEntry::Report { turn, seat, hash }) => {
+                self.report(turn, seat, hash)
+            }
+            Note::Vouched(seat, claim) => self.snapshot_votes.vouch(seat, claim),
+            Note::SnapshotVoteClosed(turn) => self.snapshot_votes.close(turn),
+            Note::Attendance(attendance) => self.attendance = attendance,
             Note::Idled { ms } if self.phase == Phase::Paused => {
                 self.paused_ms = self.paused_ms.saturating_add(ms);
             }
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
-            Note::Filed(Filing::Flagged { .. }) | Note::Unjudged(_) => {}
+            Note::Reported(ReportEntry::Flagged { .. }) | Note::Uncompared(_) => {}
         }
     }
 
     fn report(&mut self, turn: TurnNumber, seat: Seat, hash: StateHash) {
         let Some(newest) = self.reported.get_mut(seat.index()) else { return };
         *newest = Some(turn).max(*newest);
-        self.ballots.report(turn, seat, hash);
+        self.snapshot_votes.report(turn, seat, hash);
         if self.ending.is_some_and(|(last, _)| last == turn)
             && let Err(at) = self.final_hashes.binary_search_by_key(&seat, |&(seat, _)| seat)
         {
@@ -96,14 +119,14 @@ impl Life {
         }
     }
 
-    /// An input of the turn that is being added.
+    /// Applies an input of the turn that is being added.
     pub fn input(&mut self, seat: Seat, seq: InputSeq) {
         if let Some(last) = self.last_seq.get_mut(seat.index()) {
             *last = Some(seq);
         }
     }
 
-    /// An event of the turn that is being added.
+    /// Applies an event of the turn that is being added.
     pub fn event(&mut self, event: &Event) {
         match *event {
             Event::Started { present } => {
@@ -129,7 +152,7 @@ impl Life {
             Event::PauseAsked { seats } => self.pause_asked = seats,
             Event::Paused => (self.phase, self.pause_asked) = (Phase::Paused, SeatSet::EMPTY),
             Event::Resumed => self.phase = Phase::Playing,
-            Event::SnapshotDue => self.ballot_due = true,
+            Event::SnapshotDue => self.snapshot_due = true,
             Event::Diverged(_) => {}
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
@@ -140,13 +163,14 @@ impl Life {
 
     /// Completes the turn that is being added.
     pub fn advance(&mut self, link: Link, spec: &MatchSpec) {
-        if std::mem::take(&mut self.ballot_due) {
-            self.ballots.open(self.turns, link, spec);
+        if std::mem::take(&mut self.snapshot_due) {
+            self.snapshot_votes.open(self.turns, link, spec);
         }
         self.link = link;
         self.turns += 1;
     }
 
+    /// Whether `seat` left the match in a turn earlier than `turn`.
     pub fn had_left_before(&self, seat: Seat, turn: TurnNumber) -> bool {
         self.left.contains(seat) && self.left_at.iter().any(|&(who, at)| who == seat && at < turn)
     }
@@ -155,8 +179,8 @@ impl Life {
         [
             (self.left, Presence::Left),
             (self.dropped, Presence::Dropped),
-            (self.roll.connected, Presence::Connected),
-            (self.roll.seen, Presence::Away),
+            (self.attendance.connected, Presence::Connected),
+            (self.attendance.seen, Presence::Away),
         ]
         .into_iter()
         .find(|(seats, _)| seats.contains(seat))

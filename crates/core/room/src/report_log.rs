@@ -1,0 +1,69 @@
+//! A replica's log of hash reports. A replica only stores them: the leader compares them.
+//!
+//! At each compaction the reports move to a segment on disk, so memory does not grow with a match's
+//! age. The newest are also kept here, so that a new leader can compare prompt reports without
+//! reading the disk.
+
+use crate::record::{self, ReportEntry};
+use ironfield_protocol::{MatchSpec, TurnNumber, frame};
+use serde::{Deserialize, Serialize};
+
+/// The size at which a batch is full. Eight seats that report every turn for five seconds at 60 Hz
+/// produce 31 KB.
+const BATCH_BYTES_MAX: usize = 32 * 1024;
+
+/// The number of recent turns whose reports are kept in memory. A report about an older turn may
+/// have to be compared with reports on disk.
+pub(crate) fn window_turns(spec: &MatchSpec) -> TurnNumber {
+    (5 * TurnNumber::from(spec.turn_hz)).max(60)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReportLog {
+    /// The encoded entries that have not yet moved to a segment.
+    #[serde(with = "serde_bytes")]
+    pub uncompacted: Vec<u8>,
+    /// How many entries were ever appended. The sequencer compares this with its own count, to
+    /// learn whether the entries that it wrote are saved.
+    pub appended: u64,
+    /// The oldest turn that may still need a divergence flag. A new leader compares from there.
+    pub uncompared: Option<TurnNumber>,
+    /// The recent entries, in two batches. When `newer` is full it replaces `older`.
+    older: Batch,
+    newer: Batch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Batch {
+    /// The match's length when this batch was begun. No earlier batch mentions this turn or a later
+    /// one.
+    begun: TurnNumber,
+    #[serde(with = "serde_bytes")]
+    entries: Vec<u8>,
+}
+
+impl ReportLog {
+    /// Adds an entry to a match that now has `turns` turns.
+    pub fn append(&mut self, entry: ReportEntry, turns: TurnNumber, spec: &MatchSpec) {
+        if turns - self.newer.begun >= window_turns(spec)
+            || self.newer.entries.len() >= BATCH_BYTES_MAX
+        {
+            std::mem::swap(&mut self.older, &mut self.newer);
+            self.newer.begun = turns;
+            self.newer.entries.clear();
+        }
+        let start = self.newer.entries.len();
+        frame::put_value(&mut self.newer.entries, &entry);
+        self.uncompacted.extend_from_slice(&self.newer.entries[start..]);
+        self.appended += 1;
+    }
+
+    /// The first turn for which [`Self::recent`] is sure to yield every entry.
+    pub fn complete_from(&self) -> TurnNumber {
+        self.older.begun
+    }
+
+    pub fn recent(&self) -> impl Iterator<Item = ReportEntry> {
+        record::values(&self.older.entries).chain(record::values(&self.newer.entries))
+    }
+}

@@ -1,0 +1,297 @@
+//! Detects divergence: compares the seats' hash reports, and flags the turn at which two seats
+//! begin to disagree. A *flag* is a `Diverged` event.
+//!
+//! Whether a disagreement begins at a turn depends only on the reports within one hash interval of
+//! that turn. The detector keeps the reports of recent turns in memory. A report about an older
+//! turn is saved at once, and marks that turn as *uncompared*. It is compared later with the
+//! reports on disk, on another thread: see `report_scan`.
+
+use super::RoomEffect;
+use super::record_builder::RecordBuilder;
+use super::report_scan::{ReportScan, ScanResult, Spans};
+use super::scan_schedule::ScanSchedule;
+use super::turn_reports::{self, ReportsByTurn, Turns};
+use crate::record::{Note, ReportEntry};
+use crate::{Room, report_log};
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
+use std::collections::{BTreeSet, VecDeque};
+
+/// How many turns a flag waits for more reports, so that it can name the minority. Even with hashes
+/// 20 turns apart, a state that went wrong is then flagged within 32 turns.
+const FLAG_WAIT_TURNS: TurnNumber = 12;
+
+/// The most flags in one turn. At under 100 bytes each, they fit in what `TURN_BYTES_MAX` leaves
+/// for events.
+const FLAGS_PER_TURN_MAX: usize = 64;
+
+/// The most reports that one seat may have waiting. Any more are dropped. A player that replays two
+/// hours from the seed sends 7,200 at once.
+const QUEUED_MAX: usize = 8192;
+/// The most reports of one seat that go into one record. They take 7 KB.
+const RECORDED_PER_TICK_MAX: usize = 512;
+
+/// How many of a seat's reports about turns that do not exist yet are held until their turn comes.
+/// Such a report can only be a guess.
+const EARLY_MAX: usize = 8;
+
+/// How many hash intervals a scan reads beyond a late seat's newest report, so that the seat's next
+/// reports need no scan.
+const READ_AHEAD_REPORTS: TurnNumber = 128;
+
+/// How many turns' reports may be added before old ones are pruned, even if no time goes by. They
+/// take 200 KB.
+const TURNS_ADDED_MAX: usize = 2048;
+
+#[derive(Debug)]
+pub(super) struct DivergenceDetector {
+    reporters: Vec<Reporter>,
+    /// The seats that have reports queued or held as early.
+    reporting: SeatSet,
+    reports: ReportsByTurn,
+    /// The turn from which `reports` lacks nothing. It is also complete within each reporter's
+    /// `read_ahead`.
+    complete_from: TurnNumber,
+    /// The turns that need a flag and have not had it yet.
+    owed: BTreeSet<TurnNumber>,
+    /// The turns with late reports that wait for the next scan.
+    uncompared: Spans,
+    uncompared_saved: Option<TurnNumber>,
+    pub scans: ScanSchedule,
+    scans_begun: u64,
+    /// How many entries the report log will have once every record so far is saved.
+    appended: u64,
+    hash_every: TurnNumber,
+    window: TurnNumber,
+    pruned_at: TurnNumber,
+    len_after_pruning: usize,
+}
+
+/// The detector's state for one seat.
+#[derive(Debug, Default)]
+struct Reporter {
+    queued: VecDeque<(TurnNumber, StateHash)>,
+    early: Vec<(TurnNumber, StateHash)>,
+    /// How many late reports the seat has had saved. A late report cannot be told from a repeat, so
+    /// a seat may have only one for each turn of the match, plus a full queue. Otherwise it could
+    /// fill the disk.
+    late_recorded: u32,
+    newest_late: Option<TurnNumber>,
+    /// The old turns whose reports are kept in memory for this seat.
+    read_ahead: Option<Turns>,
+}
+
+impl DivergenceDetector {
+    pub fn new(room: &Room) -> DivergenceDetector {
+        let mut detector = DivergenceDetector {
+            reporters: (0..room.spec().seats).map(|_| Reporter::default()).collect(),
+            reporting: SeatSet::EMPTY,
+            reports: ReportsByTurn::new(),
+            complete_from: room.report_log.complete_from(),
+            owed: BTreeSet::new(),
+            uncompared: Spans::default(),
+            uncompared_saved: room.report_log.uncompared,
+            scans: ScanSchedule::new(room.spec().period()),
+            scans_begun: 0,
+            appended: room.report_log.appended,
+            hash_every: room.spec().hash_every_turns,
+            window: report_log::window_turns(room.spec()),
+            pruned_at: room.turns(),
+            len_after_pruning: 0,
+        };
+        for entry in room.report_log.recent().filter(|entry| entry.turn() >= detector.complete_from)
+        {
+            detector.reports.entry(entry.turn()).or_default().add(entry);
+        }
+        match room.report_log.uncompared {
+            Some(turn) if detector.knows_around(turn) => detector.compare(turn..=room.turns()),
+            Some(turn) => detector.uncompared.insert(turn..=room.turns()),
+            None => {}
+        }
+        detector
+    }
+
+    /// Queues a report, in a match that now has `turns` turns.
+    pub fn receive(&mut self, seat: Seat, turn: TurnNumber, hash: StateHash, turns: TurnNumber) {
+        let reporter = &mut self.reporters[seat.index()];
+        if turn < turns && reporter.queued.len() < QUEUED_MAX {
+            reporter.queued.push_back((turn, hash));
+        } else if turn >= turns && turn - turns < self.window && reporter.early.len() < EARLY_MAX {
+            reporter.early.push((turn, hash));
+        }
+        self.reporting.insert(seat);
+    }
+
+    /// Saves and compares the reports received since the last tick.
+    pub fn record_reports(&mut self, record: &mut RecordBuilder) {
+        let turns = record.state.turns;
+        for seat in self.reporting.iter() {
+            let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
+            queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
+            for _ in 0..queued.len().min(RECORDED_PER_TICK_MAX) {
+                if let Some((turn, hash)) = self.reporters[seat.index()].queued.pop_front() {
+                    self.record_report(seat, turn, hash, record);
+                }
+            }
+            let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
+            if queued.is_empty() && early.is_empty() {
+                queued.shrink_to(EARLY_MAX);
+                self.reporting.remove(seat);
+            }
+        }
+        if turns - self.pruned_at >= self.window
+            || self.reports.len() > self.len_after_pruning + TURNS_ADDED_MAX
+        {
+            self.prune(turns);
+        }
+    }
+
+    fn record_report(
+        &mut self,
+        seat: Seat,
+        turn: TurnNumber,
+        hash: StateHash,
+        record: &mut RecordBuilder,
+    ) {
+        let is_late = !self.knows_around(turn);
+        let reporter = &mut self.reporters[seat.index()];
+        if is_late && reporter.late_recorded >= record.state.turns.saturating_add(QUEUED_MAX as u32)
+        {
+            return;
+        }
+        let entry = ReportEntry::Report { turn, seat, hash };
+        if !self.reports.entry(turn).or_default().add(entry) {
+            return;
+        }
+        self.appended += 1;
+        record.note(Note::Reported(entry));
+        if is_late {
+            reporter.late_recorded += 1;
+            reporter.newest_late = Some(turn);
+            self.uncompared.insert(turn..=turn);
+        } else {
+            self.compare(turn..=turn);
+        }
+    }
+
+    /// Whether every report within one hash interval of `turn` is in memory.
+    fn knows_around(&self, turn: TurnNumber) -> bool {
+        let (first, last) = (turn.saturating_sub(self.hash_every), turn + self.hash_every);
+        let mut read_ahead = self.reporters.iter().filter_map(|seat| seat.read_ahead.as_ref());
+        first >= self.complete_from || read_ahead.any(|r| r.contains(&first) && r.contains(&last))
+    }
+
+    fn compare(&mut self, turns: Turns) {
+        self.owed.extend(turn_reports::owed_flags(&self.reports, turns, self.hash_every));
+    }
+
+    /// Puts the flags that are ready into the turn being written.
+    pub fn flag(&mut self, record: &mut RecordBuilder) {
+        if self.owed.is_empty() {
+            return;
+        }
+        let state = &record.state;
+        let awaited = state.attendance.connected - state.left;
+        let is_ready = |turn: &TurnNumber| {
+            state.turns - turn >= FLAG_WAIT_TURNS
+                || state.phase == Phase::Ended
+                || self.reports[turn].reporters.covers(awaited)
+        };
+        // Newest first, so that a seat that lies about the whole past holds up no fresh flag.
+        let ready = self.owed.iter().rev().copied().filter(is_ready).take(FLAGS_PER_TURN_MAX);
+        for turn in ready.collect::<Vec<_>>().into_iter().rev() {
+            self.owed.remove(&turn);
+            let reported = self.reports.entry(turn).or_default();
+            let entry = ReportEntry::Flagged { turn, suspects: reported.suspects() };
+            reported.add(entry);
+            self.appended += 1;
+            record.note(Note::Reported(entry));
+            record.event(Event::Diverged(reported.divergence(turn)));
+        }
+    }
+
+    /// Saves the turn from which the next leader would have to compare reports.
+    pub fn note_uncompared(&mut self, record: &mut RecordBuilder) {
+        let late = [self.uncompared.first(), self.scans.first_uncompared()];
+        let oldest = late.into_iter().flatten().chain(self.owed.first().copied()).min();
+        if oldest != self.uncompared_saved {
+            self.uncompared_saved = oldest;
+            record.note(Note::Uncompared(oldest));
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
+        if self.scans.is_idle() && self.uncompared.first().is_none() {
+            return None;
+        }
+        if let Some(expired) = self.scans.expire(now) {
+            expired.uncompared.iter().for_each(|span| self.uncompared.insert(span));
+            self.prune(self.pruned_at.max(room.turns()));
+        }
+        if self.scans.may_begin(now) {
+            let request = self.next_request();
+            self.scans.begin(request, self.appended);
+        }
+        self.scans.poll(now, room).map(RoomEffect::ScanReports)
+    }
+
+    /// Hands every uncompared turn over to a new scan.
+    fn next_request(&mut self) -> ReportScan {
+        let hash_every = self.hash_every;
+        let read_ahead = (0..).map(Seat).zip(&mut self.reporters).filter_map(|(seat, reporter)| {
+            let turn = reporter.newest_late.take()?;
+            let first = Spans::span_of(turn).start().saturating_sub(hash_every);
+            Some((seat, first..=turn.saturating_add(READ_AHEAD_REPORTS * hash_every)))
+        });
+        self.scans_begun += 1;
+        ReportScan {
+            serial: self.scans_begun,
+            hash_every,
+            uncompared: std::mem::take(&mut self.uncompared),
+            read_ahead: read_ahead.collect(),
+            uncompacted: Vec::new(),
+        }
+    }
+
+    pub fn scan_finished(&mut self, answer: ScanResult, turns: TurnNumber) {
+        let Some(request) = self.scans.finish(answer.serial) else { return };
+        for (turn, mut reported) in answer.reports {
+            let held = self.reports.entry(turn).or_default();
+            reported.merge(turn, held);
+            *held = reported;
+        }
+        // A flag may have been raised while the scan read the disk.
+        self.owed
+            .extend(answer.owed.into_iter().filter(|turn| self.reports[turn].has_new_suspect()));
+        for (seat, turns) in &request.read_ahead {
+            self.reporters[seat.index()].read_ahead = Some(turns.clone());
+        }
+        // More late reports may have come too. Those within what was read ahead need no new scan.
+        let meanwhile = std::mem::replace(&mut self.uncompared, answer.uncompared);
+        for span in meanwhile.iter() {
+            if span.clone().all(|turn| self.knows_around(turn)) {
+                self.compare(span);
+            } else {
+                self.uncompared.insert(span);
+            }
+        }
+        self.prune(turns);
+    }
+
+    /// Forgets the reports of old turns, except those that are still needed.
+    fn prune(&mut self, turns: TurnNumber) {
+        if !self.scans.is_idle() {
+            return;
+        }
+        self.pruned_at = turns;
+        self.complete_from = self.complete_from.max(turns.saturating_sub(self.window));
+        let read_ahead = || self.reporters.iter().filter_map(|seat| seat.read_ahead.as_ref());
+        self.reports.retain(|turn, _| {
+            *turn >= self.complete_from
+                || self.owed.contains(turn)
+                || read_ahead().any(|range| range.contains(turn))
+        });
+        self.len_after_pruning = self.reports.len();
+    }
+}

@@ -1,0 +1,68 @@
+//! Builds the next record.
+//!
+//! Everything that goes into the record is applied at once to the sequencer's copy of the match, by
+//! the same code that the replicas will run, so the two cannot drift apart.
+
+use crate::record::Note;
+use crate::state::MatchState;
+use ironfield_protocol::turn::{Event, TurnWriter};
+use ironfield_protocol::{MatchSpec, frame};
+
+/// The capacity that the buffer of notes keeps between records. What a burst adds beyond it is
+/// freed.
+const NOTES_CAPACITY_KEPT: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct RecordBuilder {
+    /// The match as it will be once everything written so far is saved.
+    pub state: MatchState,
+    notes: Vec<u8>,
+    events: Vec<Event>,
+}
+
+impl RecordBuilder {
+    pub fn new(state: MatchState) -> RecordBuilder {
+        RecordBuilder { state, notes: Vec::new(), events: Vec::new() }
+    }
+
+    pub fn note(&mut self, note: Note) {
+        frame::put_value(&mut self.notes, &note);
+        self.state.note(note);
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.state.event(&event);
+        self.events.push(event);
+    }
+
+    /// Appends a record with a turn to `out`. The turn holds the events so far, and then whatever
+    /// `inputs` writes.
+    pub fn finish(
+        &mut self,
+        spec: &MatchSpec,
+        out: &mut Vec<u8>,
+        inputs: impl FnOnce(&mut TurnWriter, &mut MatchState),
+    ) {
+        self.put_notes(out);
+        let mut turn = TurnWriter::new(out, self.state.turns);
+        self.events.drain(..).for_each(|event| turn.event(event));
+        inputs(&mut turn, &mut self.state);
+        self.state.advance(turn.finish(self.state.link), spec);
+    }
+
+    /// Appends a record of notes alone to `out`, or returns `false` if there are none.
+    pub fn finish_without_turn(&mut self, out: &mut Vec<u8>) -> bool {
+        assert!(self.events.is_empty(), "an event needs a turn");
+        let any = !self.notes.is_empty();
+        if any {
+            self.put_notes(out);
+        }
+        any
+    }
+
+    fn put_notes(&mut self, out: &mut Vec<u8>) {
+        frame::put_bytes(out, &self.notes);
+        self.notes.clear();
+        self.notes.shrink_to(NOTES_CAPACITY_KEPT);
+    }
+}

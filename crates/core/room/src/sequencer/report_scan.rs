@@ -1,0 +1,125 @@
+//! Compares late hash reports with the reports that have left the leader's memory.
+//!
+//! A scan reads every report that was compacted since the turns in question. The work therefore
+//! grows with the match's age, and any seat can cause it. So a scan is a pure function of a request
+//! and the compacted reports, which the host runs away from the thread that closes turns. The size
+//! of its result does not depend on the match's age.
+
+use super::turn_reports::{self, ReportsByTurn, Turns};
+use crate::record::{self, ReportEntry};
+use ironfield_protocol::{Seat, TurnNumber};
+use std::collections::BTreeSet;
+
+/// The length of a span. It is more than the longest hash interval, so a turn's neighbours are at
+/// most one span away.
+const SPAN_TURNS: TurnNumber = 64;
+
+/// The most flags that one scan finds. This many fit in the turns before the next scan, which finds
+/// the older ones.
+const OWED_MAX: usize = 1280;
+
+/// A set of turns, rounded out to spans so that it stays small whatever a seat sends.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Spans(BTreeSet<TurnNumber>);
+
+impl Spans {
+    pub fn span_of(turn: TurnNumber) -> Turns {
+        let first = turn - turn % SPAN_TURNS;
+        first..=first + (SPAN_TURNS - 1)
+    }
+
+    pub fn insert(&mut self, turns: Turns) {
+        self.0.extend(turns.start() / SPAN_TURNS..=turns.end() / SPAN_TURNS);
+    }
+
+    pub fn first(&self) -> Option<TurnNumber> {
+        self.0.first().map(|span| span * SPAN_TURNS)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Turns> {
+        self.0.iter().map(|span| Spans::span_of(span * SPAN_TURNS))
+    }
+
+    /// For each span up to the last, whether it is one of these or next to one.
+    fn with_neighbours(&self) -> Vec<bool> {
+        let mut near = vec![false; self.0.last().map_or(0, |&last| last as usize + 2)];
+        for &span in &self.0 {
+            near[span.saturating_sub(1) as usize..=span as usize + 1].fill(true);
+        }
+        near
+    }
+}
+
+/// A request to compare some old turns' reports. See
+/// [`RoomEffect::ScanReports`](crate::RoomEffect::ScanReports).
+#[derive(Debug, PartialEq, Eq)]
+pub struct ReportScan {
+    /// A number that tells this scan's result from the late result of an earlier scan.
+    pub(super) serial: u64,
+    pub(super) hash_every: TurnNumber,
+    pub(super) uncompared: Spans,
+    /// The turns that each late seat will probably report next, whose reports are to be kept in
+    /// memory.
+    pub(super) read_ahead: Vec<(Seat, Turns)>,
+    /// A copy of the reports that were not yet compacted, since a compaction may move them before
+    /// the scan runs.
+    pub(super) uncompacted: Vec<u8>,
+}
+
+/// What a [`ReportScan`] found.
+#[derive(Debug)]
+pub struct ScanResult {
+    pub(super) serial: u64,
+    /// The turns that need a flag.
+    pub(super) owed: BTreeSet<TurnNumber>,
+    /// The reports of those turns, and of the turns that were read ahead.
+    pub(super) reports: ReportsByTurn,
+    /// The turns that were left for the next scan, because this one had found enough flags.
+    pub(super) uncompared: Spans,
+}
+
+impl ReportScan {
+    /// The oldest turn that the scan needs. A segment that ends before this turn need not be read.
+    pub fn first_turn(&self) -> TurnNumber {
+        let compared = self.uncompared.first().map(|turn| turn.saturating_sub(self.hash_every));
+        self.read_ahead.iter().map(|(_, turns)| *turns.start()).chain(compared).min().unwrap_or(0)
+    }
+
+    /// Runs the scan. `compacted` is what [`Room::take_reports`](crate::Room::take_reports) has
+    /// returned, in order. It must begin with the compaction that took [`Self::first_turn`], and
+    /// reach at least to the time of this request.
+    pub fn run(&self, compacted: impl IntoIterator<Item = impl AsRef<[u8]>>) -> ScanResult {
+        let mut reports = self.read_reports(compacted);
+        let (mut owed, mut uncompared) = (BTreeSet::new(), Spans::default());
+        // Newest first, so that a seat that lies about the whole past holds up no fresher flag.
+        for span in self.uncompared.iter().rev() {
+            if owed.len() < OWED_MAX {
+                owed.extend(turn_reports::owed_flags(&reports, span, self.hash_every));
+            } else {
+                uncompared.insert(span);
+            }
+        }
+        reports.retain(|turn, _| owed.contains(turn) || self.is_read_ahead(*turn));
+        ScanResult { serial: self.serial, owed, reports, uncompared }
+    }
+
+    fn read_reports(&self, compacted: impl IntoIterator<Item = impl AsRef<[u8]>>) -> ReportsByTurn {
+        let (near, mut reports) = (self.uncompared.with_neighbours(), ReportsByTurn::new());
+        let mut read = |entries: &[u8]| {
+            for entry in record::values::<ReportEntry>(entries) {
+                let turn = entry.turn();
+                if near.get((turn / SPAN_TURNS) as usize) == Some(&true) || self.is_read_ahead(turn)
+                {
+                    reports.entry(turn).or_default().add(entry);
+                }
+            }
+        };
+        compacted.into_iter().for_each(|entries| read(entries.as_ref()));
+        read(&self.uncompacted);
+        reports
+    }
+
+    fn is_read_ahead(&self, turn: TurnNumber) -> bool {
+        self.read_ahead.iter().any(|(_, turns)| turns.contains(&turn))
+    }
+}

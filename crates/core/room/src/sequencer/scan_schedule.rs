@@ -1,0 +1,120 @@
+//! Decides when to scan the reports on disk: one scan at a time, and at a limited rate.
+
+use super::report_scan::ReportScan;
+use crate::Room;
+use ironfield_protocol::{Time, TurnNumber};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The average number of turns between scans. A scan reads the disk, and any seat can cause one. A
+/// slow or restarted player needs one or two a minute. This spacing is half the time within which a
+/// divergence must be flagged.
+const SPACING_TURNS: u32 = 20;
+/// How many scans may follow each other without that spacing.
+const BURST: u32 = 4;
+
+/// How long a scan that is not answered is asked for again. After that a new one is begun, which
+/// lets the detector forget what has piled up meanwhile.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(super) struct ScanSchedule {
+    state: ScanState,
+    spacing: Duration,
+    /// When the next scan would be due, had all the scans so far been evenly spaced.
+    next_due: Time,
+}
+
+#[derive(Debug, Default)]
+enum ScanState {
+    #[default]
+    Idle,
+    /// The scan waits until the report log has `appended` entries saved, because the detector may
+    /// have forgotten any of those.
+    Wanted { appended: u64, request: ReportScan },
+    /// The host has been asked to run the scan. It is asked again at `again`, and until `until`.
+    Asked { request: Arc<ReportScan>, again: Time, until: Time },
+}
+
+impl ScanSchedule {
+    pub fn new(period: Duration) -> ScanSchedule {
+        ScanSchedule {
+            state: ScanState::Idle,
+            spacing: period * SPACING_TURNS,
+            next_due: Time::ZERO,
+        }
+    }
+
+    /// Whether no scan is under way. During a scan the detector must forget nothing, because the
+    /// result may lack the newest reports.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, ScanState::Idle)
+    }
+
+    /// Whether a new scan may begin now.
+    pub fn may_begin(&self, now: Time) -> bool {
+        let is_allowed = self.next_due < now + BURST * self.spacing;
+        if self.is_idle() && !is_allowed {
+            cov_mark::hit!(report_scan_is_rate_limited);
+        }
+        self.is_idle() && is_allowed
+    }
+
+    /// Begins a scan. `appended` is the number of entries that the detector has written so far.
+    pub fn begin(&mut self, request: ReportScan, appended: u64) {
+        self.state = ScanState::Wanted { appended, request };
+    }
+
+    /// The oldest turn that the scan under way will compare.
+    pub fn first_uncompared(&self) -> Option<TurnNumber> {
+        match &self.state {
+            ScanState::Idle => None,
+            ScanState::Wanted { request, .. } => request.uncompared.first(),
+            ScanState::Asked { request, .. } => request.uncompared.first(),
+        }
+    }
+
+    /// Returns the request if it should be made, or made again, now.
+    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Arc<ReportScan>> {
+        let (request, until) = match std::mem::take(&mut self.state) {
+            ScanState::Wanted { appended, mut request } if room.report_log.appended >= appended => {
+                request.uncompacted = room.uncompacted_reports().to_vec();
+                self.next_due = self.next_due.max(now) + self.spacing;
+                (Arc::new(request), now + TIMEOUT)
+            }
+            ScanState::Asked { request, again, until } if now >= again => (request, until),
+            unchanged => {
+                self.state = unchanged;
+                return None;
+            }
+        };
+        self.state =
+            ScanState::Asked { request: request.clone(), again: now + self.spacing, until };
+        Some(request)
+    }
+
+    /// Brings the next attempt forward. The last one met a damaged segment, whose repair is now
+    /// under way.
+    pub fn failed(&mut self, now: Time) {
+        if let ScanState::Asked { again, .. } = &mut self.state {
+            *again = now + self.spacing / 10;
+        }
+    }
+
+    /// Gives up on a request whose answer is overdue, and returns it.
+    pub fn expire(&mut self, now: Time) -> Option<Arc<ReportScan>> {
+        self.end_if(|_, until| now >= until)
+    }
+
+    /// If the request with this serial number is awaited, ends it and returns it.
+    pub fn finish(&mut self, serial: u64) -> Option<Arc<ReportScan>> {
+        self.end_if(|request, _| request.serial == serial)
+    }
+
+    fn end_if(&mut self, is_over: impl Fn(&ReportScan, Time) -> bool) -> Option<Arc<ReportScan>> {
+        let ScanState::Asked { request, until, .. } = &self.state else { return None };
+        let request = is_over(request, *until).then(|| request.clone())?;
+        self.state = ScanState::Idle;
+        Some(request)
+    }
+}
