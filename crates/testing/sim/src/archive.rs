@@ -1,7 +1,7 @@
 //! Drives one host's real [`Archiver`] against simulated folders or a simulated bucket.
 //!
 //! A write fails when the archive is down or its host is out of reach. Matches often end after the
-//! planned faults are over, so a host's first few jobs also meet a [`Mishap`] of their own.
+//! planned faults are over, so a host's first few jobs also meet a [`WriteFailure`] of their own.
 
 use crate::machine::{machine_of, node};
 use crate::sim::World;
@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// Each mishap may cost a retry, and the run has a time limit.
-const MISHAPS_MAX: u32 = 2;
+const WRITE_FAILURES_MAX: u32 = 2;
 
 /// The replay is the match's framed turns.
 pub struct Write {
@@ -34,7 +34,7 @@ pub enum Next {
 }
 
 /// Some writes of one kind of object fail, until a job finishes.
-struct Mishap {
+struct WriteFailure {
     hits: fn(Name) -> bool,
     /// Whether it is this host's own write that fails, or the writes to the others.
     is_local: bool,
@@ -48,8 +48,8 @@ pub struct ArchiveDriver {
     machine: usize,
     core: Archiver<Bytes>,
     jobs: BTreeMap<RequestId, MatchId>,
-    mishap: Option<Mishap>,
-    mishaps: u32,
+    write_failure: Option<WriteFailure>,
+    write_failures: u32,
     rng: Rng,
 }
 
@@ -63,27 +63,27 @@ impl ArchiveDriver {
     pub fn new(machine: usize, seed: u64, world: &World) -> ArchiveDriver {
         let core = Archiver::new(node(machine), storage(world.scenario.seed), seed);
         let (jobs, rng) = (BTreeMap::new(), Rng::with_seed(seed));
-        ArchiveDriver { machine, core, jobs, mishap: None, mishaps: 0, rng }
+        ArchiveDriver { machine, core, jobs, write_failure: None, write_failures: 0, rng }
     }
 
     pub fn begin(&mut self, status: MatchStatus, turns: Bytes, world: &World) {
         let keeper = |at| Keeper { id: node(at), machine: format!("m{at}"), is_suspect: false };
         self.core.set_keepers((0..world.roster()).map(keeper).collect());
-        if self.mishaps < MISHAPS_MAX && self.rng.bool() {
-            self.mishaps += 1;
-            self.mishap = Some(self.draw_mishap(world.roster()));
+        if self.write_failures < WRITE_FAILURES_MAX && self.rng.bool() {
+            self.write_failures += 1;
+            self.write_failure = Some(self.draw_write_failure(world.roster()));
         }
         let room = status.id;
         self.jobs.insert(self.core.archive(status, Some(turns)), room);
     }
 
-    fn draw_mishap(&mut self, hosts: usize) -> Mishap {
+    fn draw_write_failure(&mut self, hosts: usize) -> WriteFailure {
         let kinds: [fn(Name) -> bool; 3] = [
             |name| matches!(name, Name::Replay(_)),
             |name| matches!(name, Name::Status(_)),
             |name| matches!(name, Name::Batch { .. }),
         ];
-        Mishap {
+        WriteFailure {
             hits: kinds[self.rng.usize(..kinds.len())],
             is_local: self.rng.u8(..3) == 0,
             spared: (self.rng.u8(..3) == 0).then(|| self.rng.usize(..hosts)),
@@ -94,13 +94,15 @@ impl ArchiveDriver {
     pub fn perform(&mut self, Write { id, name, content }: Write, world: &mut World) {
         let (target, is_local) = (machine_of(id.host), id.host == node(self.machine));
         let arrives = !world.archive_down && (is_local || world.net.reaches(self.machine, target));
-        let mishap = self.mishap.as_ref().filter(|mishap| {
-            (mishap.hits)(name) && mishap.is_local == is_local && mishap.spared != Some(target)
+        let write_failure = self.write_failure.as_ref().filter(|write_failure| {
+            (write_failure.hits)(name)
+                && write_failure.is_local == is_local
+                && write_failure.spared != Some(target)
         });
-        if arrives && mishap.is_none_or(|mishap| mishap.lands) {
+        if arrives && write_failure.is_none_or(|write_failure| write_failure.lands) {
             world.oracle.on_archive_write(target, name, &content, storage(world.scenario.seed));
         }
-        self.core.on_written(id, arrives && mishap.is_none());
+        self.core.on_written(id, arrives && write_failure.is_none());
     }
 
     pub fn poll(&mut self, world: &mut World) -> Option<Next> {
@@ -113,7 +115,7 @@ impl ArchiveDriver {
                 Effect::Stored { .. } => {}
                 Effect::Finished { request, is_safe } => {
                     let room = self.jobs.remove(&request).expect("a request finishes once");
-                    self.mishap = None;
+                    self.write_failure = None;
                     world.oracle.on_archive_verdict(room, is_safe);
                     return Some(Next::Finished { room, ok: is_safe });
                 }

@@ -1,9 +1,9 @@
 //! A player or a spectator: the real SDK and the reference game, and perhaps some bad habit.
 
-use crate::agenda::{Event, ms};
+use crate::event_queue::{Event, ms};
 use crate::machine::machine_of;
 use crate::net::{Owner, Packet, Socket};
-use crate::oracle::Witness;
+use crate::oracle::ClientChecker;
 use crate::sim::World;
 use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session, claim};
 use ironfield_demo_game::{Script, World as Game};
@@ -15,7 +15,7 @@ use std::time::Duration;
 const PAUSE: Duration = ms(2500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Conduct {
+pub enum Behaviour {
     Honest,
     /// Its state goes wrong, and it reports and uploads that state. Two such seats collude.
     Diverging,
@@ -37,69 +37,69 @@ pub enum Conduct {
 
 pub struct Bot {
     index: usize,
-    pub conduct: Conduct,
+    pub behaviour: Behaviour,
     pass: Pass,
     pub session: Session,
-    pub witness: Witness,
+    pub checker: ClientChecker,
     game: Option<Game>,
     script: Script,
     sockets: Vec<(ConnId, Socket)>,
     delay: Duration,
     wake_at: Time,
     next_input: Time,
-    next_mischief: Time,
+    next_misbehaviour: Time,
     next_play: Time,
     /// Pause wishes still to be made, the last first.
-    wishes: Vec<(Time, bool)>,
-    mischief_at: Time,
+    pause_requests: Vec<(Time, bool)>,
+    misbehaves_from: Time,
     /// A diverging bot's state goes wrong after this turn.
     wrong_from: TurnNumber,
 }
 
 fn join(pass: &Pass, world: &mut World) -> Session {
-    let rng = &mut world.agenda.rng;
+    let rng = &mut world.events.rng;
     let (seed, jitter_buffer, from_seed) = (rng.u64(..), rng.bool(), rng.u32(..5) == 0);
     let config = Config { seed, jitter_buffer, from_seed, trace: true };
-    Session::new(world.agenda.now, pass.clone(), config)
+    Session::new(world.events.now, pass.clone(), config)
 }
 
 impl Bot {
     pub fn new(index: usize, room: usize, pass: Pass, world: &mut World) -> Bot {
-        let (plan, now) = (&world.scenario.matches[room], world.agenda.now);
-        let conduct = pass.seat.map_or(Conduct::Honest, |seat| plan.players[seat.index()]);
+        let (plan, now) = (&world.scenario.matches[room], world.events.now);
+        let behaviour = pass.seat.map_or(Behaviour::Honest, |seat| plan.players[seat.index()]);
         let pause_at = plan.pause_at.filter(|_| pass.seat.is_some()).map(|at| Time::ZERO + at);
-        let delay = world.agenda.some_ms(1..25);
-        world.agenda.at(now, Event::Bot(index));
+        let delay = world.events.some_ms(1..25);
+        world.events.at(now, Event::Bot(index));
         Bot {
             index,
-            conduct,
+            behaviour,
             session: join(&pass, world),
-            witness: world.oracle.witness(room, pass.seat, conduct),
+            checker: world.oracle.checker(room, pass.seat, behaviour),
             game: None,
             script: Script::new(plan.spec.seed, pass.seat.unwrap_or(Seat(0))),
             sockets: Vec::new(),
             delay,
             wake_at: now,
             next_input: if pass.seat.is_some() { now } else { Time::NEVER },
-            next_mischief: Time::ZERO + plan.mischief_at,
+            next_misbehaviour: Time::ZERO + plan.misbehaves_from,
             next_play: now,
-            wishes: pause_at.map_or(Vec::new(), |at| vec![(at + PAUSE, false), (at, true)]),
-            mischief_at: Time::ZERO + plan.mischief_at,
+            pause_requests: pause_at.map_or(Vec::new(), |at| vec![(at + PAUSE, false), (at, true)]),
+            misbehaves_from: Time::ZERO + plan.misbehaves_from,
             wrong_from: plan.recorded_turns
-                + plan.mischief_at.as_secs() as u32 * u32::from(plan.spec.turn_hz) / 2,
+                + plan.misbehaves_from.as_secs() as u32 * u32::from(plan.spec.turn_hz) / 2,
             pass,
         }
     }
 
     pub fn on_packet(&mut self, socket: Socket, packet: Packet, world: &mut World) {
-        let now = world.agenda.now;
+        let now = world.events.now;
         let Some(&(conn, _)) = self.sockets.iter().find(|(_, held)| *held == socket) else {
             return;
         };
         match packet {
             Packet::Opened => self.session.connected(now, conn),
             Packet::Bytes(bytes) => {
-                let (first, rest) = bytes.split_at(world.agenda.rng.usize(..=bytes.len()));
+                let (first, rest) = bytes.split_at(world.events.rng.usize(..=bytes.len()));
                 [first, rest].iter().for_each(|piece| self.session.received(now, conn, piece));
             }
             Packet::Closed => {
@@ -111,7 +111,7 @@ impl Bot {
     }
 
     pub fn wake(&mut self, world: &mut World) {
-        if world.agenda.now >= self.wake_at {
+        if world.events.now >= self.wake_at {
             self.wake_at = Time::NEVER;
             self.frame(world);
         }
@@ -119,61 +119,61 @@ impl Bot {
 
     /// One pass of a game's loop.
     fn frame(&mut self, world: &mut World) {
-        let now = world.agenda.now;
+        let now = world.events.now;
         self.session.tick(now);
-        self.testify(world);
+        self.report_to_checker(world);
         while now >= self.next_play
             && let Some(request) = self.session.next_request(now)
         {
-            self.testify(world);
+            self.report_to_checker(world);
             self.do_request(request, world);
         }
         self.act(world);
-        self.testify(world);
+        self.report_to_checker(world);
         self.use_network(world);
 
         let mut due =
             self.session.deadline().min(self.session.next_request_at().max(self.next_play));
         if !self.session.is_over() {
-            due = due.min(self.next_input).min(self.next_mischief);
+            due = due.min(self.next_input).min(self.next_misbehaviour);
         }
         if due < self.wake_at {
             self.wake_at = due.max(now + ms(1));
-            world.agenda.at(self.wake_at, Event::Bot(self.index));
+            world.events.at(self.wake_at, Event::Bot(self.index));
         }
     }
 
-    fn is(&self, conduct: Conduct, now: Time) -> bool {
-        self.conduct == conduct && now >= self.mischief_at
+    fn is(&self, behaviour: Behaviour, now: Time) -> bool {
+        self.behaviour == behaviour && now >= self.misbehaves_from
     }
 
     fn do_request(&mut self, request: Request, world: &mut World) {
-        let now = world.agenda.now;
+        let now = world.events.now;
         match (request, self.game.take()) {
             (Request::Begin { spec }, _) => {
                 self.game = Some(Game::new(&spec));
-                self.witness.began(0);
+                self.checker.began(0);
             }
             (Request::Restore { turn, state }, _) => {
                 self.game = Game::decode(&state).ok();
-                self.witness.began(turn + 1);
+                self.checker.began(turn + 1);
                 self.session.restored(now, self.game.as_ref().map(Game::hash));
             }
             (Request::Play(saved), Some(mut game)) => {
                 let turn = saved.turn();
                 game.step(&turn);
-                if self.conduct == Conduct::Diverging && turn.number() == self.wrong_from {
+                if self.behaviour == Behaviour::Diverging && turn.number() == self.wrong_from {
                     game.corrupt();
                 }
-                self.witness.played(turn.number(), game.hash(), &mut world.oracle);
+                self.checker.played(turn.number(), game.hash(), &mut world.oracle);
                 self.game = Some(game);
-                if self.is(Conduct::Slow, now) && now < Time::ZERO + world.scenario.heal_at {
+                if self.is(Behaviour::Slow, now) && now < Time::ZERO + world.scenario.heal_at {
                     self.next_play =
-                        now + 2 * world.scenario.matches[self.witness.room].spec.period();
+                        now + 2 * world.scenario.matches[self.checker.room].spec.period();
                 }
             }
             (request, Some(game)) => {
-                self.speak_for(&game, request, world);
+                self.answer_request(&game, request, world);
                 self.game = Some(game);
             }
             (request, None) => {
@@ -182,25 +182,25 @@ impl Bot {
         }
     }
 
-    fn speak_for(&mut self, game: &Game, request: Request, world: &mut World) {
-        let now = world.agenda.now;
+    fn answer_request(&mut self, game: &Game, request: Request, world: &mut World) {
+        let now = world.events.now;
         match request {
-            _ if self.is(Conduct::Silent, now) => {}
+            _ if self.is(Behaviour::Silent, now) => {}
             Request::Hash { turn } => {
                 self.session.report(now, turn, game.hash());
-                if self.is(Conduct::Equivocating, now) && world.agenda.one_in(8) {
-                    let every = world.scenario.matches[self.witness.room].spec.hash_every_turns;
-                    let turn = world.agenda.rng.u32(..=turn) / every * every;
-                    self.session.report(now, turn, world.agenda.rng.u64(..).into());
+                if self.is(Behaviour::Equivocating, now) && world.events.one_in(8) {
+                    let every = world.scenario.matches[self.checker.room].spec.hash_every_turns;
+                    let turn = world.events.rng.u32(..=turn) / every * every;
+                    self.session.report(now, turn, world.events.rng.u64(..).into());
                 }
             }
             Request::Save { turn } => {
                 let mut state = game.encode();
                 let claim = claim(turn, game.hash(), &state);
-                if self.conduct == Conduct::BadBytes {
+                if self.behaviour == Behaviour::BadBytes {
                     state[10] ^= 1;
                 }
-                self.witness.vouched(claim, &mut world.oracle);
+                self.checker.vouched(claim, &mut world.oracle);
                 self.session.vouch(now, claim, state);
             }
             _ => {}
@@ -208,80 +208,80 @@ impl Bot {
     }
 
     fn act(&mut self, world: &mut World) {
-        let now = world.agenda.now;
+        let now = world.events.now;
         if now >= self.next_input {
-            self.next_input = now + world.agenda.some_ms(0..700);
-            let len = world.agenda.rng.usize(..40);
+            self.next_input = now + world.events.some_ms(0..700);
+            let len = world.events.rng.usize(..40);
             // Refused before the first welcome, and while a whole window is waiting.
             let _ = self.session.send(now, &self.script.order(len));
         }
-        if let Some((_, wish)) = self.wishes.pop_if(|(at, _)| now >= *at) {
-            self.session.want_pause(now, wish);
+        if let Some((_, wants_pause)) = self.pause_requests.pop_if(|(at, _)| now >= *at) {
+            self.session.want_pause(now, wants_pause);
         }
-        if now < self.next_mischief || self.session.is_over() {
+        if now < self.next_misbehaviour || self.session.is_over() {
             return;
         }
-        self.next_mischief = now + world.agenda.some_ms(300..5000);
-        match self.conduct {
-            _ if now >= Time::ZERO + world.scenario.heal_at => self.next_mischief = Time::NEVER,
-            Conduct::Flaky => self.session.reconnect(now),
-            Conduct::Garbling => self.session.send_raw(now, &[0xff; 9]),
-            Conduct::Flooding => while self.session.send(now, &self.script.order(100)).is_ok() {},
-            Conduct::Restarting => self.restart(world),
-            Conduct::Leaving => self.session.leave(now),
-            _ => self.next_mischief = Time::NEVER,
+        self.next_misbehaviour = now + world.events.some_ms(300..5000);
+        match self.behaviour {
+            _ if now >= Time::ZERO + world.scenario.heal_at => self.next_misbehaviour = Time::NEVER,
+            Behaviour::Flaky => self.session.reconnect(now),
+            Behaviour::Garbling => self.session.send_raw(now, &[0xff; 9]),
+            Behaviour::Flooding => while self.session.send(now, &self.script.order(100)).is_ok() {},
+            Behaviour::Restarting => self.restart(world),
+            Behaviour::Leaving => self.session.leave(now),
+            _ => self.next_misbehaviour = Time::NEVER,
         }
     }
 
     /// Half the time its old connections are left open, as when a device loses power.
     fn restart(&mut self, world: &mut World) {
-        self.testify(world);
+        self.report_to_checker(world);
         for (_, socket) in self.sockets.drain(..) {
-            if world.agenda.one_in(2) {
-                world.net.close(socket, &mut world.agenda);
+            if world.events.one_in(2) {
+                world.net.close(socket, &mut world.events);
             }
         }
-        self.witness = world.oracle.witness(self.witness.room, self.pass.seat, self.conduct);
+        self.checker = world.oracle.checker(self.checker.room, self.pass.seat, self.behaviour);
         (self.session, self.game) = (join(&self.pass, world), None);
     }
 
-    fn testify(&mut self, world: &mut World) {
+    fn report_to_checker(&mut self, world: &mut World) {
         while let Some((at, trace)) = self.session.next_trace() {
-            self.witness.saw(at, trace, &mut world.oracle);
+            self.checker.saw(at, trace, &mut world.oracle);
         }
         while let Some(notice) = self.session.next_notice() {
             if !matches!(notice, Notice::InputSaved { .. }) {
-                tracing::debug!("{}: {notice:?}", self.witness);
+                tracing::debug!("{}: {notice:?}", self.checker);
             }
             match notice {
                 // Its own garbage, or a `Hello` of its former self that a frozen edge passed on late.
                 Notice::Failed(Failure::Dismissed(
                     CloseReason::Malformed | CloseReason::Displaced,
-                )) if matches!(self.conduct, Conduct::Garbling | Conduct::Restarting) => {
-                    self.session.renew(world.agenda.now, self.pass.clone());
+                )) if matches!(self.behaviour, Behaviour::Garbling | Behaviour::Restarting) => {
+                    self.session.renew(world.events.now, self.pass.clone());
                 }
-                _ => self.witness.heard(notice, &mut world.oracle),
+                _ => self.checker.heard(notice, &mut world.oracle),
             }
         }
     }
 
     fn use_network(&mut self, world: &mut World) {
-        let World { net, agenda, .. } = world;
+        let World { net, events, .. } = world;
         while let Some(effect) = self.session.next_effect() {
             let at = |conn| self.sockets.iter().position(|(held, _)| *held == conn);
             match effect {
                 Effect::Dial { conn, edge } => {
                     let (from, to) = (Owner::Bot(self.index), Owner::Edge(machine_of(edge.node)));
-                    self.sockets.push((conn, net.dial(from, to, self.delay, agenda)));
+                    self.sockets.push((conn, net.dial(from, to, self.delay, events)));
                 }
                 Effect::Send { conn, bytes } => {
                     if let Some(at) = at(conn) {
-                        net.send(self.sockets[at].1, bytes, agenda);
+                        net.send(self.sockets[at].1, bytes, events);
                     }
                 }
                 Effect::Close { conn } => {
                     if let Some(at) = at(conn) {
-                        net.close(self.sockets.remove(at).1, agenda);
+                        net.close(self.sockets.remove(at).1, events);
                     }
                 }
             }

@@ -131,7 +131,7 @@ impl Disk {
         (self.files, self.marker) = self.left_behind.take().expect("it has moved away");
     }
 
-    pub fn suffer(&mut self, damage: Damage, rng: &mut Rng) {
+    pub fn apply_damage(&mut self, damage: Damage, rng: &mut Rng) {
         match damage {
             Damage::Wipe => self.files = Files::default(),
             Damage::Rollback => {

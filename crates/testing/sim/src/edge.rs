@@ -1,8 +1,8 @@
 //! Drives one real [`Edge`], as its thread would, and charges it processor time for each task.
 
-use crate::agenda::ms;
+use crate::event_queue::ms;
 use crate::host::frames;
-use crate::machine::{Chore, Process, machine_of, node};
+use crate::machine::{Process, ProcessEvent, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
 use ironfield_core_edge::{ConnId, Edge, Settings, Source, Task, UpstreamEffect};
@@ -59,7 +59,7 @@ impl EdgeDriver {
     pub fn start(process: Process, world: &mut World) -> EdgeDriver {
         let mut core = Edge::new(Settings::default(), ticket_keys());
         core.set_unix_s(UNIX_S);
-        process.later(Duration::ZERO, Chore::TickEdge, world);
+        process.schedule(Duration::ZERO, ProcessEvent::TickEdge, world);
         EdgeDriver {
             process,
             core,
@@ -83,7 +83,7 @@ impl EdgeDriver {
             if upstream.is_none() && world.net.reaches(me, host) {
                 let (from, to, delay) =
                     (Owner::Upstream(me), Owner::Host(host), world.upstream_delay());
-                *upstream = Some(world.net.dial(from, to, delay, &mut world.agenda));
+                *upstream = Some(world.net.dial(from, to, delay, &mut world.events));
             }
         }
     }
@@ -91,7 +91,7 @@ impl EdgeDriver {
     pub fn tick(&mut self, world: &mut World) {
         self.is_tick_due = true;
         self.work(world);
-        self.process.later(TICK, Chore::TickEdge, world);
+        self.process.schedule(TICK, ProcessEvent::TickEdge, world);
     }
 
     /// Asks the edge's clients to move to `others`.
@@ -112,27 +112,31 @@ impl EdgeDriver {
     /// Makes a pass, unless the processor is still busy with the last. What a pass sends leaves at
     /// its start, which flatters a turn by a few milliseconds at most.
     fn work(&mut self, world: &mut World) {
-        if world.agenda.now >= self.busy_until {
+        if world.events.now >= self.busy_until {
             // A clock that runs slow may not have caught up with the last pass yet.
             self.now = self.now.max(self.process.now(world));
             let began = self.now;
             self.report_what_is_ready(world);
             self.perform_tasks(world);
             self.write_upstreams(began, world);
-            self.busy_until = world.agenda.now + (self.now - began);
+            self.busy_until = world.events.now + (self.now - began);
             if !self.core.has_backlog() {
                 return;
             }
         }
         if !self.is_wake_planned {
             self.is_wake_planned = true;
-            self.process.later(self.busy_until - world.agenda.now, Chore::WakeEdge, world);
+            self.process.schedule(
+                self.busy_until - world.events.now,
+                ProcessEvent::WakeEdge,
+                world,
+            );
         }
     }
 
     fn report_what_is_ready(&mut self, world: &mut World) {
         for (socket, packet) in std::mem::take(&mut self.arrived) {
-            match world.net.owner(socket.far()) {
+            match world.net.owner(socket.peer_socket()) {
                 Owner::Host(host) if self.upstreams[host] == Some(socket) => {
                     self.on_upstream(host, packet, world)
                 }
@@ -188,7 +192,7 @@ impl EdgeDriver {
     /// Takes in the flood's callers that have come since the last pass.
     fn let_flood_in(&mut self, world: &mut World) {
         let Some(flood) = &world.scenario.load.flood else { return };
-        let elapsed = (world.agenda.now - Time::ZERO).min(flood.during.end);
+        let elapsed = (world.events.now - Time::ZERO).min(flood.during.end);
         let lasted = elapsed.saturating_sub(flood.during.start);
         while self.flood_calls < (lasted * flood.handshakes_per_s).as_secs() {
             self.flood_calls += 1;
@@ -213,7 +217,7 @@ impl EdgeDriver {
         self.core.closed(self.now, conn);
         if let Some(socket) = self.clients.remove(conn.0).socket {
             self.conns.remove(&socket);
-            world.net.close(socket, &mut world.agenda);
+            world.net.close(socket, &mut world.events);
         }
     }
 
@@ -244,7 +248,7 @@ impl EdgeDriver {
         }
         for packet in std::mem::take(&mut self.clients[conn.0].unread) {
             let Packet::Bytes(bytes) = packet else { return self.close(conn, world) };
-            let (first, rest) = bytes.split_at(world.agenda.rng.usize(..=bytes.len()));
+            let (first, rest) = bytes.split_at(world.events.rng.usize(..=bytes.len()));
             for piece in [first, rest] {
                 self.core.receive(self.now, conn, piece.len(), piece);
             }
@@ -253,7 +257,7 @@ impl EdgeDriver {
 
     fn write(&mut self, conn: ConnId, is_last: bool, world: &mut World) {
         let Some(socket) = self.clients[conn.0].socket else { return self.close(conn, world) };
-        world.net.send(socket, self.buffer.clone(), &mut world.agenda);
+        world.net.send(socket, self.buffer.clone(), &mut world.events);
         if is_last {
             self.close(conn, world);
         } else if world.net.unread(socket) >= SOCKET_WRITES {
@@ -263,14 +267,14 @@ impl EdgeDriver {
     }
 
     fn write_upstreams(&mut self, now: Time, world: &mut World) {
-        let World { net, agenda, .. } = world;
+        let World { net, events, .. } = world;
         while let Some((host, effect)) = self.core.poll_upstream(now, &mut self.buffer) {
             let upstream = &mut self.upstreams[machine_of(host)];
             let socket = upstream.expect("an edge writes to open trunks");
             match effect {
-                UpstreamEffect::Send => net.send(socket, self.buffer.clone(), agenda),
+                UpstreamEffect::Send => net.send(socket, self.buffer.clone(), events),
                 UpstreamEffect::Reset => {
-                    net.close(socket, agenda);
+                    net.close(socket, events);
                     *upstream = None;
                 }
             }

@@ -1,14 +1,14 @@
 //! The faults, and how each is undone.
 //!
 //! One rule limits them, because no system of three replicas could survive breaking it: a disk is
-//! damaged only while no other is still being made good. `scatter` has the exceptions.
+//! damaged only while no other is still being made good. `damage` has the exceptions.
 
-use crate::agenda::{Event, ms};
 use crate::disk::Damage;
 use crate::edge::{self, UNIX_S};
-use crate::host::{Caller, HostChore};
+use crate::event_queue::{Event, ms};
+use crate::host::{Caller, HostEvent};
 use crate::machine::node;
-use crate::net::{OUTSIDE, Presence};
+use crate::net::{MachineState, OUTSIDE};
 use crate::sim::{Sim, World};
 use ironfield_core_host::Call;
 use ironfield_protocol::format::Format;
@@ -78,17 +78,17 @@ pub enum Fault {
     Destroy,
     PowerCutOfAll,
     /// Every host loses power, and returns with a damaged disk. One copy of each piece is spared.
-    Scatter,
+    DamageAllDisks,
     /// The same, but every copy of a piece may be lost.
-    Ruin,
+    DamageAllCopies,
     ArchiveDown,
     /// Connections all over the cell stall or break.
     PacketLoss,
     /// P19's experiment. Of the target's group, C is cut off while A and B save turns. Then A
     /// stops, B returns with this damage, and C is let back in.
-    Ambush(Damage),
+    StaleMajority(Damage),
     /// The same, but B's machine stays up, as in [`Fault::Swap`].
-    SwapAmbush(Damage),
+    StaleMajorityBySwap(Damage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,10 +178,10 @@ impl Fault {
             Fault::AcceptLoss => "orders in a script",
             Fault::Destroy => "faults: machine destroyed",
             Fault::PowerCutOfAll => "faults: power cut of all",
-            Fault::Scatter | Fault::Ruin => "faults: several disks damaged",
+            Fault::DamageAllDisks | Fault::DamageAllCopies => "faults: several disks damaged",
             Fault::ArchiveDown => "faults: archive down",
             Fault::PacketLoss => "faults: packet loss",
-            Fault::Ambush(_) | Fault::SwapAmbush(_) => "faults: P19's experiment",
+            Fault::StaleMajority(_) | Fault::StaleMajorityBySwap(_) => "faults: P19's experiment",
         }
     }
 }
@@ -202,7 +202,7 @@ impl Sim<'_> {
     pub fn inject(&mut self, planned: Planned) {
         let Planned { fault, target, lasts, .. } = planned;
         if target == Target::Busy {
-            self.world.trap = Some(planned);
+            self.world.armed_fault = Some(planned);
             return;
         }
         let replicas = self.replicas(target);
@@ -231,24 +231,28 @@ impl Sim<'_> {
             self.world
                 .oracle
                 .pace
-                .disturbed(self.world.agenda.now, matches!(fault, Fault::Drain | Fault::Reboot));
+                .disturbed(self.world.events.now, matches!(fault, Fault::Drain | Fault::Reboot));
         }
-        self.world.operator.disturbed_at = self.world.agenda.now;
+        self.world.operator.disturbed_at = self.world.events.now;
         self.weigh_need_for_operator(fault, at, lasts);
         match fault {
-            Fault::Ambush(damage) => return self.ambush(Fault::Damage(damage), &replicas, lasts),
-            Fault::SwapAmbush(damage) => return self.ambush(Fault::Swap(damage), &replicas, lasts),
+            Fault::StaleMajority(damage) => {
+                return self.stale_majority(Fault::Damage(damage), &replicas, lasts);
+            }
+            Fault::StaleMajorityBySwap(damage) => {
+                return self.stale_majority(Fault::Swap(damage), &replicas, lasts);
+            }
             _ => {}
         }
-        let undo = self.strike(fault, at, lasts);
+        let undo = self.apply_fault(fault, at, lasts);
         if lasts == Planned::FOR_EVER {
             self.world.oracle.tally.add("faults that never heal", 1);
             let machine = &mut self.machines[at];
             machine.gone |= !machine.is_up() && matches!(undo[..], [Undo::Start(_)]);
-            machine.sickness = Some(fault);
+            machine.lasting_fault = Some(fault);
             // Nobody can tell which end of one cut link is at fault, so either may be left behind.
             if let (Fault::CutOneLink, [Undo::Mend(links)]) = (fault, &undo[..]) {
-                links.iter().for_each(|&(_, far)| self.machines[far].sickness = Some(fault));
+                links.iter().for_each(|&(_, far)| self.machines[far].lasting_fault = Some(fault));
             }
         } else {
             undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
@@ -260,7 +264,7 @@ impl Sim<'_> {
         let scenario = self.world.scenario;
         let is_out = |machine: usize| {
             let machine = &self.machines[machine];
-            machine.gone || machine.sickness.is_some_and(Fault::holds_up_turns)
+            machine.gone || machine.lasting_fault.is_some_and(Fault::holds_up_turns)
         };
         let last_edge = scenario.edges.iter().all(|&edge| edge == at || is_out(edge));
         last_edge
@@ -268,26 +272,29 @@ impl Sim<'_> {
     }
 
     fn undo_after(&mut self, wait: Duration, undo: Undo) {
-        let World { agenda, .. } = &mut self.world;
-        agenda.at((agenda.now + wait).min(self.heal_at), Event::Undo(undo));
+        let World { events, .. } = &mut self.world;
+        events.at((events.now + wait).min(self.heal_at), Event::Undo(undo));
     }
 
-    fn strike(&mut self, fault: Fault, at: usize, lasts: Duration) -> Vec<Undo> {
+    fn apply_fault(&mut self, fault: Fault, at: usize, lasts: Duration) -> Vec<Undo> {
         let (machine, world) = (&mut self.machines[at], &mut self.world);
         match fault {
             Fault::Kill | Fault::PowerLoss | Fault::Damage(_) | Fault::Destroy => {
                 let loud = fault == Fault::Kill && !machine.gone;
-                machine.stop(if loud { Presence::Empty } else { Presence::Off }, world);
+                machine.stop(if loud { MachineState::NoProcess } else { MachineState::Off }, world);
                 if let Fault::Damage(damage) = fault {
-                    machine.disk.suffer(damage, &mut world.agenda.rng);
+                    machine.disk.apply_damage(damage, &mut world.events.rng);
                 }
                 machine.gone |= fault == Fault::Destroy;
                 vec![Undo::Start(at)]
             }
             Fault::Swap(_) | Fault::MoveAway | Fault::MoveBack => {
-                machine.stop(if machine.gone { Presence::Off } else { Presence::Empty }, world);
+                machine.stop(
+                    if machine.gone { MachineState::Off } else { MachineState::NoProcess },
+                    world,
+                );
                 match fault {
-                    Fault::Swap(damage) => machine.disk.suffer(damage, &mut world.agenda.rng),
+                    Fault::Swap(damage) => machine.disk.apply_damage(damage, &mut world.events.rng),
                     Fault::MoveAway => machine.disk.move_away(),
                     _ => machine.disk.move_back(),
                 }
@@ -298,17 +305,17 @@ impl Sim<'_> {
                 Vec::new()
             }
             Fault::PowerCutOfAll => {
-                self.machines.iter_mut().for_each(|machine| machine.stop(Presence::Off, world));
+                self.machines.iter_mut().for_each(|machine| machine.stop(MachineState::Off, world));
                 for machine in 0..self.machines.len() {
-                    let wait = lasts + self.world.agenda.some_ms(0..2000);
+                    let wait = lasts + self.world.events.some_ms(0..2000);
                     self.undo_after(wait, Undo::Start(machine));
                 }
                 Vec::new()
             }
-            Fault::Scatter | Fault::Ruin => {
+            Fault::DamageAllDisks | Fault::DamageAllCopies => {
                 let hosts = &mut self.machines[..self.world.scenario.hosts];
-                hosts.iter_mut().for_each(|host| host.stop(Presence::Off, &mut self.world));
-                crate::scatter::damage(hosts, fault, &mut self.world.agenda.rng);
+                hosts.iter_mut().for_each(|host| host.stop(MachineState::Off, &mut self.world));
+                crate::damage::damage(hosts, fault, &mut self.world.events.rng);
                 (0..hosts.len()).map(Undo::Start).collect()
             }
             Fault::Freeze => {
@@ -324,7 +331,7 @@ impl Sim<'_> {
                 vec![Undo::Lag(at, lag)]
             }
             Fault::Undiallable => {
-                world.net.raise_firewall(at, &mut world.agenda);
+                world.net.raise_firewall(at, &mut world.events);
                 vec![Undo::Firewall(at)]
             }
             Fault::SkipTime(leap) => {
@@ -333,7 +340,7 @@ impl Sim<'_> {
                 Vec::new()
             }
             Fault::ClockJump => {
-                let unix_s = if world.agenda.one_in(2) { UNIX_S + 3600 } else { UNIX_S - 3600 };
+                let unix_s = if world.events.one_in(2) { UNIX_S + 3600 } else { UNIX_S - 3600 };
                 machine.edge.iter_mut().for_each(|edge| edge.core.set_unix_s(unix_s));
                 Vec::new()
             }
@@ -341,14 +348,14 @@ impl Sim<'_> {
                 let others = world.scenario.edges.iter().filter(|&&other| other != at);
                 let others: Vec<_> = others.copied().map(edge::address).collect();
                 machine.edge.iter_mut().for_each(|edge| edge.drain(others.clone()));
-                self.tell(at, Call::Drain(true));
+                self.call_as_operator(at, Call::Drain(true));
                 self.undo_after(DRAIN_TIME - GOODBYE_TIME, Undo::Goodbye(at));
                 self.undo_after(DRAIN_TIME, Undo::Stop { at, reboot: fault == Fault::Reboot });
                 self.undo_after(DRAIN_TIME + lasts, Undo::Start(at));
                 Vec::new()
             }
             Fault::BitRot => {
-                machine.disk.rot(&mut world.agenda.rng);
+                machine.disk.rot(&mut world.events.rng);
                 Vec::new()
             }
             Fault::ArchiveDown => {
@@ -375,7 +382,7 @@ impl Sim<'_> {
 
     /// The links that a partition cuts, each in one direction.
     fn links(&mut self, fault: Fault, at: usize) -> Vec<(usize, usize)> {
-        let rng = &mut self.world.agenda.rng;
+        let rng = &mut self.world.events.rng;
         let servers = (0..self.machines.len()).filter(|&other| other != at);
         let (mut near, mut far): (Vec<_>, Vec<_>) =
             servers.partition(|_| fault == Fault::Split && rng.bool());
@@ -394,17 +401,17 @@ impl Sim<'_> {
         }
     }
 
-    fn ambush(&mut self, damage: Fault, replicas: &[usize], lasts: Duration) {
+    fn stale_majority(&mut self, damage: Fault, replicas: &[usize], lasts: Duration) {
         let (a, b, c) = (replicas[0], replicas[1], replicas[2]);
-        let (head_start, at) = (self.world.agenda.some_ms(500..3000), Duration::ZERO);
+        let (head_start, at) = (self.world.events.some_ms(500..3000), Duration::ZERO);
         for (wait, lasts, machine, fault) in [
             (Duration::ZERO, head_start + ms(100), c, Fault::IsolateFromServers),
             (head_start, lasts + ms(2000), a, Fault::PowerLoss),
             (head_start, ms(50), b, damage),
         ] {
             let planned = Planned { at, lasts, target: Target::Machine(machine), fault };
-            if self.world.agenda.now + wait < self.heal_at {
-                self.world.agenda.after(wait, Event::Fault(planned));
+            if self.world.events.now + wait < self.heal_at {
+                self.world.events.after(wait, Event::Fault(planned));
             }
         }
     }
@@ -421,15 +428,15 @@ impl Sim<'_> {
         (machine.disk.slow, machine.disk.full) = (slow, full);
         self.world.a_disk_has_filled |= full;
         if let Some(host) = &machine.host {
-            host.later(ms(10), HostChore::DiskChanged, &mut self.world);
+            host.schedule(ms(10), HostEvent::DiskChanged, &mut self.world);
         }
     }
 
     /// An operator's call to one host, if it is up.
-    pub fn tell(&mut self, at: usize, call: Call) {
+    pub fn call_as_operator(&mut self, at: usize, call: Call) {
         if let Some(host) = &self.machines[at].host {
-            let caller = Caller::Operator { asked_at: self.world.agenda.now };
-            host.later(Duration::ZERO, HostChore::Call(caller, call), &mut self.world);
+            let caller = Caller::Operator { asked_at: self.world.events.now };
+            host.schedule(Duration::ZERO, HostEvent::Call(caller, call), &mut self.world);
         }
     }
 
@@ -438,26 +445,26 @@ impl Sim<'_> {
             tracing::warn!("{undo:?}");
         }
         let world = &mut self.world;
-        world.operator.disturbed_at = world.agenda.now;
+        world.operator.disturbed_at = world.events.now;
         if !matches!(undo, Undo::Unstall(_)) {
-            world.oracle.pace.undone(world.agenda.now);
+            world.oracle.pace.undone(world.events.now);
         }
         match undo {
             Undo::Start(at) => self.machines[at].start(world),
-            Undo::Goodbye(at) => self.tell(at, Call::Goodbye),
+            Undo::Goodbye(at) => self.call_as_operator(at, Call::Goodbye),
             Undo::Stop { at, reboot } if self.machines[at].is_up() => {
-                self.machines[at].stop(Presence::Empty, world);
+                self.machines[at].stop(MachineState::NoProcess, world);
                 self.machines[at].disk.marker.take_if(|_| reboot);
             }
             Undo::Thaw(at) => self.machines[at].thaw(world),
-            Undo::Mend(links) => world.net.mend(&links, &mut world.agenda),
-            Undo::Unstall(path) => world.net.release(&path, 1, &mut world.agenda),
-            Undo::Disk(at) => self.set_disk(at, self.machines[at].sickness),
+            Undo::Mend(links) => world.net.mend(&links, &mut world.events),
+            Undo::Unstall(path) => world.net.release(&path, 1, &mut world.events),
+            Undo::Disk(at) => self.set_disk(at, self.machines[at].lasting_fault),
             Undo::Lag(at, lag) => world.net.lag[at] -= lag,
             Undo::Firewall(at) => world.net.lower_firewall(at),
             Undo::Archive => world.archive_down = false,
-            Undo::Disturb { left } if left > 0 && world.agenda.now < self.heal_at => {
-                world.net.disturb(&mut world.agenda);
+            Undo::Disturb { left } if left > 0 && world.events.now < self.heal_at => {
+                world.net.disturb(&mut world.events);
                 self.undo_after(ms(50), Undo::Disturb { left: left - 1 });
             }
             Undo::Disturb { .. } | Undo::Stop { .. } => {}

@@ -1,10 +1,10 @@
 //! Drives one real [`Host`], as its thread, its log writer and its job pool would.
 
-use crate::agenda::{Event, ms};
 use crate::archive::{self, ArchiveDriver, Next};
 use crate::disk::Disk;
-use crate::machine::{Chore, Process, machine_of, node};
-use crate::matchmaker::Errand;
+use crate::event_queue::{Event, ms};
+use crate::machine::{Process, ProcessEvent, machine_of, node};
+use crate::matchmaker::MatchmakerEvent;
 use crate::net::{MACHINES_MAX, Owner, Packet, Socket};
 use crate::oracle::Checked;
 use crate::sim::World;
@@ -25,7 +25,7 @@ pub enum Caller {
     Operator { asked_at: Time },
 }
 
-pub enum HostChore {
+pub enum HostEvent {
     Synced(BatchNumber),
     /// The oldest job that writes is done.
     Wrote,
@@ -59,7 +59,7 @@ pub struct HostDriver {
 
 impl HostDriver {
     pub fn start(process: Process, disk: &mut Disk, world: &mut World) -> HostDriver {
-        let (id, seed) = (node(process.machine), world.agenda.rng.u64(..));
+        let (id, seed) = (node(process.machine), world.events.rng.u64(..));
         let format_max = world.builds.of(process.machine);
         let config = Config { id, seed, format_max, ..world.scenario.config.clone() };
         let now = process.now(world);
@@ -80,13 +80,13 @@ impl HostDriver {
             unwritten: Vec::new(),
         };
         host.redial(world);
-        host.later(Duration::ZERO, HostChore::DiskChanged, world);
-        host.later(world.agenda.some_ms(0..6000), HostChore::Scrub, world);
+        host.schedule(Duration::ZERO, HostEvent::DiskChanged, world);
+        host.schedule(world.events.some_ms(0..6000), HostEvent::Scrub, world);
         host
     }
 
-    pub fn later(&self, wait: Duration, chore: HostChore, world: &mut World) {
-        self.process.later(wait, Chore::Host(Box::new(chore)), world);
+    pub fn schedule(&self, wait: Duration, event: HostEvent, world: &mut World) {
+        self.process.schedule(wait, ProcessEvent::Host(Box::new(event)), world);
     }
 
     pub fn halted(&self) -> Option<&Unreadable> {
@@ -99,9 +99,9 @@ impl HostDriver {
 
     pub fn crash(mut self, power_lost: bool, disk: &mut Disk, world: &mut World) {
         world.oracle.count(self.stats());
-        let World { agenda, oracle, .. } = world;
-        disk.crash(power_lost, &mut agenda.rng, |batch| oracle.disks.synced(batch));
-        if let Some(job) = self.writes.pop_front().filter(|_| !disk.full && agenda.one_in(2)) {
+        let World { events, oracle, .. } = world;
+        disk.crash(power_lost, &mut events.rng, |batch| oracle.disks.synced(batch));
+        if let Some(job) = self.writes.pop_front().filter(|_| !disk.full && events.one_in(2)) {
             self.perform(job, disk, world);
         }
     }
@@ -121,7 +121,7 @@ impl HostDriver {
                 if socket.is_none() && peer != me && world.net.reaches(me, peer) {
                     let delay = world.upstream_delay() * (1 + 3 * channel as u32);
                     let (from, to) = (Owner::Peer(me, channel), Owner::Peer(peer, channel));
-                    *socket = Some(world.net.dial(from, to, delay, &mut world.agenda));
+                    *socket = Some(world.net.dial(from, to, delay, &mut world.events));
                 }
             }
         }
@@ -135,7 +135,7 @@ impl HostDriver {
         world: &mut World,
     ) {
         let (now, edge) = (self.process.now(world), EdgeId(socket.0 as u64));
-        match (world.net.owner(socket.far()), packet) {
+        match (world.net.owner(socket.peer_socket()), packet) {
             (Owner::Peer(peer, _), Packet::Bytes(bytes)) => {
                 for frame in frames(&bytes) {
                     self.core.handle(now, Input::Peer { from: node(peer), frame });
@@ -164,51 +164,51 @@ impl HostDriver {
         self.pass(disk, world);
     }
 
-    pub fn on_chore(&mut self, chore: HostChore, disk: &mut Disk, world: &mut World) {
+    pub fn on_event(&mut self, event: HostEvent, disk: &mut Disk, world: &mut World) {
         let now = self.process.now(world);
-        match chore {
-            HostChore::Synced(_) | HostChore::Wrote if disk.full => {
-                return self.later(ms(100), chore, world);
+        match event {
+            HostEvent::Synced(_) | HostEvent::Wrote if disk.full => {
+                return self.schedule(ms(100), event, world);
             }
-            HostChore::Synced(batch) => {
+            HostEvent::Synced(batch) => {
                 self.syncing = false;
                 disk.sync(batch, |batch| world.oracle.disks.synced(batch));
                 disk.marker = Some(Marker { run: self.run, batch });
                 self.core.handle(now, Input::Logged(batch));
             }
-            HostChore::Wrote => {
+            HostEvent::Wrote => {
                 let job = self.writes.pop_front().expect("one chore for each write");
                 if let Job::WriteSegment { id, .. } = job {
                     self.unwritten.retain(|&unwritten| unwritten != id);
                 }
                 if !self.writes.is_empty() {
-                    self.later(disk_time(disk, world), HostChore::Wrote, world);
+                    self.schedule(disk_time(disk, world), HostEvent::Wrote, world);
                 }
-                return self.on_chore(HostChore::Finish(job), disk, world);
+                return self.on_event(HostEvent::Finish(job), disk, world);
             }
-            HostChore::Finish(job) => {
+            HostEvent::Finish(job) => {
                 if let Some(done) = self.perform(job, disk, world) {
                     self.core.handle(now, Input::Done(done));
                 }
             }
-            HostChore::ArchiveWrite(write) => self.archive.perform(write, world),
-            HostChore::Call(caller, call) => {
+            HostEvent::ArchiveWrite(write) => self.archive.perform(write, world),
+            HostEvent::Call(caller, call) => {
                 self.calls += 1;
                 self.callers.insert(CallId(self.calls), caller);
                 self.core.handle(now, Input::Call(CallId(self.calls), call));
             }
-            HostChore::DiskChanged => self.core.handle(now, Input::DiskFailing(disk.full)),
-            HostChore::Scrub => {
+            HostEvent::DiskChanged => self.core.handle(now, Input::DiskFailing(disk.full)),
+            HostEvent::Scrub => {
                 disk.damaged_segments()
                     .for_each(|id| self.core.handle(now, Input::SegmentDamaged(id)));
-                self.later(ms(6000), HostChore::Scrub, world);
+                self.schedule(ms(6000), HostEvent::Scrub, world);
             }
         }
         self.pass(disk, world);
     }
 
     pub fn wake(&mut self, disk: &mut Disk, world: &mut World) {
-        if world.agenda.now >= self.wake_at {
+        if world.events.now >= self.wake_at {
             self.wake_at = Time::NEVER;
             self.pass(disk, world);
         }
@@ -219,7 +219,9 @@ impl HostDriver {
         let now = self.process.now(world);
         while let Some(next) = self.archive.poll(world) {
             match next {
-                Next::Write(wait, write) => self.later(wait, HostChore::ArchiveWrite(write), world),
+                Next::Write(wait, write) => {
+                    self.schedule(wait, HostEvent::ArchiveWrite(write), world)
+                }
                 Next::Finished { room, ok } => {
                     self.core.handle(now, Input::Done(Done::Archived { room, ok }));
                 }
@@ -237,19 +239,19 @@ impl HostDriver {
         self.check_checkpoints(world);
         if let Some(batch) = disk.newest_unsynced().filter(|_| !self.syncing) {
             self.syncing = true;
-            self.later(disk_time(disk, world), HostChore::Synced(batch), world);
+            self.schedule(disk_time(disk, world), HostEvent::Synced(batch), world);
         }
         let Stats { elections, handovers, replicas_replaced, segments_repaired, .. } = self.stats();
         let milestones = elections + handovers + replicas_replaced + segments_repaired;
         if std::mem::replace(&mut self.milestones, milestones) < milestones {
-            world.spring_trap(self.process.machine);
+            world.trigger_armed_fault(self.process.machine);
         }
         // A poll's timeout is in whole milliseconds, and now and then the core is busy elsewhere.
-        let due = world.agenda.now + (self.core.next_deadline() - now);
+        let due = world.events.now + (self.core.next_deadline() - now);
         if due + ms(1) < self.wake_at {
-            let late_ms = if world.agenda.one_in(100) { 12 } else { 1 };
-            self.wake_at = due + world.agenda.some_ms(0..late_ms);
-            self.process.later(self.wake_at - world.agenda.now, Chore::WakeHost, world);
+            let late_ms = if world.events.one_in(100) { 12 } else { 1 };
+            self.wake_at = due + world.events.some_ms(0..late_ms);
+            self.process.schedule(self.wake_at - world.events.now, ProcessEvent::WakeHost, world);
         }
     }
 
@@ -275,16 +277,16 @@ impl HostDriver {
                 if let Some(socket) =
                     self.peers.get(machine_of(to)).and_then(|lanes| lanes[channel as usize])
                 {
-                    world.net.send(socket, frames, &mut world.agenda);
+                    world.net.send(socket, frames, &mut world.events);
                 }
             }
             Effect::ToEdge { to, frames } => {
-                world.net.send(Socket(to.0 as usize), frames, &mut world.agenda);
+                world.net.send(Socket(to.0 as usize), frames, &mut world.events);
             }
             Effect::CloseEdge(_) => world.oracle.fail("protocol", "a host refused an edge's frame"),
             Effect::Log { batch, bytes, summary } => {
                 let bytes = Bytes::from(bytes);
-                world.oracle.disks.written(world.agenda.now, self.process.machine, bytes.clone());
+                world.oracle.disks.written(world.events.now, self.process.machine, bytes.clone());
                 disk.append(batch, bytes, summary.into());
             }
             // The file that the store would write is not simulated: the log says the same.
@@ -292,25 +294,25 @@ impl HostDriver {
                 let (machine, hosts) = (self.process.machine, self.peers.len());
                 world.builds.on_adopted(machine, format, hosts, &mut world.oracle);
             }
-            Effect::Trim { before } => disk.trim(before, &mut world.agenda.rng),
+            Effect::Trim { before } => disk.trim(before, &mut world.events.rng),
             Effect::Job(
                 job @ (Job::WriteSegment { .. }
                 | Job::InstallSegment { .. }
                 | Job::DeleteSegment(_)),
             ) => {
                 if self.writes.is_empty() {
-                    self.later(disk_time(disk, world), HostChore::Wrote, world);
+                    self.schedule(disk_time(disk, world), HostEvent::Wrote, world);
                 }
                 if let Job::WriteSegment { id, .. } = job {
                     self.unwritten.push(id);
                 }
                 self.writes.push_back(job);
-                if world.agenda.one_in(8) {
-                    world.spring_trap(self.process.machine);
+                if world.events.one_in(8) {
+                    world.trigger_armed_fault(self.process.machine);
                 }
             }
             Effect::Job(job) => {
-                self.later(world.agenda.some_ms(0..30), HostChore::Finish(job), world)
+                self.schedule(world.events.some_ms(0..30), HostEvent::Finish(job), world)
             }
             Effect::Reply(id, reply) => self.reply(id, reply, world),
         }
@@ -320,8 +322,8 @@ impl HostDriver {
         let machine = self.process.machine;
         match (self.callers.remove(&id), reply) {
             (Some(Caller::Matchmaker { room, attempt }), reply) => {
-                let errand = Errand::Reply { attempt, reply: Box::new(reply) };
-                world.agenda.after(ms(1), Event::Matchmaker(room, errand));
+                let event = MatchmakerEvent::Reply { attempt, reply: Box::new(reply) };
+                world.events.after(ms(1), Event::Matchmaker(room, event));
             }
             (Some(Caller::Operator { asked_at }), Ok(Reply::Overview(overview))) => {
                 let terms = overview.groups.iter().map(|group| group.term);
@@ -388,7 +390,7 @@ pub fn read_replay(recording: &Recording, disk: &Disk) -> Option<Vec<u8>> {
 }
 
 fn disk_time(disk: &Disk, world: &mut World) -> Duration {
-    disk.slow.unwrap_or_else(|| world.agenda.about(world.scenario.sync_time))
+    disk.slow.unwrap_or_else(|| world.events.about(world.scenario.sync_time))
 }
 
 pub fn frames(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {

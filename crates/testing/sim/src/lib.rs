@@ -8,11 +8,12 @@
 //!
 //! Not simulated: sockets, TLS, HTTP, the registry, and the store's file formats.
 
-mod agenda;
 mod archive;
 mod bot;
+mod damage;
 mod disk;
 mod edge;
+mod event_queue;
 mod fault;
 mod host;
 mod load;
@@ -23,18 +24,17 @@ mod operator;
 mod oracle;
 mod progress;
 mod restart;
-mod scatter;
 mod scenario;
 mod sim;
 mod tally;
 mod upgrade;
 
-pub use bot::Conduct;
+pub use bot::Behaviour;
 pub use disk::Damage;
 pub use fault::{Fault, Planned, Target};
 pub use load::{Costs, Flood, Load};
 pub use oracle::Violation;
-pub use scenario::{MatchPlan, Scenario, Weather};
+pub use scenario::{FaultMode, MatchPlan, Scenario};
 pub use tally::Tally;
 
 use std::panic::{self, AssertUnwindSafe};

@@ -1,17 +1,17 @@
 //! A machine: a disk, a clock, and while it is up a process that is a host, an edge or both.
 
-use crate::agenda::{Event, ms};
 use crate::disk::Disk;
 use crate::edge::EdgeDriver;
+use crate::event_queue::{Event, ms};
 use crate::fault::Fault;
-use crate::host::{HostChore, HostDriver};
-use crate::net::{Owner, Packet, Presence, Socket};
+use crate::host::{HostDriver, HostEvent};
+use crate::net::{MachineState, Owner, Packet, Socket};
 use crate::sim::World;
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
 
-pub enum Chore {
-    Host(Box<HostChore>),
+pub enum ProcessEvent {
+    Host(Box<HostEvent>),
     WakeHost,
     TickEdge,
     /// The edge has finished a pass, and has more to do.
@@ -39,13 +39,13 @@ pub struct Process {
 
 impl Process {
     pub fn now(self, world: &World) -> Time {
-        let nanos = world.agenda.now.as_nanos();
+        let nanos = world.events.now.as_nanos();
         Time::from_nanos(nanos - nanos / self.loses_one_in) + self.origin + world.skipped
     }
 
-    pub fn later(self, wait: Duration, chore: Chore, world: &mut World) {
+    pub fn schedule(self, wait: Duration, event: ProcessEvent, world: &mut World) {
         let Process { machine, start, .. } = self;
-        world.agenda.after(wait, Event::Chore { machine, start, chore });
+        world.events.after(wait, Event::Process { machine, start, event });
     }
 }
 
@@ -56,25 +56,25 @@ pub struct Machine {
     pub host: Option<HostDriver>,
     pub edge: Option<EdgeDriver>,
     /// What came due while the process was frozen.
-    put_off: Vec<Chore>,
+    deferred: Vec<ProcessEvent>,
     /// It will never be back.
     pub gone: bool,
     /// The fault that it will have to the end of the run, if any.
-    pub sickness: Option<Fault>,
+    pub lasting_fault: Option<Fault>,
 }
 
 impl Machine {
     pub fn new(index: usize) -> Machine {
-        let (disk, put_off) = Default::default();
+        let (disk, deferred) = Default::default();
         Machine {
             index,
             starts: 0,
             disk,
             host: None,
             edge: None,
-            put_off,
+            deferred,
             gone: false,
-            sickness: None,
+            lasting_fault: None,
         }
     }
 
@@ -84,12 +84,12 @@ impl Machine {
 
     /// Whether it can never again do a replica's work, so that the cell must replace it.
     pub fn is_lost(&self) -> bool {
-        self.gone || self.sickness.is_some_and(Fault::disables)
+        self.gone || self.lasting_fault.is_some_and(Fault::disables)
     }
 
     /// Whether it is neither gone nor sick, so that everything is expected of it.
     pub fn is_healthy(&self) -> bool {
-        !self.gone && self.sickness.is_none()
+        !self.gone && self.lasting_fault.is_none()
     }
 
     pub fn start(&mut self, world: &mut World) {
@@ -97,73 +97,75 @@ impl Machine {
             return;
         }
         if (world.roster()..world.scenario.hosts).contains(&self.index) {
-            return world.net.vacate(self.index, Presence::Off, &mut world.agenda);
+            return world.net.close_sockets(self.index, MachineState::Off, &mut world.events);
         }
         tracing::info!("node {} starts", node(self.index));
         self.starts += 1;
         world.builds.on_start(self.index);
-        self.sickness.take_if(|sickness| *sickness == Fault::Freeze);
+        self.lasting_fault.take_if(|lasting_fault| *lasting_fault == Fault::Freeze);
         let process = Process {
             machine: self.index,
             start: self.starts,
-            origin: ms(world.agenda.rng.u64(..100_000)),
-            loses_one_in: world.agenda.rng.u64(1000..100_000),
+            origin: ms(world.events.rng.u64(..100_000)),
+            loses_one_in: world.events.rng.u64(1000..100_000),
         };
-        world.net.presence[self.index] = Presence::Running;
-        world.net.retransmit(200, &mut world.agenda);
+        world.net.machine_state[self.index] = MachineState::Running;
+        world.net.retransmit(200, &mut world.events);
         if self.index < world.scenario.hosts {
             self.host = Some(HostDriver::start(process, &mut self.disk, world));
         }
         if world.scenario.edges.contains(&self.index) {
             self.edge = Some(EdgeDriver::start(process, world));
         }
-        self.make_rounds(world);
+        self.run_periodic_tasks(world);
     }
 
-    /// `presence` is `Empty` for a kill, and `Off` for a loss of power.
-    pub fn stop(&mut self, presence: Presence, world: &mut World) {
+    /// `machine_state` is `Empty` for a kill, and `Off` for a loss of power.
+    pub fn stop(&mut self, machine_state: MachineState, world: &mut World) {
         if let Some(host) = self.host.take() {
-            host.crash(presence == Presence::Off, &mut self.disk, world);
+            host.crash(machine_state == MachineState::Off, &mut self.disk, world);
             // Of all old copies, one from the very end of a run is the hardest to tell from new.
             self.disk.back_up();
         }
-        self.disk.marker.take_if(|_| presence == Presence::Off);
+        self.disk.marker.take_if(|_| machine_state == MachineState::Off);
         self.edge = None;
-        self.put_off.clear();
-        world.net.vacate(self.index, presence, &mut world.agenda);
+        self.deferred.clear();
+        world.net.close_sockets(self.index, machine_state, &mut world.events);
     }
 
     pub fn freeze(&mut self, world: &mut World) {
         if self.is_up() {
-            world.net.presence[self.index] = Presence::Frozen;
+            world.net.machine_state[self.index] = MachineState::Frozen;
         }
     }
 
     /// Its timers and its backlog of packets race, as they do in a real process.
     pub fn thaw(&mut self, world: &mut World) {
-        let is_for_ever = self.sickness == Some(Fault::Freeze);
-        if world.net.presence[self.index] == Presence::Frozen && !is_for_ever {
-            world.net.presence[self.index] = Presence::Running;
-            world.net.retransmit(2, &mut world.agenda);
-            let (machine, start, wait) = (self.index, self.starts, world.agenda.some_ms(0..2));
-            for chore in self.put_off.drain(..) {
-                world.agenda.after(wait, Event::Chore { machine, start, chore });
+        let is_for_ever = self.lasting_fault == Some(Fault::Freeze);
+        if world.net.machine_state[self.index] == MachineState::Frozen && !is_for_ever {
+            world.net.machine_state[self.index] = MachineState::Running;
+            world.net.retransmit(2, &mut world.events);
+            let (machine, start, wait) = (self.index, self.starts, world.events.some_ms(0..2));
+            for event in self.deferred.drain(..) {
+                world.events.after(wait, Event::Process { machine, start, event });
             }
         }
     }
 
-    pub fn on_chore(&mut self, start: u32, chore: Chore, world: &mut World) {
+    pub fn on_event(&mut self, start: u32, event: ProcessEvent, world: &mut World) {
         if start != self.starts {
             return;
         }
-        if world.net.presence[self.index] == Presence::Frozen {
-            return self.put_off.push(chore);
+        if world.net.machine_state[self.index] == MachineState::Frozen {
+            return self.deferred.push(event);
         }
-        match (chore, &mut self.host, &mut self.edge) {
-            (Chore::Host(chore), Some(host), _) => host.on_chore(*chore, &mut self.disk, world),
-            (Chore::WakeHost, Some(host), _) => host.wake(&mut self.disk, world),
-            (Chore::TickEdge, _, Some(edge)) => edge.tick(world),
-            (Chore::WakeEdge, _, Some(edge)) => edge.wake(world),
+        match (event, &mut self.host, &mut self.edge) {
+            (ProcessEvent::Host(event), Some(host), _) => {
+                host.on_event(*event, &mut self.disk, world)
+            }
+            (ProcessEvent::WakeHost, Some(host), _) => host.wake(&mut self.disk, world),
+            (ProcessEvent::TickEdge, _, Some(edge)) => edge.tick(world),
+            (ProcessEvent::WakeEdge, _, Some(edge)) => edge.wake(world),
             _ => {}
         }
     }
@@ -178,8 +180,8 @@ impl Machine {
         }
     }
 
-    pub fn make_rounds(&mut self, world: &mut World) {
-        if world.net.presence[self.index] != Presence::Running {
+    pub fn run_periodic_tasks(&mut self, world: &mut World) {
+        if world.net.machine_state[self.index] != MachineState::Running {
             return;
         }
         if let Some(host) = &mut self.host {

@@ -3,9 +3,9 @@
 //! It creates the match by driving the server's own [`Creation`]. Now and then it abandons a try
 //! half-way, or tries again after success, as a caller does whose answer was lost.
 
-use crate::agenda::{Event, ms};
 use crate::edge::{self, UNIX_S};
-use crate::host::{Caller, HostChore, read_replay};
+use crate::event_queue::{Event, ms};
+use crate::host::{Caller, HostEvent, read_replay};
 use crate::machine::{Machine, machine_of, node};
 use crate::net::OUTSIDE;
 use crate::scenario::MatchPlan;
@@ -27,7 +27,7 @@ const RETRIES_END_AFTER: Duration = Duration::from_secs(55 * 60);
 
 const TURNS_PER_PRELOAD: usize = 250;
 
-pub enum Errand {
+pub enum MatchmakerEvent {
     /// Make the next call, unless this attempt has been answered meanwhile.
     Call {
         attempt: u32,
@@ -43,7 +43,7 @@ pub enum Errand {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
+pub enum MatchmakerState {
     Create,
     Preload(MatchId, usize),
     /// It is inspected now and then.
@@ -54,7 +54,7 @@ pub enum Stage {
 }
 
 /// A try at creating the match, and the call that it waits to have answered.
-struct Try {
+struct CreateAttempt {
     creation: Creation,
     to: Recipient,
     call: Call,
@@ -64,13 +64,13 @@ struct Try {
 
 pub struct Matchmaker {
     room: usize,
-    pub stage: Stage,
+    pub state: MatchmakerState,
     /// Known once the match can be joined.
     pub id: Option<MatchId>,
     /// The match that its idempotency key is tied to.
     claimed: Option<MatchId>,
     /// While there is one, it makes the calls.
-    trying: Option<Try>,
+    trying: Option<CreateAttempt>,
     recorded: Vec<Vec<u8>>,
     attempt: u32,
     host: usize,
@@ -81,12 +81,14 @@ impl Matchmaker {
     pub fn new(room: usize, world: &mut World) -> Matchmaker {
         let plan = &world.scenario.matches[room];
         let recorded = record_a_log(plan);
-        world.oracle.open_book(&plan.spec, &recorded);
-        world.agenda.after(plan.created_at, Event::Matchmaker(room, Errand::Call { attempt: 0 }));
+        world.oracle.add_match(&plan.spec, &recorded);
+        world
+            .events
+            .after(plan.created_at, Event::Matchmaker(room, MatchmakerEvent::Call { attempt: 0 }));
         let end_at = plan.end_at.map_or(Time::NEVER, |at| Time::ZERO + at);
         Matchmaker {
             room,
-            stage: Stage::Create,
+            state: MatchmakerState::Create,
             id: None,
             claimed: None,
             trying: None,
@@ -97,11 +99,15 @@ impl Matchmaker {
         }
     }
 
-    pub fn on_errand(&mut self, errand: Errand, machines: &[Machine], world: &mut World) {
-        match errand {
-            Errand::Call { attempt } if attempt == self.attempt => self.call(machines, world),
-            Errand::Timeout { attempt } if attempt == self.attempt => self.on_silence(ms(0), world),
-            Errand::Reply { attempt, reply } if attempt == self.attempt => {
+    pub fn on_event(&mut self, event: MatchmakerEvent, machines: &[Machine], world: &mut World) {
+        match event {
+            MatchmakerEvent::Call { attempt } if attempt == self.attempt => {
+                self.call(machines, world)
+            }
+            MatchmakerEvent::Timeout { attempt } if attempt == self.attempt => {
+                self.on_silence(ms(0), world)
+            }
+            MatchmakerEvent::Reply { attempt, reply } if attempt == self.attempt => {
                 let wait = match *reply {
                     answer if self.trying.is_some() => self.on_creation_answer(answer, world),
                     Ok(reply) => self.on_reply(reply, machines, world),
@@ -115,31 +121,31 @@ impl Matchmaker {
 
     fn call_after(&mut self, wait: Duration, world: &mut World) {
         self.attempt += 1;
-        let errand = Errand::Call { attempt: self.attempt };
-        world.agenda.after(wait, Event::Matchmaker(self.room, errand));
+        let event = MatchmakerEvent::Call { attempt: self.attempt };
+        world.events.after(wait, Event::Matchmaker(self.room, event));
     }
 
     fn call(&mut self, machines: &[Machine], world: &mut World) {
-        if let (Stage::Live(id), true) = (self.stage, world.agenda.now >= self.end_at) {
-            (self.stage, self.trying) = (Stage::End(id), None);
+        if let (MatchmakerState::Live(id), true) = (self.state, world.events.now >= self.end_at) {
+            (self.state, self.trying) = (MatchmakerState::End(id), None);
         }
         if self.id.is_some() && world.skipped >= RETRIES_END_AFTER {
             self.trying = None;
         }
-        if self.stage == Stage::Create && self.trying.is_none() {
+        if self.state == MatchmakerState::Create && self.trying.is_none() {
             self.begin_try(world);
         }
         let Some(call) = self.next_call() else { return };
         match machines[self.host].host.as_ref().filter(|_| world.net.reaches(OUTSIDE, self.host)) {
             Some(host) => {
                 self.attempt += 1;
-                let timeout = Errand::Timeout { attempt: self.attempt };
-                world.agenda.after(CALL_TIMEOUT, Event::Matchmaker(self.room, timeout));
+                let timeout = MatchmakerEvent::Timeout { attempt: self.attempt };
+                world.events.after(CALL_TIMEOUT, Event::Matchmaker(self.room, timeout));
                 let caller = Caller::Matchmaker { room: self.room, attempt: self.attempt };
-                host.later(ms(1), HostChore::Call(caller, call), world);
+                host.schedule(ms(1), HostEvent::Call(caller, call), world);
             }
             None => {
-                self.host = world.agenda.rng.usize(..world.scenario.hosts);
+                self.host = world.events.rng.usize(..world.scenario.hosts);
                 self.on_silence(ms(100), world);
             }
         }
@@ -161,8 +167,8 @@ impl Matchmaker {
             key: Some((key, key)),
             cell: None,
         };
-        let (cells, now) = (vec![world.scenario.config.cell], world.agenda.now);
-        let (creation, step) = Creation::begin(wanted, cells, now, &mut world.agenda.rng);
+        let (cells, now) = (vec![world.scenario.config.cell], world.events.now);
+        let (creation, step) = Creation::begin(wanted, cells, now, &mut world.events.rng);
         self.take_step(creation, step, world);
     }
 
@@ -180,16 +186,16 @@ impl Matchmaker {
             Err(refusal) => {
                 let wait = self.on_refusal(refusal.clone(), world);
                 let may_pass = matches!(refusal, Refusal::NotLeader { .. } | Refusal::Unavailable);
-                if it.to == Recipient::Leader && may_pass && world.agenda.now < it.until {
+                if it.to == Recipient::Leader && may_pass && world.events.now < it.until {
                     self.trying = Some(it);
                     return wait;
                 }
             }
             // Now and then the caller never hears of it, and starts again.
-            Ok(_) if it.to == Recipient::Leader && world.agenda.one_in(6) => return Duration::ZERO,
+            Ok(_) if it.to == Recipient::Leader && world.events.one_in(6) => return Duration::ZERO,
             Ok(_) => {}
         }
-        let step = it.creation.on_answer(answer, world.agenda.now);
+        let step = it.creation.on_answer(answer, world.events.now);
         self.take_step(it.creation, step, world)
     }
 
@@ -202,14 +208,14 @@ impl Matchmaker {
                 if let Call::Create { id, .. } = call {
                     self.expect_one_match(id, world);
                 }
-                let until = world.agenda.now + LEADER_TIMEOUT;
-                self.trying = Some(Try { creation, to, call, until });
+                let until = world.events.now + LEADER_TIMEOUT;
+                self.trying = Some(CreateAttempt { creation, to, call, until });
                 return after;
             }
-            Step::Created(status) if self.stage == Stage::Create => {
-                self.stage = match self.recorded.is_empty() {
+            Step::Created(status) if self.state == MatchmakerState::Create => {
+                self.state = match self.recorded.is_empty() {
                     true => self.go_live(status.id, world),
-                    false => Stage::Preload(status.id, 0),
+                    false => MatchmakerState::Preload(status.id, 0),
                 };
             }
             Step::Created(_) => world.oracle.tally.add("creates retried after success", 1),
@@ -226,19 +232,19 @@ impl Matchmaker {
         world.oracle.expect("idempotency", id == first, || "a key was tied to two matches");
     }
 
-    fn go_live(&mut self, id: MatchId, world: &mut World) -> Stage {
+    fn go_live(&mut self, id: MatchId, world: &mut World) -> MatchmakerState {
         tracing::info!("match {} is {id}, on node {}", self.room, node(self.host));
         self.id = Some(id);
-        world.oracle.books[self.room].id = Some(id);
-        Stage::Live(id)
+        world.oracle.models[self.room].id = Some(id);
+        MatchmakerState::Live(id)
     }
 
     fn next_call(&self) -> Option<Call> {
         if let Some(it) = &self.trying {
             return Some(it.call.clone());
         }
-        Some(match self.stage {
-            Stage::Preload(id, from) => {
+        Some(match self.state {
+            MatchmakerState::Preload(id, from) => {
                 let (mut turns, rest) = (Vec::new(), &self.recorded[from..]);
                 rest.iter()
                     .take(TURNS_PER_PRELOAD)
@@ -249,44 +255,46 @@ impl Matchmaker {
                     last: rest.len() <= TURNS_PER_PRELOAD,
                 }
             }
-            Stage::Live(id) => Call::Inspect(id),
-            Stage::End(id) => Call::End(id),
-            Stage::Replay(id) => Call::Recording(id),
-            Stage::Create | Stage::Done => return None,
+            MatchmakerState::Live(id) => Call::Inspect(id),
+            MatchmakerState::End(id) => Call::End(id),
+            MatchmakerState::Replay(id) => Call::Recording(id),
+            MatchmakerState::Create | MatchmakerState::Done => return None,
         })
     }
 
     /// Returns how long to wait before the next call.
     fn on_reply(&mut self, reply: Reply, machines: &[Machine], world: &mut World) -> Duration {
         let recorded = self.recorded.len();
-        self.stage = match (self.stage, reply) {
-            (Stage::Preload(id, from), Reply::Status(_)) if from + TURNS_PER_PRELOAD < recorded => {
-                Stage::Preload(id, from + TURNS_PER_PRELOAD)
+        self.state = match (self.state, reply) {
+            (MatchmakerState::Preload(id, from), Reply::Status(_))
+                if from + TURNS_PER_PRELOAD < recorded =>
+            {
+                MatchmakerState::Preload(id, from + TURNS_PER_PRELOAD)
             }
-            (Stage::Preload(id, _), Reply::Status(_)) => self.go_live(id, world),
-            (Stage::Live(_), Reply::Status(_)) => {
-                self.host = world.agenda.rng.usize(..world.scenario.hosts);
-                if world.agenda.one_in(12) && world.skipped < RETRIES_END_AFTER {
+            (MatchmakerState::Preload(id, _), Reply::Status(_)) => self.go_live(id, world),
+            (MatchmakerState::Live(_), Reply::Status(_)) => {
+                self.host = world.events.rng.usize(..world.scenario.hosts);
+                if world.events.one_in(12) && world.skipped < RETRIES_END_AFTER {
                     self.begin_try(world);
                 }
                 return ms(500);
             }
-            (Stage::End(id), Reply::Status(_)) => Stage::Replay(id),
-            (Stage::Replay(_), Reply::Recording(recording)) => {
+            (MatchmakerState::End(id), Reply::Status(_)) => MatchmakerState::Replay(id),
+            (MatchmakerState::Replay(_), Reply::Recording(recording)) => {
                 let Some(turns) = read_replay(&recording, &machines[self.host].disk) else {
                     return ms(500);
                 };
                 world.oracle.on_replay(self.room, &turns);
-                Stage::Done
+                MatchmakerState::Done
             }
-            (stage, reply) => panic!("{reply:?} is no answer in {stage:?}"),
+            (state, reply) => panic!("{reply:?} is no answer in {state:?}"),
         };
         Duration::ZERO
     }
 
     fn on_refusal(&mut self, refusal: Refusal, world: &mut World) -> Duration {
         let refuser = node(self.host);
-        self.host = world.agenda.rng.usize(..world.scenario.hosts);
+        self.host = world.events.rng.usize(..world.scenario.hosts);
         match refusal {
             Refusal::NotLeader { hint: Some(leader) } => {
                 self.host = machine_of(leader);
@@ -298,9 +306,11 @@ impl Matchmaker {
             }
             Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::Full => {}
             Refusal::LogLost(_) | Refusal::TurnsLost if world.scenario.may_lose_data() => {}
-            Refusal::Archived if world.oracle.books[self.room].archived => self.stage = Stage::Done,
+            Refusal::Archived if world.oracle.models[self.room].archived => {
+                self.state = MatchmakerState::Done
+            }
             refusal => {
-                let what = format!("node {refuser} refused {:?}: {refusal}", self.stage);
+                let what = format!("node {refuser} refused {:?}: {refusal}", self.state);
                 world.oracle.fail("P18", what);
             }
         }
@@ -309,7 +319,7 @@ impl Matchmaker {
 
     /// A pass for a seat, or for one more spectator.
     pub fn pass(&self, seat: Option<Seat>, world: &mut World) -> Option<Pass> {
-        let (room, rng) = (self.id?, &mut world.agenda.rng);
+        let (room, rng) = (self.id?, &mut world.events.rng);
         let grant = seat.map_or_else(|| Grant::View { serial: rng.u64(..) }, Grant::Seat);
         let ticket = Ticket { match_id: room, grant, expires_unix_s: UNIX_S + 86_400 };
         let mut edges: Vec<_> = world.scenario.edges.iter().copied().map(edge::address).collect();

@@ -2,7 +2,7 @@
 //!
 //! A cut link loses nothing by itself. It holds packets back until it heals or someone gives up.
 
-use crate::agenda::{Agenda, Event, ms};
+use crate::event_queue::{Event, EventQueue, ms};
 use ironfield_core_host::PeerChannel;
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
@@ -43,7 +43,7 @@ impl Owner {
 pub struct Socket(pub usize);
 
 impl Socket {
-    pub fn far(self) -> Socket {
+    pub fn peer_socket(self) -> Socket {
         Socket(self.0 ^ 1)
     }
 
@@ -70,13 +70,13 @@ struct End {
 
 /// What a machine does with packets.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Presence {
+pub enum MachineState {
     #[default]
     Running,
     /// Its kernel takes them, but its process does not.
     Frozen,
     /// It has no process, so it answers with resets.
-    Empty,
+    NoProcess,
     Off,
 }
 
@@ -87,7 +87,7 @@ pub struct Net {
     open: Vec<Socket>,
     /// How many faults block the way from one place to another.
     cuts: [[u8; OUTSIDE + 1]; OUTSIDE + 1],
-    pub presence: [Presence; OUTSIDE + 1],
+    pub machine_state: [MachineState; OUTSIDE + 1],
     /// How much longer packets take between each machine and the other servers, each way.
     pub lag: [Duration; MACHINES_MAX],
     /// How many faults keep other servers from opening connections to each machine.
@@ -105,7 +105,7 @@ impl Net {
 
     /// Whether a handshake would get through and be answered by a running process.
     pub fn reaches(&self, from: usize, to: usize) -> bool {
-        self.may_dial(from, to) && self.presence[to] == Presence::Running
+        self.may_dial(from, to) && self.machine_state[to] == MachineState::Running
     }
 
     fn may_dial(&self, from: usize, to: usize) -> bool {
@@ -115,12 +115,12 @@ impl Net {
 
     /// Other servers can no longer dial this machine, and the connections that they dialled are
     /// reset. The ones that it dials go on working, in both directions.
-    pub fn raise_firewall(&mut self, machine: usize, agenda: &mut Agenda) {
+    pub fn raise_firewall(&mut self, machine: usize, events: &mut EventQueue) {
         self.firewalls[machine] += 1;
         for socket in self.open.clone() {
-            let (from, to) = (self.owner(socket).place(), self.owner(socket.far()).place());
+            let (from, to) = (self.owner(socket).place(), self.owner(socket.peer_socket()).place());
             if socket.is_dialler() && to == machine && is_between_servers(from, to) {
-                self.reset(socket, agenda);
+                self.reset(socket, events);
             }
         }
     }
@@ -133,95 +133,102 @@ impl Net {
         links.iter().for_each(|&(from, to)| self.cuts[from][to] += 1);
     }
 
-    pub fn mend(&mut self, links: &[(usize, usize)], agenda: &mut Agenda) {
-        self.release(links, 200, agenda);
+    pub fn mend(&mut self, links: &[(usize, usize)], events: &mut EventQueue) {
+        self.release(links, 200, events);
     }
 
     /// Undoes a cut. What it held back arrives within this many milliseconds.
-    pub fn release(&mut self, links: &[(usize, usize)], within_ms: u64, agenda: &mut Agenda) {
+    pub fn release(&mut self, links: &[(usize, usize)], within_ms: u64, events: &mut EventQueue) {
         links.iter().for_each(|&(from, to)| self.cuts[from][to] -= 1);
-        self.retransmit(within_ms, agenda);
+        self.retransmit(within_ms, events);
     }
 
     /// Tries every stalled packet again, within this many milliseconds.
-    pub fn retransmit(&mut self, within_ms: u64, agenda: &mut Agenda) {
+    pub fn retransmit(&mut self, within_ms: u64, events: &mut EventQueue) {
         for (socket, end) in self.ends.iter_mut().enumerate() {
             if !end.awaited && !end.inbox.is_empty() {
                 end.awaited = true;
-                let wait = agenda.some_ms(0..within_ms);
-                agenda.after(wait, Event::Arrival(Socket(socket)));
+                let wait = events.some_ms(0..within_ms);
+                events.after(wait, Event::Arrival(Socket(socket)));
             }
         }
     }
 
     /// The dialler's end. If nobody can answer, it hears nothing or a reset.
-    pub fn dial(&mut self, from: Owner, to: Owner, delay: Duration, agenda: &mut Agenda) -> Socket {
+    pub fn dial(
+        &mut self,
+        from: Owner,
+        to: Owner,
+        delay: Duration,
+        events: &mut EventQueue,
+    ) -> Socket {
         let socket = Socket(self.ends.len());
         let (here, there) = (from.place(), to.place());
         let way = self.may_dial(here, there);
-        let accepted = way && matches!(self.presence[there], Presence::Running | Presence::Frozen);
+        let accepted = way
+            && matches!(self.machine_state[there], MachineState::Running | MachineState::Frozen);
         for (owner, open) in [(from, true), (to, accepted)] {
-            let (inbox, heard) = (VecDeque::new(), agenda.now);
+            let (inbox, heard) = (VecDeque::new(), events.now);
             self.ends.push(End { owner, open, delay, inbox, awaited: false, heard });
         }
-        self.open.extend([socket, socket.far()]);
+        self.open.extend([socket, socket.peer_socket()]);
         if accepted {
-            self.post(socket.far(), Packet::Opened, agenda);
-            self.post(socket, Packet::Opened, agenda);
-        } else if way && self.presence[there] == Presence::Empty {
-            self.post(socket, Packet::Closed, agenda);
+            self.post(socket.peer_socket(), Packet::Opened, events);
+            self.post(socket, Packet::Opened, events);
+        } else if way && self.machine_state[there] == MachineState::NoProcess {
+            self.post(socket, Packet::Closed, events);
         }
         socket
     }
 
-    fn post(&mut self, to: Socket, packet: Packet, agenda: &mut Agenda) {
-        let (here, there) = (self.owner(to.far()).place(), self.owner(to).place());
+    fn post(&mut self, to: Socket, packet: Packet, events: &mut EventQueue) {
+        let (here, there) = (self.owner(to.peer_socket()).place(), self.owner(to).place());
         let end = &mut self.ends[to.0];
-        let mut due = agenda.now + agenda.about(end.delay);
+        let mut due = events.now + events.about(end.delay);
         if is_between_servers(here, there) {
             due += self.lag[here] + self.lag[there];
         }
         end.inbox.push_back((due, packet));
         if !std::mem::replace(&mut end.awaited, true) {
-            agenda.at(due, Event::Arrival(to));
+            events.at(due, Event::Arrival(to));
         }
     }
 
-    pub fn send(&mut self, from: Socket, bytes: Vec<u8>, agenda: &mut Agenda) {
+    pub fn send(&mut self, from: Socket, bytes: Vec<u8>, events: &mut EventQueue) {
         if self.ends[from.0].open {
-            self.post(from.far(), Packet::Bytes(bytes), agenda);
+            self.post(from.peer_socket(), Packet::Bytes(bytes), events);
         }
     }
 
     /// How many of the packets sent from this socket have yet to be read.
     pub fn unread(&self, from: Socket) -> usize {
-        self.ends[from.far().0].inbox.len()
+        self.ends[from.peer_socket().0].inbox.len()
     }
 
-    pub fn close(&mut self, socket: Socket, agenda: &mut Agenda) {
+    pub fn close(&mut self, socket: Socket, events: &mut EventQueue) {
         if std::mem::take(&mut self.ends[socket.0].open) {
-            self.post(socket.far(), Packet::Closed, agenda);
+            self.post(socket.peer_socket(), Packet::Closed, events);
         }
     }
 
     /// The next packet for the owner of `socket`. Call it until there is none.
-    pub fn receive(&mut self, socket: Socket, agenda: &mut Agenda) -> Option<Packet> {
-        let (from, to) = (self.owner(socket.far()).place(), self.owner(socket).place());
-        let stalled =
-            !self.passes(from, to) || matches!(self.presence[to], Presence::Frozen | Presence::Off);
+    pub fn receive(&mut self, socket: Socket, events: &mut EventQueue) -> Option<Packet> {
+        let (from, to) = (self.owner(socket.peer_socket()).place(), self.owner(socket).place());
+        let stalled = !self.passes(from, to)
+            || matches!(self.machine_state[to], MachineState::Frozen | MachineState::Off);
         let end = &mut self.ends[socket.0];
         end.awaited = false;
         let due = end.inbox.front().filter(|_| !stalled)?.0;
         if !end.open {
             end.inbox.clear();
-            if self.ends[socket.far().0].open {
-                self.post(socket.far(), Packet::Closed, agenda);
+            if self.ends[socket.peer_socket().0].open {
+                self.post(socket.peer_socket(), Packet::Closed, events);
             }
             return None;
         }
-        if due > agenda.now {
+        if due > events.now {
             end.awaited = true;
-            agenda.at(due, Event::Arrival(socket));
+            events.at(due, Event::Arrival(socket));
             return None;
         }
         let (_, packet) = end.inbox.pop_front()?;
@@ -230,20 +237,25 @@ impl Net {
     }
 
     /// A machine's process is gone. Its kernel closes its sockets, if it has the power to.
-    pub fn vacate(&mut self, machine: usize, presence: Presence, agenda: &mut Agenda) {
-        self.presence[machine] = presence;
+    pub fn close_sockets(
+        &mut self,
+        machine: usize,
+        machine_state: MachineState,
+        events: &mut EventQueue,
+    ) {
+        self.machine_state[machine] = machine_state;
         for socket in self.open.clone() {
             if self.owner(socket).place() == machine {
-                if presence == Presence::Empty {
-                    self.close(socket, agenda);
-                } else if !self.passes(machine, self.owner(socket.far()).place()) {
+                if machine_state == MachineState::NoProcess {
+                    self.close(socket, events);
+                } else if !self.passes(machine, self.owner(socket.peer_socket()).place()) {
                     // What a cut link held back was still in this machine's memory.
-                    self.ends[socket.far().0].inbox.clear();
+                    self.ends[socket.peer_socket().0].inbox.clear();
                 }
                 self.ends[socket.0].open = false;
             }
         }
-        self.retransmit(1, agenda);
+        self.retransmit(1, events);
     }
 
     /// The upstream connection ends whose keepalive has run out.
@@ -251,10 +263,11 @@ impl Net {
         self.open.retain(|socket| self.ends[socket.0].open);
         let mut silent = Vec::new();
         for &socket in &self.open {
-            let (near, far) = (self.owner(socket), self.owner(socket.far()).place());
-            let speaks = self.presence[far] == Presence::Running && self.ends[socket.far().0].open;
+            let (near, far) = (self.owner(socket), self.owner(socket.peer_socket()).place());
+            let speaks = self.machine_state[far] == MachineState::Running
+                && self.ends[socket.peer_socket().0].open;
             if (speaks && self.passes(far, near.place()))
-                || self.presence[near.place()] == Presence::Frozen
+                || self.machine_state[near.place()] == MachineState::Frozen
                 || matches!(near, Owner::Edge(_) | Owner::Bot(_))
             {
                 self.ends[socket.0].heard = now;
@@ -267,22 +280,22 @@ impl Net {
 
     /// Packet loss, as a connection feels it: a wait for retransmission, or else a reset that takes
     /// whatever was in flight with it.
-    pub fn disturb(&mut self, agenda: &mut Agenda) {
-        let Some(&socket) = agenda.rng.choice(&self.open) else { return };
-        if agenda.one_in(2) {
-            let wait = ms(200 << agenda.rng.u32(..4));
-            self.post(socket, Packet::Bytes(Vec::new()), agenda);
+    pub fn disturb(&mut self, events: &mut EventQueue) {
+        let Some(&socket) = events.rng.choice(&self.open) else { return };
+        if events.one_in(2) {
+            let wait = ms(200 << events.rng.u32(..4));
+            self.post(socket, Packet::Bytes(Vec::new()), events);
             self.ends[socket.0].inbox.iter_mut().for_each(|(due, _)| *due += wait);
         } else {
-            self.reset(socket, agenda);
+            self.reset(socket, events);
         }
     }
 
     /// Ends a connection at both ends, and loses whatever was in flight.
-    fn reset(&mut self, socket: Socket, agenda: &mut Agenda) {
-        for socket in [socket, socket.far()] {
+    fn reset(&mut self, socket: Socket, events: &mut EventQueue) {
+        for socket in [socket, socket.peer_socket()] {
             self.ends[socket.0].inbox.retain(|(_, packet)| matches!(packet, Packet::Opened));
-            self.post(socket, Packet::Closed, agenda);
+            self.post(socket, Packet::Closed, events);
         }
     }
 }

@@ -91,7 +91,7 @@ impl Operator {
     /// Why the cell is not whole: whole means that every group has a leader and three replicas
     /// that keep up, or as many as there are hosts left, and that no segment is damaged. A sick
     /// host may lead or lag, and nothing is asked of it, but one that is lost must be replaced.
-    pub fn ailment(&self, hosts: &[Machine]) -> Option<String> {
+    pub fn problem(&self, hosts: &[Machine]) -> Option<String> {
         let (mut groups, mut led) = (Vec::new(), Vec::new());
         for (index, machine) in hosts.iter().enumerate().filter(|(_, machine)| !machine.is_lost()) {
             let view = self.views[index].as_ref().filter(|(at, _)| *at > self.disturbed_at);

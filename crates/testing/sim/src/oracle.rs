@@ -4,27 +4,27 @@
 //! made in both. Only the checks in `raft` look inside a host.
 
 mod archive;
-mod book;
 mod bystander;
+mod client;
 mod disks;
 mod flags;
+mod model;
 mod pace;
 mod raft;
 mod snapshots;
-mod witness;
 
+pub use client::ClientChecker;
 pub use raft::Checked;
-pub use witness::Witness;
 
-use crate::bot::Conduct;
+use crate::bot::Behaviour;
 use crate::host::frames;
-use crate::scenario::Weather;
+use crate::scenario::FaultMode;
 use crate::tally::Tally;
 use archive::Archived;
-use book::Book;
 use disks::Disks;
 use ironfield_core_host::{Host, Stats, inspect};
 use ironfield_protocol::{MatchSpec, NodeId, Seat, Time};
+use model::MatchModel;
 use pace::Pace;
 use raft::Raft;
 use std::fmt;
@@ -54,7 +54,7 @@ fn require<T: Into<String>>(promise: &'static str, holds: bool, or: impl FnOnce(
 pub struct Oracle {
     pub now: Time,
     /// One for each match of the scenario.
-    pub books: Vec<Book>,
+    pub models: Vec<MatchModel>,
     pub disks: Disks,
     pub pace: Pace,
     /// See [`Load::failing_gateway`](crate::Load::failing_gateway).
@@ -67,12 +67,12 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(weather: Weather) -> Oracle {
+    pub fn new(fault_mode: FaultMode) -> Oracle {
         Oracle {
             now: Time::ZERO,
-            books: Vec::new(),
+            models: Vec::new(),
             disks: Disks::default(),
-            pace: Pace::new(weather),
+            pace: Pace::new(fault_mode),
             failing_gateway: None,
             raft: Raft::default(),
             archived: Archived::default(),
@@ -82,15 +82,20 @@ impl Oracle {
         }
     }
 
-    pub fn open_book(&mut self, spec: &MatchSpec, recorded: &[Vec<u8>]) {
-        self.books.push(Book::new(spec, recorded));
+    pub fn add_match(&mut self, spec: &MatchSpec, recorded: &[Vec<u8>]) {
+        self.models.push(MatchModel::new(spec, recorded));
     }
 
     /// Follows one session, from its start.
-    pub fn witness(&mut self, room: usize, seat: Option<Seat>, conduct: Conduct) -> Witness {
+    pub fn checker(
+        &mut self,
+        room: usize,
+        seat: Option<Seat>,
+        behaviour: Behaviour,
+    ) -> ClientChecker {
         self.witnesses += 1;
         let bystander = self.failing_gateway.map(bystander::Bystander::new);
-        Witness::new(self.witnesses, room, seat, conduct, self.now, bystander)
+        ClientChecker::new(self.witnesses, room, seat, behaviour, self.now, bystander)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -119,12 +124,12 @@ impl Oracle {
 
     /// A replay must have every turn that anyone has received, and end with the last (P18).
     pub fn on_replay(&mut self, room: usize, turns: &[u8]) {
-        let book = &mut self.books[room];
+        let model = &mut self.models[room];
         let turns: Vec<_> = frames(turns).collect();
         let read = turns.iter().enumerate().try_for_each(|(at, turn)| {
-            require("P18", book.read(turn, &self.disks)? as usize == at, || "a replay has a gap")
+            require("P18", model.read(turn, &self.disks)? as usize == at, || "a replay has a gap")
         });
-        let whole = book.is_complete() && turns.len() == book.turns() as usize;
+        let whole = model.is_complete() && turns.len() == model.turns() as usize;
         let short = || format!("a replay of match {room} has only {} turns", turns.len());
         self.judge(read.and(require("P18", whole, short)));
         self.tally.add("replays checked", 1);
@@ -163,15 +168,15 @@ impl Oracle {
             return Err(violation);
         }
         self.tally.peak("directories founded at most", self.raft.directories.len() as u64);
-        for book in &self.books {
-            self.tally.add("turns", book.turns().into());
-            book.check_losses()?;
-            book.check_delay()?;
+        for model in &self.models {
+            self.tally.add("turns", model.turns().into());
+            model.check_losses()?;
+            model.check_delay()?;
             // Reports that are lost with their segment can no longer be compared.
             if self.tally.get(LOSS_REPORTED) == 0 {
-                flags::check(book, &mut self.tally)?;
+                flags::check(model, &mut self.tally)?;
             }
-            snapshots::check(book, &mut self.tally)?;
+            snapshots::check(model, &mut self.tally)?;
         }
         Ok(self.tally)
     }

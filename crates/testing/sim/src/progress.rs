@@ -4,10 +4,10 @@
 //! A long run then skips hours and asks for the same again. Last, every match must end and reach
 //! the archive. All of this is required around a host that stays sick or is gone for good.
 
-use crate::bot::Conduct;
+use crate::bot::Behaviour;
 use crate::fault::{Fault, Planned, Target};
 use crate::machine::Machine;
-use crate::matchmaker::Stage;
+use crate::matchmaker::MatchmakerState;
 use crate::sim::Sim;
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -35,19 +35,19 @@ const LEAP: Duration = Duration::from_secs(60);
 
 impl Sim<'_> {
     /// Called twice a second once the faults are over, with the reason why the cell is not whole.
-    pub fn demand_progress(&mut self, ailment: Option<String>) {
+    pub fn demand_progress(&mut self, problem: Option<String>) {
         let is_leaping = !self.world.skipped.is_zero() && self.has_time_to_skip();
         self.check_group_count();
-        let unsettled = self.check_settling(ailment);
+        let unsettled = self.check_settling(problem);
         let resumed = self.check_resumption(unsettled.as_deref());
         if self.has_time_to_skip() {
             let is_ready = unsettled.is_none() && resumed.iter().all(|&resumed| resumed);
             if is_leaping || (is_ready && self.every_match_is_live_or_over()) {
-                return self.leap();
+                return self.skip_ahead();
             }
         } else if unsettled.is_none() {
             for (matchmaker, _) in self.matchmakers.iter_mut().zip(resumed).filter(|it| it.1) {
-                matchmaker.end_at = matchmaker.end_at.min(self.world.agenda.now);
+                matchmaker.end_at = matchmaker.end_at.min(self.world.events.now);
             }
         }
         let undone = self.unfinished_match().or(unsettled);
@@ -64,7 +64,7 @@ impl Sim<'_> {
     }
 
     fn is_later_than(&self, after_the_faults: Duration) -> bool {
-        self.world.agenda.now > self.heal_at + after_the_faults
+        self.world.events.now > self.heal_at + after_the_faults
     }
 
     /// No operator gives a lost host up, so the cell may take this long to do so by itself.
@@ -85,18 +85,22 @@ impl Sim<'_> {
     }
 
     /// Says why the cell has not settled yet, and fails the run if that is overdue.
-    fn check_settling(&mut self, ailment: Option<String>) -> Option<String> {
+    fn check_settling(&mut self, problem: Option<String>) -> Option<String> {
         let limit = RESUME_WITHIN + self.time_to_replace();
         let is_playing = self.matchmakers.iter().any(|matchmaker| matchmaker.end_at == Time::NEVER);
-        if let Some(ailment) = ailment.or_else(|| self.unswept_segment()) {
-            let what = format!("the cell is not whole: {ailment}");
+        if let Some(problem) = problem.or_else(|| self.unswept_segment()) {
+            let what = format!("the cell is not whole: {problem}");
             let is_overdue = is_playing && self.is_later_than(limit);
             self.world.oracle.expect("P8", !is_overdue, || what.clone());
             return Some(what);
         }
-        let is_sick = self.hosts().iter().any(|host| host.sickness.is_some() && !host.gone);
+        let has_lasting_fault =
+            self.hosts().iter().any(|host| host.lasting_fault.is_some() && !host.gone);
         let quiet_since = self.world.operator.last_election_at.max(self.heal_at);
-        if is_sick && is_playing && self.world.agenda.now < quiet_since + ELECTIONS_STOP_FOR {
+        if has_lasting_fault
+            && is_playing
+            && self.world.events.now < quiet_since + ELECTIONS_STOP_FOR
+        {
             let what = "elections do not stop";
             let is_overdue = self.is_later_than(limit + ELECTIONS_STOP_WITHIN);
             self.world.oracle.expect("election loop", !is_overdue, || what);
@@ -111,14 +115,15 @@ impl Sim<'_> {
         let is_overdue = self.is_later_than(RESUME_WITHIN);
         let mut resumed = Vec::new();
         for (room, matchmaker) in self.matchmakers.iter().enumerate() {
-            let bots = self.bots.iter().filter(|bot| bot.witness.room == room);
-            let mut honest = bots.filter(|bot| bot.conduct == Conduct::Honest);
-            let stuck = honest.find(|bot| !bot.witness.is_lively(self.heal_at, &self.world.oracle));
-            let is_lively = matchmaker.id.is_some() && stuck.is_none();
-            resumed.push(is_lively || matchmaker.end_at != Time::NEVER);
+            let bots = self.bots.iter().filter(|bot| bot.checker.room == room);
+            let mut honest = bots.filter(|bot| bot.behaviour == Behaviour::Honest);
+            let stuck =
+                honest.find(|bot| !bot.checker.is_progressing(self.heal_at, &self.world.oracle));
+            let is_progressing = matchmaker.id.is_some() && stuck.is_none();
+            resumed.push(is_progressing || matchmaker.end_at != Time::NEVER);
             self.world.oracle.expect("P8", resumed[room] || !is_overdue, || {
                 let who =
-                    stuck.map_or(format!("{:?}", matchmaker.stage), |it| it.witness.to_string());
+                    stuck.map_or(format!("{:?}", matchmaker.state), |it| it.checker.to_string());
                 format!("match {room} has not resumed: {who}; {unsettled:?}")
             });
         }
@@ -127,13 +132,13 @@ impl Sim<'_> {
 
     /// What is left to do for this match before the run can finish.
     fn left_to_do(&self, room: usize) -> Option<String> {
-        let stage = self.matchmakers[room].stage;
-        if stage != Stage::Done || !self.world.oracle.books[room].archived {
-            return Some(format!("match {room} is not archived, in {stage:?}"));
+        let state = self.matchmakers[room].state;
+        if state != MatchmakerState::Done || !self.world.oracle.models[room].archived {
+            return Some(format!("match {room} is not archived, in {state:?}"));
         }
-        let mut bots = self.bots.iter().filter(|bot| bot.witness.room == room);
+        let mut bots = self.bots.iter().filter(|bot| bot.checker.room == room);
         let waiting = bots.find(|bot| !bot.session.is_over());
-        waiting.map(|bot| format!("{} never got the last turn", bot.witness))
+        waiting.map(|bot| format!("{} never got the last turn", bot.checker))
     }
 
     fn unfinished_match(&self) -> Option<String> {
@@ -151,7 +156,7 @@ impl Sim<'_> {
     }
 
     /// Each leap is one more fault, so the time limits count from the last.
-    fn leap(&mut self) {
+    fn skip_ahead(&mut self) {
         let (at, lasts) = Default::default();
         self.inject(Planned {
             at,
@@ -159,7 +164,7 @@ impl Sim<'_> {
             target: Target::Machine(0),
             fault: Fault::SkipTime(LEAP),
         });
-        self.heal_at = self.world.agenda.now;
+        self.heal_at = self.world.events.now;
     }
 
     /// After a long run, no host may keep a segment of a group that it does not hold. The sweep

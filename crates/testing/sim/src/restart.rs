@@ -5,12 +5,12 @@
 //! Beside a host that is gone for good, an operator is needed only if another host cannot prove its
 //! disk current. Killing, draining, freezing or cutting off a host never brings that about.
 
-use crate::agenda::ms;
 use crate::disk::Damage;
+use crate::event_queue::ms;
 use crate::fault::{DRAIN_TIME, Fault, Planned, Target};
 use crate::machine::{Machine, node};
-use crate::net::Presence;
-use crate::scenario::{Scenario, Weather};
+use crate::net::MachineState;
+use crate::scenario::{FaultMode, Scenario};
 use crate::sim::Sim;
 use fastrand::Rng;
 use ironfield_core_host::Call;
@@ -30,8 +30,8 @@ const PROVABLE: [Fault; 6] = [
 /// Faults that put an old disk where a current one is expected.
 const DECEPTIVE: [Fault; 3] = [
     Fault::Swap(Damage::Rollback),
-    Fault::Ambush(Damage::Rollback),
-    Fault::SwapAmbush(Damage::Rollback),
+    Fault::StaleMajority(Damage::Rollback),
+    Fault::StaleMajorityBySwap(Damage::Rollback),
 ];
 
 impl Scenario {
@@ -54,7 +54,7 @@ impl Scenario {
         loop {
             at += ms(rng.u64(..spacing_ms));
             if at >= drawn.heal_at {
-                return Scenario { weather: Weather::Storm, faults, ..drawn };
+                return Scenario { fault_mode: FaultMode::Overlapping, faults, ..drawn };
             }
             let (lasts, fault) = (ms(rng.u64(..longest_ms)), kinds[rng.usize(..kinds.len())]);
             faults.push(Planned { at, lasts, target: any_replica(rng), fault });
@@ -81,16 +81,16 @@ impl Sim<'_> {
         use Fault::*;
         let hosts = &self.machines[..self.world.scenario.hosts];
         let is_one_gone = hosts.iter().any(Machine::is_lost);
-        let strikes_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
+        let hits_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
         // When the faults end, a host that is still draining is stopped at once, with no goodbye.
-        let is_cut_short = self.world.agenda.now + DRAIN_TIME > self.heal_at;
+        let is_cut_short = self.world.events.now + DRAIN_TIME > self.heal_at;
         let need = &mut self.world.operator.need;
         let was_whole = std::mem::take(&mut need.is_whole);
         let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
         need.for_accept_loss |= match fault {
             PowerCutOfAll => is_one_gone,
             _ if need.is_rebooting && is_one_gone => true,
-            _ if !strikes_a_host => false,
+            _ if !hits_a_host => false,
             _ if is_final => is_one_gone || !was_whole,
             PowerLoss | Damage(_) | Swap(_) | MoveAway | MoveBack | BitRot => is_one_gone,
             Reboot => is_one_gone && (!was_whole || is_cut_short),
@@ -99,9 +99,9 @@ impl Sim<'_> {
         need.is_rebooting |= fault == Reboot;
         need.was_met |= fault == AcceptLoss;
         if matches!(fault, Drain | Reboot) {
-            need.last_drain_ends = self.world.agenda.now + DRAIN_TIME;
+            need.last_drain_ends = self.world.events.now + DRAIN_TIME;
         }
-        if is_one_gone && strikes_a_host && matches!(fault, Kill | Drain | Reboot) {
+        if is_one_gone && hits_a_host && matches!(fault, Kill | Drain | Reboot) {
             let unaided = u64::from(!need.for_accept_loss);
             self.world
                 .oracle
@@ -113,13 +113,13 @@ impl Sim<'_> {
     /// The operator's look at the cell. Once the faults are over, it accepts the losses that it must.
     pub fn accept_losses_if_needed(&mut self, is_whole: bool, healed: bool) {
         let need = &mut self.world.operator.need;
-        need.is_whole = is_whole && self.world.agenda.now > need.last_drain_ends;
+        need.is_whole = is_whole && self.world.events.now > need.last_drain_ends;
         need.is_rebooting &= !need.is_whole;
         if healed && need.for_accept_loss && !need.was_met {
             for at in 0..self.world.scenario.hosts {
                 if self.machines[at].is_lost() {
                     // The runbook has a host stopped before its loss is accepted.
-                    self.machines[at].stop(Presence::Off, &mut self.world);
+                    self.machines[at].stop(MachineState::Off, &mut self.world);
                     self.machines[at].gone = true;
                     self.world.oracle.tally.add("calls for an operator", 1);
                     self.accept_loss(at);
@@ -129,6 +129,7 @@ impl Sim<'_> {
     }
 
     pub fn accept_loss(&mut self, lost: usize) {
-        (0..self.world.scenario.hosts).for_each(|at| self.tell(at, Call::AcceptLoss(node(lost))));
+        (0..self.world.scenario.hosts)
+            .for_each(|at| self.call_as_operator(at, Call::AcceptLoss(node(lost))));
     }
 }

@@ -4,9 +4,9 @@
 //! Timers that are a minute long in production are seconds here, so that a short run compactions
 //! segments, replaces hosts and lets go of archived matches.
 
-use crate::agenda::ms;
-use crate::bot::Conduct;
+use crate::bot::Behaviour;
 use crate::disk::Damage;
+use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
 use crate::load::{Costs, Load};
 use fastrand::Rng;
@@ -19,7 +19,7 @@ use std::time::Duration;
 const FIRST_FAULT: Duration = ms(5000);
 
 /// In a calm run, the time from one fault's undoing to the next fault.
-const CALM_BETWEEN: Duration = ms(5000);
+const GAP_BETWEEN_FAULTS: Duration = ms(5000);
 
 /// Those measured between real machines were of 240 to 1,040 ms.
 const STALL_MS: Range<u64> = 240..1300;
@@ -73,24 +73,24 @@ const WIDER: [Fault; 12] = [
     Fault::PowerCutOfAll,
     Fault::ArchiveDown,
     Fault::PacketLoss,
-    Fault::Ambush(Damage::Wipe),
-    Fault::Ambush(Damage::Rollback),
-    Fault::Ambush(Damage::Corruption),
-    Fault::SwapAmbush(Damage::Rollback),
+    Fault::StaleMajority(Damage::Wipe),
+    Fault::StaleMajority(Damage::Rollback),
+    Fault::StaleMajority(Damage::Corruption),
+    Fault::StaleMajorityBySwap(Damage::Rollback),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Weather {
+pub enum FaultMode {
     /// One machine fails at a time, so the promises about time are checked too.
-    Calm,
+    OneAtATime,
     /// Faults overlap freely.
-    Storm,
+    Overlapping,
 }
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
-    pub weather: Weather,
+    pub fault_mode: FaultMode,
     /// The first machines are hosts.
     pub hosts: usize,
     /// When the last of them joins the cell.
@@ -115,9 +115,9 @@ pub struct MatchPlan {
     pub created_at: Duration,
     /// It is created from a recorded log of this many turns.
     pub recorded_turns: u32,
-    pub players: Vec<Conduct>,
+    pub players: Vec<Behaviour>,
     /// When players begin to misbehave.
-    pub mischief_at: Duration,
+    pub misbehaves_from: Duration,
     pub spectators_at: Vec<Duration>,
     pub pause_at: Option<Duration>,
     /// If `None`, it is ended once it has shown that it outlived the faults.
@@ -140,13 +140,14 @@ impl Scenario {
         rng.shuffle(&mut edges);
         edges.truncate(rng.usize(2..=3));
         let heal_at = FIRST_FAULT + ms(rng.u64(6000..22_000));
-        let weather = if rng.u32(..4) == 0 { Weather::Calm } else { Weather::Storm };
+        let fault_mode =
+            if rng.u32(..4) == 0 { FaultMode::OneAtATime } else { FaultMode::Overlapping };
         // Now and then, enough groups for recovery and repair to run into their budgets.
         let crowd = if seed % 50 == 49 { 10 } else { 0 };
-        let grows = hosts > 3 && weather == Weather::Storm && rng.u32(..4) == 0;
+        let grows = hosts > 3 && fault_mode == FaultMode::Overlapping && rng.u32(..4) == 0;
         let mut scenario = Scenario {
             seed,
-            weather,
+            fault_mode,
             hosts,
             last_host_at: if grows { some_time(rng, heal_at) } else { Duration::ZERO },
             edges,
@@ -170,8 +171,8 @@ impl Scenario {
             skip: Duration::ZERO,
         };
         scenario.faults = scenario.draw_faults(rng);
-        if weather == Weather::Storm {
-            scenario.add_sickness(rng);
+        if fault_mode == FaultMode::Overlapping {
+            scenario.add_gray_failures(rng);
         }
         if rng.u32(..LONG_RUNS_ONE_IN) == 0 {
             scenario.skip = LONG_RUN;
@@ -184,9 +185,10 @@ impl Scenario {
     /// The seed's cluster and matches, with no faults but paths that stall, one at a time. Each is
     /// between a leader and an edge, or now and then any two machines.
     pub fn with_stalls(seed: u64) -> Scenario {
-        let (weather, last_host_at, faults) = (Weather::Calm, Duration::ZERO, Vec::new());
+        let (fault_mode, last_host_at, faults) =
+            (FaultMode::OneAtATime, Duration::ZERO, Vec::new());
         let (skip, drawn) = (Duration::ZERO, Scenario::from_seed(seed));
-        let mut scenario = Scenario { weather, last_host_at, faults, skip, ..drawn };
+        let mut scenario = Scenario { fault_mode, last_host_at, faults, skip, ..drawn };
         let (rng, mut at) = (&mut Rng::with_seed(!seed).fork(), FIRST_FAULT);
         while at < scenario.heal_at {
             let (target, other) = if rng.u32(..4) == 0 {
@@ -207,17 +209,18 @@ impl Scenario {
     }
 
     /// Adds faults that make a machine slow or half reachable, and perhaps one that never heals.
-    fn add_sickness(&mut self, rng: &mut Rng) {
+    fn add_gray_failures(&mut self, rng: &mut Rng) {
         for _ in 0..pick(rng, &[0, 0, 1, 3]) {
             let (at, lasts) = (some_time(rng, self.heal_at), some_time(rng, ms(10_000)));
-            let (target, fault) = (self.draw_host(rng), draw_sickness(rng, &[Fault::Undiallable]));
+            let (target, fault) =
+                (self.draw_host(rng), draw_gray_failure(rng, &[Fault::Undiallable]));
             self.faults.push(Planned { at, lasts, target, fault });
         }
         if rng.u32(..LASTING_ONE_IN) == 0 {
             // The other faults would often hide a loop, by leaving the sick host nothing to lead.
             self.faults.truncate(pick(rng, &[0, 1, usize::MAX, usize::MAX]));
             let (at, lasts) = (some_time(rng, self.heal_at), Planned::FOR_EVER);
-            let (target, fault) = (self.draw_host(rng), draw_sickness(rng, &LASTING));
+            let (target, fault) = (self.draw_host(rng), draw_gray_failure(rng, &LASTING));
             if let Fault::SlowLink(lag) = fault {
                 // A late joiner gets one segment's turns for each round trip. It could never catch up
                 // if the compactions, shrunk from 30 s, came as often as those.
@@ -238,23 +241,23 @@ impl Scenario {
     }
 
     pub(crate) fn draw_faults(&self, rng: &mut Rng) -> Vec<Planned> {
-        let calm = self.weather == Weather::Calm;
-        let mut kinds = [&ONE_MACHINE[..], if calm { &[] } else { &WIDER }].concat();
+        let one_at_a_time = self.fault_mode == FaultMode::OneAtATime;
+        let mut kinds = [&ONE_MACHINE[..], if one_at_a_time { &[] } else { &WIDER }].concat();
         rng.shuffle(&mut kinds);
         kinds.truncate(pick(rng, &[2, 4, 8, 30]));
         let (spacing, longest) =
             (ms(pick(rng, &[600, 2000, 5000])), ms(pick(rng, &[200, 800, 3000, 8000])));
-        let mut at = if calm || rng.bool() { FIRST_FAULT } else { Duration::ZERO };
+        let mut at = if one_at_a_time || rng.bool() { FIRST_FAULT } else { Duration::ZERO };
         let mut faults = Vec::new();
         loop {
             at += some_time(rng, spacing);
             let lasts = some_time(rng, longest);
-            if at >= self.heal_at || (calm && at + ms(2000) >= self.heal_at) {
+            if at >= self.heal_at || (one_at_a_time && at + ms(2000) >= self.heal_at) {
                 return faults;
             }
             let target = if rng.u32(..3) == 0 {
                 Target::Machine(rng.usize(..self.machines()))
-            } else if !calm && rng.u32(..3) == 0 {
+            } else if !one_at_a_time && rng.u32(..3) == 0 {
                 Target::Busy
             } else {
                 Target::Replica {
@@ -263,15 +266,15 @@ impl Scenario {
                 }
             };
             faults.push(Planned { at, lasts, target, fault: pick(rng, &kinds) });
-            if calm {
-                at += lasts + CALM_BETWEEN;
+            if one_at_a_time {
+                at += lasts + GAP_BETWEEN_FAULTS;
             }
         }
     }
 }
 
 /// A slow disk, a slow link, or one of `others`.
-fn draw_sickness(rng: &mut Rng, others: &[Fault]) -> Fault {
+fn draw_gray_failure(rng: &mut Rng, others: &[Fault]) -> Fault {
     // From 8 ms to 2 s, with each doubling as likely as the next: any timeout may hide a band of
     // delays that it gets wrong.
     let least = 8 << rng.u32(..8);
@@ -301,7 +304,7 @@ impl MatchPlan {
         let mut maybe = |one_in| Some(some_time(rng, heal_at)).filter(|_| rng.u32(..one_in) == 0);
         MatchPlan {
             created_at: maybe(2).filter(|_| index > 0).unwrap_or_default(),
-            mischief_at: maybe(1).unwrap_or_default(),
+            misbehaves_from: maybe(1).unwrap_or_default(),
             spectators_at: [maybe(1), maybe(2), maybe(3)].into_iter().flatten().collect(),
             pause_at: maybe(5),
             end_at: maybe(3).filter(|_| index > 0),
@@ -313,8 +316,8 @@ impl MatchPlan {
 }
 
 /// At least one seat is honest, and at least two beside a pair of colluders.
-fn draw_players(rng: &mut Rng) -> Vec<Conduct> {
-    use Conduct::*;
+fn draw_players(rng: &mut Rng) -> Vec<Behaviour> {
+    use Behaviour::*;
     let mut players = match rng.u32(..8) {
         0 => vec![Honest, Honest, Diverging, Diverging],
         1 | 2 => vec![Honest, Honest],

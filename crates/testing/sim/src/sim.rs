@@ -1,23 +1,23 @@
 //! The run itself: events in order of time, first under faults and then until all is well.
 
-use crate::agenda::{Agenda, Event, ms};
 use crate::bot::Bot;
+use crate::event_queue::{Event, EventQueue, ms};
 use crate::fault::{Planned, Target, Undo};
 use crate::machine::{Machine, node};
 use crate::matchmaker::Matchmaker;
 use crate::net::{Net, Owner, Packet, Socket};
 use crate::operator::Operator;
 use crate::oracle::{LOSS_REPORTED, Oracle, Violation};
-use crate::scenario::{Scenario, Weather};
+use crate::scenario::{FaultMode, Scenario};
 use crate::tally::Tally;
 use crate::upgrade::Builds;
 use ironfield_core_host::Call;
 use ironfield_protocol::{Seat, Time};
 use std::time::Duration;
 
-const ROUNDS_EVERY: Duration = ms(100);
-const ROUNDS_PER_OVERVIEW: u32 = 5;
-const ROUNDS_PER_BACKUP: u32 = 20;
+const PERIODIC_EVERY: Duration = ms(100);
+const PERIODS_PER_OVERVIEW: u32 = 5;
+const PERIODS_PER_BACKUP: u32 = 20;
 
 /// How long a run goes on after the faults, if they have destroyed every copy of something.
 const AFTER_A_LOSS: Duration = Duration::from_secs(10);
@@ -28,7 +28,7 @@ const EVENTS_MAX: u32 = 10_000_000;
 /// What machines, bots and matchmakers share.
 pub struct World<'a> {
     pub scenario: &'a Scenario,
-    pub agenda: Agenda,
+    pub events: EventQueue,
     pub net: Net,
     pub oracle: Oracle,
     pub operator: Operator,
@@ -38,28 +38,29 @@ pub struct World<'a> {
     /// How far every server's clock has leapt, by [`Fault::SkipTime`](crate::Fault::SkipTime).
     pub skipped: Duration,
     /// A fault that waits for a [`Target::Busy`].
-    pub trap: Option<Planned>,
+    pub armed_fault: Option<Planned>,
 }
 
 impl World<'_> {
     /// How many of the hosts are in the roster by now.
     pub fn roster(&self) -> usize {
-        self.scenario.hosts - usize::from(self.agenda.now < Time::ZERO + self.scenario.last_host_at)
+        self.scenario.hosts - usize::from(self.events.now < Time::ZERO + self.scenario.last_host_at)
     }
 
     /// For a new connection. A few are slow in a storm, so that messages overtake each other.
     pub fn upstream_delay(&mut self) -> Duration {
-        let stormy = self.scenario.weather == Weather::Storm;
-        let slow = stormy && self.agenda.one_in(12);
+        let stormy = self.scenario.fault_mode == FaultMode::Overlapping;
+        let slow = stormy && self.events.one_in(12);
         self.scenario.upstream_delay
-            + if slow { self.agenda.some_ms(0..60) } else { Duration::ZERO }
+            + if slow { self.events.some_ms(0..60) } else { Duration::ZERO }
     }
 
-    pub fn spring_trap(&mut self, machine: usize) {
-        let at = self.agenda.now + self.agenda.some_ms(0..4);
-        if let Some(planned) = self.trap.take().filter(|_| at < Time::ZERO + self.scenario.heal_at)
+    pub fn trigger_armed_fault(&mut self, machine: usize) {
+        let at = self.events.now + self.events.some_ms(0..4);
+        if let Some(planned) =
+            self.armed_fault.take().filter(|_| at < Time::ZERO + self.scenario.heal_at)
         {
-            self.agenda
+            self.events
                 .at(at, Event::Fault(Planned { target: Target::Machine(machine), ..planned }));
         }
     }
@@ -73,7 +74,7 @@ pub struct Sim<'a> {
     pub bots: Vec<Bot>,
     /// Who has yet to join which match, and when: a seat, or a spectator.
     arrivals: Vec<(Time, usize, Option<Seat>)>,
-    rounds: u32,
+    periods: u32,
     pub finished: bool,
 }
 
@@ -81,15 +82,15 @@ impl<'a> Sim<'a> {
     pub fn new(scenario: &'a Scenario) -> Sim<'a> {
         let mut world = World {
             scenario,
-            agenda: Agenda::new(scenario.seed),
+            events: EventQueue::new(scenario.seed),
             net: Net::default(),
-            oracle: Oracle::new(scenario.weather),
+            oracle: Oracle::new(scenario.fault_mode),
             operator: Operator::default(),
             builds: Builds::new(scenario.config.format_max),
             archive_down: false,
             a_disk_has_filled: false,
             skipped: Duration::ZERO,
-            trap: None,
+            armed_fault: None,
         };
         world.oracle.failing_gateway = scenario.load.failing_gateway.map(node);
         let heal_at = Time::ZERO + scenario.heal_at;
@@ -102,29 +103,29 @@ impl<'a> Sim<'a> {
             arrivals.extend(watching.map(|&at| (Time::ZERO + at, room, None)));
         }
         for &planned in &scenario.faults {
-            world.agenda.after(planned.at, Event::Fault(planned));
+            world.events.after(planned.at, Event::Fault(planned));
         }
         if !scenario.last_host_at.is_zero() {
-            world.agenda.after(scenario.last_host_at, Event::Undo(Undo::Start(scenario.hosts - 1)));
+            world.events.after(scenario.last_host_at, Event::Undo(Undo::Start(scenario.hosts - 1)));
         }
-        world.agenda.at(Time::ZERO, Event::Rounds);
-        world.agenda.at(heal_at + ms(1), Event::Heal);
+        world.events.at(Time::ZERO, Event::Periodic);
+        world.events.at(heal_at + ms(1), Event::Heal);
         let matchmakers = (0..scenario.matches.len()).map(|room| Matchmaker::new(room, &mut world));
         let (matchmakers, bots) = (matchmakers.collect(), Vec::new());
-        Sim { world, machines, matchmakers, heal_at, bots, arrivals, rounds: 0, finished: false }
+        Sim { world, machines, matchmakers, heal_at, bots, arrivals, periods: 0, finished: false }
     }
 
     pub fn run(mut self) -> Result<Tally, Violation> {
         while !self.finished && !self.world.oracle.has_failed() {
-            let event = self.world.agenda.advance().expect("the rounds never stop");
-            let (agenda, oracle) = (&self.world.agenda, &mut self.world.oracle);
-            oracle.now = agenda.now;
-            oracle.expect("progress", agenda.planned < EVENTS_MAX, || "something is spinning");
-            let _span = tracing::info_span!("", ms = agenda.now.as_nanos() / 1_000_000).entered();
+            let event = self.world.events.advance().expect("the rounds never stop");
+            let (events, oracle) = (&self.world.events, &mut self.world.oracle);
+            oracle.now = events.now;
+            oracle.expect("progress", events.planned < EVENTS_MAX, || "something is spinning");
+            let _span = tracing::info_span!("", ms = events.now.as_nanos() / 1_000_000).entered();
             self.handle(event);
         }
         self.world.operator.describe(&self.machines);
-        let World { mut oracle, agenda, .. } = self.world;
+        let World { mut oracle, events, .. } = self.world;
         self.machines
             .iter()
             .flat_map(|machine| &machine.host)
@@ -137,8 +138,8 @@ impl<'a> Sim<'a> {
             oracle.tally.add("callers evicted", stats.evicted);
         }
         oracle.tally.add("seeds", 1);
-        oracle.tally.add("events", agenda.planned.into());
-        oracle.tally.add("simulated seconds", (agenda.now - Time::ZERO).as_secs());
+        oracle.tally.add("events", events.planned.into());
+        oracle.tally.add("simulated seconds", (events.now - Time::ZERO).as_secs());
         oracle.verdict()
     }
 
@@ -146,19 +147,19 @@ impl<'a> Sim<'a> {
         let world = &mut self.world;
         match event {
             Event::Arrival(socket) => {
-                while let Some(packet) = self.world.net.receive(socket, &mut self.world.agenda) {
+                while let Some(packet) = self.world.net.receive(socket, &mut self.world.events) {
                     self.deliver(socket, packet);
                 }
             }
-            Event::Chore { machine, start, chore } => {
+            Event::Process { machine, start, event } => {
                 let _span = tracing::info_span!("", node = node(machine).0).entered();
-                self.machines[machine].on_chore(start, chore, world);
+                self.machines[machine].on_event(start, event, world);
             }
             Event::Bot(bot) => self.bots[bot].wake(world),
-            Event::Matchmaker(room, errand) => {
-                self.matchmakers[room].on_errand(errand, &self.machines, world);
+            Event::Matchmaker(room, event) => {
+                self.matchmakers[room].on_event(event, &self.machines, world);
             }
-            Event::Rounds => self.make_rounds(),
+            Event::Periodic => self.run_periodic_tasks(),
             Event::Fault(planned) => self.inject(planned),
             Event::Undo(undo) => self.undo(undo),
             Event::Heal => self.machines.iter_mut().for_each(|machine| machine.start(world)),
@@ -175,28 +176,28 @@ impl<'a> Sim<'a> {
         }
     }
 
-    fn make_rounds(&mut self) {
-        self.rounds += 1;
-        self.world.agenda.after(ROUNDS_EVERY, Event::Rounds);
-        for socket in self.world.net.timed_out(self.world.agenda.now) {
-            self.world.net.close(socket, &mut self.world.agenda);
+    fn run_periodic_tasks(&mut self) {
+        self.periods += 1;
+        self.world.events.after(PERIODIC_EVERY, Event::Periodic);
+        for socket in self.world.net.timed_out(self.world.events.now) {
+            self.world.net.close(socket, &mut self.world.events);
             self.deliver(socket, Packet::Closed);
         }
-        self.machines.iter_mut().for_each(|machine| machine.make_rounds(&mut self.world));
+        self.machines.iter_mut().for_each(|machine| machine.run_periodic_tasks(&mut self.world));
         self.replace_refused_builds();
         self.admit_bots();
-        if self.rounds.is_multiple_of(ROUNDS_PER_BACKUP) {
+        if self.periods.is_multiple_of(PERIODS_PER_BACKUP) {
             self.machines.iter_mut().for_each(|machine| machine.disk.back_up());
         }
-        if self.rounds.is_multiple_of(ROUNDS_PER_OVERVIEW) {
-            self.look_after_the_cell();
+        if self.periods.is_multiple_of(PERIODS_PER_OVERVIEW) {
+            self.run_operator();
         }
     }
 
     fn admit_bots(&mut self) {
         let world = &mut self.world;
         self.arrivals.retain(|&(at, room, seat)| {
-            let due = Some(&self.matchmakers[room]).filter(|_| at <= world.agenda.now);
+            let due = Some(&self.matchmakers[room]).filter(|_| at <= world.events.now);
             let Some(pass) = due.and_then(|matchmaker| matchmaker.pass(seat, world)) else {
                 return true;
             };
@@ -205,20 +206,20 @@ impl<'a> Sim<'a> {
         });
     }
 
-    fn look_after_the_cell(&mut self) {
-        let (hosts, healed) = (self.world.scenario.hosts, self.world.agenda.now > self.heal_at);
-        let ailment = self.world.operator.ailment(&self.machines[..hosts]);
-        if ailment.is_none() && !self.machines[..hosts].iter().any(Machine::is_lost) {
+    fn run_operator(&mut self) {
+        let (hosts, healed) = (self.world.scenario.hosts, self.world.events.now > self.heal_at);
+        let problem = self.world.operator.problem(&self.machines[..hosts]);
+        if problem.is_none() && !self.machines[..hosts].iter().any(Machine::is_lost) {
             self.world.operator.damaged = None;
         }
-        (0..hosts).for_each(|at| self.tell(at, Call::Overview));
-        self.accept_losses_if_needed(ailment.is_none(), healed);
+        (0..hosts).for_each(|at| self.call_as_operator(at, Call::Overview));
+        self.accept_losses_if_needed(problem.is_none(), healed);
         if healed && self.world.scenario.may_lose_data() && self.world.operator.sees_a_loss() {
             // The other groups play on for a while, in case one of them forks.
-            self.finished = self.world.agenda.now > self.heal_at + AFTER_A_LOSS;
+            self.finished = self.world.events.now > self.heal_at + AFTER_A_LOSS;
             self.world.oracle.tally.add(LOSS_REPORTED, self.finished.into());
         } else if healed {
-            self.demand_progress(ailment);
+            self.demand_progress(problem);
         }
     }
 }

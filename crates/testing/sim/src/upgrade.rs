@@ -4,12 +4,12 @@
 //! A build is known here by the newest format that it speaks. The newest build of all speaks
 //! [`Format::REHEARSAL`], which differs from every real format by a command and a checkpoint field.
 
-use crate::agenda::ms;
+use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
 use crate::machine::Machine;
-use crate::net::{MACHINES_MAX, Presence};
+use crate::net::{MACHINES_MAX, MachineState};
 use crate::oracle::Oracle;
-use crate::scenario::{Scenario, Weather};
+use crate::scenario::{FaultMode, Scenario};
 use crate::sim::Sim;
 use fastrand::Rng;
 use ironfield_protocol::format::{Format, Unreadable};
@@ -94,12 +94,12 @@ impl Sim<'_> {
     /// The process of a host that has halted ends, and the operator starts the build that it needs.
     pub fn replace_refused_builds(&mut self) {
         for (index, machine) in self.machines.iter_mut().enumerate() {
-            let is_running = self.world.net.presence[index] == Presence::Running;
+            let is_running = self.world.net.machine_state[index] == MachineState::Running;
             if is_running && let Some(why) = machine.host.as_ref().and_then(|host| host.halted()) {
                 self.world.builds.on_halted(index, why, &mut self.world.oracle);
                 self.world.oracle.tally.add("old builds refused", 1);
-                self.world.operator.disturbed_at = self.world.agenda.now;
-                machine.stop(Presence::Empty, &mut self.world);
+                self.world.operator.disturbed_at = self.world.events.now;
+                machine.stop(MachineState::NoProcess, &mut self.world);
                 machine.start(&mut self.world);
             }
         }
@@ -110,7 +110,8 @@ impl Scenario {
     /// The seed's cluster, matches and faults, while the operator upgrades some machines, rolls
     /// them back, and upgrades them all. Last, one is rolled back again, in time or too late.
     pub fn with_upgrade(seed: u64) -> Scenario {
-        let mut scenario = Scenario { weather: Weather::Storm, ..Scenario::from_seed(seed) };
+        let mut scenario =
+            Scenario { fault_mode: FaultMode::Overlapping, ..Scenario::from_seed(seed) };
         let rng = &mut Rng::with_seed(seed.rotate_left(32)).fork();
         let builds: Vec<_> = Format::all().chain([Format::REHEARSAL]).collect();
         let (old, new) = rng.choice(builds.windows(2)).map(|pair| (pair[0], pair[1])).unwrap();

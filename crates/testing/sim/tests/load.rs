@@ -5,7 +5,7 @@ mod script;
 
 use ironfield_protocol::MatchSpec;
 use ironfield_sim::{
-    Conduct, Costs, Fault, Flood, MatchPlan, Scenario, Tally, Target, Weather, run,
+    Behaviour, Costs, Fault, FaultMode, Flood, MatchPlan, Scenario, Tally, Target, run,
 };
 use script::*;
 use std::time::Duration;
@@ -17,12 +17,12 @@ fn busy_cell(seed: u64) -> Scenario {
     let ladder = |index: u64| MatchPlan {
         spec: MatchSpec { seats: 6, snapshot_every_turns: 0, ..MatchSpec::default() },
         created_at: ms(index * 60),
-        players: vec![Conduct::Honest; 6],
+        players: vec![Behaviour::Honest; 6],
         spectators_at: vec![ms(4000 + index * 20)],
         ..duel(10)
     };
     let mut scenario = small_cell(3, seed);
-    scenario.weather = Weather::Calm;
+    scenario.fault_mode = FaultMode::OneAtATime;
     scenario.edges = GATEWAYS.to_vec();
     scenario.matches = (0..50).map(ladder).collect();
     scenario.load.costs.write = Duration::from_micros(520);

@@ -7,14 +7,16 @@
 mod script;
 
 use ironfield_protocol::MatchSpec;
-use ironfield_sim::{Conduct, Damage, Fault, MatchPlan, Scenario, Target, Weather};
+use ironfield_sim::{Behaviour, Damage, Fault, FaultMode, MatchPlan, Scenario, Target};
 use script::*;
 
 #[test]
 fn a_wiped_or_rolled_back_replica_does_not_outvote_the_one_that_is_away() {
     cov_mark::check!(stale_replica_waits_for_an_absent_voter);
     for damage in [Damage::Wipe, Damage::Rollback] {
-        sweep(3, 6, |cell, _| cell.faults = vec![fault(5000, Fault::Ambush(damage), LEADER, 3000)]);
+        sweep(3, 6, |cell, _| {
+            cell.faults = vec![fault(5000, Fault::StaleMajority(damage), LEADER, 3000)]
+        });
     }
 }
 
@@ -109,7 +111,7 @@ fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it(
     cov_mark::check!(client_keeps_a_report_after_a_stalled_turn);
     sweep(3, 20, |cell, step| {
         cell.matches[0].spec.hash_every_turns = 1;
-        cell.matches[0].players[1] = Conduct::Equivocating;
+        cell.matches[0].players[1] = Behaviour::Equivocating;
         cell.edges = vec![0, 1];
         let at = 5000 + 5 * step;
         cell.faults = vec![
@@ -122,7 +124,7 @@ fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it(
     sweep(3, 40, |cell, step| {
         cell.matches = vec![duel(60)];
         cell.matches[0].spec.hash_every_turns = 1;
-        cell.matches[0].players[1] = Conduct::Equivocating;
+        cell.matches[0].players[1] = Behaviour::Equivocating;
         cell.edges = vec![3];
         let (at, gateway) = (3000 + 5 * step, Target::Machine(3));
         cell.faults = vec![
@@ -147,7 +149,7 @@ fn a_wiped_host_that_hears_nobody_denies_no_match() {
 fn a_handover_costs_a_slow_match_no_turn() {
     cov_mark::check!(leadership_handed_over);
     sweep(3, 8, |cell, step| {
-        cell.weather = Weather::Calm;
+        cell.fault_mode = FaultMode::OneAtATime;
         cell.matches = vec![duel(1)];
         cell.faults = vec![fault(5000 + 130 * step, Fault::Drain, LEADER, 500)];
     });
@@ -157,7 +159,7 @@ fn a_handover_costs_a_slow_match_no_turn() {
 fn a_leader_hands_over_though_its_turns_take_longer_to_save_than_a_period() {
     cov_mark::check!(handover_begun_while_turns_overlap);
     sweep(3, 3, |cell, _| {
-        (cell.weather, cell.sync_time) = (Weather::Calm, ms(20));
+        (cell.fault_mode, cell.sync_time) = (FaultMode::OneAtATime, ms(20));
         cell.matches = vec![duel(60)];
         cell.faults = vec![fault(5000, Fault::Drain, LEADER, 0)];
     });
@@ -168,8 +170,8 @@ fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged
     cov_mark::check!(recall_probes_for_more_damage);
     sweep(3, 10, |cell, _| {
         (cell.config.compact_every, cell.upstream_delay) = (ms(700), ms(8));
-        cell.matches = vec![MatchPlan { mischief_at: ms(20_000), ..duel(60) }];
-        cell.matches[0].players[1] = Conduct::Equivocating;
+        cell.matches = vec![MatchPlan { misbehaves_from: ms(20_000), ..duel(60) }];
+        cell.matches[0].players[1] = Behaviour::Equivocating;
         cell.faults = vec![fault(20_000, Fault::BitRot, LEADER, 0); 3];
         cell.heal_at = ms(23_000);
     });
@@ -179,7 +181,7 @@ fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged
 fn a_host_is_back_in_its_groups_soon_though_its_first_copied_log_is_lost() {
     cov_mark::check!(copied_log_timed_out);
     sweep(3, 4, |cell, _| {
-        cell.weather = Weather::Calm;
+        cell.fault_mode = FaultMode::OneAtATime;
         let blink = fault(5000, Fault::PowerLoss, FOLLOWER, 300);
         cell.faults = vec![blink, fault(7400, Fault::Kill, LEADER, 6000)];
     });
@@ -190,7 +192,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
     cov_mark::check!(segment_fetch_timed_out);
     for (at, target) in [(9500, LEADER), (10_500, OTHER_FOLLOWER)] {
         sweep(3, 6, |cell, _| {
-            (cell.weather, cell.config.compact_every) = (Weather::Calm, ms(700));
+            (cell.fault_mode, cell.config.compact_every) = (FaultMode::OneAtATime, ms(700));
             let blink = fault(5000, Fault::Damage(Damage::Wipe), LEADER, 1500);
             cell.faults = vec![blink, fault(at, Fault::Kill, target, 13_900 - at)];
         });
@@ -201,7 +203,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
 fn a_host_that_fell_far_behind_is_not_forgotten_by_a_busy_group() {
     cov_mark::check!(follower_told_that_it_is_behind);
     sweep(3, 30, |cell, step| {
-        (cell.weather, cell.config.compact_every) = (Weather::Calm, ms(700));
+        (cell.fault_mode, cell.config.compact_every) = (FaultMode::OneAtATime, ms(700));
         let away = fault(2000, Fault::IsolateFromServers, LEADER, 7000 + 31 * step);
         cell.faults = vec![away];
     });
@@ -213,7 +215,7 @@ fn a_deposed_leader_gives_a_restarted_player_no_used_input_numbers() {
     sweep(3, 30, |cell, step| {
         // The old leader thaws as the only edge returns, and neither hears of the new one.
         cell.edges = vec![3];
-        cell.matches[0].players[1] = Conduct::Restarting;
+        cell.matches[0].players[1] = Behaviour::Restarting;
         let gateway = Target::Machine(3);
         cell.faults = vec![
             fault(3000, Fault::Freeze, LEADER, 8990),
@@ -230,7 +232,7 @@ fn old_lies_are_flagged_in_time_at_a_high_rate() {
     sweep(3, 8, |cell, _| {
         cell.matches = vec![duel(30)];
         cell.matches[0].spec.hash_every_turns = 1;
-        cell.matches[0].players[1] = Conduct::Equivocating;
+        cell.matches[0].players[1] = Behaviour::Equivocating;
         cell.heal_at = ms(40_000);
     });
 }
@@ -304,10 +306,11 @@ fn a_match_stays_on_its_hosts_for_as_long_as_the_archive_is_down() {
 fn a_player_who_moves_during_a_handover_keeps_its_old_connection_until_it_is_welcomed() {
     cov_mark::check!(displacement_waits_for_the_welcome);
     sweep(3, 60, |cell, step| {
-        (cell.weather, cell.upstream_delay, cell.sync_time) = (Weather::Calm, ms(8), ms(15));
+        (cell.fault_mode, cell.upstream_delay, cell.sync_time) =
+            (FaultMode::OneAtATime, ms(8), ms(15));
         cell.edges = vec![0, 1, 2];
         let spec = MatchSpec { seats: 6, turn_hz: [20, 60][step as usize % 2], ..duel(10).spec };
-        cell.matches = vec![MatchPlan { spec, players: vec![Conduct::Honest; 6], ..duel(10) }];
+        cell.matches = vec![MatchPlan { spec, players: vec![Behaviour::Honest; 6], ..duel(10) }];
         cell.faults = vec![fault(3000 + 7 * step, Fault::Drain, LEADER, 0)];
         cell.heal_at = ms(6000);
     });

@@ -114,7 +114,7 @@ fn a_leader_on_a_link_slower_than_its_period_still_finds_a_moment_to_hand_over()
         (cell.matches, cell.edges) = (vec![duel(1)], vec![3]);
         // Only the leader has the newest turns, so it is elected again though it is slow.
         cell.faults = vec![
-            fault(SLOW_FROM_MS, Fault::Ambush(Damage::Wipe), LEADER, 3000),
+            fault(SLOW_FROM_MS, Fault::StaleMajority(Damage::Wipe), LEADER, 3000),
             lasting(SLOW_FROM_MS, Fault::SlowLink(ms(505 + 5 * step)), LEADER),
         ];
     });

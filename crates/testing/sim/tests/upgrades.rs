@@ -3,7 +3,7 @@
 mod script;
 
 use ironfield_protocol::format::Format;
-use ironfield_sim::{Fault, Scenario, Tally, Target, Weather, repeat_command, run};
+use ironfield_sim::{Fault, FaultMode, Scenario, Tally, Target, repeat_command, run};
 use script::*;
 
 const OLD: Format = Format::NEWEST;
@@ -14,7 +14,7 @@ const SEEDS: u64 = 25;
 /// it fails the run. Machine 3 is a gateway.
 fn restart_in_turn(steps: &[(usize, Format)]) -> Tally {
     sweep(3, 2, |scenario, _| {
-        scenario.weather = Weather::Calm;
+        scenario.fault_mode = FaultMode::OneAtATime;
         scenario.config.compact_every = ms(1000);
         for (&(machine, build), at) in steps.iter().zip((5000..).step_by(7000)) {
             let faults = [Fault::Install(build), Fault::Drain];

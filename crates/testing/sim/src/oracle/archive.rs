@@ -54,7 +54,7 @@ impl Oracle {
             }
             let is_safe = |part| self.archived.is_safe(id, part, storage);
             let is_fetchable = is_safe(Part::Replay) && is_safe(Part::Status);
-            self.books[room].archived = is_fetchable && is_safe(Part::Result);
+            self.models[room].archived = is_fetchable && is_safe(Part::Result);
             let early = || format!("the feed has the result of match {room} before its replay");
             self.expect("feed", part != Part::Result || is_fetchable, early);
         }
@@ -75,7 +75,8 @@ impl Oracle {
     /// What an archiver tells its replica core.
     pub fn on_archive_verdict(&mut self, id: MatchId, is_safe: bool) {
         self.tally.add("archive jobs failed", u64::from(!is_safe));
-        if let Some(room) = self.room_of(id).filter(|&room| is_safe && !self.books[room].archived) {
+        if let Some(room) = self.room_of(id).filter(|&room| is_safe && !self.models[room].archived)
+        {
             self.fail("P18", format!("match {room} was called safe with too few copies"));
         }
     }
@@ -84,13 +85,13 @@ impl Oracle {
     pub(super) fn check_releases(&mut self, host: &Host) {
         let is_lost = |id| host.has_released(id);
         let lost =
-            self.books.iter().position(|book| !book.archived && book.id.is_some_and(is_lost));
+            self.models.iter().position(|model| !model.archived && model.id.is_some_and(is_lost));
         if let Some(room) = lost {
             self.fail("P18", format!("match {room} was released before it was safe"));
         }
     }
 
     fn room_of(&self, id: MatchId) -> Option<usize> {
-        self.books.iter().position(|book| book.id == Some(id))
+        self.models.iter().position(|model| model.id == Some(id))
     }
 }

@@ -2,7 +2,7 @@
 //! turns must keep the rate within 5% and 250 ms, even while a crowd reconnects beside it.
 
 use super::{Verdict, require};
-use crate::agenda::ms;
+use crate::event_queue::ms;
 use crate::tally::Tally;
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! P17: every run of disagreement between two seats is flagged in time, and nothing else is.
 
-use super::book::{Book, Report};
+use super::model::{MatchModel, Report};
 use super::{Verdict, require};
 use crate::tally::Tally;
 use ironfield_protocol::{Seat, TurnNumber};
@@ -9,21 +9,23 @@ use std::collections::BTreeMap;
 pub const PROMPT_TURNS: TurnNumber = 10;
 const FLAG_TURNS: TurnNumber = 40;
 
-pub fn check(book: &Book, tally: &mut Tally) -> Verdict {
+pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     let mut by_turn = BTreeMap::<_, Vec<_>>::new();
-    book.reports.iter().for_each(|report| by_turn.entry(report.turn).or_default().push(report));
+    model.reports.iter().for_each(|report| by_turn.entry(report.turn).or_default().push(report));
     let differ = |reports: &Vec<&Report>| reports.iter().any(|r| r.hash != reports[0].hash);
-    for (n, _) in &book.flags {
+    for (n, _) in &model.flags {
         let grounds = by_turn.get(n).is_some_and(differ);
         require("P17", grounds, || format!("turn {n} was flagged, but no reports for it differ"))?;
     }
     if !by_turn.values().any(differ) {
         return Ok(());
     }
-    let seats = (0..book.spec.seats).flat_map(|b| (0..b).map(move |a| (Seat(a), Seat(b))));
-    for Run { after, before, deadline } in seats.flat_map(|pair| runs(book, &by_turn, pair)) {
-        let Some(deadline) = deadline.filter(|&deadline| deadline < book.turns()) else { continue };
-        let mut in_time = book.flags.iter().filter(|(_, told)| *told <= deadline);
+    let seats = (0..model.spec.seats).flat_map(|b| (0..b).map(move |a| (Seat(a), Seat(b))));
+    for Run { after, before, deadline } in seats.flat_map(|pair| runs(model, &by_turn, pair)) {
+        let Some(deadline) = deadline.filter(|&deadline| deadline < model.turns()) else {
+            continue;
+        };
+        let mut in_time = model.flags.iter().filter(|(_, told)| *told <= deadline);
         let flagged = in_time.any(|&(n, _)| after < Some(n) && n < before);
         let what = || format!("no flag by turn {deadline} for a divergence after turn {after:?}");
         require("P17", flagged, what)?;
@@ -40,7 +42,7 @@ struct Run {
 }
 
 fn runs(
-    book: &Book,
+    model: &MatchModel,
     by_turn: &BTreeMap<TurnNumber, Vec<&Report>>,
     (a, b): (Seat, Seat),
 ) -> Vec<Run> {
@@ -52,7 +54,7 @@ fn runs(
         let conflicts = || pairs().filter(|(x, y)| x.hash != y.hash);
         if conflicts().next().is_some() {
             let heard =
-                conflicts().filter_map(|(x, y)| Some(book.heard_by(x)?.max(book.heard_by(y)?)));
+                conflicts().filter_map(|(x, y)| Some(model.heard_by(x)?.max(model.heard_by(y)?)));
             let count_from = |heard| if heard <= n + PROMPT_TURNS { n } else { heard };
             let deadline = heard.min().map(|heard| count_from(heard) + FLAG_TURNS);
             run.deadline = run.deadline.into_iter().chain(deadline).min();

@@ -2,8 +2,8 @@
 //! Only calm runs are held to it.
 
 use super::{Verdict, require};
-use crate::agenda::ms;
-use crate::scenario::Weather;
+use crate::event_queue::ms;
+use crate::scenario::FaultMode;
 use crate::tally::Tally;
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -16,26 +16,26 @@ const FAILOVER: Duration = ms(2000);
 const CATCH_UP: Duration = ms(10_000);
 
 pub struct Pace {
-    weather: Weather,
+    fault_mode: FaultMode,
     /// When a machine failed or returned, and whether that was part of a drain.
-    upsets: Vec<(Time, bool)>,
+    disruptions: Vec<(Time, bool)>,
 }
 
 impl Pace {
-    pub fn new(weather: Weather) -> Pace {
-        Pace { weather, upsets: Vec::new() }
+    pub fn new(fault_mode: FaultMode) -> Pace {
+        Pace { fault_mode, disruptions: Vec::new() }
     }
 
     pub fn disturbed(&mut self, at: Time, planned: bool) {
-        self.upsets.push((at, planned));
+        self.disruptions.push((at, planned));
     }
 
     pub fn undone(&mut self, at: Time) {
-        self.disturbed(at, self.upsets.last().is_some_and(|&(_, planned)| planned));
+        self.disturbed(at, self.disruptions.last().is_some_and(|&(_, planned)| planned));
     }
 
     pub(super) fn check_join(&self, from: Time, to: Time, tally: &mut Tally) -> Verdict {
-        if self.weather == Weather::Storm {
+        if self.fault_mode == FaultMode::Overlapping {
             return Ok(());
         }
         tally.peak("ms to join at most", (to - from).as_millis() as u64);
@@ -51,7 +51,9 @@ impl Pace {
         behind: &mut Duration,
         tally: &mut Tally,
     ) -> Verdict {
-        if self.weather == Weather::Storm || self.upsets_near(from, to).next().is_some() {
+        if self.fault_mode == FaultMode::Overlapping
+            || self.disruptions_near(from, to).next().is_some()
+        {
             *behind = Duration::ZERO;
             return Ok(());
         }
@@ -60,8 +62,8 @@ impl Pace {
         require("P10", *behind <= QUIET, || format!("a steady player fell {behind:?} behind"))
     }
 
-    fn upsets_near(&self, from: Time, to: Time) -> impl Iterator<Item = &(Time, bool)> {
-        self.upsets.iter().filter(move |&&(at, _)| at < to && from < at + FAILOVER)
+    fn disruptions_near(&self, from: Time, to: Time) -> impl Iterator<Item = &(Time, bool)> {
+        self.disruptions.iter().filter(move |&&(at, _)| at < to && from < at + FAILOVER)
     }
 
     pub(super) fn check(
@@ -72,15 +74,17 @@ impl Pace {
         tally: &mut Tally,
     ) -> Verdict {
         let late = (to - from).saturating_sub(period);
-        if self.weather == Weather::Storm || late <= ms(50) {
+        if self.fault_mode == FaultMode::Overlapping || late <= ms(50) {
             return Ok(());
         }
-        let near = || self.upsets_near(from, to);
+        let near = || self.disruptions_near(from, to);
         let (promise, limit, peak) = match near().filter(|(_, planned)| !planned).count() as u32 {
             0 if near().count() > 0 => ("drain", HANDOVER, "ms late at most, in a drain"),
             0 => ("P10", QUIET, "ms late at most, with no fault"),
             1 => ("P8", FAILOVER, "ms late at most, in a failover"),
-            upsets => ("P8", FAILOVER * upsets, "ms late at most, in a failover and a return"),
+            disruptions => {
+                ("P8", FAILOVER * disruptions, "ms late at most, in a failover and a return")
+            }
         };
         tally.peak(peak, late.as_millis() as u64);
         require(promise, late <= limit, || format!("a steady player's turn was {late:?} late"))

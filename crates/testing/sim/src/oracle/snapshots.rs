@@ -1,40 +1,40 @@
 //! P15 and P16: which snapshots may be served.
 
-use super::book::Book;
 use super::flags::PROMPT_TURNS;
+use super::model::MatchModel;
 use super::{Verdict, require};
 use crate::tally::Tally;
 use ironfield_protocol::{Digest, SeatSet, StateHash, TurnNumber};
 
 /// The seats that have vouched for these very bytes so far, and the hash that they gave.
-fn backing(book: &Book, turn: TurnNumber, digest: Digest) -> (SeatSet, Option<StateHash>) {
-    let vouches = book.vouches.iter().filter(|(_, c)| (c.turn, c.digest) == (turn, digest));
+fn backing(model: &MatchModel, turn: TurnNumber, digest: Digest) -> (SeatSet, Option<StateHash>) {
+    let vouches = model.vouches.iter().filter(|(_, c)| (c.turn, c.digest) == (turn, digest));
     (vouches.clone().map(|(seat, _)| *seat).collect(), vouches.map(|(_, c)| c.hash).next())
 }
 
 /// For the moment when a client has received a snapshot with this digest.
-pub fn check_attested(book: &Book, turn: TurnNumber, digest: Digest) -> Verdict {
-    let backers = backing(book, turn, digest).0.len();
+pub fn check_attested(model: &MatchModel, turn: TurnNumber, digest: Digest) -> Verdict {
+    let backers = backing(model, turn, digest).0.len();
     require("P15", backers >= 2, || {
         format!("{backers} seats vouched for the snapshot of turn {turn}")
     })
 }
 
-pub fn check(book: &Book, tally: &mut Tally) -> Verdict {
-    tally.add("snapshots served", book.served.len() as u64);
-    for &(turn, digest) in &book.served {
-        let (backers, Some(hash)) = backing(book, turn, digest) else { continue };
+pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
+    tally.add("snapshots served", model.served.len() as u64);
+    for &(turn, digest) in &model.served {
+        let (backers, Some(hash)) = backing(model, turn, digest) else { continue };
         let prompt =
-            |report: &&_| book.heard_by(report).is_some_and(|by| by <= turn + PROMPT_TURNS);
+            |report: &&_| model.heard_by(report).is_some_and(|by| by <= turn + PROMPT_TURNS);
         let against =
-            book.reports.iter().filter(|report| report.turn == turn && report.hash != hash);
+            model.reports.iter().filter(|report| report.turn == turn && report.hash != hash);
         let rivals: SeatSet = against.filter(prompt).map(|report| report.seat).collect();
-        let forged = book.hash(turn) != Some(hash);
+        let forged = model.hash(turn) != Some(hash);
         let what = || format!("a forged snapshot of turn {turn} was served against {rivals:?}");
         require("P16", !forged || rivals.len() < backers.len(), what)?;
     }
-    for (seat, claim) in book.vouches.iter().filter(|(_, c)| book.hash(c.turn) != Some(c.hash)) {
-        let is_second = backing(book, claim.turn, claim.digest).0.iter().nth(1) == Some(*seat);
+    for (seat, claim) in model.vouches.iter().filter(|(_, c)| model.hash(c.turn) != Some(c.hash)) {
+        let is_second = backing(model, claim.turn, claim.digest).0.iter().nth(1) == Some(*seat);
         tally.add("snapshots that colluders vouched for", is_second.into());
     }
     Ok(())

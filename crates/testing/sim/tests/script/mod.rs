@@ -4,7 +4,9 @@
 
 use ironfield_core_host::Config;
 use ironfield_protocol::{CellId, MatchSpec, NodeId};
-use ironfield_sim::{Conduct, Fault, MatchPlan, Planned, Scenario, Tally, Target, Weather, run};
+use ironfield_sim::{
+    Behaviour, Fault, FaultMode, MatchPlan, Planned, Scenario, Tally, Target, run,
+};
 use std::time::Duration;
 
 pub const LEADER: Target = replica(0);
@@ -36,8 +38,8 @@ pub fn duel(turn_hz: u8) -> MatchPlan {
         spec: MatchSpec { turn_hz, ..MatchSpec::default() },
         created_at: Duration::ZERO,
         recorded_turns: 0,
-        players: vec![Conduct::Honest; 2],
-        mischief_at: Duration::ZERO,
+        players: vec![Behaviour::Honest; 2],
+        misbehaves_from: Duration::ZERO,
         spectators_at: Vec::new(),
         pause_at: None,
         end_at: None,
@@ -48,7 +50,7 @@ pub fn duel(turn_hz: u8) -> MatchPlan {
 pub fn small_cell(hosts: usize, seed: u64) -> Scenario {
     Scenario {
         seed,
-        weather: Weather::Storm,
+        fault_mode: FaultMode::Overlapping,
         hosts,
         last_host_at: Duration::ZERO,
         edges: vec![0, hosts],

@@ -14,7 +14,7 @@ use std::time::Duration;
 /// How far ahead of its rate a match may get, in all (P9).
 const TIMER_SLACK: Duration = Duration::from_millis(5);
 
-struct Page {
+struct SavedTurn {
     bytes: Vec<u8>,
     closed: Time,
     hash: StateHash,
@@ -36,13 +36,13 @@ pub struct Report {
     pub after_seq: Option<InputSeq>,
 }
 
-pub struct Book {
+pub struct MatchModel {
     pub id: Option<MatchId>,
     pub archived: bool,
     pub spec: MatchSpec,
     /// The number of the first turn that was not in a recorded log.
     pub fresh: TurnNumber,
-    pages: Vec<Page>,
+    turns: Vec<SavedTurn>,
     link: Link,
     game: Game,
     complete: bool,
@@ -65,14 +65,14 @@ pub struct Book {
     pub watched: Vec<(Time, TurnNumber)>,
 }
 
-impl Book {
-    pub fn new(spec: &MatchSpec, recorded: &[Vec<u8>]) -> Book {
-        let mut book = Book {
+impl MatchModel {
+    pub fn new(spec: &MatchSpec, recorded: &[Vec<u8>]) -> MatchModel {
+        let mut model = MatchModel {
             id: None,
             archived: false,
             spec: spec.clone(),
             fresh: recorded.len() as TurnNumber,
-            pages: Vec::new(),
+            turns: Vec::new(),
             link: Link::genesis(spec),
             game: Game::new(spec),
             complete: false,
@@ -88,13 +88,13 @@ impl Book {
             watched: Vec::new(),
         };
         for bytes in recorded {
-            book.add(Turn::parse(bytes).expect("the simulator wrote it"), Time::ZERO);
+            model.add(Turn::parse(bytes).expect("the simulator wrote it"), Time::ZERO);
         }
-        book
+        model
     }
 
     pub fn turns(&self) -> TurnNumber {
-        self.pages.len() as TurnNumber
+        self.turns.len() as TurnNumber
     }
 
     pub fn is_complete(&self) -> bool {
@@ -103,11 +103,11 @@ impl Book {
 
     /// The true hash after a turn.
     pub fn hash(&self, turn: TurnNumber) -> Option<StateHash> {
-        self.pages.get(turn as usize).map(|page| page.hash)
+        self.turns.get(turn as usize).map(|saved| saved.hash)
     }
 
     pub fn closed(&self, turn: TurnNumber) -> Time {
-        self.pages.get(turn as usize).map_or(Time::NEVER, |page| page.closed)
+        self.turns.get(turn as usize).map_or(Time::NEVER, |saved| saved.closed)
     }
 
     /// Checks a turn that has left the server, and returns its number.
@@ -115,14 +115,14 @@ impl Book {
         let malformed = |_| Violation { promise: "P2", what: "a turn is malformed".into() };
         let turn = Turn::parse(bytes).map_err(malformed)?;
         let n = turn.number();
-        if let Some(page) = self.pages.get(n as usize) {
-            return require("P2", page.bytes == bytes, || format!("turn {n} changed")).map(|()| n);
+        if let Some(saved) = self.turns.get(n as usize) {
+            return require("P2", saved.bytes == bytes, || format!("turn {n} changed")).map(|()| n);
         }
         require("P3", n == self.turns() && !self.complete, || format!("turn {n} is out of place"))?;
         require("P2", turn.follows(self.link), || format!("turn {n} is from another chain"))?;
 
         let saved =
-            disks.saved_since(bytes, self.pages.last().map_or(Time::ZERO, |page| page.closed));
+            disks.saved_since(bytes, self.turns.last().map_or(Time::ZERO, |saved| saved.closed));
         require("P1", saved.is_some(), || format!("turn {n} was seen before two disks had it"))?;
         let (closed, on_the_clock) = saved.unwrap_or_default();
         let early = self.next_slot - on_the_clock;
@@ -162,7 +162,7 @@ impl Book {
         }
         self.game.step(&turn);
         self.link = turn.link();
-        self.pages.push(Page { bytes: turn.bytes().to_vec(), closed, hash: self.game.hash() });
+        self.turns.push(SavedTurn { bytes: turn.bytes().to_vec(), closed, hash: self.game.hash() });
     }
 
     /// A turn by which the room must have had this report: the first with an input that the same

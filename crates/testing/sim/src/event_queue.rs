@@ -1,8 +1,8 @@
 //! True time, what is due to happen in it, and the one source of chance.
 
 use crate::fault::{Planned, Undo};
-use crate::machine::Chore;
-use crate::matchmaker::Errand;
+use crate::machine::ProcessEvent;
+use crate::matchmaker::MatchmakerEvent;
 use crate::net::Socket;
 use fastrand::Rng;
 use ironfield_protocol::Time;
@@ -15,21 +15,21 @@ pub enum Event {
     /// The oldest packet on its way to this socket is due.
     Arrival(Socket),
     /// For the process that a machine runs, unless it has been restarted since.
-    Chore {
+    Process {
         machine: usize,
         start: u32,
-        chore: Chore,
+        event: ProcessEvent,
     },
     Bot(usize),
-    Matchmaker(usize, Errand),
+    Matchmaker(usize, MatchmakerEvent),
     /// The rounds: upstream connections are redialled and timed out, and the operator looks at the cell.
-    Rounds,
+    Periodic,
     Fault(Planned),
     Undo(Undo),
     Heal,
 }
 
-pub struct Agenda {
+pub struct EventQueue {
     pub now: Time,
     pub rng: Rng,
     /// When, in what order among equals, and where in `events`.
@@ -43,10 +43,10 @@ pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-impl Agenda {
-    pub fn new(seed: u64) -> Agenda {
+impl EventQueue {
+    pub fn new(seed: u64) -> EventQueue {
         let (due, events, vacant) = Default::default();
-        Agenda { now: Time::ZERO, rng: Rng::with_seed(seed), due, events, vacant, planned: 0 }
+        EventQueue { now: Time::ZERO, rng: Rng::with_seed(seed), due, events, vacant, planned: 0 }
     }
 
     pub fn at(&mut self, time: Time, event: Event) {

@@ -1,9 +1,9 @@
 //! Follows one session: all that it sends, receives and computes goes past the oracle here.
 
-use super::book::{Report, Sent};
 use super::bystander::Bystander;
+use super::model::{Report, Sent};
 use super::{Oracle, Verdict, require, snapshots};
-use crate::bot::Conduct;
+use crate::bot::Behaviour;
 use ironfield_client::{Failure, Notice, SavedTurn, Trace};
 use ironfield_protocol::client::{CloseReason, SnapshotClaim};
 use ironfield_protocol::turn::Event;
@@ -11,11 +11,11 @@ use ironfield_protocol::{InputSeq, Seat, StateHash, Time, TurnNumber};
 use std::fmt;
 use std::time::Duration;
 
-pub struct Witness {
+pub struct ClientChecker {
     session: u32,
     pub room: usize,
     seat: Option<Seat>,
-    conduct: Conduct,
+    behaviour: Behaviour,
     next_to_arrive: TurnNumber,
     next_to_play: TurnNumber,
     newest_seq: Option<InputSeq>,
@@ -32,30 +32,30 @@ pub struct Witness {
     bystander: Option<Bystander>,
 }
 
-impl fmt::Display for Witness {
+impl fmt::Display for ClientChecker {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Witness { session, room, seat, conduct, next_to_arrive, .. } = self;
+        let ClientChecker { session, room, seat, behaviour, next_to_arrive, .. } = self;
         write!(
             f,
-            "session {session} (match {room}, {seat:?}, {conduct:?}, at turn {next_to_arrive})"
+            "session {session} (match {room}, {seat:?}, {behaviour:?}, at turn {next_to_arrive})"
         )
     }
 }
 
-impl Witness {
+impl ClientChecker {
     pub(super) fn new(
         session: u32,
         room: usize,
         seat: Option<Seat>,
-        conduct: Conduct,
+        behaviour: Behaviour,
         joined: Time,
         bystander: Option<Bystander>,
-    ) -> Witness {
-        Witness {
+    ) -> ClientChecker {
+        ClientChecker {
             session,
             room,
             seat,
-            conduct,
+            behaviour,
             next_to_arrive: 0,
             next_to_play: 0,
             newest_seq: None,
@@ -70,12 +70,12 @@ impl Witness {
     }
 
     /// Whether a player has had an input saved since `time`, or a spectator is level with the match.
-    pub fn is_lively(&self, time: Time, oracle: &Oracle) -> bool {
-        let book = &oracle.books[self.room];
-        let behind = book.spec.spectator_delay_turns + u32::from(book.spec.turn_hz);
+    pub fn is_progressing(&self, time: Time, oracle: &Oracle) -> bool {
+        let model = &oracle.models[self.room];
+        let behind = model.spec.spectator_delay_turns + u32::from(model.spec.turn_hz);
         match self.seat {
             Some(_) => self.acknowledged > time,
-            None => self.level && self.next_to_play + behind >= book.turns(),
+            None => self.level && self.next_to_play + behind >= model.turns(),
         }
     }
 
@@ -92,21 +92,27 @@ impl Witness {
     }
 
     fn check(&mut self, at: Time, trace: Trace, oracle: &mut Oracle) -> Verdict {
-        let (book, session) = (&mut oracle.books[self.room], self.session);
+        let (model, session) = (&mut oracle.models[self.room], self.session);
         match (trace, self.seat) {
             (Trace::Turn { turn, repeat }, _) => return self.arrived(at, &turn, repeat, oracle),
             (Trace::Sent { seq, payload }, Some(seat)) if Some(seq) > self.newest_seq => {
                 self.newest_seq = Some(seq);
-                book.sent.entry((seat, seq)).or_default().push(Sent { session, payload });
+                model.sent.entry((seat, seq)).or_default().push(Sent { session, payload });
             }
             (Trace::Reported { turn, hash }, Some(seat)) => {
-                book.reports.push(Report { seat, turn, hash, session, after_seq: self.newest_seq });
+                model.reports.push(Report {
+                    seat,
+                    turn,
+                    hash,
+                    session,
+                    after_seq: self.newest_seq,
+                });
             }
             (Trace::Snapshot { turn, digest, hash }, _) => {
-                snapshots::check_attested(book, turn, digest)?;
-                book.served.push((turn, digest));
-                book.watched.extend(self.seat.is_none().then_some((at, turn)));
-                self.misled = book.hash(turn) != hash;
+                snapshots::check_attested(model, turn, digest)?;
+                model.served.push((turn, digest));
+                model.watched.extend(self.seat.is_none().then_some((at, turn)));
+                self.misled = model.hash(turn) != hash;
                 self.next_to_arrive = turn + 1;
             }
             (Trace::Dialed { node }, _) => {
@@ -128,53 +134,54 @@ impl Witness {
         repeat: bool,
         oracle: &mut Oracle,
     ) -> Verdict {
-        let book = &mut oracle.books[self.room];
-        let n = book.read(saved.bytes(), &oracle.disks)?;
+        let model = &mut oracle.models[self.room];
+        let n = model.read(saved.bytes(), &oracle.disks)?;
         if repeat {
             return Ok(());
         }
         require("P3", n == self.next_to_arrive, || format!("turn {n} arrived"))?;
         self.next_to_arrive += 1;
         if let Some(bystander) = self.bystander.as_mut().filter(|_| self.level) {
-            bystander.turn_arrived(at, book.spec.period(), &mut oracle.tally)?;
+            bystander.turn_arrived(at, model.spec.period(), &mut oracle.tally)?;
         }
         if self.seat.is_none() {
-            book.watched.push((at, n));
+            model.watched.push((at, n));
             return Ok(());
         }
         let paused = saved.turn().events().any(|event| event == Event::Paused);
-        let steady = self.conduct == Conduct::Honest && self.level && n >= book.fresh && !paused;
+        let steady =
+            self.behaviour == Behaviour::Honest && self.level && n >= model.fresh && !paused;
         let Some(before) = std::mem::replace(&mut self.last_arrival, steady.then_some(at)) else {
             self.behind = Duration::ZERO;
             return Ok(());
         };
-        let (period, tally) = (book.spec.period(), &mut oracle.tally);
+        let (period, tally) = (model.spec.period(), &mut oracle.tally);
         oracle.pace.check(before, at, period, tally)?;
         oracle.pace.check_run((before, at), period, &mut self.behind, tally)
     }
 
     pub fn heard(&mut self, notice: Notice, oracle: &mut Oracle) {
-        let book = &oracle.books[self.room];
+        let model = &oracle.models[self.room];
         let landed = |seq| {
-            let at = self.seat.and_then(|seat| book.landed.get(&(seat, seq)));
+            let at = self.seat.and_then(|seat| model.landed.get(&(seat, seq)));
             at.filter(|(_, session)| *session == self.session).map(|(turn, _)| *turn)
         };
         let verdict = match notice {
             Notice::InputSaved { seq } => {
-                self.acknowledged = landed(seq).map_or(Time::ZERO, |turn| book.closed(turn));
+                self.acknowledged = landed(seq).map_or(Time::ZERO, |turn| model.closed(turn));
                 require("P4", landed(seq).is_some(), || format!("saved input {seq} is in no turn"))
             }
             Notice::InputLost { seq } => {
                 let unsaved = landed(seq).is_none();
                 let loss = self.seat.map(|seat| (oracle.now, seat, seq));
-                oracle.books[self.room].lost.extend(loss);
+                oracle.models[self.room].lost.extend(loss);
                 require("P6", unsaved, || {
                     format!("input {seq} was said to be lost, but is in a turn")
                 })
             }
             Notice::CaughtUp => {
                 self.level = true;
-                let steady = self.conduct == Conduct::Honest && self.joined != Time::NEVER;
+                let steady = self.behaviour == Behaviour::Honest && self.joined != Time::NEVER;
                 let joined = std::mem::replace(&mut self.joined, Time::NEVER);
                 if steady && self.seat.is_none() {
                     let took = (oracle.now - joined).as_millis() as u64;
@@ -187,14 +194,16 @@ impl Witness {
                 }
             }
             Notice::Ended => {
-                let whole = book.is_complete() && self.next_to_play == book.turns();
+                let whole = model.is_complete() && self.next_to_play == model.turns();
                 require(
                     "P3",
-                    whole || self.conduct == Conduct::Leaving,
+                    whole || self.behaviour == Behaviour::Leaving,
                     || "a session ended before the last turn",
                 )
             }
-            Notice::Failed(Failure::Dismissed(CloseReason::NoSuchMatch)) if book.archived => Ok(()),
+            Notice::Failed(Failure::Dismissed(CloseReason::NoSuchMatch)) if model.archived => {
+                Ok(())
+            }
             Notice::Failed(failure) => require("P3", false, || format!("gave up: {failure}")),
             _ => Ok(()),
         };
@@ -209,8 +218,8 @@ impl Witness {
     pub fn played(&mut self, n: TurnNumber, hash: StateHash, oracle: &mut Oracle) {
         let in_order = require("P3", n == self.next_to_play, || format!("turn {n} was played"));
         self.next_to_play = n + 1;
-        let excused = self.misled || self.conduct == Conduct::Diverging;
-        let same = excused || oracle.books[self.room].hash(n) == Some(hash);
+        let excused = self.misled || self.behaviour == Behaviour::Diverging;
+        let same = excused || oracle.models[self.room].hash(n) == Some(hash);
         self.judge(
             in_order.and(require("P14", same, || format!("wrong hash at turn {n}"))),
             oracle,
@@ -218,6 +227,6 @@ impl Witness {
     }
 
     pub fn vouched(&self, claim: SnapshotClaim, oracle: &mut Oracle) {
-        oracle.books[self.room].vouches.extend(self.seat.map(|seat| (seat, claim)));
+        oracle.models[self.room].vouches.extend(self.seat.map(|seat| (seat, claim)));
     }
 }

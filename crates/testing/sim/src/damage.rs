@@ -1,13 +1,13 @@
 //! Damage to several disks at once.
 //!
-//! [`Fault::Scatter`] leaves one copy of every piece, so the cell must repair itself and keep every
-//! promise. [`Fault::Ruin`] takes no such care, so matches may stop, but no turn may ever change.
+//! [`Fault::DamageAllDisks`] leaves one copy of every piece, so the cell must repair itself and keep every
+//! promise. [`Fault::DamageAllCopies`] takes no such care, so matches may stop, but no turn may ever change.
 
-use crate::agenda::ms;
 use crate::disk::{Files, Flaws};
+use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
 use crate::machine::Machine;
-use crate::scenario::{Scenario, Weather};
+use crate::scenario::{FaultMode, Scenario};
 use fastrand::Rng;
 use ironfield_core_host::{Stored, contents};
 use std::collections::BTreeMap;
@@ -27,12 +27,14 @@ impl Scenario {
     /// The seed's cluster and matches, with all disks damaged again and again. Many of the rounds
     /// come while the last is still being repaired. In one seed of four, some pieces are lost for good.
     pub fn with_damage(seed: u64) -> Scenario {
-        let (weather, last_host_at, faults) = (Weather::Storm, Duration::ZERO, Vec::new());
-        let mut scenario = Scenario { weather, last_host_at, faults, ..Scenario::from_seed(seed) };
+        let (fault_mode, last_host_at, faults) =
+            (FaultMode::Overlapping, Duration::ZERO, Vec::new());
+        let mut scenario =
+            Scenario { fault_mode, last_host_at, faults, ..Scenario::from_seed(seed) };
         // A replica that is replaced drops its copy, which may be the one that was spared.
         scenario.config.replace_after = ms(60_000);
         let (rng, mut at) = (&mut Rng::with_seed(!seed).fork(), ms(4000));
-        let damage = if seed % 4 == 3 { Fault::Ruin } else { Fault::Scatter };
+        let damage = if seed % 4 == 3 { Fault::DamageAllCopies } else { Fault::DamageAllDisks };
         let mut fault = damage;
         while at < scenario.heal_at {
             let target = Target::Machine(rng.usize(..scenario.hosts));
@@ -45,14 +47,14 @@ impl Scenario {
     }
 
     pub fn may_lose_data(&self) -> bool {
-        self.faults.iter().any(|planned| planned.fault == Fault::Ruin)
+        self.faults.iter().any(|planned| planned.fault == Fault::DamageAllCopies)
     }
 }
 
 /// Damages the disks of `hosts`, which must all be stopped.
 pub fn damage(hosts: &mut [Machine], fault: Fault, rng: &mut Rng) {
     let mut disks: Vec<_> = hosts.iter_mut().map(|host| &mut host.disk.files).collect();
-    let is_reckless = fault == Fault::Ruin;
+    let is_reckless = fault == Fault::DamageAllCopies;
     damage_logs(&mut disks, is_reckless, rng);
     damage_segments(&mut disks, is_reckless, rng);
 }
