@@ -12,13 +12,13 @@ WORKDIR /src
 COPY . .
 # `--build-arg IRONFIELD_COMMIT=$(git rev-parse --short HEAD)` lets each node say what it runs.
 ARG IRONFIELD_COMMIT
-RUN cargo build --release --locked -p ironfield
+RUN cargo build --profile dist --no-default-features --locked -p ironfield
 
 FROM debian:bookworm-slim
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 7000 --create-home --home-dir /var/lib/ironfield ironfield
-COPY --from=build /src/target/release/ironfield /usr/local/bin/
+COPY --from=build /src/target/dist/ironfield /usr/local/bin/
 USER ironfield
 VOLUME /var/lib/ironfield
 ENTRYPOINT ["ironfield"]

@@ -2,6 +2,7 @@
 
 mod admin;
 mod config_file;
+#[cfg(feature = "bots")]
 mod dev;
 mod keys;
 mod remote;
@@ -19,11 +20,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// The package's version and the commit, such as `0.1.0+a3b3c74`.
 const BUILD: &str = env!("IRONFIELD_BUILD");
 
-/// A replicated lockstep turn server. Try `ironfield dev` first.
+/// A replicated lockstep turn server.
+#[cfg_attr(feature = "bots", doc = "Try `ironfield dev` first.")]
 #[derive(Parser)]
 #[command(name = "ironfield", version = BUILD, args_override_self = true)]
 enum Command {
     /// Try it all on this machine: three hosts, some bots and the console
+    #[cfg(feature = "bots")]
     Dev(dev::Args),
     /// Run a host: it holds replicas of matches, and takes clients
     Host(Box<server::HostArgs>),
@@ -35,6 +38,7 @@ enum Command {
     /// Show a cell's health, and add, drain and remove its nodes
     Admin(admin::Args),
     /// Play a workload with bots, inject its faults and check the promises
+    #[cfg(feature = "bots")]
     League(Box<ironfield_loadtest::cli::Args>),
     /// Fetch, inspect and verify replays
     #[command(subcommand)]
@@ -51,11 +55,13 @@ fn main() -> ExitCode {
 fn run() -> Result<ExitCode> {
     let arguments = config_file::expand(&Command::command(), std::env::args_os().collect())?;
     match Command::parse_from(arguments) {
+        #[cfg(feature = "bots")]
         Command::Dev(args) => runtime()?.block_on(dev::run(args)),
         Command::Host(host) => server::run(&host.node, Some(&host.host)),
         Command::Gateway(node) => server::run(&node, None),
         Command::Keys(command) => keys::run(command),
         Command::Admin(args) => runtime()?.block_on(admin::run(args)),
+        #[cfg(feature = "bots")]
         Command::League(args) => Ok(ironfield_loadtest::cli::run(*args)),
         Command::Replay(command) => runtime()?.block_on(replay::run(command)),
     }

@@ -44,6 +44,7 @@ pub fn skew_s() -> f64 {
     system_clock().as_secs_f64() - unix().as_secs_f64()
 }
 
+#[cfg(feature = "fault-switches")]
 pub(crate) fn jump(seconds: i64) {
     LazyLock::force(&ANCHOR);
     JUMPED_S.fetch_add(seconds, Ordering::Relaxed);

@@ -106,7 +106,11 @@ pub struct NodeArgs {
     #[arg(long, help_heading = "Testing")]
     pub no_budgets: bool,
     /// Take orders to fail on this Unix socket
-    #[arg(long, value_name = "PATH", help_heading = "Testing")]
+    #[cfg_attr(
+        feature = "fault-switches",
+        arg(long, value_name = "PATH", help_heading = "Testing")
+    )]
+    #[cfg_attr(not(feature = "fault-switches"), arg(skip))]
     pub fault_socket: Option<PathBuf>,
 }
 

@@ -80,8 +80,11 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         Keys::open(&args.keys).context("cannot read the keys (`ironfield keys new` makes them)")?;
     let listener = listen("api", args.api)?;
     let metrics = Metrics::install()?;
-    let faults = args.fault_socket.as_deref().map_or(Ok(Faults::none()), Faults::listen);
-    let faults = faults.context("cannot open the fault socket")?;
+    let faults = match &args.fault_socket {
+        #[cfg(feature = "fault-switches")]
+        Some(path) => Faults::listen(path).context("cannot open the fault socket")?,
+        _ => Faults::none(),
+    };
     let roster = Roster::speaking(me.clone(), args.format_max());
     for peer in args.peers() {
         peer.peer_address
