@@ -5,6 +5,10 @@
 //! What servers store and say to each other is versioned: see [`mod@format`].
 //! `docs/protocol.md` spells out the client's half byte by byte.
 
+#![forbid(unsafe_code)]
+// A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod api;
 pub mod client;
 mod edge_order;

@@ -7,6 +7,10 @@
 //! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the simulator both
 //! drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write went.
 
+#![forbid(unsafe_code)]
+// A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod archiver;
 mod copies;
 mod feed;

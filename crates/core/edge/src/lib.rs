@@ -10,6 +10,10 @@
 //! drains [`Edge::poll_upstream`]. Three modules control load: `scheduler` orders the work, `meter`
 //! limits each connection, and `gate` limits callers that have shown no ticket.
 
+#![forbid(unsafe_code)]
+// A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod asks;
 mod conn;
 mod disbanded;

@@ -4,6 +4,10 @@
 //! [`Host`]. Consensus is the `raft` crate's; what is ours is when to hold an election
 //! (`election`), when a replica may take part at all (`recovery`), and what a leader does (`leader`).
 
+#![forbid(unsafe_code)]
+// A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod api;
 mod cell;
 mod context;

@@ -8,6 +8,10 @@
 //! The caller decides when each turn closes, stores the records, and tracks which connection holds
 //! each seat.
 
+#![forbid(unsafe_code)]
+// A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod record;
 mod report_log;
 mod room;

@@ -7,6 +7,10 @@
 //! Underneath, [`Session`] holds all the logic and does no I/O, and [`Sockets`] connects one to a
 //! `mio` poll, which thousands of them may share.
 
+// Only `client` and `socket` may use a clock, I/O or a thread. clippy.toml has the list.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+#[expect(clippy::disallowed_types, reason = "it drives the session")]
 mod client;
 mod determinism;
 mod download;
@@ -18,6 +22,7 @@ mod playback;
 mod request;
 mod route;
 mod session;
+#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it drives the session")]
 mod socket;
 mod upload;
 mod vault;

@@ -12,6 +12,8 @@
 //! Hosts may also share one folder. They then find that every copy is already there.
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
 
+#![forbid(unsafe_code)]
+
 mod anti_entropy;
 mod cell;
 mod checksum;

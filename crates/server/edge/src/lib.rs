@@ -4,6 +4,8 @@
 //! Each thread is a whole edge with its own listeners, clients and upstream connections. The kernel deals new
 //! connections out among them, and they share nothing on a turn's path.
 
+#![forbid(unsafe_code)]
+
 mod carrier;
 mod clients;
 mod config;

@@ -6,6 +6,8 @@
 //!
 //! The registry says who belongs, not who is alive: a dead host stays a member until it is removed.
 
+#![forbid(unsafe_code)]
+
 mod cache;
 mod directory;
 mod etcd;

@@ -8,6 +8,8 @@
 //! DATA/segments/   compacted turns, one file for each group and compaction
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod blob;
 mod data_dir;
 mod disk;

@@ -4,6 +4,8 @@
 //! changes the state for good, and any bytes at all are a valid input. It uses only 32-bit integers
 //! and no division of signed numbers, so a port to another language reaches the same hashes.
 
+#![forbid(unsafe_code)]
+
 mod map;
 mod mix;
 mod order;

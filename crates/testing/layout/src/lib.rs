@@ -5,6 +5,8 @@
 //! variant. Both are derived from the types, so there are no samples to keep complete by hand.
 //! `scripts/record-formats` writes the files, and `docs/upgrades.md` says when that is allowed.
 
+#![forbid(unsafe_code)]
+
 mod tracer;
 
 use ironfield_protocol::format::Format;

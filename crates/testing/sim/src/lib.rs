@@ -8,6 +8,8 @@
 //!
 //! Not simulated: sockets, TLS, HTTP, the registry, and the store's file formats.
 
+#![forbid(unsafe_code)]
+
 mod archive;
 mod bot;
 mod damage;

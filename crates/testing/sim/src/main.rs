@@ -1,5 +1,7 @@
 //! Runs a range of seeds on every core, and prints the failures and what the seeds exercised.
 
+#![forbid(unsafe_code)]
+
 use clap::Parser;
 use ironfield_sim::{Scenario, Tally, repeat_command, run};
 use std::process::ExitCode;

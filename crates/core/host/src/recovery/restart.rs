@@ -77,7 +77,8 @@ mod tests {
             Checkpoint { at, members: members.clone(), key_group: false, segments, state };
         let image = Image { hard_state: HardState::default(), checkpoint, entries: Vec::new() };
         let log = Log::from_image(image).unwrap();
-        let receipt = Some(Receipts::default().issue(NodeId(2), 1, &mut fastrand::Rng::new()));
+        let receipt =
+            Some(Receipts::default().issue(NodeId(2), 1, &mut fastrand::Rng::with_seed(1)));
         let standing = Standing { current: false, goodbye: Some(Goodbye { witness, receipt }) };
 
         for (last_change, proves) in [(40, true), (41, false)] {
