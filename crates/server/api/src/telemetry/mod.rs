@@ -1,10 +1,14 @@
 //! The process's Prometheus metrics. Other crates record theirs through the `metrics` facade.
 
+mod descriptions;
+
 use crate::Node;
 use crate::health::GetReport;
 use crate::rpc::Rpc;
+use descriptions::{COMMIT_SECONDS, CPU_SECONDS, Description, TIME_LOST_SECONDS};
 use ironfield_protocol::api::NodeState;
 use metrics::gauge;
+use metrics_exporter_prometheus::formatting::{write_help_line, write_type_line};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use std::time::Duration;
 
@@ -22,6 +26,7 @@ impl Metrics {
         let bounds = (0..6).flat_map(|decade| steps.map(|step| step * 10u64.pow(decade)));
         let buckets: Vec<_> = bounds.skip(3).map(|micros| micros as f64 / 1e6).collect();
         let handle = PrometheusBuilder::new().set_buckets(&buckets)?.install_recorder()?;
+        descriptions::register();
         metrics::counter!("ironfield_archive_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);
         metrics::counter!("ironfield_archive_copies_restored_total").absolute(0);
@@ -36,31 +41,14 @@ impl Metrics {
     }
 }
 
-/// Adds each metric's help, and shows counters of microseconds in seconds, as Prometheus prefers:
-/// the facade's counters are whole numbers.
-fn present(text: &str) -> String {
-    let mut out = String::new();
-    for line in text.lines() {
-        let renamed = line.replace("_us_total", "_seconds_total");
-        if let Some(name) = renamed.strip_prefix("# TYPE ").and_then(|rest| rest.split(' ').next())
-            && let Some(help) = help_for(name)
-        {
-            out += &format!("# HELP {name} {help}\n");
-        }
-        let sample = renamed.rsplit_once(' ').filter(|_| renamed != line);
-        out += &match sample.and_then(|(name, value)| Some((name, value.parse::<f64>().ok()?))) {
-            Some((name, micros)) => format!("{name} {}\n", micros / 1e6),
-            None => format!("{renamed}\n"),
-        };
-    }
-    out
-}
-
-/// The table in the documentation is the help, so the two cannot drift apart.
-fn help_for(name: &str) -> Option<&'static str> {
-    include_str!("../../../../docs/metrics.md").lines().find_map(|row| {
-        row.strip_prefix("| `")?.strip_prefix(name)?.strip_prefix("` | ")?.strip_suffix(" |")
-    })
+/// Appends a counter of seconds to a scrape.
+///
+/// Prometheus wants times in seconds, but the facade's counters are whole numbers. These few are
+/// therefore written with the exporter's formatting functions, and not through its recorder.
+fn write_seconds_counter(text: &mut String, (name, help): Description, total: Duration) {
+    write_help_line(text, name, None, None, help);
+    write_type_line(text, name, None, None, "counter");
+    *text += &format!("{name} {}\n\n", total.as_secs_f64());
 }
 
 impl Node {
@@ -75,8 +63,22 @@ impl Node {
         gauge!("ironfield_format_in_use").set(version.format_in_use.0);
         gauge!("ironfield_clock_skew_seconds").set(ironfield_server_net::clock::skew_s() as f64);
         gauge!("process_resident_memory_bytes").set(usage.rss_bytes as f64);
-        metrics::counter!("process_cpu_us_total").absolute(usage.cpu.as_micros() as u64);
-        present(&self.metrics.0.render())
+
+        let mut text = self.metrics.0.render();
+        write_seconds_counter(&mut text, CPU_SECONDS, usage.cpu);
+        if let Some(stats) = self.host.as_ref().map(|host| host.core.stats()) {
+            write_seconds_counter(
+                &mut text,
+                COMMIT_SECONDS,
+                Duration::from_micros(stats.commit_us),
+            );
+            write_seconds_counter(
+                &mut text,
+                TIME_LOST_SECONDS,
+                Duration::from_micros(stats.time_lost_us),
+            );
+        }
+        text
     }
 }
 
