@@ -80,7 +80,7 @@ A path that is dead for 250 ms needs [a second path](second-path.md).
 ## On separate machines
 
 Six one-core VMs held 450 matches, with 2,450 bots on three more over TCP, for 230 s, at commit 80164ce. One
-run; the report is [docs/league/six-hosts.json](../docs/league/six-hosts.json).
+run; the report is [benchmark-results/6-hosts-real-faults.json](../benchmark-results/6-hosts-real-faults.json).
 
 | Fault | Players hit | Longest gap, ms | Bystanders' longest, ms |
 |---|---|---|---|
