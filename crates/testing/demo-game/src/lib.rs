@@ -1,8 +1,10 @@
-//! The reference game: armies that mine gold, march and fight. Bots, tests and the browser play it.
+//! The demo game, in which armies mine gold, march and fight. Bots, tests and the browser console
+//! play it. The documents also call it the reference game.
 //!
-//! It exists to catch a wrong byte. Every byte of every input, and every join, leave and drop,
-//! changes the state for good, and any bytes at all are a valid input. It uses only 32-bit integers
-//! and no division of signed numbers, so a port to another language reaches the same hashes.
+//! Its purpose is to reveal a wrong byte. Every byte of every input, and every join, leave and
+//! drop, changes the state permanently, and any bytes are a valid input. It uses only 32-bit
+//! integers and never divides signed numbers, so a port to another language reaches the same
+//! hashes.
 
 #![forbid(unsafe_code)]
 
@@ -10,6 +12,7 @@ mod map;
 mod mix;
 mod order;
 mod script;
+mod setup;
 mod state;
 mod unit;
 mod world;
@@ -17,6 +20,7 @@ mod world;
 pub use map::{MAP_SIZE, MINES, Point, base};
 pub use order::Order;
 pub use script::Script;
-pub use state::{BadState, is_setup, setup};
+pub use setup::{is_setup, setup};
+pub use state::BadState;
 pub use unit::{Job, Unit};
 pub use world::{Player, Standing, UNITS_PER_SEAT, World};

@@ -1,6 +1,7 @@
-//! The one map: bases on an outer ring, mines on an inner ring, and a rich mine in the middle.
+//! The game's only map. It has bases on an outer ring, mines on an inner ring, and a rich mine in
+//! the middle.
 
-/// Both coordinates run from 0 to just below this.
+/// The width and height of the map. Coordinates run from 0 to just below it.
 pub const MAP_SIZE: i16 = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,7 +25,7 @@ const BASES: [Point; 8] = [
     at(72, 512),
 ];
 
-/// One in front of each place for a base, then the rich one.
+/// The positions of the mines: one in front of each base, and then the rich one.
 pub const MINES: [Point; 9] = [
     at(328, 328),
     at(512, 252),
@@ -39,18 +40,18 @@ pub const MINES: [Point; 9] = [
 
 pub(crate) const RICH_MINE: u8 = 8;
 
-/// Which of the eight places a seat has: they are spread evenly round the ring.
+/// Returns which of the eight bases a seat gets. Seats are spread evenly round the ring.
 pub(crate) fn place(seat: usize, seats: usize) -> usize {
     seat * BASES.len() / seats % BASES.len()
 }
 
-/// Where a seat's units are born, and bring their gold.
+/// Returns the position of a seat's base, where its units spawn and deliver their gold.
 pub fn base(seat: usize, seats: usize) -> Point {
     BASES[place(seat, seats)]
 }
 
 impl Point {
-    /// The longer of the two distances along the axes.
+    /// Returns the Chebyshev distance, which is the longer of the two distances along the axes.
     pub(crate) fn distance(self, to: Point) -> i16 {
         (to.x - self.x).abs().max((to.y - self.y).abs())
     }
@@ -62,7 +63,8 @@ impl Point {
         )
     }
 
-    /// The spot by this point for a seat's unit number `rank`, so that a squad is not one dot.
+    /// Returns the spot near this point for a seat's unit number `rank`, so that a squad's units do
+    /// not overlap.
     pub(crate) fn formation(self, rank: usize) -> Point {
         let (column, row) = ((rank % 3) as i16, (rank / 3) as i16);
         at(

@@ -1,6 +1,7 @@
-//! The game's only source of hashes and of chance.
+//! The hash functions from which the game gets its state hashes and its random numbers.
 
-/// Two 32-bit lanes. Each step is one-to-one, so states that once differ in a word stay different.
+/// A running hash of two 32-bit words. Each step is one-to-one, so two hashes that differ still
+/// differ after absorbing the same word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Mix(pub u32, pub u32);
 
@@ -13,7 +14,7 @@ impl Mix {
     }
 }
 
-/// MurmurHash3's finaliser: turns a counter into noise.
+/// Turns a counter into a pseudo-random number, with MurmurHash3's finaliser.
 pub(crate) fn scramble(mut word: u32) -> u32 {
     word = (word ^ (word >> 16)).wrapping_mul(0x85eb_ca6b);
     word = (word ^ (word >> 13)).wrapping_mul(0xc2b2_ae35);

@@ -1,11 +1,13 @@
-//! What an input means. Only its first four bytes are an order; missing ones count as 0.
+//! Decodes an input into an order. Only an input's first four bytes matter, and missing ones count
+//! as 0.
 
 use crate::map::{MINES, Point};
 
-/// `units` has bit `n` set for the seat's unit number `n`.
+/// A player's order. In `units`, bit `n` selects the seat's unit number `n`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
-    /// Go there, and fight whatever is met. Coordinates are rounded down to a multiple of 4.
+    /// Sends units to a point, fighting any enemy that they meet. Coordinates are rounded down to a
+    /// multiple of 4.
     March {
         units: u8,
         to: Point,
@@ -14,9 +16,9 @@ pub enum Order {
         units: u8,
         mine: u8,
     },
-    /// Buy sharper weapons, if there is the gold.
+    /// Buys better weapons, if the player has enough gold.
     Upgrade,
-    /// Nothing but a mark on the hash, as with the selections and camera moves of a real game.
+    /// Changes only the state's hash, like the selections and camera moves of a real game.
     Idle,
 }
 

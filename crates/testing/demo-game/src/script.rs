@@ -1,4 +1,5 @@
-//! A bot's hands. It plays blind, so a log can be written without running the game.
+//! Generates a bot's orders. It never looks at the game's state, so a match's log can be built
+//! without running the game.
 
 use crate::map::{MINES, RICH_MINE};
 use crate::mix::scramble;
@@ -21,7 +22,7 @@ impl Script {
         Script { counter: scramble(seed as u32 ^ high) }
     }
 
-    /// The next order, exactly `len` bytes long.
+    /// Returns the next order, padded or cut to exactly `len` bytes.
     pub fn order(&mut self, len: usize) -> Vec<u8> {
         let mut out = Vec::with_capacity(len + 3);
         self.write_order(len, &mut out);
@@ -38,7 +39,7 @@ impl Script {
         out.truncate(end);
     }
 
-    /// Most orders change nothing, which gives units the time to get where they were sent.
+    /// Picks an order. Most are `Idle`, which gives units time to get where they were sent.
     fn choose(&mut self) -> Order {
         let [kind, pick, ..] = self.roll().to_le_bytes();
         let mine = pick % MINES.len() as u8;

@@ -1,7 +1,8 @@
-//! A world's canonical bytes and its hash: little-endian 32-bit words, then padding.
+//! Encodes, decodes and hashes a world. The encoding is little-endian 32-bit words, followed by
+//! padding.
 //!
-//! The padding stands in for the bulk of a real game's state. It follows from the seed, so it is
-//! made only when the bytes are wanted, and a load checks it instead of hashing it.
+//! The padding stands in for the bulk of a real game's state. It is derived from the seed, so it is
+//! generated only when the bytes are needed, and decoding verifies it instead of hashing it.
 
 use crate::map::{MINES, Point};
 use crate::mix::{Mix, scramble};
@@ -9,32 +10,13 @@ use crate::unit::{Job, NO_FOE, Unit};
 use crate::world::{LEVEL_MAX, Player, Standing, World};
 use ironfield_protocol::StateHash;
 
-const STATE_BYTES_MAX: u32 = 64 << 20;
-
-/// Padding is this many bytes of noise, then as many zeros, and so on.
+/// The padding alternates between this many random bytes and this many zeros, so half of it
+/// compresses away.
 const RUN_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("these bytes are not a state of the reference game")]
 pub struct BadState;
-
-/// The `MatchSpec::setup` of a match whose state is padded to `state_bytes`.
-pub fn setup(state_bytes: u32) -> String {
-    format!("state_bytes={state_bytes}")
-}
-
-/// Whether a `MatchSpec::setup` is one that [`setup`] gives, and so names the reference game.
-pub fn is_setup(setup: &str) -> bool {
-    asked_state_bytes(setup).is_some()
-}
-
-pub(crate) fn state_bytes(setup: &str) -> u32 {
-    asked_state_bytes(setup).unwrap_or(0).min(STATE_BYTES_MAX)
-}
-
-fn asked_state_bytes(setup: &str) -> Option<u32> {
-    setup.strip_prefix("state_bytes=").filter(|rest| !rest.starts_with('+'))?.parse().ok()
-}
 
 impl World {
     pub fn hash(&self) -> StateHash {
@@ -61,7 +43,7 @@ impl World {
         out
     }
 
-    /// Accepts only bytes that `encode` would give back.
+    /// Decodes a world. It accepts only the exact bytes that `encode` gives for that world.
     pub fn decode(bytes: &[u8]) -> Result<World, BadState> {
         let mut words = bytes.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word));
         let world = read_world(&mut || words.next()).ok_or(BadState)?;

@@ -22,19 +22,19 @@ pub enum Job {
 pub struct Unit {
     pub at: Point,
     pub goal: Point,
-    /// 0 while it is dead.
+    /// The unit's health, which is 0 while it is dead.
     pub health: u8,
     pub job: Job,
     /// An index into `MINES`.
     pub mine: u8,
-    /// The index of the unit that it is fighting, or 255.
+    /// The index of the unit that it is fighting, or `NO_FOE` (255).
     pub foe: u8,
-    /// Turns spent digging or, if it is dead, waiting to be born again.
+    /// The turns that it has spent digging or, if it is dead, waiting to respawn.
     pub timer: u8,
 }
 
 impl Unit {
-    pub(crate) fn born(home: Point, mine: u8, rank: usize) -> Unit {
+    pub(crate) fn spawn(home: Point, mine: u8, rank: usize) -> Unit {
         let mut unit = Unit { at: home.formation(rank), health: HEALTH_MAX, ..Unit::default() };
         unit.gather(mine, rank);
         unit

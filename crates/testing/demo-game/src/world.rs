@@ -1,9 +1,10 @@
-//! The rules. A turn's items apply in order, then one unit looks for a foe, then every unit acts.
+//! The rules of the game. In each turn the inputs and events apply in order, then one unit looks
+//! for an enemy, and then every unit acts.
 
 use crate::map::{Point, base, place};
 use crate::mix::{Mix, scramble};
 use crate::order::Order;
-use crate::state::state_bytes;
+use crate::setup::state_bytes;
 use crate::unit::{NO_FOE, SPEED, Unit};
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Event, Input, Item, Turn};
@@ -14,17 +15,18 @@ const SEATS: usize = SEATS_MAX as usize;
 
 const SIGHT: i16 = 140;
 const REACH: i16 = 40;
-const REBIRTH_TURNS: u8 = 50;
+const RESPAWN_TURNS: u8 = 50;
 pub(crate) const LEVEL_MAX: u8 = 5;
 const GOLD_PER_LEVEL: u32 = 200;
 
+/// Whether a seat's player is in the match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Standing {
     #[default]
     Expected = 0,
     Present = 1,
     Dropped = 2,
-    /// Its dead are not born again.
+    /// The player has left for good, and its dead units do not respawn.
     Left = 3,
 }
 
@@ -44,7 +46,7 @@ pub struct World {
     pub(crate) state_bytes: u32,
     pub(crate) seed: u32,
     pub(crate) turns: u32,
-    /// Every input and change of standing so far.
+    /// A hash of every input and every change of standing so far.
     pub(crate) history: Mix,
     pub(crate) players: [Player; SEATS],
     pub(crate) units: [Unit; SEATS * UNITS_PER_SEAT],
@@ -55,7 +57,7 @@ impl World {
         let seed = scramble(spec.seed as u32 ^ scramble((spec.seed >> 32) as u32));
         let mut world = World::empty(spec.seats.into(), state_bytes(&spec.setup), seed);
         for index in 0..world.units().len() {
-            world.give_birth(index);
+            world.spawn(index);
         }
         world
     }
@@ -89,14 +91,15 @@ impl World {
     pub fn step(&mut self, turn: &Turn) {
         for item in turn.items() {
             match item {
-                Item::Input(input) => self.obey(input),
-                Item::Event(event) => self.witness(&event),
+                Item::Input(input) => self.apply_input(input),
+                Item::Event(event) => self.apply_event(&event),
             }
         }
-        // One look a turn keeps a step linear in the number of units. The stride, a prime above
-        // any count of units, visits them all and spreads a seat's looks over time.
+        // Only one unit looks for an enemy in each turn, which keeps a step linear in the number of
+        // units. The stride, 53, is a prime above any count of units, so every unit gets its turn
+        // and a seat's looks are spread over time.
         let count = self.units().len();
-        self.look_around(self.turns as usize % count * 53 % count);
+        self.pick_target(self.turns as usize % count * 53 % count);
         let luck = scramble(self.history.0 ^ self.turns);
         for index in 0..count {
             self.act(index, luck);
@@ -104,13 +107,14 @@ impl World {
         self.turns = self.turns.wrapping_add(1);
     }
 
-    /// Makes the state wrong for good, as a cheat or a bug would, and the same way every time.
+    /// Corrupts the state permanently, as a cheat or a bug would. It does so in the same way every
+    /// time.
     pub fn corrupt(&mut self) {
         self.history.absorb(0xbad);
         self.players[0].gold = self.players[0].gold.wrapping_add(1000);
     }
 
-    fn obey(&mut self, Input { seat, payload, .. }: Input) {
+    fn apply_input(&mut self, Input { seat, payload, .. }: Input) {
         self.history.absorb((payload.len() as u32) << 8 | u32::from(seat.0));
         payload.iter().for_each(|&byte| self.history.absorb(byte.into()));
         if seat.index() >= self.seats {
@@ -135,7 +139,7 @@ impl World {
         }
     }
 
-    /// The living units of `seat` that `mask` picks, with their ranks.
+    /// Returns the living units of `seat` that `mask` selects, each with its number.
     fn squad(&mut self, seat: Seat, mask: u8) -> impl Iterator<Item = (usize, &mut Unit)> {
         let own = &mut self.units[seat.index() * UNITS_PER_SEAT..][..UNITS_PER_SEAT];
         own.iter_mut()
@@ -143,7 +147,7 @@ impl World {
             .filter(move |(rank, unit)| mask >> rank & 1 == 1 && unit.health > 0)
     }
 
-    fn witness(&mut self, event: &Event) {
+    fn apply_event(&mut self, event: &Event) {
         match *event {
             Event::Started { present } => {
                 present.iter().for_each(|seat| self.set_standing(seat, Standing::Present));
@@ -162,8 +166,8 @@ impl World {
         }
     }
 
-    /// Picks the nearest enemy in sight, and of equals the first.
-    fn look_around(&mut self, index: usize) {
+    /// Makes the unit target the nearest enemy in sight. A tie goes to the lowest index.
+    fn pick_target(&mut self, index: usize) {
         let looker = self.units[index];
         if looker.health == 0 {
             return;
@@ -183,10 +187,10 @@ impl World {
         let unit = &mut self.units[index];
         let seat = index / UNITS_PER_SEAT;
         if unit.health == 0 {
-            if unit.timer < REBIRTH_TURNS {
+            if unit.timer < RESPAWN_TURNS {
                 unit.timer += 1;
             } else if self.players[seat].standing != Standing::Left {
-                self.give_birth(index);
+                self.spawn(index);
             }
         } else if unit.foe != NO_FOE {
             self.fight(index, luck);
@@ -219,9 +223,9 @@ impl World {
         }
     }
 
-    fn give_birth(&mut self, index: usize) {
+    fn spawn(&mut self, index: usize) {
         let seat = index / UNITS_PER_SEAT;
         let mine = place(seat, self.seats) as u8;
-        self.units[index] = Unit::born(base(seat, self.seats), mine, index % UNITS_PER_SEAT);
+        self.units[index] = Unit::spawn(base(seat, self.seats), mine, index % UNITS_PER_SEAT);
     }
 }

@@ -1,5 +1,7 @@
-//! A blocking client of the HTTP API. Each call is one attempt at one host; a host that does not
-//! answer is passed over for a while, so the caller's next attempt goes to another.
+//! A blocking client of the cluster's HTTP API.
+//!
+//! Each call makes one attempt at one host. A host that does not answer is avoided for a while, so
+//! that the caller's next attempt goes to another.
 
 use crate::clock;
 use ironfield_protocol::api::{
@@ -16,13 +18,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-/// Longer than a failover, which a host may be waiting out on our behalf.
-const ANSWER_TIME: Duration = Duration::from_secs(3);
-/// For a whole log, up or down.
-const TRANSFER_TIME: Duration = Duration::from_secs(30);
-const SHUN_TIME: Duration = Duration::from_secs(3);
+/// The timeout of an ordinary call. It is longer than a failover, which the host may be waiting out
+/// before it can answer.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The timeout of a call that uploads or downloads a whole replay.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a host is avoided after it failed to answer.
+const AVOID_FOR: Duration = Duration::from_secs(3);
 
-/// All that a matchmaker needs to know of a cluster.
+/// The addresses and credentials with which to call a cluster's API.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Access {
     /// The base URL of each host's API.
@@ -34,14 +38,15 @@ pub struct Access {
 #[derive(Debug, thiserror::Error)]
 pub enum ApiError {
     #[error("no answer: {0}")]
-    Silence(#[from] reqwest::Error),
+    NoAnswer(#[from] reqwest::Error),
     #[error("{0}: {1}")]
     Refused(StatusCode, String),
     #[error("the answer cannot be read: {0}")]
     Unreadable(#[from] serde_json::Error),
 }
 
-/// Cheap to clone. It asks the hosts in `among`, beginning with `first`.
+/// The API client, which is cheap to clone. It calls only the hosts whose indices are in `among`,
+/// and prefers the `first` of those.
 #[derive(Clone)]
 pub struct Api {
     http: Client,
@@ -54,7 +59,7 @@ pub struct Api {
 struct Host {
     url: String,
     cell: OnceLock<CellId>,
-    shunned_until_ns: AtomicU64,
+    avoid_until_ns: AtomicU64,
 }
 
 impl ApiError {
@@ -79,13 +84,14 @@ impl Api {
         let host = |url: &String| Host {
             url: url.clone(),
             cell: OnceLock::new(),
-            shunned_until_ns: AtomicU64::new(0),
+            avoid_until_ns: AtomicU64::new(0),
         };
         let hosts: Arc<[Host]> = access.urls.iter().map(host).collect();
         Ok(Api { http, key: access.key.as_str().into(), among: 0..hosts.len(), first: 0, hosts })
     }
 
-    /// Asks only these hosts, by their places in `Access::urls`, beginning with the `first` of them.
+    /// Returns a client that calls only the hosts in `among`, which are indices into
+    /// `Access::urls`. It prefers the `first` of them.
     pub fn among(&self, among: Range<usize>, first: usize) -> Api {
         Api { first: first % among.len(), among, ..self.clone() }
     }
@@ -94,7 +100,8 @@ impl Api {
         self.among(host..host + 1, 0)
     }
 
-    /// The label is the idempotency key too: all who ask for it get the same match.
+    /// Creates a match. The label is also the idempotency key, so all callers with the same label
+    /// get the same match.
     pub fn create(&self, label: &str, spec: &MatchSpec) -> Result<Created, ApiError> {
         let (spec, cell) = (spec.clone(), Some(self.cell()?));
         let body = CreateMatch { spec, label: label.into(), cell, ticket_ttl_s: None };
@@ -104,11 +111,12 @@ impl Api {
     pub fn create_from(&self, label: &str, replay: Vec<u8>) -> Result<Created, ApiError> {
         let path = format!("/v1/matches/from-replay?cell={}", self.cell()?);
         self.json(Method::POST, &path, |it| {
-            it.header("Idempotency-Key", label).timeout(TRANSFER_TIME).body(replay)
+            it.header("Idempotency-Key", label).timeout(TRANSFER_TIMEOUT).body(replay)
         })
     }
 
-    /// The matches of this cell whose labels contain `text`, which must be fit for a URL.
+    /// Returns the matches of this cell whose labels contain `text`. The text is put into the URL
+    /// without escaping.
     pub fn search(&self, text: &str) -> Result<Vec<MatchStatus>, ApiError> {
         let page: MatchPage =
             self.get(&format!("/v1/matches?cell={}&search={text}", self.cell()?))?;
@@ -129,7 +137,9 @@ impl Api {
     }
 
     pub fn replay(&self, id: MatchId) -> Result<Vec<u8>, ApiError> {
-        self.call(Method::GET, &format!("/v1/matches/{id}/replay"), |it| it.timeout(TRANSFER_TIME))
+        self.call(Method::GET, &format!("/v1/matches/{id}/replay"), |it| {
+            it.timeout(TRANSFER_TIMEOUT)
+        })
     }
 
     pub fn cluster(&self) -> Result<Cluster, ApiError> {
@@ -177,10 +187,10 @@ impl Api {
     ) -> Result<Vec<u8>, ApiError> {
         let host = self.choose(clock::now());
         let request = self.http.request(method, format!("{}{path}", host.url));
-        let answer = fill(request.bearer_auth(&self.key).timeout(ANSWER_TIME)).send();
+        let answer = fill(request.bearer_auth(&self.key).timeout(CALL_TIMEOUT)).send();
         let answer = answer.and_then(|answer| Ok((answer.status(), answer.bytes()?)));
         if !answer.as_ref().is_ok_and(|(status, _)| !status.is_server_error()) {
-            host.shunned_until_ns.store((clock::now() + SHUN_TIME).as_nanos(), Ordering::Relaxed);
+            host.avoid_until_ns.store((clock::now() + AVOID_FOR).as_nanos(), Ordering::Relaxed);
         }
         match answer? {
             (status, body) if status.is_success() => Ok(body.into()),
@@ -188,21 +198,23 @@ impl Api {
         }
     }
 
-    /// The first host that is not shunned, or else the one that failed longest ago.
+    /// Returns the first host that is not being avoided or, if all are, the one that failed longest
+    /// ago.
     fn choose(&self, now: Time) -> &Host {
         let (before, from_first) = self.hosts[self.among.clone()].split_at(self.first);
         let free_at =
-            |host: &&Host| host.shunned_until_ns.load(Ordering::Relaxed).max(now.as_nanos());
+            |host: &&Host| host.avoid_until_ns.load(Ordering::Relaxed).max(now.as_nanos());
         from_first.iter().chain(before).min_by_key(free_at).expect("`among` is never empty")
     }
 }
 
-/// Repeats `attempt` until it succeeds, cannot succeed, or `patience` runs out.
-pub fn persist<T>(
-    patience: Duration,
+/// Repeats `attempt` until it succeeds, fails in a way that a retry cannot mend, or `timeout` has
+/// passed.
+pub fn retry_for<T>(
+    timeout: Duration,
     mut attempt: impl FnMut() -> Result<T, ApiError>,
 ) -> Result<T, ApiError> {
-    let deadline = clock::now() + patience;
+    let deadline = clock::now() + timeout;
     loop {
         match attempt() {
             Err(error) if !error.is_final() && clock::now() < deadline => {

@@ -1,5 +1,6 @@
 //! The command line of `ironfield league`.
 
+use crate::run_options::RunOptions;
 use crate::workload::Workload;
 use crate::{local, merge, remote};
 use std::path::PathBuf;
@@ -44,13 +45,6 @@ enum Command {
     Worker,
 }
 
-/// What every way of running a workload is given.
-pub(crate) struct Run {
-    pub workload: Workload,
-    pub out: PathBuf,
-    pub tick: Duration,
-}
-
 pub fn run(args: Args) -> ExitCode {
     match dispatch(args) {
         Ok(true) => ExitCode::SUCCESS,
@@ -62,7 +56,7 @@ pub fn run(args: Args) -> ExitCode {
     }
 }
 
-/// Returns whether everything held.
+/// Runs the chosen command, and returns whether every promise and bound held.
 fn dispatch(args: Args) -> anyhow::Result<bool> {
     let (file, out) = match (args.command, args.file, args.out) {
         (Some(Command::Merge(options)), ..) => return merge::run(&options),
@@ -73,7 +67,7 @@ fn dispatch(args: Args) -> anyhow::Result<bool> {
     anyhow::ensure!(args.scale > 0.0 && args.scale.is_finite(), "--scale must be above 0");
     let mut workload = Workload::read(&file, &args.set)?;
     workload.scale(args.scale);
-    let run = Run { workload, out, tick: Duration::from_millis(args.tick_ms) };
+    let run = RunOptions { workload, out, tick: Duration::from_millis(args.tick_ms) };
     match args.remote.shard {
         Some(shard) => remote::run(run, shard, &args.remote),
         None => local::run(&run, &args.local),

@@ -1,11 +1,13 @@
-//! The run's time: the machine's monotonic clock, which all its processes share, and the measured
-//! span on it.
+//! The clock of a run, and the window of it that is measured.
+//!
+//! The clock is the machine's monotonic one, so times can be compared between processes on one
+//! machine.
 
 use ironfield_protocol::Time;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-/// Milliseconds since the measured time began; 0 for anything earlier.
+/// Milliseconds since the measured time began. Any earlier moment is 0.
 pub type RunMs = u32;
 
 pub fn now() -> Time {
@@ -19,33 +21,34 @@ pub fn sleep_until(time: Time) {
     std::thread::sleep(time - now());
 }
 
-/// Saturates, so that "for ever" needs no special case.
+/// Converts seconds to a duration. It saturates, so an infinite time needs no special case.
 pub fn seconds(count: f64) -> Duration {
     Duration::try_from_secs_f64(count.max(0.0)).unwrap_or(Duration::MAX)
 }
 
-/// The moment on the monotonic clock at which the wall clock will show `unix_s`.
+/// Returns the moment on the monotonic clock at which the wall clock will show `unix_s`.
 pub fn from_unix(unix_s: f64) -> Time {
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
     now() + seconds(unix_s - wall) - seconds(wall - unix_s)
 }
 
-/// The measured span. Its start may be decided while bots are already playing.
-pub struct Timetable {
+/// The measured time of a run. Its start is atomic because it may be decided while bots are already
+/// playing.
+pub struct MeasuredWindow {
     start_ns: AtomicU64,
     duration: Duration,
 }
 
-impl Timetable {
-    pub fn new(duration_s: f64) -> Timetable {
-        Timetable { start_ns: Time::NEVER.as_nanos().into(), duration: seconds(duration_s) }
+impl MeasuredWindow {
+    pub fn new(duration_s: f64) -> MeasuredWindow {
+        MeasuredWindow { start_ns: Time::NEVER.as_nanos().into(), duration: seconds(duration_s) }
     }
 
     pub fn begin_at(&self, start: Time) {
         self.start_ns.store(start.as_nanos(), Ordering::Relaxed);
     }
 
-    /// `Time::NEVER` until it is decided.
+    /// Returns when the measured time starts, or `Time::NEVER` if that is not decided yet.
     pub fn start(&self) -> Time {
         Time::from_nanos(self.start_ns.load(Ordering::Relaxed))
     }

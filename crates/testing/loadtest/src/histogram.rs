@@ -1,16 +1,20 @@
-//! A sparse histogram that adds up across shards and takes few bytes on disk.
+//! A histogram that stores only the buckets in use, and can be summed across shards.
+//!
+//! Every thread keeps one for each population and each second of a run, and most have only a few
+//! buckets. HdrHistogram would allocate its whole range of buckets for each, so it is not used.
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Values are rounded up, by less than 1 part in 256, so no figure is better than the truth.
+/// How many leading bits of a value are kept. Values are rounded up, by less than 1 part in 256, so
+/// a reported latency is never better than the true one.
 const SIGNIFICANT_BITS: u32 = 9;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histogram(BTreeMap<u32, u64>);
 
-/// The unit in which waits are recorded.
+/// Converts a wait to tenths of a millisecond, the unit in which waits are recorded.
 pub fn tenths_of_ms(wait: Duration) -> u32 {
     u32::try_from(wait.as_micros().div_ceil(100)).unwrap_or(u32::MAX)
 }
@@ -33,7 +37,7 @@ impl Histogram {
         self.0.values().sum()
     }
 
-    /// The least value that at least `share` of the cases do not exceed.
+    /// Returns the least value that at least `share` of the samples do not exceed.
     pub fn quantile(&self, share: f64) -> Option<f64> {
         let (wanted, mut seen) = ((self.count() as f64 * share).ceil() as u64, 0);
         let reached = self.0.iter().find(|(_, count)| {
@@ -43,7 +47,7 @@ impl Histogram {
         reached.map(|(&value, _)| value.into())
     }
 
-    /// For a histogram of `tenths_of_ms`.
+    /// Returns a quantile in milliseconds. The samples must be in tenths of a millisecond.
     pub fn quantile_ms(&self, share: f64) -> Option<f64> {
         self.quantile(share).map(|tenths| tenths / 10.0)
     }

@@ -1,5 +1,7 @@
-//! Writes the record that `audit/HISTORY.md` defines. A thread of its own does the writing, so a
-//! slow disk never shows in a bot's times.
+//! Writes the history: a log of what the clients of some sampled matches sent and received, which
+//! an independent checker reads. `audit/HISTORY.md` defines its format.
+//!
+//! A separate thread does the writing, so that a slow disk does not show in a bot's latency.
 
 use crate::plan::MatchKey;
 use crossbeam_channel::{Sender, TryRecvError, bounded};
@@ -10,20 +12,23 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::thread::JoinHandle;
 
-/// Some seconds of the busiest record. Beyond it, bots wait for the disk.
+/// The capacity of the writer's queue, which holds several seconds of the busiest history. When it
+/// is full, bots wait for the disk.
 const BATCHES_QUEUED_MAX: usize = 1 << 16;
-/// Waking the writer for each batch would cost a recorded bot more than its turn does.
+/// How often the writer polls its queue. Waking it for each batch would cost a recorded bot more
+/// CPU than playing its turn does.
 const WRITE_EVERY: std::time::Duration = std::time::Duration::from_millis(20);
 
+/// The clock from which a history file's times come, and the most by which it can be wrong.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Clock {
     pub name: String,
     pub err_ms: f64,
-    /// The moment that the record calls 0.
+    /// The time on this clock that the history writes as 0.
     pub origin_ns: u64,
 }
 
-/// `[seat, seq, payload digest]`.
+/// An input's identity in the history: its seat, its sequence number and a digest of its payload.
 pub type InputId = (u8, InputSeq, String);
 
 #[derive(Serialize)]
@@ -96,17 +101,19 @@ struct Stamped<'a> {
     c: &'a str,
 }
 
-/// One file of the record. An empty batch tells its thread to finish.
+/// A handle through which any thread can append to one history file. An empty batch tells the
+/// writer thread to finish.
 #[derive(Clone)]
 pub struct History {
     batches: Sender<Vec<u8>>,
     origin_ns: u64,
 }
 
-pub struct Writing(History, JoinHandle<io::Result<()>>);
+/// The thread that writes a history file. Call `finish` to complete the file.
+pub struct WriterThread(History, JoinHandle<io::Result<()>>);
 
-/// Writes one client's lines.
-pub struct Pen {
+/// Collects one client's lines, and hands them to the writer thread in batches.
+pub struct ClientRecorder {
     history: History,
     room: String,
     client: String,
@@ -114,8 +121,9 @@ pub struct Pen {
 }
 
 impl History {
-    /// A name that ends in `.zst` gets a compressed file. `files` is 0 where it is not yet known.
-    pub fn create(path: &Path, clock: &Clock, files: u32) -> io::Result<(History, Writing)> {
+    /// Creates a history file, compressed if its name ends in `.zst`. `files` is the number of
+    /// files in the whole history, or 0 if that is not known yet.
+    pub fn create(path: &Path, clock: &Clock, files: u32) -> io::Result<(History, WriterThread)> {
         let file = std::fs::File::create(path)?;
         let mut out: Box<dyn Write + Send> = match path.extension() {
             Some(it) if it == "zst" => Box::new(zstd::Encoder::new(file, 6)?.auto_finish()),
@@ -133,10 +141,10 @@ impl History {
         });
         let history = History { batches, origin_ns: clock.origin_ns };
         history.write(&Line::Begin { clock: &clock.name, err: clock.err_ms, files });
-        Ok((history.clone(), Writing(history, thread)))
+        Ok((history.clone(), WriterThread(history, thread)))
     }
 
-    /// Milliseconds, to a tenth.
+    /// Converts a time to the history's unit: milliseconds from its origin, to one decimal place.
     pub fn t(&self, time: Time) -> f64 {
         ((time.as_nanos() as i64 - self.origin_ns as i64) / 100_000) as f64 / 10.0
     }
@@ -148,16 +156,16 @@ impl History {
     }
 
     fn submit(&self, batch: Vec<u8>) {
-        // If the thread has failed, `finish` says why.
+        // Sending fails only if the writer thread has failed, and `finish` reports that.
         let _ = self.batches.send(batch);
     }
 
-    pub fn pen(&self, key: MatchKey, client: String) -> Pen {
-        Pen { history: self.clone(), room: key.to_string(), client, batch: Vec::new() }
+    pub fn recorder(&self, key: MatchKey, client: String) -> ClientRecorder {
+        ClientRecorder { history: self.clone(), room: key.to_string(), client, batch: Vec::new() }
     }
 }
 
-impl Writing {
+impl WriterThread {
     pub fn finish(self) -> io::Result<()> {
         self.0.write(&Line::Done);
         self.0.submit(Vec::new());
@@ -165,13 +173,13 @@ impl Writing {
     }
 }
 
-impl Pen {
+impl ClientRecorder {
     pub fn write(&mut self, time: Time, line: ClientLine) {
         let (t, room, c) = (self.history.t(time), &self.room, &self.client);
         append(&mut self.batch, &Stamped { line: &line, t, room, c });
     }
 
-    /// The turn, and the flags that it carries.
+    /// Records a turn, and any divergence flags in it.
     pub fn turn(&mut self, time: Time, turn: &Turn) {
         let inputs = turn.inputs().map(|it| input_id(it.seat, it.seq, it.payload)).collect();
         let digest = short(Digest::of(turn.bytes()), 12);
@@ -199,7 +207,8 @@ pub fn input_id(seat: Seat, seq: InputSeq, payload: &[u8]) -> InputId {
     (seat.0, seq, short(Digest::of(payload), 8))
 }
 
-/// Digests are most of a record's size, and nobody is searching for collisions.
+/// Returns the first `hex_digits` of a digest. Whole digests would be most of a history's size, and
+/// no adversary is searching for collisions here.
 pub fn short(digest: Digest, hex_digits: usize) -> String {
     let first = u64::from_be_bytes(std::array::from_fn(|i| digest.0[i]));
     format!("{:0hex_digits$x}", first >> (64 - 4 * hex_digits))

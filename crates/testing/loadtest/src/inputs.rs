@@ -1,15 +1,10 @@
-//! When a player sends, and how much: a Poisson process, or a recorded trace. Also the log that an
-//! aged match is created from, which is made of the same inputs.
+//! Decides when a player sends an input and how large it is, from a Poisson process or from a
+//! recorded trace.
 
-use crate::plan::MatchPlan;
 use crate::workload::Inputs;
 use anyhow::{Context, ensure};
 use fastrand::Rng;
-use ironfield_demo_game::Script;
 use ironfield_protocol::limits::INPUT_BYTES_MAX;
-use ironfield_protocol::replay::{Codec, Header, Replay};
-use ironfield_protocol::turn::{Event, Input, TurnWriter};
-use ironfield_protocol::{Seat, SeatSet};
 use std::collections::BTreeMap;
 
 pub enum Source {
@@ -17,8 +12,9 @@ pub enum Source {
         per_s: f64,
         bytes: [u32; 2],
     },
-    /// Every traced player's inputs, one player after another: the time since the start, and size.
-    /// A bot starts at a random moment of this ring, so the mean rate is the trace's.
+    /// A recorded trace. `ring` holds the time and size of every input, with the traced players
+    /// laid end to end. Each bot starts at a random moment and wraps around, so the mean rate is
+    /// the trace's.
     Trace {
         ring: Vec<(f64, u16)>,
         speed: f64,
@@ -50,7 +46,7 @@ impl Source {
         Cursor { rng, index: ring.partition_point(|input| input.0 < at_s), at_s }
     }
 
-    /// The seconds until a player's next input, and its size.
+    /// Returns the seconds until a player's next input, and the input's size.
     pub fn next(&self, cursor: &mut Cursor) -> (f64, usize) {
         let (work, rate, size) = match self {
             Source::Poisson { per_s, bytes } => {
@@ -74,11 +70,11 @@ fn ring(csv: &str) -> anyhow::Result<Vec<(f64, u16)>> {
     let mut players: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (number, line) in csv.lines().enumerate().skip(1).filter(|(_, line)| !line.is_empty()) {
         let fields: Result<Vec<u32>, _> = line.split(',').map(|it| it.trim().parse()).collect();
-        let Ok(&[game, player, ms, bytes]) = fields.as_deref() else {
+        let Ok(&[match_number, player, ms, bytes]) = fields.as_deref() else {
             anyhow::bail!("line {} is not match,player,ms,bytes", number + 1);
         };
         ensure!(bytes as usize <= INPUT_BYTES_MAX, "line {} has too large an input", number + 1);
-        players.entry((game, player)).or_default().push((ms, bytes as u16));
+        players.entry((match_number, player)).or_default().push((ms, bytes as u16));
     }
     let mut ring: Vec<(f64, u16)> = Vec::new();
     for mut inputs in players.into_values() {
@@ -90,48 +86,9 @@ fn ring(csv: &str) -> anyhow::Result<Vec<(f64, u16)>> {
     Ok(ring)
 }
 
-/// The replay file of the turns that `game` has played before the run. Every shard makes the same.
-pub fn recorded_log(game: &MatchPlan, source: &Source, label: &str) -> Vec<u8> {
-    let spec = &game.spec;
-    let mut rng = Rng::with_seed(spec.seed);
-    let player = |seat: Seat| {
-        let mut cursor = source.cursor(rng.fork());
-        let next = source.next(&mut cursor);
-        (seat, Script::new(spec.seed, seat), cursor, next, 0)
-    };
-    let mut players: Vec<_> = game.seats().map(player).collect();
-    let header = Header { label: label.into(), spec: spec.clone(), ..Header::default() };
-    let (mut log, mut bytes) = (Replay::new(header), Vec::new());
-    for number in 0..game.age {
-        bytes.clear();
-        let mut turn = TurnWriter::new(&mut bytes, number);
-        if number == 0 {
-            turn.event(Event::Started { present: SeatSet::all(spec.seats) });
-        }
-        let closes_s = f64::from(number) / f64::from(spec.turn_hz);
-        for (seat, script, cursor, (due_s, size), seq) in &mut players {
-            // As in a live room, what does not fit a turn waits for the next.
-            let mut room = (spec.seat_bytes_per_s / u32::from(spec.turn_hz)) as usize;
-            while *due_s < closes_s && room > 0 {
-                turn.input(Input { seat: *seat, seq: *seq, payload: &script.order(*size) });
-                room = room.saturating_sub(*size + 1);
-                let (gap_s, next_size) = source.next(cursor);
-                (*due_s, *size, *seq) = (*due_s + gap_s, next_size, *seq + 1);
-            }
-        }
-        if number > 0 && number.is_multiple_of(spec.snapshot_every_turns) {
-            turn.event(Event::SnapshotDue);
-        }
-        turn.finish(log.link());
-        log.push(&bytes).expect("the turn was chained to the log just now");
-    }
-    log.write(Codec::Zstd)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::plan::{MatchKey, tests::plan};
 
     #[test]
     fn a_trace_keeps_its_rate_and_wraps_around() {
@@ -141,16 +98,5 @@ mod tests {
         let lap: Vec<_> = (0..4).map(|_| source.next(&mut cursor)).skip(1).collect();
         assert_eq!(lap.iter().map(|input| input.0).sum::<f64>(), 0.5);
         assert_eq!(lap.iter().map(|input| input.1).sum::<usize>(), 6);
-    }
-
-    #[test]
-    fn a_recorded_log_has_its_age_its_inputs_and_its_snapshots() {
-        let plan = plan("matches = [{ name = 'old', age_turns = [2000, 2000] }]");
-        let file = recorded_log(&plan.game(MatchKey::first(0)), &plan.sources[0], "old");
-        let log = Replay::read(&file, usize::MAX).unwrap();
-        assert_eq!(log.turn_count(), 2000);
-        assert!((900..1100).contains(&log.turns().flat_map(|turn| turn.inputs()).count()));
-        let events = log.turns().flat_map(|turn| turn.events());
-        assert_eq!(events.filter(|event| *event == Event::SnapshotDue).count(), 3);
     }
 }

@@ -1,4 +1,4 @@
-//! One player's waits for a turn that were longer than usual, but too short to be hitches.
+//! One player's waits for a turn that were longer than usual, but too short to be stalls.
 //!
 //! A quick failover causes just such a wait. Each is kept with its time, so that the report can say
 //! exactly how long each player waited, wherever in a second the fault fell.

@@ -1,11 +1,11 @@
-//! `ironfield league merge`: one report and one history from many shards, and from a list of the
-//! faults that were injected from outside.
+//! `ironfield league merge` makes one report and one history from the results of many shards, and
+//! from a list of the faults that the user injected.
 
 use crate::history::Clock;
 use crate::placement::{Layout, Placement};
 use crate::plan::{MatchKey, Plan};
 use crate::remote::{HISTORY_FILE, ShardFile, TALLY_FILE};
-use crate::report::{self, Evening, Machines, Shard, Strike};
+use crate::report::{self, InjectedFault, Machines, RunResults, Shard};
 use crate::tally::{self, Violations};
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
@@ -32,7 +32,8 @@ pub struct Options {
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Faults {
-    /// Covers the injector's clock, and the time that injecting one fault takes.
+    /// The most by which a fault's times can be wrong. It covers the error of the injector's clock
+    /// and the time that injecting takes.
     err_ms: f64,
     fault: Vec<Fault>,
 }
@@ -43,7 +44,8 @@ struct Fault {
     kind: String,
     at_unix_s: f64,
     until_unix_s: Option<f64>,
-    /// Each is a shard's index, and holds the host whose id is one more.
+    /// The failed machines, each named by the index of its shard. Machine K also runs the host
+    /// whose id is K + 1.
     #[serde(default)]
     machines: Vec<u32>,
     /// The hosts and gateways of one machine that has no shard.
@@ -74,17 +76,21 @@ pub fn run(options: &Options) -> Result<bool> {
             violations.note(format!("shard {index} left no tally, and no fault explains that"));
         }
     }
-    let (machines, spoilt) = losses(&workload, &layout, &failed)?;
+    let (machines, excluded) = losses(&workload, &layout, &failed)?;
     report::clear(&options.out)?;
     let (mut shards, mut history_files) = (Vec::new(), 1);
     for (index, (folder, ShardFile { mut tally, .. })) in found {
         let copy = options.out.join(format!("history/shard-{index}.jsonl"));
-        history_files += u32::from(unpack_history(&folder.join(HISTORY_FILE), &copy, &spoilt)?);
-        tally.rooms.retain(|(key, _)| !spoilt.contains(&key.to_string()));
+        history_files += u32::from(unpack_history(&folder.join(HISTORY_FILE), &copy, &excluded)?);
+        tally.rooms.retain(|(key, _)| !excluded.contains(&key.to_string()));
         shards.push(Shard { index, tally, failed: failed.contains(&index) });
     }
-    let evening = Evening {
-        strikes: faults.fault.iter().flat_map(|it| it.strikes(start_unix_s)).collect(),
+    let results = RunResults {
+        injected_faults: faults
+            .fault
+            .iter()
+            .flat_map(|it| it.injected_faults(start_unix_s))
+            .collect(),
         clock: Clock { name: "faults".into(), err_ms: faults.err_ms, origin_ns: 0 },
         start_t: 0.0,
         machines: Some(machines),
@@ -93,7 +99,7 @@ pub fn run(options: &Options) -> Result<bool> {
         violations,
         history_files,
     };
-    report::publish(&evening, &options.out)
+    report::publish(&results, &options.out)
 }
 
 fn read_faults(file: &Path) -> Result<Faults> {
@@ -102,10 +108,11 @@ fn read_faults(file: &Path) -> Result<Faults> {
 }
 
 impl Fault {
-    /// One for each machine, which is the stricter reading: each is held to 2 s, and not to 30.
-    fn strikes(&self, start_unix_s: f64) -> Vec<Strike> {
+    /// Returns a separate fault for each machine. That is the stricter reading, since a single
+    /// failure must be over in 2 s and a multiple one in 30 s.
+    fn injected_faults(&self, start_unix_s: f64) -> Vec<InjectedFault> {
         let run_ms = |unix_s: f64| (unix_s - start_unix_s) * 1e3;
-        let strike = |target: String, nodes| Strike {
+        let injected = |target: String, nodes| InjectedFault {
             kind: self.kind.clone(),
             target,
             nodes,
@@ -116,11 +123,11 @@ impl Fault {
             counts_as_down: true,
         };
         match (&self.machines[..], &self.nodes[..]) {
-            ([], []) => vec![strike("no server".into(), Vec::new())],
-            (_, [_, ..]) => vec![strike("a machine".into(), self.nodes.clone())],
+            ([], []) => vec![injected("no server".into(), Vec::new())],
+            (_, [_, ..]) => vec![injected("a machine".into(), self.nodes.clone())],
             (machines, []) => machines
                 .iter()
-                .map(|it| strike(format!("machine {it}"), vec![NodeId(it + 1)]))
+                .map(|it| injected(format!("machine {it}"), vec![NodeId(it + 1)]))
                 .collect(),
         }
     }
@@ -143,7 +150,8 @@ fn find_shards(folder: &Path, found: &mut BTreeMap<u32, (PathBuf, ShardFile)>) -
     Ok(())
 }
 
-/// What went with the failed machines, by the plan, and the names of the sampled rooms among it.
+/// Works out from the plan how many bots were lost with the failed machines. It also returns the
+/// names of the sampled matches whose histories are therefore incomplete.
 fn losses(
     workload: &Workload,
     layout: &Layout,
@@ -153,29 +161,30 @@ fn losses(
     // Inputs play no part in who sits where, and their trace may not be on this machine.
     workload.matches.iter_mut().for_each(|population| population.inputs = Default::default());
     let plan = Plan::new(workload, 0)?;
-    let viewers = plan.viewers();
-    let placement = Placement::new(layout.clone(), &plan, &viewers);
+    let spectators = plan.spectators();
+    let placement = Placement::new(layout.clone(), &plan, &spectators);
     let players_lost =
         |slot| placement.players_of(&plan, slot).filter(|it| failed.contains(it)).count();
-    let viewers_lost: Vec<_> =
-        viewers.iter().filter(|it| failed.contains(&placement.of_viewer(it))).collect();
-    let spoilt = placement.sampled_slots().filter(|&slot| {
+    let spectators_lost: Vec<_> =
+        spectators.iter().filter(|it| failed.contains(&placement.of_spectator(it))).collect();
+    let excluded = placement.sampled_slots().filter(|&slot| {
         players_lost(slot) > 0
-            || viewers_lost.iter().any(|it| it.slot == slot && placement.records(it))
+            || spectators_lost.iter().any(|it| it.slot == slot && placement.records(it))
     });
-    let spoilt: BTreeSet<_> = spoilt.map(|slot| MatchKey::first(slot).to_string()).collect();
+    let excluded: BTreeSet<_> = excluded.map(|slot| MatchKey::first(slot).to_string()).collect();
     let machines = Machines {
         count: layout.shards,
         failed: failed.iter().copied().collect(),
         bots_left_out: ((0..plan.slot_count()).map(players_lost).sum::<usize>()
-            + viewers_lost.len()) as u64,
-        samples_left_out: spoilt.len() as u64,
+            + spectators_lost.len()) as u64,
+        samples_left_out: excluded.len() as u64,
     };
-    Ok((machines, spoilt))
+    Ok((machines, excluded))
 }
 
-/// Copies a shard's history but for the `spoilt` rooms. Returns whether any room was left in it.
-fn unpack_history(packed: &Path, copy: &Path, spoilt: &BTreeSet<String>) -> Result<bool> {
+/// Unpacks a shard's history, leaving out the `excluded` matches. Returns whether any match remains
+/// in it.
+fn unpack_history(packed: &Path, copy: &Path, excluded: &BTreeSet<String>) -> Result<bool> {
     #[derive(Deserialize)]
     struct AnyLine<'a> {
         room: Option<&'a str>,
@@ -185,7 +194,7 @@ fn unpack_history(packed: &Path, copy: &Path, spoilt: &BTreeSet<String>) -> Resu
         for line in BufReader::new(zstd::Decoder::new(File::open(packed)?)?).lines() {
             let line = line?;
             let room = serde_json::from_str::<AnyLine>(&line)?.room;
-            if room.is_none_or(|room| !spoilt.contains(room)) {
+            if room.is_none_or(|room| !excluded.contains(room)) {
                 has_rooms |= room.is_some();
                 writeln!(out, "{line}")?;
             }

@@ -1,33 +1,40 @@
-//! Which shard creates each match and plays each bot, and which matches are recorded.
-//! Like the plan, it is the same wherever it is worked out.
+//! Decides which shard creates each match and runs each bot, and which matches are sampled for the
+//! history. Like the plan, it is deterministic, so every shard works out the same answers.
 
-use crate::plan::{self, Draw, MatchKey, Plan, Viewer};
+use crate::plan::{self, MatchKey, Plan, RandomStream, Spectator};
 use ironfield_protocol::Seat;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-const VIEWERS_RECORDED_MAX: u32 = 20;
-/// A match's first viewers sit in its cell. The rest of a large audience is spread over the league.
-const VIEWERS_IN_CELL_MAX: u32 = 100;
-/// Of a large league. Histories then come from a few dozen machines, and not from all.
+const SPECTATORS_RECORDED_MAX: u32 = 20;
+/// This many of a match's spectators run on shards of the match's own cell. The rest of a large
+/// audience is spread over all shards.
+const SPECTATORS_IN_CELL_MAX: u32 = 100;
+/// The most cells from which matches are sampled, so that a large run's history comes from a few
+/// dozen machines and not from all.
 const CELLS_SAMPLED_MAX: usize = 4;
 
+/// How a run's shards are arranged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub shards: u32,
-    /// Shards are split into this many equal runs, and so is the list of hosts.
+    /// The number of cells. The list of shards and the list of hosts are each split into this many
+    /// equal, consecutive parts.
     pub cells: u32,
     /// Whether a match's players are on different shards.
     pub scattered: bool,
-    /// Shards whose machines will be made to fail. Their records would be lost, so none is kept there.
+    /// The shards whose machines will be made to fail. No recorded bot runs on them, since its
+    /// history would be lost.
     pub failing: Vec<u32>,
+    /// How many matches are recorded in the history.
     pub sample: usize,
 }
 
 pub struct Placement {
     pub layout: Layout,
-    /// Every shard, going round the cells, so that the most watched matches are in different ones.
+    /// Every shard, in round-robin order over the cells, so that the most watched matches fall in
+    /// different cells.
     homes: Vec<u32>,
     sampled: BTreeSet<u32>,
     generations_sampled: u32,
@@ -38,7 +45,7 @@ impl Layout {
         ((shard + 1) * self.cells - 1) / self.shards
     }
 
-    /// The part of a list of `len` shards, or hosts, that is in `cell`.
+    /// Returns the part of a list of `len` shards, or hosts, that belongs to `cell`.
     pub fn members(&self, cell: u32, len: u32) -> Range<u32> {
         cell * len / self.cells..(cell + 1) * len / self.cells
     }
@@ -47,7 +54,7 @@ impl Layout {
         self.members(self.cell_of(shard), self.shards)
     }
 
-    /// The shard's place among those of its cell.
+    /// Returns the shard's position among the shards of its cell.
     pub fn rank(&self, shard: u32) -> u32 {
         shard - self.neighbours(shard).start
     }
@@ -59,11 +66,12 @@ impl Layout {
 }
 
 impl Placement {
-    pub fn new(layout: Layout, plan: &Plan, viewers: &[Viewer]) -> Placement {
+    pub fn new(layout: Layout, plan: &Plan, spectators: &[Spectator]) -> Placement {
         let mut homes: Vec<_> = (0..layout.shards).collect();
         homes.sort_by_key(|&shard| layout.rank(shard));
-        // In a small evening there is room for replacements too. Only a home shard knows when one
-        // should be running, so that needs all its players to be there.
+        // In a small run the sample has room for replacement matches too. Only a match's home shard
+        // knows when a replacement should be running, so this needs all its players to be on that
+        // shard.
         let spare = if layout.scattered { 0 } else { layout.sample as u32 / plan.slot_count() };
         let mut placement = Placement {
             layout,
@@ -71,11 +79,11 @@ impl Placement {
             sampled: BTreeSet::new(),
             generations_sampled: spare.max(1),
         };
-        placement.sampled = placement.choose_sample(plan, viewers);
+        placement.sampled = placement.choose_sample(plan, spectators);
         placement
     }
 
-    /// The shard that creates the slot's matches, and plays seat 0.
+    /// Returns the slot's home shard, which creates its matches and plays seat 0.
     pub fn home(&self, slot: u32) -> u32 {
         self.homes[slot as usize % self.homes.len()]
     }
@@ -86,16 +94,16 @@ impl Placement {
         if !self.layout.scattered || seat.0 == 0 || others == 0 {
             return home;
         }
-        let turned = plan.rng(Draw::Placement, slot, 0).u32(..others);
+        let turned = plan.rng(RandomStream::Placement, slot, 0).u32(..others);
         self.layout.step(home, 1 + (turned + u32::from(seat.0)) % others)
     }
 
-    pub fn of_viewer(&self, viewer: &Viewer) -> u32 {
-        let home = self.home(viewer.slot);
-        if viewer.number < VIEWERS_IN_CELL_MAX || self.would_record(viewer) {
-            self.layout.step(home, viewer.number)
+    pub fn of_spectator(&self, spectator: &Spectator) -> u32 {
+        let home = self.home(spectator.slot);
+        if spectator.number < SPECTATORS_IN_CELL_MAX || self.would_record(spectator) {
+            self.layout.step(home, spectator.number)
         } else {
-            (viewer.slot.wrapping_mul(7919).wrapping_add(viewer.number)) % self.layout.shards
+            (spectator.slot.wrapping_mul(7919).wrapping_add(spectator.number)) % self.layout.shards
         }
     }
 
@@ -107,23 +115,23 @@ impl Placement {
         self.sampled.iter().copied()
     }
 
-    /// Whether it is recorded, if the match that it finds is.
-    pub fn records(&self, viewer: &Viewer) -> bool {
-        self.would_record(viewer) && !self.layout.failing.contains(&self.of_viewer(viewer))
+    /// Returns whether this spectator is recorded, provided that the match that it joins is.
+    pub fn records(&self, spectator: &Spectator) -> bool {
+        self.would_record(spectator) && !self.layout.failing.contains(&self.of_spectator(spectator))
     }
 
-    /// Evenly spread from the first to join to the last.
-    fn would_record(&self, viewer: &Viewer) -> bool {
-        self.sampled.contains(&viewer.slot)
-            && viewer.number.is_multiple_of(viewer.audience.div_ceil(VIEWERS_RECORDED_MAX))
+    /// Picks the recorded spectators of a sampled match evenly, from the first to join to the last.
+    fn would_record(&self, spectator: &Spectator) -> bool {
+        self.sampled.contains(&spectator.slot)
+            && spectator.number.is_multiple_of(spectator.audience.div_ceil(SPECTATORS_RECORDED_MAX))
     }
 
-    /// Every shard with a seat in the slot.
+    /// Returns the shard of each seat in the slot, in order of seat.
     pub fn players_of(&self, plan: &Plan, slot: u32) -> impl Iterator<Item = u32> {
         (0..plan.seats(slot)).map(move |seat| self.of_seat(plan, slot, Seat(seat)))
     }
 
-    fn choose_sample(&self, plan: &Plan, viewers: &[Viewer]) -> BTreeSet<u32> {
+    fn choose_sample(&self, plan: &Plan, spectators: &[Spectator]) -> BTreeSet<u32> {
         let (layout, mut cells) = (&self.layout, Vec::new());
         for cell in layout.failing.iter().map(|&shard| layout.cell_of(shard)).chain(0..layout.cells)
         {
@@ -136,19 +144,19 @@ impl Placement {
                 && self.players_of(plan, slot).all(|shard| !layout.failing.contains(&shard))
         };
         let mut shuffled: Vec<_> = (0..plan.slot_count()).filter(fit).collect();
-        plan.rng(Draw::Sample, 0, 0).shuffle(&mut shuffled);
-        let vices =
+        plan.rng(RandomStream::Sample, 0, 0).shuffle(&mut shuffled);
+        let misbehaviours =
             plan.workload.misbehave.iter().map(|it| plan.most_watched(&it.matches, it.share));
-        let kinds: Vec<_> = plan.slots.iter().cloned().chain(vices).collect();
+        let kinds: Vec<_> = plan.slots.iter().cloned().chain(misbehaviours).collect();
         let most_watched = kinds.iter().filter_map(|slots| slots.clone().find(fit));
         let any = kinds.iter().filter_map(|slots| shuffled.iter().find(|it| slots.contains(it)));
-        let surging = |slot: &&u32| !plan.game(MatchKey::first(**slot)).surges.is_empty();
-        let wishes = most_watched
-            .chain(plan::by_audience(viewers).into_iter().filter(fit).take(layout.sample / 5))
+        let surging = |slot: &&u32| !plan.match_plan(MatchKey::first(**slot)).surges.is_empty();
+        let candidates = most_watched
+            .chain(plan::by_audience(spectators).into_iter().filter(fit).take(layout.sample / 5))
             .chain(any.chain(shuffled.iter().take(1000).find(surging)).copied())
             .chain(shuffled.iter().copied());
         let mut sample = BTreeSet::new();
-        for slot in wishes {
+        for slot in candidates {
             if sample.len() < layout.sample {
                 sample.insert(slot);
             }
@@ -170,8 +178,8 @@ mod tests {
         );
         let layout =
             Layout { shards: 53, cells: 5, scattered: true, failing: vec![44], sample: 40 };
-        let viewers = plan.viewers();
-        let placement = Placement::new(layout.clone(), &plan, &viewers);
+        let spectators = plan.spectators();
+        let placement = Placement::new(layout.clone(), &plan, &spectators);
         for slot in 0..5000 {
             let cell = layout.members(layout.cell_of(placement.home(slot)), 53);
             let shards: BTreeSet<_> = placement.players_of(&plan, slot).collect();
@@ -181,7 +189,7 @@ mod tests {
         assert_eq!(placement.sampled.len(), 40);
         assert!(placement.sampled_slots().any(|slot| slot >= 5000));
         assert!(placement.sampled_slots().any(|slot| layout.cell_of(placement.home(slot)) == 4));
-        let recorded = viewers.iter().filter(|it| it.slot == 0 && placement.records(it)).count();
+        let recorded = spectators.iter().filter(|it| it.slot == 0 && placement.records(it)).count();
         assert!((15..=20).contains(&recorded));
     }
 }

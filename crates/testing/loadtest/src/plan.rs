@@ -1,18 +1,20 @@
-//! Who plays, watches and misbehaves: all drawn from the workload's seed, so that every shard
-//! works out the same evening without a word to the others.
+//! Expands a workload into a plan of who plays, watches and misbehaves. Every choice is drawn from
+//! the workload's seed, so all shards work out the same plan without communicating.
 
 use crate::inputs::Source;
-use crate::workload::{Audience, Vice, Workload};
+use crate::workload::{Audience, Misbehaviour, Workload};
 use fastrand::Rng;
 use ironfield_protocol::limits::SEATS_MIN;
 use ironfield_protocol::{MatchSpec, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// A replacement starts this soon even if a seat's shard has died.
+/// How long a replacement match waits for its players. It is short because a seat's shard may have
+/// died.
 const REPLACEMENT_START_TIMEOUT_S: u32 = 5;
 
-/// A slot holds one match at a time. When that ends, its next generation is created.
+/// Names a match within a run. Each *slot* holds one match at a time, and when that match ends the
+/// slot's next *generation* replaces it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MatchKey {
     pub slot: u32,
@@ -21,13 +23,15 @@ pub struct MatchKey {
 
 pub struct Plan {
     pub workload: Workload,
-    /// For each population. Within one, a lower slot is a more watched match.
+    /// The slots of each population. Within a population, a lower slot has more spectators.
     pub slots: Vec<Range<u32>>,
     pub sources: Vec<Source>,
     /// How long a first match waits for its players, who may have hours of turns to replay.
     start_timeout_s: u32,
 }
 
+/// The plan of one match. It is created with `age` turns already played, and ended at `length`
+/// turns.
 #[derive(Clone, Debug)]
 pub struct MatchPlan {
     pub key: MatchKey,
@@ -35,35 +39,36 @@ pub struct MatchPlan {
     pub spec: MatchSpec,
     pub age: TurnNumber,
     pub length: TurnNumber,
-    pub vices: Vec<(Seat, Spell<Vice>)>,
-    /// How many times faster its players send.
-    pub surges: Vec<Spell<f64>>,
+    pub misbehaviours: Vec<(Seat, Interval<Misbehaviour>)>,
+    /// The match's surges, each with the factor by which it speeds up the players' inputs.
+    pub surges: Vec<Interval<f64>>,
 }
 
-/// Something that holds for part of the measured time.
+/// A value that applies during part of the measured time.
 #[derive(Clone, Copy, Debug)]
-pub struct Spell<T> {
+pub struct Interval<T> {
     pub from_s: f64,
     pub until_s: f64,
     pub what: T,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Viewer {
+pub struct Spectator {
     pub slot: u32,
-    /// It is this one, counting from 0, of the `audience` of its slot.
+    /// Its position, from 0 and in order of joining, among the `audience` spectators of its slot.
     pub number: u32,
     pub audience: u32,
     pub join_s: f64,
     pub stay_s: f64,
 }
 
-/// Keeps the random streams of different decisions apart.
+/// Names an independent stream of random numbers, so that one kind of decision does not disturb
+/// another.
 #[derive(Clone, Copy)]
-pub enum Draw {
+pub enum RandomStream {
     Match,
     Size,
-    Viewers,
+    Spectators,
     Surge,
     Sample,
     Placement,
@@ -99,10 +104,10 @@ impl Plan {
         Ok(Plan { workload, slots, sources, start_timeout_s })
     }
 
-    pub fn rng(&self, draw: Draw, a: u32, b: u32) -> Rng {
+    pub fn rng(&self, stream: RandomStream, a: u32, b: u32) -> Rng {
         let mix = |seed: u64, part: u64| Rng::with_seed(seed ^ part).u64(..);
         Rng::with_seed(
-            [draw as u64, a.into(), b.into()].into_iter().fold(mix(self.workload.seed, 0), mix),
+            [stream as u64, a.into(), b.into()].into_iter().fold(mix(self.workload.seed, 0), mix),
         )
     }
 
@@ -119,19 +124,20 @@ impl Plan {
         index.map_or(0..0, |index| self.slots[index].clone())
     }
 
-    /// A slot keeps its size, so whoever sees a match end has a seat in the next.
+    /// Returns the number of seats in the slot's matches. It is the same in every generation, so a
+    /// shard that sees a match end has a seat in its replacement.
     pub fn seats(&self, slot: u32) -> u8 {
         let weights = &self.workload.matches[self.population_of(slot)].players;
-        let point = self.rng(Draw::Size, slot, 0).f64() * weights.values().sum::<f64>();
+        let point = self.rng(RandomStream::Size, slot, 0).f64() * weights.values().sum::<f64>();
         let sums = weights.values().copied().scan(0.0, running_sum);
         let size = weights.keys().zip(sums).find(|(_, sum)| point < *sum);
         size.and_then(|(size, _)| size.parse().ok()).unwrap_or(SEATS_MIN)
     }
 
-    pub fn game(&self, key: MatchKey) -> MatchPlan {
+    pub fn match_plan(&self, key: MatchKey) -> MatchPlan {
         let index = self.population_of(key.slot);
         let population = &self.workload.matches[index];
-        let rng = &mut self.rng(Draw::Match, key.slot, key.generation);
+        let rng = &mut self.rng(RandomStream::Match, key.slot, key.generation);
         let seats = self.seats(key.slot);
         let [youngest, oldest] = if key.generation == 0 { population.age_turns } else { [0, 0] };
         let [shortest, longest] = population.length_turns;
@@ -142,7 +148,7 @@ impl Plan {
         let spec = MatchSpec {
             seats,
             turn_hz: population.turn_hz,
-            // 53 bits, which a JSON reader in any language keeps.
+            // The seed has 53 bits, so that a JSON reader in any language keeps it exactly.
             seed: rng.u64(..1 << 53),
             setup: ironfield_demo_game::setup(state_bytes),
             spectator_delay_turns: population.spectator_delay_turns,
@@ -153,80 +159,88 @@ impl Plan {
             },
             ..defaults
         };
-        let (vices, surges) = (self.vices(key.slot, seats), self.surges(key.slot));
-        MatchPlan { key, population: index, spec, age, length, vices, surges }
+        let (misbehaviours, surges) = (self.misbehaviours(key.slot, seats), self.surges(key.slot));
+        MatchPlan { key, population: index, spec, age, length, misbehaviours, surges }
     }
 
-    /// The `share` of a population's slots that are watched most.
+    /// Returns the most watched `share` of a population's slots, rounded up.
     pub fn most_watched(&self, name: &str, share: f64) -> Range<u32> {
         let slots = self.slots_named(name);
-        // Less a hair, or 0.07 of 100 would round up to 8.
+        // Subtracting a tiny amount keeps floating-point error from rounding 0.07 of 100 up to 8.
         slots.start..slots.start + (slots.len() as f64 * share - 1e-9).ceil() as u32
     }
 
-    fn vices(&self, slot: u32, seats: u8) -> Vec<(Seat, Spell<Vice>)> {
+    fn misbehaviours(&self, slot: u32, seats: u8) -> Vec<(Seat, Interval<Misbehaviour>)> {
         let mut free_seats = (0..seats).rev().map(Seat).cycle();
-        let mut vices = Vec::new();
+        let mut misbehaviours = Vec::new();
         for it in &self.workload.misbehave {
             if self.most_watched(&it.matches, it.share).contains(&slot) {
-                let spell = Spell { from_s: it.at_s, until_s: it.at_s + it.for_s, what: it.kind };
+                let interval =
+                    Interval { from_s: it.at_s, until_s: it.at_s + it.for_s, what: it.kind };
                 let chosen = free_seats.by_ref().take(it.players.min(seats).into());
-                vices.extend(chosen.map(|seat| (seat, spell)));
+                misbehaviours.extend(chosen.map(|seat| (seat, interval)));
             }
         }
-        vices
+        misbehaviours
     }
 
-    fn surges(&self, slot: u32) -> Vec<Spell<f64>> {
+    fn surges(&self, slot: u32) -> Vec<Interval<f64>> {
         let surges = self.workload.surge.iter().zip(0..).filter(|(it, index)| {
-            // A run of slots from a random one, so that the share is exact.
+            // Take consecutive slots from a random start, so that the share is exact.
             let (slots, chosen) =
                 (self.slots_named(&it.matches), self.most_watched(&it.matches, it.share));
-            let shift = self.rng(Draw::Surge, *index, 0).u32(..1 << 30);
+            let shift = self.rng(RandomStream::Surge, *index, 0).u32(..1 << 30);
             slots.contains(&slot) && (slot + shift) % (slots.len() as u32) < chosen.len() as u32
         });
         surges
-            .map(|(it, _)| Spell { from_s: it.at_s, until_s: it.at_s + it.for_s, what: it.times })
+            .map(|(it, _)| Interval {
+                from_s: it.at_s,
+                until_s: it.at_s + it.for_s,
+                what: it.times,
+            })
             .collect()
     }
 
-    /// Everyone who asks to watch within the measured time, earliest first.
-    pub fn viewers(&self) -> Vec<Viewer> {
+    /// Returns every spectator who asks to watch within the measured time, earliest first.
+    pub fn spectators(&self) -> Vec<Spectator> {
         let blocks = self.workload.spectators.iter().zip(0..);
-        let mut viewers: Vec<_> = blocks.flat_map(|(it, index)| self.audience(it, index)).collect();
-        viewers.retain(|viewer| viewer.join_s < self.workload.duration_s);
-        viewers.sort_by(|a, b| a.join_s.total_cmp(&b.join_s));
+        let mut spectators: Vec<_> =
+            blocks.flat_map(|(it, index)| self.audience(it, index)).collect();
+        spectators.retain(|spectator| spectator.join_s < self.workload.duration_s);
+        spectators.sort_by(|a, b| a.join_s.total_cmp(&b.join_s));
         let mut counts = vec![0; self.slot_count() as usize];
-        for viewer in &mut viewers {
-            viewer.number = counts[viewer.slot as usize];
-            counts[viewer.slot as usize] += 1;
+        for spectator in &mut spectators {
+            spectator.number = counts[spectator.slot as usize];
+            counts[spectator.slot as usize] += 1;
         }
-        viewers.iter_mut().for_each(|viewer| viewer.audience = counts[viewer.slot as usize]);
-        viewers
+        spectators
+            .iter_mut()
+            .for_each(|spectator| spectator.audience = counts[spectator.slot as usize]);
+        spectators
     }
 
-    fn audience(&self, audience: &Audience, index: u32) -> Vec<Viewer> {
+    fn audience(&self, audience: &Audience, index: u32) -> Vec<Spectator> {
         let slots = self.slots_named(&audience.matches);
         let weights = (1..=slots.len()).map(|rank| (rank as f64).powf(-audience.zipf));
         let sums: Vec<f64> = weights.scan(0.0, running_sum).collect();
         let total = sums.last().copied().unwrap_or(0.0);
-        let mut rng = self.rng(Draw::Viewers, index, 0);
+        let mut rng = self.rng(RandomStream::Spectators, index, 0);
         let mut between = |[low, high]: [f64; 2]| low + rng.f64() * (high - low);
-        let viewer = |_| {
+        let spectator = |_| {
             let point = between([0.0, total]);
             let rank = sums.partition_point(|&sum| sum < point).min(sums.len() - 1);
             let (join_s, stay_s) = (between(audience.join_s), between(audience.stay_s));
-            Viewer { slot: slots.start + rank as u32, number: 0, audience: 0, join_s, stay_s }
+            Spectator { slot: slots.start + rank as u32, number: 0, audience: 0, join_s, stay_s }
         };
-        (0..if slots.is_empty() { 0 } else { audience.count }).map(viewer).collect()
+        (0..if slots.is_empty() { 0 } else { audience.count }).map(spectator).collect()
     }
 }
 
-/// The slots that are watched, most watched first.
-pub fn by_audience(viewers: &[Viewer]) -> Vec<u32> {
-    let mut firsts: Vec<_> = viewers.iter().filter(|viewer| viewer.number == 0).collect();
-    firsts.sort_by_key(|viewer| (std::cmp::Reverse(viewer.audience), viewer.slot));
-    firsts.iter().map(|viewer| viewer.slot).collect()
+/// Returns the slots that have spectators, with the most watched first.
+pub fn by_audience(spectators: &[Spectator]) -> Vec<u32> {
+    let mut firsts: Vec<_> = spectators.iter().filter(|spectator| spectator.number == 0).collect();
+    firsts.sort_by_key(|spectator| (std::cmp::Reverse(spectator.audience), spectator.slot));
+    firsts.iter().map(|spectator| spectator.slot).collect()
 }
 
 fn running_sum(sum: &mut f64, weight: f64) -> Option<f64> {
@@ -239,37 +253,40 @@ impl MatchPlan {
         (0..self.spec.seats).map(Seat)
     }
 
-    pub fn vices_of(&self, seat: Seat) -> impl Iterator<Item = Spell<Vice>> {
-        self.vices.iter().filter(move |(it, _)| *it == seat).map(|(_, spell)| *spell)
+    pub fn misbehaviours_of(&self, seat: Seat) -> impl Iterator<Item = Interval<Misbehaviour>> {
+        self.misbehaviours.iter().filter(move |(it, _)| *it == seat).map(|(_, interval)| *interval)
     }
 
-    fn seats_with(&self, vices: &[Vice]) -> usize {
-        let has = |&seat: &Seat| self.vices_of(seat).any(|spell| vices.contains(&spell.what));
+    fn seats_with(&self, misbehaviours: &[Misbehaviour]) -> usize {
+        let has = |&seat: &Seat| {
+            self.misbehaviours_of(seat).any(|interval| misbehaviours.contains(&interval.what))
+        };
         self.seats().filter(has).count()
     }
 
     /// Whether some seat reports wrong hashes, so that a divergence flag is no surprise.
     pub fn has_liars(&self) -> bool {
-        self.seats_with(&[Vice::Desync, Vice::ForgedSnapshot]) > 0
+        self.seats_with(&[Misbehaviour::Desync, Misbehaviour::ForgedSnapshot]) > 0
     }
 
     /// Whether some seat reports true hashes on time. Without one, no divergence can show.
     pub fn has_prompt_reporter(&self) -> bool {
-        use Vice::*;
+        use Misbehaviour::*;
         self.seats_with(&[Desync, ForgedSnapshot, Silent, Slow, Deaf]) < self.spec.seats.into()
     }
 
-    /// Whether liars can outvote the rest. Nothing is promised about such a match's snapshots.
+    /// Returns whether the seats that report wrong hashes can outvote the rest. Nothing is promised
+    /// about such a match's snapshots.
     pub fn liars_can_win(&self) -> bool {
-        use Vice::*;
+        use Misbehaviour::*;
         let liars = self.seats_with(&[Desync, ForgedSnapshot]);
         let unreliable = self.seats_with(&[Desync, ForgedSnapshot, Silent, Slow, Deaf, Restart]);
         liars >= 2 && liars > usize::from(self.spec.seats) - unreliable
     }
 
-    /// The seat whose view of the match every other client's is compared with.
-    pub fn witness(&self) -> Seat {
-        self.seats().find(|&seat| self.vices_of(seat).next().is_none()).unwrap_or_default()
+    /// Returns the reference seat, with whose view of the match every other client's is compared.
+    pub fn reference_seat(&self) -> Seat {
+        self.seats().find(|&seat| self.misbehaviours_of(seat).next().is_none()).unwrap_or_default()
     }
 }
 
@@ -288,10 +305,19 @@ pub mod tests {
              surge = [{ share = 0.07 }]
              misbehave = [{ share = 0.07, players = 2 }, { share = 0.001, players = 2 }]",
         );
-        let games: Vec<_> = (0..100).map(|slot| plan.game(MatchKey::first(slot))).collect();
-        assert_eq!(games.iter().filter(|game| !game.surges.is_empty()).count(), 7);
-        assert_eq!(games.iter().rposition(|game| !game.vices.is_empty()), Some(6));
-        let seats = |slot: usize| games[slot].vices.iter().map(|it| it.0.0).collect::<Vec<_>>();
+        let match_plans: Vec<_> =
+            (0..100).map(|slot| plan.match_plan(MatchKey::first(slot))).collect();
+        assert_eq!(
+            match_plans.iter().filter(|match_plan| !match_plan.surges.is_empty()).count(),
+            7
+        );
+        assert_eq!(
+            match_plans.iter().rposition(|match_plan| !match_plan.misbehaviours.is_empty()),
+            Some(6)
+        );
+        let seats = |slot: usize| {
+            match_plans[slot].misbehaviours.iter().map(|it| it.0.0).collect::<Vec<_>>()
+        };
         assert_eq!((seats(0), seats(1)), (vec![2, 1, 0, 2], vec![2, 1]));
     }
 
@@ -299,20 +325,24 @@ pub mod tests {
     fn a_match_is_younger_than_its_length_and_its_replacement_is_new() {
         let plan = plan("matches = [{ name = 'a', length_turns = [5, 50], age_turns = [9, 99] }]");
         for key in (0..100).map(MatchKey::first) {
-            let game = plan.game(key);
-            assert!(9 <= game.age && game.age < game.length && game.length <= 50);
-            assert_eq!(plan.game(key.next()).age, 0);
+            let match_plan = plan.match_plan(key);
+            assert!(
+                9 <= match_plan.age
+                    && match_plan.age < match_plan.length
+                    && match_plan.length <= 50
+            );
+            assert_eq!(plan.match_plan(key.next()).age, 0);
         }
     }
 
     #[test]
-    fn viewers_follow_zipf() {
+    fn spectators_follow_zipf() {
         let plan =
             plan("matches = [{ name = 'ladder' }]\nspectators = [{ count = 9000, zipf = 1 }]");
-        let viewers = plan.viewers();
-        let of = |slot| viewers.iter().filter(|viewer| viewer.slot == slot).count() as f64;
-        assert_eq!(viewers.len(), 9000);
+        let spectators = plan.spectators();
+        let of = |slot| spectators.iter().filter(|spectator| spectator.slot == slot).count() as f64;
+        assert_eq!(spectators.len(), 9000);
         assert!((1.8..2.2).contains(&(of(0) / of(1))));
-        assert_eq!(by_audience(&viewers)[..2], [0, 1]);
+        assert_eq!(by_audience(&spectators)[..2], [0, 1]);
     }
 }

@@ -1,17 +1,19 @@
-//! One shard of a league that is spread over many machines, against a cluster that is running.
+//! Runs one shard of a load test that is spread over many machines, against a cluster that is
+//! already running.
 //!
-//! Nobody coordinates. Every shard is given the same workload, list of hosts and start time, and
-//! leaves a tally and its part of the history in its own folder, for `merge`.
+//! There is no coordinator. Every shard is given the same workload, list of hosts and start time.
+//! It leaves its tally and its part of the history in its own folder, for `merge` to combine.
 
 use crate::api::{Access, Api};
-use crate::cli::Run;
 use crate::clock;
+use crate::context::{Assignment, Edges, Ramp, ShardContext};
 use crate::history::Clock;
-use crate::local::ProgressLine;
+use crate::monitor::ServerMonitor;
 use crate::placement::Layout;
-use crate::shard::{self, Assignment, Edges, Ramp, Stage};
+use crate::progress_line::ProgressLine;
+use crate::run_options::RunOptions;
+use crate::shard;
 use crate::tally::{self, Tally};
-use crate::watch::Watcher;
 use anyhow::{Context, Result, ensure};
 use ironfield_server_net::{Keys, keys};
 use serde::{Deserialize, Serialize};
@@ -21,10 +23,12 @@ use std::time::Duration;
 pub const TALLY_FILE: &str = "tally.zst";
 pub const HISTORY_FILE: &str = "history.jsonl.zst";
 
-/// The record of an old match takes about 3 MB, and a whole league's results should fit in 60.
+/// The default number of recorded matches. The history of an old match takes about 3 MB, and a
+/// whole run's results should fit in 60 MB.
 const SAMPLE: usize = 16;
 
-/// Of the time before the start. In the rest, the last players replay their logs and settle.
+/// The share of the ramp-up in which matches are created. In the rest of it, the last players
+/// replay their logs.
 const CREATING_SHARE: f64 = 0.6;
 const START_TIMEOUT_SHARE: f64 = 0.35;
 
@@ -78,7 +82,7 @@ pub struct ShardFile {
     pub index: u32,
     pub layout: Layout,
     pub start_unix_s: f64,
-    /// As JSON, after scaling.
+    /// The workload as JSON, after scaling.
     pub workload: String,
     pub tally: Tally,
 }
@@ -88,8 +92,9 @@ fn parse_shard(text: &str) -> Result<(u32, u32), &'static str> {
     numbers.filter(|(index, count)| index < count).ok_or("expected K/N, with K from 0 to N - 1")
 }
 
-/// Returns whether this shard saw no violation. Bounds are for `merge` to judge.
-pub fn run(run: Run, (index, shards): (u32, u32), options: &Options) -> Result<bool> {
+/// Runs the shard, and returns whether it saw no violation. The workload's bounds are checked
+/// later, by `merge`.
+pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> Result<bool> {
     ensure!(
         run.workload.fault.is_empty(),
         "a shard injects no faults: give them to `league merge`"
@@ -109,11 +114,12 @@ pub fn run(run: Run, (index, shards): (u32, u32), options: &Options) -> Result<b
     );
     std::fs::create_dir_all(&run.out)
         .with_context(|| format!("cannot write to {}", run.out.display()))?;
-    // Hosts may be starting too, and the shard takes its picture of the cell only once.
+    // Wait as long as possible, because the hosts may still be starting and the shard reads the
+    // cell's membership only once.
     clock::sleep_until(start - clock::seconds(options.ramp_s + 2.0));
     let layout = Layout { shards, cells, scattered: true, failing, sample };
     let workload = serde_json::to_string(&run.workload)?;
-    let (stage, history) = Stage::new(Assignment {
+    let (context, history) = shard::prepare(Assignment {
         workload: run.workload,
         layout: layout.clone(),
         index,
@@ -135,15 +141,15 @@ pub fn run(run: Run, (index, shards): (u32, u32), options: &Options) -> Result<b
             origin_ns: start.as_nanos(),
         },
     })?;
-    stage.timetable.begin_at(start);
-    let watcher = watcher(&stage, options)?;
+    context.window.begin_at(start);
+    let monitor = monitor(&context, options)?;
     let tally = std::thread::scope(|scope| {
         let (servers, bots) =
-            (scope.spawn(|| watcher.run()), scope.spawn(|| shard::run(&stage, history)));
+            (scope.spawn(|| monitor.run()), scope.spawn(|| shard::run(&context, history)));
         let mut line = ProgressLine::default();
         while !bots.is_finished() {
             let run_s = (clock::now() >= start).then(|| (clock::now() - start).as_secs_f64());
-            line.show(stage.progress.status().line(run_s, stage.plan.workload.duration_s));
+            line.show(context.progress.status().line(run_s, context.plan.workload.duration_s));
             std::thread::sleep(Duration::from_millis(500));
         }
         let servers = servers.join().expect("a panic has been reported already");
@@ -176,19 +182,19 @@ fn access(options: &Options) -> Result<Access> {
     })
 }
 
-/// The shards of a cell share its hosts out between them.
-fn watcher<'a>(stage: &'a Stage, options: &'a Options) -> Result<Watcher<'a>> {
-    let Assignment { layout, index, access, .. } = &stage.assignment;
+/// Returns the monitor for this shard's share of its cell's hosts.
+fn monitor<'a>(context: &'a ShardContext, options: &'a Options) -> Result<ServerMonitor<'a>> {
+    let Assignment { layout, index, access, .. } = &context.assignment;
     let (api, cell, rank) = (Api::new(access)?, layout.cell_of(*index), layout.rank(*index));
     let hosts = layout.members(cell, access.urls.len() as u32).skip(rank as usize);
     let ours = hosts.step_by(layout.members(cell, layout.shards).len());
-    Ok(Watcher {
-        cell: stage.api_of(*index, rank),
+    Ok(ServerMonitor {
+        cell: context.api_of(*index, rank),
         hosts: ours.map(|host| api.only(host as usize)).collect(),
         pids: Box::new(|| options.server_pid.clone()),
         folders: options.server_data.clone(),
         every: Duration::from_secs(3),
-        timetable: &stage.timetable,
+        window: &context.window,
         seen: Default::default(),
     })
 }

@@ -1,5 +1,7 @@
-//! What one shard saw. It knows nothing of faults: which players a fault hit is worked out later,
-//! from these records, so faults that come from outside are judged just like our own.
+//! A tally holds everything that one shard measured.
+//!
+//! It says nothing of faults. The report works out later which players each fault hit, so faults
+//! that a user injects are judged exactly like those that the load tester injects.
 
 use crate::clock::RunMs;
 use crate::histogram::Histogram;
@@ -10,7 +12,8 @@ use ironfield_protocol::{GroupId, NodeId, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
-/// Tallies are small, and a thousand of them have to cross a network.
+/// The compression level of a tally's file. It is high because tallies are small and a thousand of
+/// them may have to cross a network.
 const ZSTD_LEVEL: i32 = 12;
 const VIOLATIONS_QUOTED_MAX: usize = 10;
 
@@ -21,17 +24,17 @@ pub struct Tally {
     /// The sampled matches that this shard created.
     pub rooms: Vec<(MatchKey, GroupId)>,
     pub bot_cpu_s: f64,
-    /// Of the servers that this shard watched, if any.
+    /// The measurements of the servers that this shard monitored, if any.
     pub servers: ServerLog,
 }
 
-/// One population's sums.
+/// The totals of one population of matches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     pub violations: Violations,
-    /// Here and below, waits are in tenths of a millisecond.
+    /// The latency of every command. The histograms of waits are all in tenths of a millisecond.
     pub commands: Histogram,
-    /// What honest players saw outside their `Episode`s.
+    /// What honest players saw in each second, outside their disruptions.
     pub seconds: Vec<Second>,
     pub inputs_offered: u64,
     pub inputs_delivered: u64,
@@ -39,7 +42,8 @@ pub struct Counts {
     pub joins: Histogram,
     pub joins_failed: u64,
     pub snapshot_ages: Histogram,
-    /// The first wrong turn, and how many turns later the flag came.
+    /// For each planted divergence: its match, its first wrong turn, and how many turns later it
+    /// was flagged.
     pub divergences: Vec<(MatchKey, TurnNumber, Option<u32>)>,
     pub replays_checked: u64,
 }
@@ -52,13 +56,14 @@ pub struct Violations {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
-    /// By when they were meant to be sent. Precise only near and above the period.
+    /// The latencies of the commands that were intended to be sent in this second. They are precise
+    /// only near and above the period.
     pub commands: Histogram,
-    /// The longest wait for a turn that began in this second and was no hitch.
+    /// The longest wait for a turn that began in this second and was not a stall.
     pub gap_max_ms: u32,
 }
 
-/// One bot, from joining to leaving.
+/// What one bot experienced, from joining to leaving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClientLog {
     pub key: MatchKey,
@@ -66,39 +71,43 @@ pub struct ClientLog {
     pub seat: Option<Seat>,
     pub honest: bool,
     pub dropped: bool,
-    /// While it was level with a running match, within the measured time.
+    /// From this time until `until_ms`, within the measured time, the bot was caught up with a
+    /// running match.
     pub from_ms: RunMs,
     pub until_ms: RunMs,
     /// How many turns it got in how many milliseconds.
     pub pace: (u32, u32),
-    /// Each edge that welcomed it.
+    /// Each edge that accepted the bot, and when.
     pub edges: Vec<(RunMs, NodeId)>,
-    pub episodes: Vec<Episode>,
+    pub disruptions: Vec<Disruption>,
     pub late_turns: LateTurns,
-    pub marks: Vec<Mark>,
+    pub fingerprints: Vec<Fingerprint>,
 }
 
-/// A hitch (a disconnect, or a gap above one period + 150 ms) and the seconds after it.
+/// A stall and the seconds after it. A stall is a disconnect, or a wait for a turn of more than one
+/// period plus 150 ms.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Episode {
-    /// Each wait for a turn: when it began, and its length.
-    pub hitches: Vec<(RunMs, u32)>,
-    /// Each command: when it was meant to be sent, and its wait, in milliseconds as coarse as a `Second`'s.
+pub struct Disruption {
+    /// When each stall began, and its length in milliseconds.
+    pub stalls: Vec<(RunMs, u32)>,
+    /// The second in which each command was intended to be sent, and its latency in milliseconds,
+    /// rounded as in `Second`.
     pub commands: Vec<(RunMs, u32)>,
 }
 
-/// Where a client stood after a turn. The link covers every byte of every turn up to it.
+/// A few bytes of a turn's link and of the state's hash after that turn. The link covers every byte
+/// of every turn so far, so clients with equal fingerprints received the same turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Fingerprint {
     pub turn: TurnNumber,
     pub link: [u8; 3],
-    /// `None` where the script allows the state to be wrong.
+    /// The state's hash, or `None` where the workload allows this client's state to be wrong.
     pub state: Option<[u8; 2]>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ServerLog {
-    /// The hosts that were watched.
+    /// The hosts that were monitored.
     pub nodes: Vec<NodeId>,
     pub cpu_s: Option<f64>,
     pub rss_bytes: Option<u64>,
@@ -108,12 +117,12 @@ pub struct ServerLog {
     pub machine_busy: Option<f64>,
     /// When a host was seen to have won elections, and how many.
     pub elections: Vec<(RunMs, NodeId, u64)>,
-    /// Each group when first seen, and at every change.
-    pub groups: Vec<GroupSighting>,
+    /// Each group as it was first seen, and after every change.
+    pub groups: Vec<GroupObservation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GroupSighting {
+pub struct GroupObservation {
     pub at_ms: RunMs,
     pub group: GroupId,
     pub term: u64,
@@ -162,8 +171,8 @@ impl Counts {
 }
 
 impl ClientLog {
-    pub fn hitches(&self) -> impl Iterator<Item = (RunMs, u32)> {
-        self.episodes.iter().flat_map(|episode| episode.hitches.iter().copied())
+    pub fn stalls(&self) -> impl Iterator<Item = (RunMs, u32)> {
+        self.disruptions.iter().flat_map(|disruption| disruption.stalls.iter().copied())
     }
 
     pub fn edge_at(&self, at_ms: RunMs) -> Option<NodeId> {
@@ -176,7 +185,7 @@ impl Tally {
         Tally { populations: vec![Counts::default(); populations], ..Tally::default() }
     }
 
-    /// Takes in what another thread of the same shard saw.
+    /// Adds what another thread of the same shard measured.
     pub fn absorb(&mut self, other: Tally) {
         self.populations.iter_mut().zip(&other.populations).for_each(|(ours, it)| ours.add(it));
         self.clients.extend(other.clients);
@@ -184,7 +193,8 @@ impl Tally {
     }
 }
 
-/// Whole or not at all, so that a machine that fails meanwhile leaves no half of a file.
+/// Writes `value` to a compressed file atomically, so that a machine that fails meanwhile leaves no
+/// partial file.
 pub fn write_packed(file: &Path, value: &impl Serialize) -> anyhow::Result<()> {
     let packed = zstd::encode_all(&postcard::to_stdvec(value)?[..], ZSTD_LEVEL)?;
     let draft = file.with_extension("draft");

@@ -59,7 +59,7 @@ fn b_returns_to_c_without_a(spoil: impl Fn(&Path, &Path)) {
 /// "Not found" and "not ended" would be wrong answers too.
 fn assert_no_answer(answer: Result<impl Debug, ApiError>) {
     match answer {
-        Err(ApiError::Silence(_)) => {}
+        Err(ApiError::NoAnswer(_)) => {}
         Err(ApiError::Refused(status, _)) if status == 503 => {}
         answer => panic!("a stale host answered {answer:?}"),
     }

@@ -1,7 +1,7 @@
 use crate::lab::{Lab, text, tool, until};
 use crate::openapi::Api;
 use crate::player::play;
-use ironfield_loadtest::cluster::Tethered;
+use ironfield_loadtest::cluster::ChildGuard;
 use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
 use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus};
 use ironfield_protocol::replay::{Codec, Header, Replay};
@@ -64,7 +64,7 @@ pub fn plan_s3(lab: &mut Lab) -> SocketAddr {
     address
 }
 
-pub fn start_s3(lab: &Lab, address: SocketAddr) -> Tethered {
+pub fn start_s3(lab: &Lab, address: SocketAddr) -> ChildGuard {
     std::fs::create_dir_all(lab.path("s3/bucket")).unwrap();
     let mut s3 = tool("s3s-fs");
     s3.args(["--host", "127.0.0.1", "--port", &address.port().to_string()]);

@@ -1,13 +1,13 @@
 use crate::lab::{Lab, tool, until};
 use crate::player::play;
-use ironfield_loadtest::cluster::Tethered;
+use ironfield_loadtest::cluster::ChildGuard;
 use ironfield_protocol::api::{Cluster, MatchPage, Passes};
 use ironfield_protocol::{CellId, MatchId, NodeId};
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-fn start_etcd(lab: &Lab, data: &str, [clients, peers]: [SocketAddr; 2]) -> Tethered {
+fn start_etcd(lab: &Lab, data: &str, [clients, peers]: [SocketAddr; 2]) -> ChildGuard {
     let line = format!(
         "--data-dir {data} --listen-client-urls http://{clients} --advertise-client-urls \
          http://{clients} --listen-peer-urls http://{peers}"

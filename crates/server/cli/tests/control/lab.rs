@@ -1,7 +1,7 @@
 //! Servers with whatever settings a test needs. Unlike the league's, each has its own archive.
 
 use crate::openapi::Api;
-use ironfield_loadtest::cluster::{Ports, Tethered};
+use ironfield_loadtest::cluster::{ChildGuard, Ports};
 use ironfield_protocol::api::{Cluster, NodeState};
 use ironfield_server_net::{Keys, faults};
 use std::collections::BTreeMap;
@@ -47,7 +47,7 @@ pub struct Server {
     pub api: SocketAddr,
     pub peer_address: SocketAddr,
     pub arguments: Vec<String>,
-    pub process: Option<Tethered>,
+    pub process: Option<ChildGuard>,
 }
 
 pub struct Lab {
@@ -103,12 +103,12 @@ impl Lab {
         format!("--peer={id}@{}@{}", self.servers[&id].peer_address, self.servers[&id].api)
     }
 
-    pub fn spawn(&self, mut command: Command, name: &str) -> Tethered {
+    pub fn spawn(&self, mut command: Command, name: &str) -> ChildGuard {
         let log = self.path(&format!("{name}.log"));
         let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
         command.current_dir(self.dir.path()).envs(self.environment.clone());
         command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
-        Tethered::spawn(command).unwrap()
+        ChildGuard::spawn(command).unwrap()
     }
 
     pub fn start(&mut self, id: u32) {

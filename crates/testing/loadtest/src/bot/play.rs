@@ -1,41 +1,39 @@
-//! A bot's game loop: the SDK's requests, and what the league learns from each turn.
+//! A bot's game loop. It does what the SDK asks of the game, and checks and times each turn that it
+//! plays.
 
-use super::{Bot, Surroundings};
+use super::{Bot, BotEnv};
+use crate::context::{Finished, Job};
 use crate::history::ClientLine;
-use crate::shard::{Finished, Job};
 use ironfield_client::{Request, SavedState};
 use ironfield_demo_game::World;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::{Time, TurnNumber};
 
-/// Seat 0 asks for the match's end. Each later seat waits this much longer, in case it is gone.
+/// Seat 0 asks the API to end the match at its planned length. Each later seat waits this many
+/// seconds more and then asks too, in case the earlier seats are gone.
 const END_STAGGER_S: u32 = 2;
 
 impl Bot {
-    /// Returns whether it has done all that it can for now.
-    pub(super) fn play(
-        &mut self,
-        now: Time,
-        requests_max: usize,
-        around: &mut Surroundings,
-    ) -> bool {
+    /// Does up to `requests_max` of the things that the SDK asks for, and returns whether nothing
+    /// more can be done now.
+    pub(super) fn play(&mut self, now: Time, requests_max: usize, env: &mut BotEnv) -> bool {
         for _ in 0..requests_max {
-            if self.mischief.as_ref().is_some_and(|mischief| mischief.dawdles(now)) {
+            if self.adversary.as_ref().is_some_and(|adversary| adversary.is_lagging(now)) {
                 return true;
             }
             match self.session.next_request(now) {
                 None => return true,
                 Some(Request::Begin { spec }) => {
                     self.world = Some(World::new(&spec));
-                    self.chain.resume_at(0);
+                    self.checker.resume_at(0);
                 }
                 Some(Request::Restore { turn, state }) => {
                     self.world = World::decode(&state).ok();
                     self.session.restored(now, self.world.as_ref().map(World::hash));
-                    self.chain.resume_at(turn + 1);
-                    self.meter.restored(self.session.head().saturating_sub(turn + 1));
+                    self.checker.resume_at(turn + 1);
+                    self.timings.restored(self.session.head().saturating_sub(turn + 1));
                 }
-                Some(Request::Play(saved)) => self.play_turn(now, &saved.turn(), around),
+                Some(Request::Play(saved)) => self.play_turn(now, &saved.turn(), env),
                 Some(Request::Hash { turn }) => self.report(now, turn, false),
                 Some(Request::Save { turn }) => self.report(now, turn, true),
             }
@@ -43,73 +41,70 @@ impl Bot {
         false
     }
 
-    fn play_turn(&mut self, now: Time, turn: &Turn, around: &mut Surroundings) {
+    fn play_turn(&mut self, now: Time, turn: &Turn, env: &mut BotEnv) {
         let (Some(world), number) = (&mut self.world, turn.number()) else { return };
         world.step(turn);
-        if let Some(mischief) = &mut self.mischief {
-            mischief.played(now, turn, world, around.counts);
+        if let Some(adversary) = &mut self.adversary {
+            adversary.played(now, turn, world, env.counts);
         }
-        if let Some(pen) = &mut self.pen
-            && number.is_multiple_of(self.game.spec.hash_every_turns)
+        if let Some(recorder) = &mut self.recorder
+            && number.is_multiple_of(self.match_plan.spec.hash_every_turns)
         {
-            pen.write(now, ClientLine::Hash { n: number, hash: world.hash() });
+            recorder.write(now, ClientLine::Hash { n: number, hash: world.hash() });
         }
-        let mut broken = self.chain.turn(now, turn, world, around.stage).err();
+        let mut broken = self.checker.turn(now, turn, world, env.context).err();
         if self.seat.is_some()
             && self.caught_up
-            && number >= self.game.age
-            && !self.meter.has_joined()
+            && number >= self.match_plan.age
+            && !self.timings.has_joined()
         {
-            self.go_live(now, around);
+            self.go_live(now, env);
         }
-        self.meter.turn(now, number, around);
+        self.timings.turn(now, number, env);
         for item in turn.items() {
             let checked = match item {
-                Item::Input(input) => self.chain.input(&input).and_then(|()| {
-                    let own = self.hands.as_mut().filter(|_| Some(input.seat) == self.seat);
+                Item::Input(input) => self.checker.input(&input).and_then(|()| {
+                    let own = self.sender.as_mut().filter(|_| Some(input.seat) == self.seat);
                     let settled =
-                        |at, landed: bool| self.meter.command(at, landed.then_some(now), around);
-                    own.map_or(Ok(()), |hands| hands.landed(&input, number, settled))
+                        |at, landed: bool| self.timings.command(at, landed.then_some(now), env);
+                    own.map_or(Ok(()), |sender| sender.landed(&input, number, settled))
                 }),
-                Item::Event(event) => self.event(&event, turn, around),
+                Item::Event(event) => self.event(&event, turn, env),
             };
             broken = broken.or(checked.err());
         }
-        broken = broken.or_else(|| self.hands.as_ref()?.check_pace(now, number).err());
+        broken = broken.or_else(|| self.sender.as_ref()?.check_pace(now, number).err());
         if let Some(what) = broken {
-            self.violation(around.counts, format!("{what} in turn {number}"));
+            self.violation(env.counts, format!("{what} in turn {number}"));
         }
-        self.consider_ending(number, around);
+        self.consider_ending(number, env);
     }
 
-    fn go_live(&mut self, now: Time, around: &mut Surroundings) {
-        self.meter.go_live(now, around.stage);
-        self.hands.iter_mut().for_each(|hands| hands.begin(now, &self.game, around.stage));
-        around.stage.progress.seated(self.game.key.generation == 0 && self.life == 0);
+    fn go_live(&mut self, now: Time, env: &mut BotEnv) {
+        self.timings.go_live(now, env.context);
+        self.sender.iter_mut().for_each(|sender| sender.begin(now, &self.match_plan, env.context));
+        env.context.progress.seated(self.match_plan.key.generation == 0 && self.incarnation == 0);
     }
 
-    fn event(
-        &mut self,
-        event: &Event,
-        turn: &Turn,
-        around: &mut Surroundings,
-    ) -> Result<(), String> {
+    fn event(&mut self, event: &Event, turn: &Turn, env: &mut BotEnv) -> Result<(), String> {
         match event {
-            Event::Diverged(it) if !self.game.has_liars() && self.chain.is_witness() => {
+            Event::Diverged(it) if !self.match_plan.has_liars() && self.checker.is_reference() => {
                 return Err(format!("P14: honest players disagree about turn {}", it.turn));
             }
             Event::Ending { .. } => {
-                // Inputs still on their way have no match left to land in.
-                self.hands = None;
-                self.meter.stop();
+                // Inputs that are still in flight can no longer reach a turn, so they do not count
+                // as lost.
+                self.sender = None;
+                self.timings.stop();
             }
             Event::Ended { .. } => {
-                self.world.iter().for_each(|world| self.chain.mark(turn, world));
-                let (key, id, turns) = (self.game.key, self.id, turn.number() + 1);
-                let hash = self.world.as_ref().filter(|_| self.mischief.is_none()).map(World::hash);
+                self.world.iter().for_each(|world| self.checker.fingerprint(turn, world));
+                let (key, id, turns) = (self.match_plan.key, self.id, turn.number() + 1);
+                let hash =
+                    self.world.as_ref().filter(|_| self.adversary.is_none()).map(World::hash);
                 let finished = Finished { key, id, turns, link: turn.link(), hash };
                 if self.seat.is_some() {
-                    around.stage.finished(finished);
+                    env.context.finished(finished);
                 }
             }
             _ => {}
@@ -117,23 +112,25 @@ impl Bot {
         Ok(())
     }
 
-    fn consider_ending(&mut self, number: TurnNumber, around: &mut Surroundings) {
-        let Some(seat) = self.seat.filter(|_| !self.asked_for_end && self.hands.is_some()) else {
+    fn consider_ending(&mut self, number: TurnNumber, env: &mut BotEnv) {
+        let Some(seat) = self.seat.filter(|_| !self.asked_for_end && self.sender.is_some()) else {
             return;
         };
-        let patience = u32::from(seat.0) * END_STAGGER_S * u32::from(self.game.spec.turn_hz);
-        if number + 1 >= self.game.length + patience {
+        let stagger = u32::from(seat.0) * END_STAGGER_S * u32::from(self.match_plan.spec.turn_hz);
+        if number + 1 >= self.match_plan.length + stagger {
             self.asked_for_end = true;
-            around.stage.post(Job::End(self.game.key, self.id));
+            env.context.post(Job::End(self.match_plan.key, self.id));
         }
     }
 
     fn report(&mut self, now: Time, turn: TurnNumber, with_state: bool) {
         let Some(world) = &self.world else { return };
-        let pen = self.pen.as_deref_mut();
-        match &mut self.mischief {
-            Some(mischief) if mischief.is_silent() && self.seat.is_some() => {}
-            Some(mischief) if with_state => mischief.save(now, turn, world, &mut self.session, pen),
+        let recorder = self.recorder.as_deref_mut();
+        match &mut self.adversary {
+            Some(adversary) if adversary.is_silent() && self.seat.is_some() => {}
+            Some(adversary) if with_state => {
+                adversary.save(now, turn, world, &mut self.session, recorder)
+            }
             None if with_state && self.seat.is_some() => {
                 let kept = world.clone();
                 self.session.save(now, turn, world.hash(), SavedState::lazy(move || kept.encode()));

@@ -8,7 +8,8 @@ use std::sync::LazyLock;
 
 type Request = (Command, Sender<io::Result<Child>>);
 
-/// The kernel kills a child when the *thread* that started it ends, so one thread starts them all.
+/// A thread that starts every child and never ends. It is needed because the kernel kills a child
+/// when the *thread* that started it ends, not the process.
 static PARENT: LazyLock<Sender<Request>> = LazyLock::new(|| {
     let (sender, requests) = bounded::<Request>(0);
     std::thread::spawn(move || {
@@ -19,26 +20,27 @@ static PARENT: LazyLock<Sender<Request>> = LazyLock::new(|| {
     sender
 });
 
-/// Killed and reaped when dropped.
-pub struct Tethered(pub Child);
+/// A child process that is killed and reaped when this value is dropped.
+pub struct ChildGuard(pub Child);
 
-impl Tethered {
-    pub fn spawn(mut command: Command) -> io::Result<Tethered> {
+impl ChildGuard {
+    pub fn spawn(mut command: Command) -> io::Result<ChildGuard> {
         let parent = std::process::id() as libc::pid_t;
-        let tether = move || {
+        let die_with_parent = move || {
             // SAFETY: neither call takes a pointer.
-            let tethered = unsafe {
+            let is_armed = unsafe {
                 libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) == 0 && libc::getppid() == parent
             };
-            if tethered { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
+            if is_armed { Ok(()) } else { Err(io::ErrorKind::BrokenPipe.into()) }
         };
         // SAFETY: `tether` makes only system calls that are safe between fork and exec.
-        unsafe { command.pre_exec(tether) };
-        // A group of its own: Ctrl-C is for the parent, which decides how its children end.
+        unsafe { command.pre_exec(die_with_parent) };
+        // The child gets its own process group, so that Ctrl-C reaches only the parent, which then
+        // decides how its children end.
         command.process_group(0);
         let (reply, child) = bounded(1);
         PARENT.send((command, reply)).map_err(|_| io::Error::other("cannot start processes"))?;
-        child.recv().map_err(io::Error::other)?.map(Tethered)
+        child.recv().map_err(io::Error::other)?.map(ChildGuard)
     }
 
     pub fn is_running(&mut self) -> bool {
@@ -53,7 +55,7 @@ impl Tethered {
     }
 }
 
-impl Drop for Tethered {
+impl Drop for ChildGuard {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();

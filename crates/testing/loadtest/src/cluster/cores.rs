@@ -1,4 +1,4 @@
-//! Keeps a child process to some of the machine's cores.
+//! Sets the CPU affinity of a child process.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::os::unix::process::CommandExt;
@@ -8,7 +8,7 @@ use std::process::Command;
 pub struct Cores(pub Vec<usize>);
 
 impl Cores {
-    /// Those that this process may use.
+    /// Returns the cores on which this process may run.
     pub fn allowed() -> std::io::Result<Cores> {
         let set = sched_getaffinity(None)?;
         Ok(Cores((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()))

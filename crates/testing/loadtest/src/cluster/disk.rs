@@ -1,4 +1,4 @@
-//! What can happen to a host's disk, done to its data folder.
+//! Imitates disk faults (loss, rollback and corruption) by changing a host's data folder.
 
 use fastrand::Rng;
 use std::fs;
@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 const FLIPS_PER_FILE: usize = 3;
 
-/// The files under `folder`, in order of name. Its host may be adding and removing some meanwhile.
+/// Returns the files under `folder`, sorted by name. It tolerates a running host that adds and
+/// removes files meanwhile.
 pub fn files(folder: &Path) -> Vec<PathBuf> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {

@@ -1,87 +1,46 @@
-//! A cluster of real processes on this machine, for the league, for `dev` and for tests.
-//! Nothing that it starts outlives it.
+//! Starts and stops a cluster of real processes on this machine, for the load tester, for
+//! `ironfield dev` and for tests. No process that it starts outlives it.
 
 mod child;
 mod cores;
 pub mod disk;
+mod launch;
 mod node;
 mod ports;
 
-pub use child::Tethered;
+pub use child::ChildGuard;
 pub use cores::Cores;
+pub use launch::Launch;
 pub use node::{Node, Role};
 pub use ports::Ports;
 
 use crate::api::{self, Access, Api};
 use crate::lock;
-use crate::workload::{Shape, Transport};
 use anyhow::{Context, Result, bail};
 use ironfield_protocol::NodeId;
 use ironfield_server_net::{Keys, faults, keys};
-use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-const READY_TIME: Duration = Duration::from_secs(60);
+const READY_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Debug)]
-pub struct Launch {
-    /// The `ironfield` program.
-    pub binary: PathBuf,
-    /// Gets `keys/`, `data/`, `archive/` and `logs/`. The first three are emptied first.
-    pub dir: PathBuf,
-    pub shape: Shape,
-    /// Whether nodes find each other through an `etcd`, from the `PATH`, instead of a static list.
-    pub etcd: bool,
-    /// Whether nodes take WebSockets as well, on a port of their own.
-    pub browsers: bool,
-    pub host_flags: Vec<String>,
-    pub gateway_flags: Vec<String>,
-    /// Where the servers must run, if not anywhere.
-    pub cores: Option<Cores>,
-}
-
+/// A running local cluster. Dropping it kills its processes.
 pub struct Cluster {
-    /// First, so that the processes are gone before their ports are given up.
-    processes: Vec<Mutex<Option<Tethered>>>,
+    /// This field comes first so that it is dropped first: the processes must be gone before their
+    /// ports are released.
+    processes: Vec<Mutex<Option<ChildGuard>>>,
     nodes: Vec<Node>,
     launch: Launch,
     access: Access,
     _ports: Ports,
-    /// Apart from `launch.dir`, because a socket's path may have only about 100 bytes.
+    /// The folder of the fault sockets. It is not under `launch.dir`, because a socket's path may
+    /// have only about 100 bytes.
     _fault_sockets: tempfile::TempDir,
 }
 
-impl Launch {
-    /// Three hosts with a thread each.
-    pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Launch {
-        let shape = Shape { hosts: 3, threads: 1, ..Shape::default() };
-        let (binary, dir) = (binary.into(), dir.into());
-        Launch {
-            binary,
-            dir,
-            shape,
-            etcd: false,
-            browsers: false,
-            cores: None,
-            host_flags: vec![],
-            gateway_flags: vec![],
-        }
-    }
-
-    fn is_plaintext(&self) -> bool {
-        self.shape.transport != Transport::Tls
-    }
-
-    /// Removes everything but the logs.
-    pub fn clean(&self) -> std::io::Result<()> {
-        ["keys", "data", "archive"].iter().try_for_each(|it| disk::wipe(&self.dir.join(it)))
-    }
-}
-
 impl Cluster {
-    /// Returns once every node is ready.
+    /// Starts every node, and returns once all are ready.
     pub fn start(launch: Launch) -> Result<Cluster> {
         launch.clean()?;
         disk::wipe(&launch.dir.join("logs"))?;
@@ -105,12 +64,12 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Hosts, numbered from 1, then sidecars, gateways and the registry.
+    /// Returns all nodes in order of id, from 1: hosts, sidecars, gateways and then etcd.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
 
-    /// Every node but the registry.
+    /// Returns every node except etcd.
     pub fn servers(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.role != Role::Registry)
     }
@@ -123,7 +82,7 @@ impl Cluster {
         &self.access
     }
 
-    fn with_process<T>(&self, id: NodeId, act: impl FnOnce(&mut Option<Tethered>) -> T) -> T {
+    fn with_process<T>(&self, id: NodeId, act: impl FnOnce(&mut Option<ChildGuard>) -> T) -> T {
         act(&mut lock(&self.processes[id.0 as usize - 1]))
     }
 
@@ -135,7 +94,7 @@ impl Cluster {
         self.pid(id).is_some()
     }
 
-    /// How the node ended, if it did so by itself and not with success.
+    /// Describes the node's crash, with the end of its log, if it exited by itself with a failure.
     pub fn crash(&self, id: NodeId) -> Option<String> {
         let status = self.with_process(id, |it| it.as_mut()?.0.try_wait().ok()?)?;
         let log = std::fs::read_to_string(&self.node(id).log).unwrap_or_default();
@@ -148,7 +107,7 @@ impl Cluster {
         self.with_process(id, |it| it.iter_mut().for_each(|it| it.signal(signal)));
     }
 
-    /// SIGKILL. Returns once the process is gone.
+    /// Kills the node with SIGKILL, and returns once the process is gone.
     pub fn kill(&self, id: NodeId) {
         self.with_process(id, |it| *it = None);
     }
@@ -158,18 +117,20 @@ impl Cluster {
         self.restart_with(id, |_| {})
     }
 
-    /// The same, with a change to its command for this start alone.
+    /// Restarts the node as `restart` does, but lets `adjust` change its command for this one
+    /// start.
     pub fn restart_with(&self, id: NodeId, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.kill(id);
         let mut command = self.node(id).command(&self.launch, &self.nodes)?;
         adjust(&mut command);
         let program = command.get_program().display().to_string();
-        let process = Tethered::spawn(command).with_context(|| format!("cannot run {program}"))?;
+        let process =
+            ChildGuard::spawn(command).with_context(|| format!("cannot run {program}"))?;
         self.with_process(id, |it| *it = Some(process));
         Ok(())
     }
 
-    /// Throws one of the node's fault switches, such as `isolate on`.
+    /// Sends the node a command for its fault switches, such as `isolate on`.
     pub fn switch(&self, id: NodeId, command: &str) -> Result<()> {
         faults::send(&self.node(id).fault_socket, command)
             .with_context(|| format!("node {id} did not take `{command}`"))
@@ -178,11 +139,11 @@ impl Cluster {
     pub fn await_ready(&self, id: NodeId) -> Result<()> {
         let urls = vec![self.node(id).api.clone()];
         let (api, began) = (Api::new(&Access { urls, ..self.access.clone() })?, Instant::now());
-        while let Err(error) = api::persist(Duration::from_millis(300), || api.ready()) {
+        while let Err(error) = api::retry_for(Duration::from_millis(300), || api.ready()) {
             if let Some(crash) = self.nodes.iter().find_map(|node| self.crash(node.id)) {
                 bail!(crash);
             }
-            if began.elapsed() > READY_TIME {
+            if began.elapsed() > READY_TIMEOUT {
                 bail!("node {id} is not ready: {error}; see {}", self.node(id).log.display());
             }
         }

@@ -1,6 +1,7 @@
 //! One process of a local cluster: its addresses, its folders and its command line.
 
-use super::{Launch, Ports};
+use super::launch::Launch;
+use super::ports::Ports;
 use crate::workload::{Transport, word};
 use anyhow::Result;
 use ironfield_protocol::NodeId;
@@ -21,9 +22,10 @@ pub enum Role {
 pub struct Node {
     pub id: NodeId,
     pub role: Role,
-    /// What fails together. A machine is named after its first node.
+    /// The imitated machine that the node is on, named after its first node. A fault hits all nodes
+    /// of a machine together.
     pub machine: NodeId,
-    /// A base URL.
+    /// The base URL of the node's HTTP API.
     pub api: String,
     pub api_address: SocketAddr,
     pub peer_address: SocketAddr,

@@ -1,5 +1,7 @@
-//! Ports that stay free while their server is down: below the range that the kernel gives to
-//! clients, and claimed against other clusters that start on this machine.
+//! Reserves ports that stay free while their server is down.
+//!
+//! They are below the range from which the kernel gives ports to clients, and each is locked
+//! against other clusters that start on this machine.
 
 use anyhow::Context;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
@@ -11,12 +13,13 @@ const TRIES: usize = 1000;
 
 #[derive(Default)]
 pub struct Ports {
-    /// An abstract socket's name is a lock that the kernel releases, however its holder ends.
+    /// One abstract Unix socket for each port. Its name is a lock that the kernel releases however
+    /// its holder ends.
     claims: Vec<UnixListener>,
 }
 
 impl Ports {
-    /// A loopback address that is free for both TCP and UDP.
+    /// Reserves and returns a loopback address that is free for both TCP and UDP.
     pub fn claim(&mut self) -> anyhow::Result<SocketAddr> {
         let try_one = |_| {
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, fastrand::u16(PORTS)));

@@ -1,15 +1,15 @@
-//! Runs the workload's faults: chooses each one's target when its time comes, and notes exactly
-//! when it was in force. `harm` does the damage.
+//! Injects the workload's faults on schedule. It chooses each fault's target just before it is due,
+//! and records exactly when the fault was in force. `action` carries each one out.
 
-use super::harm::{self, Harm};
-use super::workers::Workers;
+use super::action::{self, FaultAction};
+use super::workers::{LABEL_PREFIX, Workers};
 use crate::api;
 use crate::clock;
 use crate::cluster::{Cluster, Node, Role};
-use crate::plan::{self, Draw, Plan};
-use crate::report::Strike;
+use crate::monitor::ServerMonitor;
+use crate::plan::{self, Plan, RandomStream};
+use crate::report::InjectedFault;
 use crate::tally::Violations;
-use crate::watch::Watcher;
 use crate::workload::{Fault, FaultKind, Target, word};
 use anyhow::{Context, Result};
 use fastrand::Rng;
@@ -18,29 +18,31 @@ use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
 
 const OLD_DISK_AGE_S: f64 = 10.0;
-/// Asking who leads takes time, so it is done this long before the fault is due.
-const AIM_S: f64 = 0.15;
-/// A signal is sent at once, but takes a moment to stop every thread.
+/// How many seconds before a fault its target is chosen, since asking the cluster who leads takes
+/// time.
+const CHOOSE_TARGET_LEAD_S: f64 = 0.15;
+/// How long a signal may take to stop every thread of its process.
 const SIGNAL_TIME_MS: f64 = 50.0;
 
 pub struct Injector<'a> {
     plan: &'a Plan,
     cluster: &'a Cluster,
     workers: &'a Workers,
-    watcher: &'a Watcher<'a>,
+    monitor: &'a ServerMonitor<'a>,
     most_watched: u32,
     rng: Rng,
-    /// By the fault's place in the workload, as are `strikes`.
-    harms: Vec<Option<Harm>>,
+    /// What each fault does, once its target is chosen. Like `injected_faults`, it is indexed by
+    /// the fault's position in the workload.
+    actions: Vec<Option<FaultAction>>,
     in_force: Vec<usize>,
-    strikes: Vec<Option<Strike>>,
+    injected_faults: Vec<Option<InjectedFault>>,
     violations: Violations,
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Step {
     BackUp,
-    Aim,
+    ChooseTarget,
     Inject,
     Undo,
 }
@@ -50,47 +52,50 @@ impl<'a> Injector<'a> {
         plan: &'a Plan,
         cluster: &'a Cluster,
         workers: &'a Workers,
-        watcher: &'a Watcher,
+        monitor: &'a ServerMonitor,
     ) -> Injector<'a> {
         let faults = plan.workload.fault.len();
         Injector {
-            most_watched: plan::by_audience(&plan.viewers()).first().copied().unwrap_or(0),
-            rng: plan.rng(Draw::Faults, 0, 0),
-            harms: vec![None; faults],
+            most_watched: plan::by_audience(&plan.spectators()).first().copied().unwrap_or(0),
+            rng: plan.rng(RandomStream::Faults, 0, 0),
+            actions: vec![None; faults],
             in_force: Vec::new(),
-            strikes: vec![None; faults],
+            injected_faults: vec![None; faults],
             violations: Violations::default(),
             plan,
             cluster,
             workers,
-            watcher,
+            monitor,
         }
     }
 
-    pub fn run(mut self) -> Result<(Vec<Strike>, Violations)> {
-        let (cluster, timetable) = (self.cluster, self.watcher.timetable);
+    pub fn run(mut self) -> Result<(Vec<InjectedFault>, Violations)> {
+        let (cluster, window) = (self.cluster, self.monitor.window);
         std::thread::scope(|scope| {
             for (run_s, index, step) in self.steps() {
-                timetable.wait_for(0.0);
-                clock::sleep_until(timetable.at(run_s));
+                window.wait_for(0.0);
+                clock::sleep_until(window.at(run_s));
                 match step {
-                    Step::BackUp => drop(scope.spawn(move || harm::back_up(cluster, index))),
-                    Step::Aim => self.aim(index)?,
+                    Step::BackUp => drop(scope.spawn(move || action::back_up(cluster, index))),
+                    Step::ChooseTarget => self.choose_target(index)?,
                     Step::Inject => self.inject(index)?,
                     Step::Undo => self.undo(index)?,
                 }
             }
             anyhow::Ok(())
         })?;
-        clock::sleep_until(timetable.end());
-        // What is never undone stays, unless the sampled matches could then not be ended and fetched.
+        clock::sleep_until(window.end());
+        // A fault with no end stays in force after the run, unless it would keep the recorded
+        // matches from being ended and their replays fetched.
         let is_host = |id: &NodeId| cluster.node(*id).role == Role::Host;
-        let left: Vec<_> = self.in_force.iter().filter_map(|&it| self.harms[it].as_ref()).collect();
-        let hosts_hit = left.iter().flat_map(|harm| &harm.nodes).filter(|id| is_host(id)).count();
-        if hosts_hit > 1 || left.iter().any(|harm| harm.is_archive) {
+        let left: Vec<_> =
+            self.in_force.iter().filter_map(|&it| self.actions[it].as_ref()).collect();
+        let hosts_hit =
+            left.iter().flat_map(|action| &action.nodes).filter(|id| is_host(id)).count();
+        if hosts_hit > 1 || left.iter().any(|action| action.is_archive) {
             self.in_force.clone().into_iter().try_for_each(|index| self.undo(index))?;
         }
-        Ok((self.strikes.into_iter().flatten().collect(), self.violations))
+        Ok((self.injected_faults.into_iter().flatten().collect(), self.violations))
     }
 
     fn steps(&self) -> Vec<(f64, usize, Step)> {
@@ -101,7 +106,7 @@ impl<'a> Injector<'a> {
             let backup = (fault.at_s - OLD_DISK_AGE_S, index, Step::BackUp);
             steps.extend((fault.kind == FaultKind::OldDisk).then_some(backup));
             steps.extend([
-                (fault.at_s - AIM_S, index, Step::Aim),
+                (fault.at_s - CHOOSE_TARGET_LEAD_S, index, Step::ChooseTarget),
                 (fault.at_s, index, Step::Inject),
             ]);
             let undo_s = fault.for_s.map(|for_s| fault.at_s + for_s).filter(|&it| it <= duration_s);
@@ -116,17 +121,18 @@ impl<'a> Injector<'a> {
     }
 
     fn run_ms(&self, time: Time) -> f64 {
-        (time - self.watcher.timetable.start()).as_secs_f64() * 1e3
+        (time - self.monitor.window.start()).as_secs_f64() * 1e3
     }
 
-    fn aim(&mut self, index: usize) -> Result<()> {
+    fn choose_target(&mut self, index: usize) -> Result<()> {
         let Fault { target, kind, .. } = self.fault(index);
         let with_role = |role| self.cluster.nodes().iter().filter(move |node| node.role == role);
         let mut is_archive = target == Target::Archive;
         let nodes = match target {
             Target::Same => {
-                let before =
-                    self.harms[index - 1].as_ref().context("\"same\" is aimed at a later fault")?;
+                let before = self.actions[index - 1]
+                    .as_ref()
+                    .context("\"same\" is aimed at a later fault")?;
                 is_archive = before.is_archive;
                 before.nodes.clone()
             }
@@ -143,7 +149,7 @@ impl<'a> Injector<'a> {
                 self.rng.choice(hosts).map_or(Vec::new(), |host| self.machine(host))
             }
         };
-        self.harms[index] = Some(Harm { index, kind, nodes, is_archive });
+        self.actions[index] = Some(FaultAction { index, kind, nodes, is_archive });
         Ok(())
     }
 
@@ -156,14 +162,14 @@ impl<'a> Injector<'a> {
             .collect()
     }
 
-    /// Those of `role` that run and are under no fault, or taken by one that is about to strike.
+    /// Returns the nodes of `role` that are neither under a fault nor already chosen for one.
     fn live(&self, role: Role) -> Vec<NodeId> {
         let pending =
-            |index: &usize| self.in_force.contains(index) || self.strikes[*index].is_none();
-        let harms =
-            || (0..self.harms.len()).filter(pending).filter_map(|it| self.harms[it].as_ref());
+            |index: &usize| self.in_force.contains(index) || self.injected_faults[*index].is_none();
+        let actions =
+            || (0..self.actions.len()).filter(pending).filter_map(|it| self.actions[it].as_ref());
         let is_live =
-            |node: &&Node| node.role == role && !harms().any(|it| it.nodes.contains(&node.id));
+            |node: &&Node| node.role == role && !actions().any(|it| it.nodes.contains(&node.id));
         self.cluster.nodes().iter().filter(is_live).map(|node| node.id).collect()
     }
 
@@ -174,7 +180,8 @@ impl<'a> Injector<'a> {
         Ok(self.live(role).into_iter().map(with).max_by_key(clients).unwrap_or_default())
     }
 
-    /// The hosts that fit `target`. If the most watched match has nobody to answer for it, any live one.
+    /// Returns the hosts that fit `target`. If no host answers for the most watched match, any live
+    /// host fits.
     fn hosts_for(&self, target: Target) -> Vec<NodeId> {
         let live = self.live(Role::Host);
         let status = (target != Target::Random).then(|| self.most_watched_match()).flatten();
@@ -188,10 +195,11 @@ impl<'a> Injector<'a> {
     }
 
     fn most_watched_match(&self) -> Option<MatchStatus> {
-        let prefix = format!("{}-{}.", super::RUN, self.most_watched);
+        let prefix = format!("{}-{}.", LABEL_PREFIX, self.most_watched);
         let look = |_| {
             let found =
-                api::persist(Duration::from_secs(1), || self.watcher.cell.search(&prefix)).ok()?;
+                api::retry_for(Duration::from_secs(1), || self.monitor.cell.search(&prefix))
+                    .ok()?;
             let newest = found.into_iter().max_by_key(|it| (it.label.len(), it.label.clone()));
             newest.or_else(|| {
                 std::thread::sleep(Duration::from_millis(200));
@@ -209,21 +217,21 @@ impl<'a> Injector<'a> {
     }
 
     fn inject(&mut self, index: usize) -> Result<()> {
-        let (fault, harm) =
-            (self.fault(index), self.harms[index].clone().expect("it was aimed first"));
-        self.note_crashes(&harm.nodes);
-        self.watcher.meter();
+        let (fault, action) =
+            (self.fault(index), self.actions[index].clone().expect("its target was chosen first"));
+        self.note_crashes(&action.nodes);
+        self.monitor.sample_usage();
         let from_ms = self.run_ms(clock::now());
-        harm.inflict(self.cluster, &self.others(index))?;
+        action.apply(self.cluster, &self.others(index))?;
         let sure_from_ms = self.run_ms(clock::now()) + SIGNAL_TIME_MS;
-        let servers = harm
+        let servers = action
             .nodes
             .iter()
             .map(|&id| self.cluster.node(id))
             .filter(|it| it.role != Role::Registry);
         let mut machines: Vec<_> = servers.clone().map(|node| node.machine).collect();
         machines.dedup();
-        let strike = Strike {
+        let injected = InjectedFault {
             kind: word(fault.kind),
             target: word(fault.target),
             nodes: servers.map(|node| node.id).collect(),
@@ -233,33 +241,33 @@ impl<'a> Injector<'a> {
             certain_ms: fault.kind.stops_saving().then_some((sure_from_ms, f64::INFINITY)),
             counts_as_down: fault.kind != FaultKind::ClockJump,
         };
-        eprintln!("{:6.1} s: {}", from_ms / 1e3, strike.title());
-        self.strikes[index] = Some(strike);
+        eprintln!("{:6.1} s: {}", from_ms / 1e3, injected.title());
+        self.injected_faults[index] = Some(injected);
         self.in_force.push(index);
         Ok(())
     }
 
     fn undo(&mut self, index: usize) -> Result<()> {
-        let harm = self.harms[index].clone().expect("it was aimed first");
-        self.note_crashes(&harm.nodes);
-        self.watcher.meter();
+        let action = self.actions[index].clone().expect("its target was chosen first");
+        self.note_crashes(&action.nodes);
+        self.monitor.sample_usage();
         self.in_force.retain(|&it| it != index);
         let sure_until_ms = self.run_ms(clock::now());
         let others = self.others(index);
-        harm.heal(self.cluster, &others, &mut self.rng)?;
+        action.heal(self.cluster, &others, &mut self.rng)?;
         let until_ms = self.run_ms(clock::now());
-        let strike = self.strikes[index].as_mut().expect("it was injected first");
-        strike.until_ms = Some(until_ms);
-        strike.certain_ms.iter_mut().for_each(|span| span.1 = sure_until_ms);
-        eprintln!("{:6.1} s: undone: {}", until_ms / 1e3, strike.title());
+        let injected = self.injected_faults[index].as_mut().expect("it was injected first");
+        injected.until_ms = Some(until_ms);
+        injected.certain_ms.iter_mut().for_each(|span| span.1 = sure_until_ms);
+        eprintln!("{:6.1} s: undone: {}", until_ms / 1e3, injected.title());
         Ok(())
     }
 
-    fn others(&self, index: usize) -> Vec<Harm> {
+    fn others(&self, index: usize) -> Vec<FaultAction> {
         self.in_force
             .iter()
             .filter(|&&it| it != index)
-            .filter_map(|&it| self.harms[it].clone())
+            .filter_map(|&it| self.actions[it].clone())
             .collect()
     }
 }

@@ -1,39 +1,40 @@
-//! A whole evening on this machine: a cluster, some shards, and the faults.
+//! Runs a whole workload on this machine: it starts a cluster and some shards, and injects the
+//! faults.
 
-mod division;
+mod action;
+mod allocation;
 mod faults;
-mod harm;
 mod workers;
 
 pub use workers::work;
 
 use crate::api::Api;
-use crate::cli::Run;
-use crate::clock::{self, Timetable};
+use crate::clock::{self, MeasuredWindow};
 use crate::cluster::{Cluster, Cores, Launch, Role, disk};
+use crate::context::{Assignment, Edges, Ramp};
 use crate::history::Clock;
+use crate::monitor::ServerMonitor;
 use crate::placement::Layout;
 use crate::plan::Plan;
-use crate::report::{self, Evening, Shard, Strike};
-use crate::shard::{Assignment, Edges, Ramp};
+use crate::progress_line::ProgressLine;
+use crate::report::{self, InjectedFault, RunResults, Shard};
+use crate::run_options::RunOptions;
 use crate::tally::{ServerLog, Violations};
-use crate::watch::Watcher;
 use crate::workload::Target;
+use allocation::CoreAllocation;
 use anyhow::{Context, Result, bail};
-use division::Division;
 use ironfield_protocol::Time;
-use std::io::IsTerminal;
 use std::time::Duration;
 use workers::Workers;
 
 const MATCHES_CREATED_PER_S: f64 = 1000.0;
-/// Long enough for any log to be replayed. Starting gives up sooner if it gets nowhere.
+/// How long a match waits for its players. It is enough to replay any log, and the run gives up
+/// sooner if starting makes no progress.
 const START_TIMEOUT_S: u32 = 3600;
 const STARTING_STALL_MAX: Duration = Duration::from_secs(120);
-/// Between the last player's arrival and the measured time.
+/// The pause between the last player's arrival and the start of the measured time.
 const SETTLE: Duration = Duration::from_millis(1500);
 const SAMPLE_MAX: usize = 40;
-const RUN: &str = "league";
 
 #[derive(Debug, clap::Args)]
 #[group(id = "local", conflicts_with = "shard")]
@@ -52,51 +53,56 @@ pub struct Options {
     share_cores: bool,
 }
 
-pub fn run(run: &Run, options: &Options) -> Result<bool> {
+pub fn run(run: &RunOptions, options: &Options) -> Result<bool> {
     let plan = Plan::new(run.workload.clone(), START_TIMEOUT_S)?;
     report::clear(&run.out)?;
     let players: usize = (0..plan.slot_count()).map(|slot| usize::from(plan.seats(slot))).sum();
-    let bots = players + plan.viewers().len();
-    let division = Division::new(bots, Cores::allowed()?, !options.share_cores);
-    if let Some(Cores(cores)) = division.for_servers() {
+    let bots = players + plan.spectators().len();
+    let allocation = CoreAllocation::new(bots, Cores::allowed()?, !options.share_cores);
+    if let Some(Cores(cores)) = allocation.for_servers() {
         println!("The servers have {} cores to themselves, and the bots the rest.", cores.len());
     }
     let launch = Launch {
-        cores: division.for_servers(),
+        cores: allocation.for_servers(),
         shape: run.workload.cluster,
         etcd: run.workload.fault.iter().any(|fault| fault.target == Target::Registry),
         host_flags: options.host_flag.clone(),
         gateway_flags: options.gateway_flag.clone(),
         ..Launch::new(std::env::current_exe()?, run.out.join("cluster"))
     };
-    let evening = Cluster::start(launch.clone())
+    let results = Cluster::start(launch.clone())
         .context("cannot start the cluster")
-        .and_then(|cluster| play(run, &plan, &cluster, &division));
+        .and_then(|cluster| play(run, &plan, &cluster, &allocation));
     if !options.keep_data {
         launch.clean()?;
     }
     disk::wipe(&run.out.join(workers::FOLDER))?;
-    report::publish(&evening?, &run.out)
+    report::publish(&results?, &run.out)
 }
 
-fn play(run: &Run, plan: &Plan, cluster: &Cluster, division: &Division) -> Result<Evening> {
+fn play(
+    run: &RunOptions,
+    plan: &Plan,
+    cluster: &Cluster,
+    allocation: &CoreAllocation,
+) -> Result<RunResults> {
     let clock = Clock { name: "machine".into(), err_ms: 0.0, origin_ns: clock::now().as_nanos() };
-    let assignments = assignments(run, plan, cluster, &clock, division.workers as u32);
-    let mut workers = Workers::start(&assignments, division, &run.out)?;
+    let assignments = assignments(run, plan, cluster, &clock, allocation.workers as u32);
+    let mut workers = Workers::start(&assignments, allocation, &run.out)?;
     await_players(&workers, cluster)?;
-    let timetable = Timetable::new(run.workload.duration_s);
-    timetable.begin_at(clock::now() + SETTLE);
-    workers.begin_at(timetable.start())?;
-    let (servers, strikes, violations) = measure(plan, cluster, &workers, &timetable)?;
+    let window = MeasuredWindow::new(run.workload.duration_s);
+    window.begin_at(clock::now() + SETTLE);
+    workers.begin_at(window.start())?;
+    let (servers, injected_faults, violations) = measure(plan, cluster, &workers, &window)?;
     let shard = |(tally, index)| Shard { index, tally, failed: false };
     let mut shards: Vec<_> = workers.tallies()?.into_iter().zip(0..).map(shard).collect();
     shards[0].tally.servers = servers;
-    Ok(Evening {
+    Ok(RunResults {
         workload: run.workload.clone(),
         history_files: shards.len() as u32 + 1,
-        start_t: (timetable.start() - Time::from_nanos(clock.origin_ns)).as_secs_f64() * 1e3,
+        start_t: (window.start() - Time::from_nanos(clock.origin_ns)).as_secs_f64() * 1e3,
         shards,
-        strikes,
+        injected_faults,
         violations,
         clock,
         machines: None,
@@ -104,7 +110,7 @@ fn play(run: &Run, plan: &Plan, cluster: &Cluster, division: &Division) -> Resul
 }
 
 fn assignments(
-    run: &Run,
+    run: &RunOptions,
     plan: &Plan,
     cluster: &Cluster,
     clock: &Clock,
@@ -118,7 +124,7 @@ fn assignments(
         index,
         access: cluster.access().clone(),
         edges: if run.workload.cluster.gateways > 0 { Edges::Gateways } else { Edges::Leader },
-        run: RUN.into(),
+        run: workers::LABEL_PREFIX.into(),
         ramp: Ramp { from_ns: clock.origin_ns, length, start_timeout_s: START_TIMEOUT_S },
         threads: 1,
         tick: run.tick,
@@ -150,66 +156,44 @@ fn await_players(workers: &Workers, cluster: &Cluster) -> Result<()> {
     }
 }
 
-/// Returns when the shards have finished.
+/// Monitors the servers and injects the faults, and returns when the shards have finished.
 fn measure(
     plan: &Plan,
     cluster: &Cluster,
     workers: &Workers,
-    timetable: &Timetable,
-) -> Result<(ServerLog, Vec<Strike>, Violations)> {
+    window: &MeasuredWindow,
+) -> Result<(ServerLog, Vec<InjectedFault>, Violations)> {
     let api = Api::new(cluster.access())?;
     let hosts = || cluster.nodes().iter().filter(|node| node.role == Role::Host);
-    let watcher = Watcher {
+    let monitor = ServerMonitor {
         cell: api.clone(),
         hosts: (0..hosts().count()).map(|host| api.only(host)).collect(),
         pids: Box::new(|| cluster.servers().filter_map(|node| cluster.pid(node.id)).collect()),
         folders: cluster.servers().map(|node| node.data.clone()).collect(),
         every: Duration::from_millis(500),
-        timetable,
+        window,
         seen: Default::default(),
     };
-    let injector = faults::Injector::new(plan, cluster, workers, &watcher);
+    let injector = faults::Injector::new(plan, cluster, workers, &monitor);
     std::thread::scope(|scope| {
-        let (servers, injected) = (scope.spawn(|| watcher.run()), scope.spawn(|| injector.run()));
+        let (servers, injected) = (scope.spawn(|| monitor.run()), scope.spawn(|| injector.run()));
         let mut line = ProgressLine::default();
         while !workers.have_finished() {
-            let run_s = f64::from(timetable.run_ms(clock::now())) / 1e3;
+            let run_s = f64::from(window.run_ms(clock::now())) / 1e3;
             line.show(workers.status()?.0.line(Some(run_s), plan.workload.duration_s));
             std::thread::sleep(Duration::from_millis(100));
         }
-        let (strikes, mut violations) =
+        let (injected_faults, mut violations) =
             injected.join().expect("a panic has been reported already")?;
         cluster
             .nodes()
             .iter()
             .filter_map(|node| cluster.crash(node.id))
             .for_each(|it| violations.note(it));
-        Ok((servers.join().expect("a panic has been reported already"), strikes, violations))
+        Ok((
+            servers.join().expect("a panic has been reported already"),
+            injected_faults,
+            violations,
+        ))
     })
-}
-
-/// Rewritten in place on a terminal, and printed now and then to a log.
-#[derive(Default)]
-pub struct ProgressLine {
-    next_at: Time,
-}
-
-impl ProgressLine {
-    pub fn show(&mut self, text: String) {
-        if std::io::stderr().is_terminal() {
-            // The cursor goes back to the start, so that any other message replaces this one.
-            eprint!("\x1b[K{text:.120}\r");
-        } else if clock::now() >= self.next_at {
-            self.next_at = clock::now() + Duration::from_secs(5);
-            eprintln!("{text}");
-        }
-    }
-}
-
-impl Drop for ProgressLine {
-    fn drop(&mut self) {
-        if std::io::stderr().is_terminal() {
-            eprint!("\x1b[K");
-        }
-    }
 }

@@ -1,12 +1,14 @@
-//! Shards as child processes, because one process may not hold a socket for every bot.
+//! Runs each shard as a child process, a *worker*, because one process may not be allowed a socket
+//! for every bot.
 //!
-//! A worker reads two lines: its assignment, and later the start of the measured time. It prints
-//! its status as it goes, and leaves its tally in a file.
+//! A worker reads two lines from its standard input: its assignment, and later the start of the
+//! measured time. It prints its status as it goes, and leaves its tally in a file.
 
-use super::division::Division;
-use crate::cluster::{Cores, Tethered};
+use super::allocation::CoreAllocation;
+use crate::cluster::{ChildGuard, Cores};
+use crate::context::{Assignment, Status};
 use crate::lock;
-use crate::shard::{self, Assignment, Stage, Status};
+use crate::shard;
 use crate::tally::{self, Tally};
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::Time;
@@ -16,33 +18,39 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+/// The prefix of every match's label in a local run.
+pub const LABEL_PREFIX: &str = "league";
 pub const FOLDER: &str = "tallies";
 const STATUS_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Workers(Vec<Worker>);
 
 struct Worker {
-    process: Mutex<Tethered>,
-    orders: ChildStdin,
+    process: Mutex<ChildGuard>,
+    stdin: ChildStdin,
     status: Arc<Mutex<Option<Status>>>,
     tally: PathBuf,
 }
 
 impl Workers {
-    pub fn start(assignments: &[Assignment], division: &Division, out: &Path) -> Result<Workers> {
+    pub fn start(
+        assignments: &[Assignment],
+        allocation: &CoreAllocation,
+        out: &Path,
+    ) -> Result<Workers> {
         std::fs::create_dir_all(out.join(FOLDER))?;
         let start = |it: &Assignment| {
             let tally = out.join(FOLDER).join(it.index.to_string());
-            Worker::start(it, division.for_worker(it.index as usize), tally)
+            Worker::start(it, allocation.for_worker(it.index as usize), tally)
         };
         assignments.iter().map(start).collect::<Result<_>>().map(Workers)
     }
 
     pub fn begin_at(&mut self, start: Time) -> Result<()> {
-        Ok(self.0.iter_mut().try_for_each(|it| writeln!(it.orders, "{}", start.as_nanos()))?)
+        Ok(self.0.iter_mut().try_for_each(|it| writeln!(it.stdin, "{}", start.as_nanos()))?)
     }
 
-    /// The sum, and whether every worker is in it.
+    /// Returns the sum of the workers' statuses, and whether every worker has reported one yet.
     pub fn status(&self) -> Result<(Status, bool)> {
         let (mut sum, mut all_heard) = (Status::default(), true);
         for worker in &self.0 {
@@ -70,10 +78,10 @@ impl Worker {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["league", "worker"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         cores.iter().for_each(|cores| cores.confine(&mut command));
-        let mut process = Tethered::spawn(command).context("cannot start a process of bots")?;
+        let mut process = ChildGuard::spawn(command).context("cannot start a process of bots")?;
         let pipes = process.0.stdin.take().zip(process.0.stdout.take());
-        let (mut orders, reports) = pipes.expect("both were piped");
-        writeln!(orders, "{}", serde_json::to_string(&(assignment, &tally))?)?;
+        let (mut stdin, reports) = pipes.expect("both were piped");
+        writeln!(stdin, "{}", serde_json::to_string(&(assignment, &tally))?)?;
         let status = Arc::new(Mutex::new(None));
         let newest = status.clone();
         std::thread::spawn(move || {
@@ -81,20 +89,20 @@ impl Worker {
                 *lock(&newest) = serde_json::from_str(&line).ok();
             }
         });
-        Ok(Worker { process: Mutex::new(process), orders, status, tally })
+        Ok(Worker { process: Mutex::new(process), stdin, status, tally })
     }
 }
 
-/// The worker's side.
+/// The main function of a worker process.
 pub fn work() -> Result<()> {
     let read_line =
         || std::io::stdin().lines().next().context("the league has gone")?.context("no orders");
     let (assignment, file): (Assignment, PathBuf) = serde_json::from_str(&read_line()?)?;
-    let (stage, history) = Stage::new(assignment)?;
-    let stage = Arc::new(stage);
-    let (listener, speaker) = (stage.clone(), stage.clone());
+    let (context, history) = shard::prepare(assignment)?;
+    let context = Arc::new(context);
+    let (listener, speaker) = (context.clone(), context.clone());
     std::thread::spawn(move || {
-        listener.timetable.begin_at(Time::from_nanos(read_line()?.parse()?));
+        listener.window.begin_at(Time::from_nanos(read_line()?.parse()?));
         anyhow::Ok(())
     });
     std::thread::spawn(move || -> Result<()> {
@@ -103,5 +111,5 @@ pub fn work() -> Result<()> {
             std::thread::sleep(STATUS_EVERY);
         }
     });
-    tally::write_packed(&file, &shard::run(&stage, history)?)
+    tally::write_packed(&file, &shard::run(&context, history)?)
 }

@@ -1,4 +1,5 @@
-//! Runs `audit/check-history` on the record. It is built in, so a lone binary has it too.
+//! Runs the independent checker, `audit/check-history`, on the history. The script is embedded in
+//! the binary, so it works without the repository.
 
 use crate::tally::Violations;
 use anyhow::{Context, Result};
@@ -36,7 +37,7 @@ fn check(history: &Path) -> Result<Value> {
     serde_json::from_slice(&output.stdout).with_context(|| format!("python3 said: {complaint}"))
 }
 
-/// One line, for people.
+/// Summarises the checker's verdict in one line.
 pub fn summary(verdict: &Value) -> String {
     if let Some(why) = verdict["not_run"].as_str() {
         return format!("The history was NOT CHECKED, so violations may be missing: {why}");

@@ -1,7 +1,8 @@
-//! Compares every client of every match with the others, wherever each ran.
+//! Compares the fingerprints of all clients of each match, on whichever shards they ran, to find
+//! any that received different turns or reached different states.
 
-use super::Evening;
-use crate::tally::{Mark, Violations};
+use super::results::RunResults;
+use crate::tally::{Fingerprint, Violations};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use std::collections::hash_map::Entry;
@@ -10,36 +11,41 @@ use std::collections::hash_map::Entry;
 pub struct Coverage {
     pub matches: usize,
     pub clients_compared: usize,
-    /// These stopped at a turn that no other surviving client has a mark for.
+    /// The clients that stopped at a turn for which no other surviving client has a fingerprint.
     pub clients_not_compared: usize,
 }
 
-/// `violations` has one entry for each population.
-pub fn compare(evening: &Evening, violations: &mut [Violations]) -> Coverage {
-    let clients = || evening.shards.iter().flat_map(|shard| &shard.tally.clients);
-    let mut seen: FxHashMap<_, (Mark, u32)> = FxHashMap::default();
-    let mut spoilt = FxHashSet::default();
-    for (client, &mark) in clients().flat_map(|it| it.marks.iter().map(move |mark| (it, mark))) {
-        let (known, count) = match seen.entry((client.key, mark.turn)) {
-            Entry::Vacant(place) => place.insert((mark, 0)),
+/// Adds each disagreement to `violations`, which has one entry for each population, and returns how
+/// many clients could be compared.
+pub fn compare(results: &RunResults, violations: &mut [Violations]) -> Coverage {
+    let clients = || results.shards.iter().flat_map(|shard| &shard.tally.clients);
+    let mut seen: FxHashMap<_, (Fingerprint, u32)> = FxHashMap::default();
+    let mut diverged = FxHashSet::default();
+    for (client, &fingerprint) in
+        clients().flat_map(|it| it.fingerprints.iter().map(move |fingerprint| (it, fingerprint)))
+    {
+        let (known, count) = match seen.entry((client.key, fingerprint.turn)) {
+            Entry::Vacant(place) => place.insert((fingerprint, 0)),
             Entry::Occupied(place) => place.into_mut(),
         };
         *count += 1;
-        known.state = known.state.or(mark.state);
-        let broken = match mark {
-            _ if mark.link != known.link => "P2: its clients got different turns",
-            Mark { state: Some(_), .. } if mark.state != known.state => {
+        known.state = known.state.or(fingerprint.state);
+        let broken = match fingerprint {
+            _ if fingerprint.link != known.link => "P2: its clients got different turns",
+            Fingerprint { state: Some(_), .. } if fingerprint.state != known.state => {
                 "P14: its clients' states differ"
             }
             _ => continue,
         };
-        if spoilt.insert(client.key) {
-            let what = format!("{broken} by turn {}, in match {}", mark.turn, client.key);
-            violations[evening.population_of(client.key)].note(what);
+        if diverged.insert(client.key) {
+            let what = format!("{broken} by turn {}, in match {}", fingerprint.turn, client.key);
+            violations[results.population_of(client.key)].note(what);
         }
     }
-    let shares = |key, mark: &Mark| seen[&(key, mark.turn)].1 > 1;
-    let compared = clients().filter(|it| it.marks.iter().any(|mark| shares(it.key, mark))).count();
+    let shares = |key, fingerprint: &Fingerprint| seen[&(key, fingerprint.turn)].1 > 1;
+    let compared = clients()
+        .filter(|it| it.fingerprints.iter().any(|fingerprint| shares(it.key, fingerprint)))
+        .count();
     Coverage {
         matches: clients().map(|client| client.key).collect::<FxHashSet<_>>().len(),
         clients_compared: compared,

@@ -1,7 +1,9 @@
-//! `report.html`: one file with no scripts, so that it can be mailed or committed.
+//! Renders `report.html`. It is one file with no scripts, so that it can be mailed or committed.
 
-use super::figures::Scope;
-use super::{Report, audit, show};
+use super::audit;
+use super::document::{Report, show};
+use super::results::Machines;
+use super::scope::Scope;
 use crate::histogram::Histogram;
 
 const STYLE: &str = "\
@@ -20,7 +22,7 @@ const BOTTOM: f64 = 22.0;
 struct Series {
     name: &'static str,
     colour: &'static str,
-    /// Milliseconds, for each second.
+    /// One value in milliseconds for each second of the run.
     values: Vec<Option<f64>>,
 }
 
@@ -49,7 +51,7 @@ pub fn page(report: &Report, scope: &Scope) -> String {
             chart(&gaps, scope)
         ),
         faults(report),
-        figures(report),
+        metrics(report),
         machines(report),
     ]
     .join("\n")
@@ -57,15 +59,15 @@ pub fn page(report: &Report, scope: &Scope) -> String {
 
 fn timeline(scope: &Scope) -> (Vec<Histogram>, Vec<Option<f64>>) {
     let mut seconds = scope.counts.seconds.clone();
-    seconds.resize_with(scope.evening.workload.duration_s.ceil() as usize, Default::default);
+    seconds.resize_with(scope.results.workload.duration_s.ceil() as usize, Default::default);
     let last = seconds.len() - 1;
     let index = |at_ms: u32| (at_ms as usize / 1000).min(last);
-    for episode in scope.clients.iter().flat_map(|client| &client.episodes) {
-        episode
+    for disruption in scope.clients.iter().flat_map(|client| &client.disruptions) {
+        disruption
             .commands
             .iter()
             .for_each(|&(at, wait_ms)| seconds[index(at)].commands.record(wait_ms * 10));
-        for &(at, gap_ms) in &episode.hitches {
+        for &(at, gap_ms) in &disruption.stalls {
             seconds[index(at)].gap_max_ms = seconds[index(at)].gap_max_ms.max(gap_ms);
         }
     }
@@ -75,12 +77,13 @@ fn timeline(scope: &Scope) -> (Vec<Histogram>, Vec<Option<f64>>) {
         .unzip()
 }
 
-/// On a logarithmic scale: a failover is ten times an ordinary wait, and both have to be readable.
+/// Draws the series as an SVG chart. The scale is logarithmic, because a failover takes ten times
+/// an ordinary wait and both must be readable.
 fn chart(series: &[Series], scope: &Scope) -> String {
     let values = || series.iter().flat_map(|it| it.values.iter().flatten().copied());
     let low = values().fold(100.0, f64::min).max(1.0) * 0.8;
     let high = values().fold(200.0, f64::max) * 1.25;
-    let duration_s = scope.evening.workload.duration_s;
+    let duration_s = scope.results.workload.duration_s;
     let x = |run_s: f64| LEFT + (run_s / duration_s).min(1.0) * (WIDTH - LEFT - 20.0);
     let y = |ms: f64| TOP + (high / ms.max(low)).ln() / (high / low).ln() * (HEIGHT - TOP - BOTTOM);
     let mut svg = format!("<svg viewBox='0 0 {WIDTH} {HEIGHT}'>");
@@ -162,13 +165,13 @@ fn faults(report: &Report) -> String {
     table("Faults (times in ms)", &heads, rows)
 }
 
-fn figures(report: &Report) -> String {
+fn metrics(report: &Report) -> String {
     let populations = || report.populations.iter().filter(|_| report.populations.len() > 1);
     let heads: Vec<_> = ["Figure", "All", "Bound"]
         .into_iter()
         .chain(populations().map(|it| it.0.as_str()))
         .collect();
-    let rows = report.figures.list().into_iter().map(|(key, value)| {
+    let rows = report.metrics.list().into_iter().map(|(key, value)| {
         let bound =
             report.bounds.iter().find(|bound| bound.key == key).map_or(String::new(), |bound| {
                 format!(
@@ -195,7 +198,7 @@ fn machines(report: &Report) -> String {
             .chain([cell(worst)])
             .collect()
     });
-    let super::Machines { count, failed, bots_left_out, .. } = &machines.summary;
+    let Machines { count, failed, bots_left_out, .. } = &machines.summary;
     let title = format!(
         "{count} machines; {} failed, and their {bots_left_out} bots are left out",
         failed.len()

@@ -1,17 +1,22 @@
-//! Made-up evenings, to show that each figure and check can come out badly.
+//! Feeds made-up results to the report, to show that each metric and check can come out badly.
 
 use super::*;
-use crate::tally::{ClientLog, Episode, GroupSighting, Mark};
+use crate::history::Clock;
+use crate::plan::MatchKey;
+use crate::tally::Tally;
+use crate::tally::{ClientLog, Disruption, Fingerprint, GroupObservation};
+use crate::workload::Workload;
 use ironfield_protocol::{GroupId, NodeId, Seat};
 
-/// Five hosts. Group `n` is led by host `n`, and followed by the next two.
-fn evening(clients: Vec<ClientLog>, strikes: Vec<Strike>) -> Evening {
+/// Returns the results of a run on five hosts, in which group `n` is led by host `n` and followed
+/// by the next two.
+fn results(clients: Vec<ClientLog>, injected_faults: Vec<InjectedFault>) -> RunResults {
     let mut tally = Tally { clients, ..Tally::new(1) };
     tally.populations[0].second(10_000).gap_max_ms = 104;
     tally.populations[0].second(10_000).commands.record(1000);
     for n in 1..=3 {
         let (group, replicas) = (GroupId([n as u8; 6]), (n..n + 3).map(NodeId).collect());
-        tally.servers.groups.push(GroupSighting {
+        tally.servers.groups.push(GroupObservation {
             at_ms: 0,
             group,
             term: 1,
@@ -20,10 +25,10 @@ fn evening(clients: Vec<ClientLog>, strikes: Vec<Strike>) -> Evening {
         });
         tally.rooms.push((MatchKey::first(n), group));
     }
-    Evening {
+    RunResults {
         workload: Workload::parse("duration_s = 120\nmatches = [{ name = 'a' }]", &[]).unwrap(),
         shards: vec![Shard { index: 0, tally, failed: false }],
-        strikes,
+        injected_faults,
         violations: Violations::default(),
         clock: Clock { name: "test".into(), err_ms: 0.0, origin_ns: 0 },
         start_t: 0.0,
@@ -32,8 +37,8 @@ fn evening(clients: Vec<ClientLog>, strikes: Vec<Strike>) -> Evening {
     }
 }
 
-fn player(group: u8, edge: u32, hitches: &[(u32, u32)]) -> ClientLog {
-    let commands = hitches.to_vec();
+fn player(group: u8, edge: u32, stalls: &[(u32, u32)]) -> ClientLog {
+    let commands = stalls.to_vec();
     ClientLog {
         key: MatchKey::first(group.into()),
         group: GroupId([group; 6]),
@@ -44,14 +49,14 @@ fn player(group: u8, edge: u32, hitches: &[(u32, u32)]) -> ClientLog {
         until_ms: 120_000,
         pace: (1200, 120_000),
         edges: vec![(0, NodeId(edge))],
-        episodes: vec![Episode { hitches: hitches.to_vec(), commands }],
+        disruptions: vec![Disruption { stalls: stalls.to_vec(), commands }],
         late_turns: Default::default(),
-        marks: Vec::new(),
+        fingerprints: Vec::new(),
     }
 }
 
-fn kill(node: u32, from_ms: f64, until_ms: f64) -> Strike {
-    Strike {
+fn kill(node: u32, from_ms: f64, until_ms: f64) -> InjectedFault {
+    InjectedFault {
         kind: "kill".into(),
         target: "a host".into(),
         nodes: vec![NodeId(node)],
@@ -63,10 +68,10 @@ fn kill(node: u32, from_ms: f64, until_ms: f64) -> Strike {
     }
 }
 
-fn figures(evening: &Evening) -> Figures {
+fn metrics(results: &RunResults) -> Metrics {
     let mut late = [Violations::default()];
-    chains::compare(evening, &mut late);
-    Scope::new(evening, &Groups::new(evening), None, &late).figures()
+    chains::compare(results, &mut late);
+    Scope::new(results, &Groups::new(results), None, &late).metrics()
 }
 
 #[test]
@@ -74,12 +79,12 @@ fn a_fault_hits_those_whose_leader_or_edge_it_took_and_the_rest_stand_by() {
     let (by_leader, by_edge) = (player(1, 4, &[(9950, 700)]), player(2, 1, &[(9950, 900)]));
     let bystander = player(3, 3, &[(11_000, 300), (70_000, 5000)]);
     let clients = vec![by_leader, by_edge, bystander, player(3, 3, &[])];
-    let figures = figures(&evening(clients, vec![kill(1, 10_000.0, 15_000.0)]));
-    assert_eq!(figures.failover_gap_max_ms, Some(900.0));
-    assert_eq!(figures.bystander_gap_max_ms, Some(300.0));
-    assert_eq!(figures.bystander_command_p99_ms, Some(300.0));
-    assert_eq!((figures.smooth_share, figures.violations), (Some(0.5), 0));
-    assert_eq!((figures.matches, figures.players), (3, 4));
+    let metrics = metrics(&results(clients, vec![kill(1, 10_000.0, 15_000.0)]));
+    assert_eq!(metrics.failover_gap_max_ms, Some(900.0));
+    assert_eq!(metrics.bystander_gap_max_ms, Some(300.0));
+    assert_eq!(metrics.bystander_command_p99_ms, Some(300.0));
+    assert_eq!((metrics.smooth_share, metrics.violations), (Some(0.5), 0));
+    assert_eq!((metrics.matches, metrics.players), (3, 4));
 }
 
 #[test]
@@ -94,24 +99,24 @@ fn a_short_gap_is_exact_for_each_player_wherever_in_a_second_the_fault_falls() {
         clients.push(waited(1, 4, fault_ms - 80, 211));
         clients.push(waited(3, 3, fault_ms - 80, 140));
         clients.push(waited(1, 4, fault_ms - 300, 240));
-        let mut evening = evening(clients, vec![kill(1, fault_ms.into(), 15_000.0)]);
-        evening.shards[0].tally.populations[0].second(fault_ms - 80).gap_max_ms = 240;
-        let figures = figures(&evening);
-        assert_eq!(figures.failover_gap_max_ms, Some(211.0), "{fault_ms}");
-        assert_eq!(figures.failover_gap_p99_ms, Some(162.0), "{fault_ms}");
-        assert_eq!(figures.bystander_gap_max_ms, Some(140.0), "{fault_ms}");
+        let mut results = results(clients, vec![kill(1, fault_ms.into(), 15_000.0)]);
+        results.shards[0].tally.populations[0].second(fault_ms - 80).gap_max_ms = 240;
+        let metrics = metrics(&results);
+        assert_eq!(metrics.failover_gap_max_ms, Some(211.0), "{fault_ms}");
+        assert_eq!(metrics.failover_gap_p99_ms, Some(162.0), "{fault_ms}");
+        assert_eq!(metrics.bystander_gap_max_ms, Some(140.0), "{fault_ms}");
     }
 }
 
 #[test]
 fn a_slow_failover_is_a_violation_unless_the_majority_was_lost() {
     let slow = || vec![player(1, 1, &[(9950, 2101)])];
-    assert_eq!(figures(&evening(slow(), vec![kill(1, 10_000.0, 15_000.0)])).violations, 1);
+    assert_eq!(metrics(&results(slow(), vec![kill(1, 10_000.0, 15_000.0)])).violations, 1);
 
-    let evening = evening(slow(), vec![kill(2, 1000.0, 12_000.0), kill(1, 10_000.0, 15_000.0)]);
-    assert_eq!((figures(&evening).violations, figures(&evening).failover_gap_max_ms), (0, None));
+    let results = results(slow(), vec![kill(2, 1000.0, 12_000.0), kill(1, 10_000.0, 15_000.0)]);
+    assert_eq!((metrics(&results).violations, metrics(&results).failover_gap_max_ms), (0, None));
     let file = tempfile::NamedTempFile::new().unwrap();
-    strikes::record(&evening, &Groups::new(&evening), file.path()).unwrap();
+    injected_faults::record(&results, &Groups::new(&results), file.path()).unwrap();
     let record = std::fs::read_to_string(file).unwrap();
     let outages: Vec<_> = record.lines().filter(|line| line.contains("outage")).collect();
     assert_eq!(outages, [r#"{"e":"outage","t":10000.0,"until":12000.0,"room":"1.0"}"#]);
@@ -121,37 +126,38 @@ fn a_slow_failover_is_a_violation_unless_the_majority_was_lost() {
 
 #[test]
 fn clients_of_one_match_that_differ_are_found() {
-    let marked = |link, state| ClientLog {
-        marks: vec![Mark { turn: 50, link, state }],
+    let with_fingerprint = |link, state| ClientLog {
+        fingerprints: vec![Fingerprint { turn: 50, link, state }],
         ..player(1, 1, &[])
     };
-    let violations =
-        |other| figures(&evening(vec![marked([1; 3], Some([1; 2])), other], vec![])).violations;
-    assert_eq!(violations(marked([1; 3], Some([1; 2]))), 0);
-    assert_eq!(violations(marked([1; 3], None)), 0);
-    assert_eq!(violations(marked([2; 3], None)), 1);
-    assert_eq!(violations(marked([1; 3], Some([2; 2]))), 1);
+    let violations = |other| {
+        metrics(&results(vec![with_fingerprint([1; 3], Some([1; 2])), other], vec![])).violations
+    };
+    assert_eq!(violations(with_fingerprint([1; 3], Some([1; 2]))), 0);
+    assert_eq!(violations(with_fingerprint([1; 3], None)), 0);
+    assert_eq!(violations(with_fingerprint([2; 3], None)), 1);
+    assert_eq!(violations(with_fingerprint([1; 3], Some([2; 2]))), 1);
 }
 
 #[test]
 fn only_a_nearby_fault_explains_an_election() {
-    let mut evening = evening(vec![], vec![kill(1, 10_000.0, 15_000.0)]);
+    let mut results = results(vec![], vec![kill(1, 10_000.0, 15_000.0)]);
     let (near, far, long_after) =
         ((10_500, NodeId(2), 1), (10_500, NodeId(5), 2), (60_000, NodeId(2), 4));
-    evening.shards[0].tally.servers.elections = vec![near, far, long_after];
-    assert_eq!(figures(&evening).unplanned_elections, 6);
+    results.shards[0].tally.servers.elections = vec![near, far, long_after];
+    assert_eq!(metrics(&results).unplanned_elections, 6);
 }
 
 #[test]
 fn a_divergence_with_no_flag_is_a_violation() {
-    let mut evening = evening(vec![], vec![]);
+    let mut results = results(vec![], vec![]);
     let key = MatchKey::first(1);
-    evening.shards[0].tally.populations[0].divergences =
+    results.shards[0].tally.populations[0].divergences =
         vec![(key, 7, Some(12)), (key, 7, None), (key, 600, None)];
-    let figures = figures(&evening);
+    let metrics = metrics(&results);
     assert_eq!(
-        (figures.divergences_planted, figures.divergences_missed, figures.violations),
+        (metrics.divergences_planted, metrics.divergences_missed, metrics.violations),
         (2, 1, 1)
     );
-    assert_eq!(figures.flag_turns_max, Some(12.0));
+    assert_eq!(metrics.flag_turns_max, Some(12.0));
 }

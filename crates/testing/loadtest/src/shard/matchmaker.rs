@@ -1,240 +1,202 @@
-//! A shard's dealings with the API: creating, finding, watching and ending matches.
+//! Plays the part of a matchmaker: it creates, finds and ends matches through the API, and starts
+//! the bots.
 //!
-//! Shards that share a match never talk. Each asks for it under the same idempotency key, so the
-//! first creates it and the rest are given it, and none has to wait for a shard that has died.
-//! Only an aged match is left to its home shard for a while, which spares the others its log.
+//! Shards that share a match never talk to each other. Each asks for the match under the same
+//! idempotency key, so the first creates it, the rest are given it, and none has to wait for a
+//! shard that has died. A match that starts with old turns is the exception. The others leave it to
+//! its home shard for a while, which spares them building and uploading its log.
 
-use super::{Finished, Stage, replays};
-use crate::api::{Api, ApiError};
-use crate::bot::{self, Entry, Visit};
+use super::replays;
+use crate::api::Api;
+use crate::bot;
 use crate::clock::{self, seconds};
+use crate::context::{Attempt, BotSpec, Finished, Job, RetryReason, Sampled, ShardContext, Visit};
 use crate::history::Line;
-use crate::plan::{Draw, MatchKey, MatchPlan, Viewer};
-use crate::{inputs, lock};
+use crate::plan::{MatchKey, MatchPlan, RandomStream, Spectator};
+use crate::{lock, synthetic_log};
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Phase};
 use ironfield_protocol::{MatchId, Seat, Time};
-use rustc_hash::FxHashMap;
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(1);
-/// How long the home shard has to create an aged match before the others look, and then step in.
+/// How long the home shard has to create a match with old turns before the other shards look for
+/// it.
 const HOME_HEAD_START: Duration = Duration::from_secs(2);
-const HOME_PATIENCE: Duration = Duration::from_secs(20);
+/// About how long the other shards look for it before they create it themselves. Later seats wait
+/// longer.
+const HOME_TIMEOUT: Duration = Duration::from_secs(20);
 const FINISHED_KEPT_MAX: usize = 1000;
-
-#[derive(Clone, Copy)]
-pub enum Job {
-    /// Put this shard's players into the match, creating it if need be.
-    Enter(MatchKey),
-    Watch(Viewer),
-    End(MatchKey, MatchId),
-    Replace(Finished),
-    /// Check the replay of any finished match.
-    Replay,
-    /// Put a sampled match's replay into the history.
-    Record(MatchKey, MatchId),
-}
-
-pub struct Attempt {
-    job: Job,
-    since: Time,
-    failures: u32,
-}
-
-#[derive(Default)]
-pub struct Ledger {
-    /// The newest generation that has been entered, or is being, in each slot.
-    entered: FxHashMap<u32, u32>,
-    /// A match for spectators, and until when it cannot have reached its length.
-    showing: FxHashMap<u32, (Arc<MatchPlan>, MatchId, Time)>,
-    /// This shard's sampled matches that are still to be ended.
-    sampled: BTreeMap<MatchKey, Sampled>,
-    pub finished: VecDeque<Finished>,
-}
-
-struct Sampled {
-    id: MatchId,
-    asked_at: Time,
-    created_at: Time,
-}
-
-/// Why a job has to be tried again.
-pub enum Later {
-    NotYet,
-    Api(ApiError),
-}
-
-impl From<ApiError> for Later {
-    fn from(error: ApiError) -> Later {
-        Later::Api(error)
-    }
-}
-
-impl Attempt {
-    pub fn first(job: Job) -> Attempt {
-        Attempt { job, since: Time::NEVER, failures: 0 }
-    }
-}
 
 fn label(run: &str, key: MatchKey) -> String {
     format!("{run}-{key}")
 }
 
-pub fn plan_first_matches(stage: &Stage) {
-    let (ramp, me) = (stage.assignment.ramp, stage.assignment.index);
-    for key in (0..stage.plan.slot_count()).map(MatchKey::first) {
-        let cell_of = |shard| stage.assignment.layout.cell_of(shard);
-        let home = stage.placement.home(key.slot);
-        let seats = if cell_of(home) == cell_of(me) { own_seats(stage, key).len() } else { 0 };
+pub fn plan_first_matches(context: &ShardContext) {
+    let (ramp, me) = (context.assignment.ramp, context.assignment.index);
+    for key in (0..context.plan.slot_count()).map(MatchKey::first) {
+        let cell_of = |shard| context.assignment.layout.cell_of(shard);
+        let home = context.placement.home(key.slot);
+        let seats = if cell_of(home) == cell_of(me) { own_seats(context, key).len() } else { 0 };
         if seats > 0 {
-            let share = stage.plan.rng(Draw::Ramp, key.slot, 0).f64();
-            let waits = home != me && stage.plan.game(key).age > 0;
+            let share = context.plan.rng(RandomStream::Ramp, key.slot, 0).f64();
+            let waits = home != me && context.plan.match_plan(key).age > 0;
             let due = Time::from_nanos(ramp.from_ns) + ramp.length.mul_f64(share);
-            stage.progress.expect_seats(seats);
-            stage
-                .agenda
+            context.progress.expect_seats(seats);
+            context
+                .jobs
                 .post(due + HOME_HEAD_START * u32::from(waits), Attempt::first(Job::Enter(key)));
         }
     }
 }
 
-pub fn plan_measured_time(stage: &Stage) {
-    let post = |run_s, job| stage.agenda.post(stage.timetable.at(run_s), Attempt::first(job));
-    stage.viewers.iter().for_each(|viewer| post(viewer.join_s, Job::Watch(*viewer)));
-    let (workload, layout) = (&stage.plan.workload, &stage.assignment.layout);
+pub fn plan_measured_time(context: &ShardContext) {
+    let post = |run_s, job| context.jobs.post(context.window.at(run_s), Attempt::first(job));
+    context.spectators.iter().for_each(|spectator| post(spectator.join_s, Job::Watch(*spectator)));
+    let (workload, layout) = (&context.plan.workload, &context.assignment.layout);
     let per_s: f64 = workload.replays.iter().map(|replays| replays.per_s).sum();
-    let ours = (stage.assignment.index..).step_by(layout.shards as usize);
+    let ours = (context.assignment.index..).step_by(layout.shards as usize);
     let times = ours.map(|number| f64::from(number + 1) / per_s);
     times
         .take_while(|run_s| (0.0..workload.duration_s).contains(run_s))
         .for_each(|run_s| post(run_s, Job::Replay));
 }
 
-pub fn end_sampled_matches(stage: &Stage) {
-    lock(&stage.ledger).sampled.iter().for_each(|(key, it)| stage.post(Job::End(*key, it.id)));
+pub fn end_sampled_matches(context: &ShardContext) {
+    lock(&context.known_matches)
+        .sampled
+        .iter()
+        .for_each(|(key, it)| context.post(Job::End(*key, it.id)));
 }
 
-pub fn serve(stage: &Stage) {
-    stage.agenda.serve(|Attempt { job, since, failures }| {
+pub fn serve(context: &ShardContext) {
+    context.jobs.serve(|Attempt { job, since, failures }| {
         let since = since.min(clock::now());
         let outcome = match job {
-            Job::Enter(key) => enter(stage, key, since, failures),
-            Job::Watch(viewer) => watch(stage, &viewer),
-            Job::End(key, id) => end(stage, key, id),
-            Job::Replace(finished) => replace(stage, finished),
-            Job::Replay => replays::check_any(stage),
-            Job::Record(key, id) => replays::record(stage, key, id, since),
+            Job::Enter(key) => enter(context, key, since, failures),
+            Job::Watch(spectator) => watch(context, &spectator),
+            Job::End(key, id) => end(context, key, id),
+            Job::Replace(finished) => replace(context, finished),
+            Job::Replay => replays::check_any(context),
+            Job::Record(key, id) => replays::record(context, key, id, since),
         };
         let Err(why) = outcome else { return };
-        let is_final = matches!(&why, Later::Api(error) if error.is_final());
-        if let Later::Api(error) = &why {
-            stage.progress.trouble(error.to_string());
+        let is_final = matches!(&why, RetryReason::Api(error) if error.is_final());
+        if let RetryReason::Api(error) = &why {
+            context.progress.last_error(error.to_string());
         }
-        if is_final || clock::now() > last_chance(stage, job, since) {
-            return give_up(stage, job, since, &why);
+        if is_final || clock::now() > last_chance(context, job, since) {
+            return give_up(context, job, since, &why);
         }
         let pause = RETRY_MAX.min(RETRY_MIN.saturating_mul(failures + 1));
-        stage.agenda.post(clock::now() + pause, Attempt { job, since, failures: failures + 1 });
+        context.jobs.post(clock::now() + pause, Attempt { job, since, failures: failures + 1 });
     });
 }
 
-fn last_chance(stage: &Stage, job: Job, since: Time) -> Time {
-    let end = stage.timetable.end();
+fn last_chance(context: &ShardContext, job: Job, since: Time) -> Time {
+    let end = context.window.end();
     match job {
         Job::Enter(_) => end,
         Job::Replay => end.min(since + Duration::from_secs(10)),
-        Job::End(key, _) if !stage.placement.is_sampled(key) => end,
+        Job::End(key, _) if !context.placement.is_sampled(key) => end,
         _ => end + bot::GIVE_UP_AFTER,
     }
 }
 
-fn give_up(stage: &Stage, job: Job, since: Time, why: &Later) {
+fn give_up(context: &ShardContext, job: Job, since: Time, why: &RetryReason) {
     let why = match why {
-        Later::NotYet => "it was not ready".into(),
-        Later::Api(error) => error.to_string(),
+        RetryReason::NotYet => "it was not ready".into(),
+        RetryReason::Api(error) => error.to_string(),
     };
     match job {
-        Job::Watch(viewer) => {
-            lock(&stage.tally).populations[stage.plan.population_of(viewer.slot)].joins_failed += 1;
+        Job::Watch(spectator) => {
+            lock(&context.tally).populations[context.plan.population_of(spectator.slot)]
+                .joins_failed += 1;
         }
         // A replacement that was asked for just before the end is no loss.
         Job::Enter(key)
-            if since + bot::GIVE_UP_AFTER < stage.timetable.end() || key.generation == 0 =>
+            if since + bot::GIVE_UP_AFTER < context.window.end() || key.generation == 0 =>
         {
-            stage.violation(key, format!("the match could not be created ({why})"));
-            own_seats(stage, key).iter().for_each(|_| stage.progress.seated(key.generation == 0));
+            context.violation(key, format!("the match could not be created ({why})"));
+            own_seats(context, key)
+                .iter()
+                .for_each(|_| context.progress.seated(key.generation == 0));
         }
         Job::Record(key, _) => {
-            stage.violation(key, format!("P18: no replay could be fetched ({why})"))
+            context.violation(key, format!("P18: no replay could be fetched ({why})"))
         }
         _ => {}
     }
 }
 
-fn own_seats(stage: &Stage, key: MatchKey) -> Vec<Seat> {
-    let shards = stage.placement.players_of(&stage.plan, key.slot).zip(0..);
+fn own_seats(context: &ShardContext, key: MatchKey) -> Vec<Seat> {
+    let shards = context.placement.players_of(&context.plan, key.slot).zip(0..);
     shards
-        .filter(|(shard, _)| *shard == stage.assignment.index)
+        .filter(|(shard, _)| *shard == context.assignment.index)
         .map(|(_, seat)| Seat(seat))
         .collect()
 }
 
-/// Asks the hosts of the slot's cell: this shard's nearest first if it has one, else any.
-pub fn api_for(stage: &Stage, slot: u32) -> Api {
-    let super::Assignment { layout, index, .. } = &stage.assignment;
-    let first = if layout.scattered { layout.rank(*index) } else { fastrand::u32(..) };
-    stage.api_of(stage.placement.home(slot), first)
-}
-
-fn enter(stage: &Stage, key: MatchKey, since: Time, failures: u32) -> Result<(), Later> {
+fn enter(
+    context: &ShardContext,
+    key: MatchKey,
+    since: Time,
+    failures: u32,
+) -> Result<(), RetryReason> {
     let entered_before = {
-        let entered = &mut lock(&stage.ledger).entered;
+        let entered = &mut lock(&context.known_matches).entered;
         let before = entered.get(&key.slot).copied();
         entered.insert(key.slot, before.unwrap_or(0).max(key.generation));
         before >= Some(key.generation)
     };
-    if failures == 0 && (entered_before || clock::now() >= stage.timetable.end()) {
+    if failures == 0 && (entered_before || clock::now() >= context.window.end()) {
         return Ok(());
     }
-    let (game, seats) = (Arc::new(stage.plan.game(key)), own_seats(stage, key));
-    let (status, passes) = obtain(stage, &game, &seats, since)?;
+    let (match_plan, seats) = (Arc::new(context.plan.match_plan(key)), own_seats(context, key));
+    let (status, passes) = obtain(context, &match_plan, &seats, since)?;
     if status.room.phase == Phase::Ended {
         // This shard was frozen or cut off for a whole match.
-        stage.post(Job::Enter(key.next()));
+        context.post(Job::Enter(key.next()));
         return Ok(());
     }
-    let (recorded, now) = (stage.placement.is_sampled(key), clock::now());
-    if recorded && stage.placement.home(key.slot) == stage.assignment.index {
+    let (recorded, now) = (context.placement.is_sampled(key), clock::now());
+    if recorded && context.placement.home(key.slot) == context.assignment.index {
         // Another shard may have asked first, though not before its turn in the ramp.
-        let scattered = stage.assignment.layout.scattered;
+        let scattered = context.assignment.layout.scattered;
         let asked_at =
-            if scattered { Time::from_nanos(stage.assignment.ramp.from_ns) } else { since };
-        lock(&stage.ledger)
+            if scattered { Time::from_nanos(context.assignment.ramp.from_ns) } else { since };
+        lock(&context.known_matches)
             .sampled
             .insert(key, Sampled { id: status.id, asked_at, created_at: now });
-        lock(&stage.tally).rooms.push((key, status.id.group()));
-        if now >= stage.timetable.end() {
-            stage.post(Job::End(key, status.id));
+        lock(&context.tally).rooms.push((key, status.id.group()));
+        if now >= context.window.end() {
+            context.post(Job::End(key, status.id));
         }
     }
-    show(stage, &game, &status);
+    remember_for_spectators(context, &match_plan, &status);
     for pass in passes.into_iter().filter(|pass| pass.seat.is_some_and(|it| seats.contains(&it))) {
-        stage.admit(Entry { game: game.clone(), pass, visit: None, recorded, life: 0 });
+        context.admit(BotSpec {
+            match_plan: match_plan.clone(),
+            pass,
+            visit: None,
+            recorded,
+            incarnation: 0,
+        });
     }
     Ok(())
 }
 
 fn obtain(
-    stage: &Stage,
-    game: &MatchPlan,
+    context: &ShardContext,
+    match_plan: &MatchPlan,
     seats: &[Seat],
     since: Time,
-) -> Result<(MatchStatus, Vec<Pass>), Later> {
-    let (api, label) = (api_for(stage, game.key.slot), label(&stage.assignment.run, game.key));
-    if game.age > 0 && stage.placement.home(game.key.slot) != stage.assignment.index {
+) -> Result<(MatchStatus, Vec<Pass>), RetryReason> {
+    let (api, label) =
+        (context.api_for(match_plan.key.slot), label(&context.assignment.run, match_plan.key));
+    if match_plan.age > 0 && context.placement.home(match_plan.key.slot) != context.assignment.index
+    {
         let found = api.search(&label)?.into_iter().find(|status| status.label == label);
         if let Some(status) = found.filter(|status| status.room.phase != Phase::Loading) {
             let mut passes = Vec::new();
@@ -245,58 +207,73 @@ fn obtain(
             }
             return Ok((status, passes));
         }
-        if clock::now() < since + HOME_PATIENCE * (1 + u32::from(seats[0].0)) / 2 {
-            return Err(Later::NotYet);
+        if clock::now() < since + HOME_TIMEOUT * (1 + u32::from(seats[0].0)) / 2 {
+            return Err(RetryReason::NotYet);
         }
     }
-    let created = match game.age {
-        0 => api.create(&label, &game.spec)?,
-        _ => api.create_from(&label, make_up_log(stage, game, &label))?,
+    let created = match match_plan.age {
+        0 => api.create(&label, &match_plan.spec)?,
+        _ => api.create_from(&label, build_log_when_idle(context, match_plan, &label))?,
     };
     Ok((created.status, created.passes))
 }
 
-/// In idle time alone: hundreds are made at once, which no real matchmaker does on the servers' and
-/// players' cores. A thread cannot raise its priority again, so each gets its own.
-fn make_up_log(stage: &Stage, game: &MatchPlan, label: &str) -> Vec<u8> {
+/// Builds a match's old turns at idle priority. Hundreds of logs are built at once, and a real
+/// matchmaker would not do that on the cores of servers and players. Each gets its own thread,
+/// because a thread cannot raise its priority again.
+fn build_log_when_idle(context: &ShardContext, match_plan: &MatchPlan, label: &str) -> Vec<u8> {
     let make = || {
         let unranked = libc::sched_param { sched_priority: 0 };
         // SAFETY: the kernel only reads `unranked`. On Linux it concerns only this thread.
         unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &unranked) };
-        inputs::recorded_log(game, &stage.plan.sources[game.population], label)
+        synthetic_log::build(match_plan, &context.plan.sources[match_plan.population], label)
     };
     std::thread::scope(|scope| scope.spawn(make).join().expect("a panic has been reported already"))
 }
 
-fn show(stage: &Stage, game: &Arc<MatchPlan>, status: &MatchStatus) {
-    let turns_left = game.length.saturating_sub(status.room.turns);
-    let until = clock::now() + game.spec.period() * turns_left - RETRY_MAX;
-    lock(&stage.ledger).showing.insert(game.key.slot, (game.clone(), status.id, until));
+fn remember_for_spectators(
+    context: &ShardContext,
+    match_plan: &Arc<MatchPlan>,
+    status: &MatchStatus,
+) {
+    let turns_left = match_plan.length.saturating_sub(status.room.turns);
+    let until = clock::now() + match_plan.spec.period() * turns_left - RETRY_MAX;
+    lock(&context.known_matches)
+        .spectated
+        .insert(match_plan.key.slot, (match_plan.clone(), status.id, until));
 }
 
-fn watch(stage: &Stage, viewer: &Viewer) -> Result<(), Later> {
-    let api = api_for(stage, viewer.slot);
-    let known = lock(&stage.ledger).showing.get(&viewer.slot).cloned();
-    let (game, id) = match known.filter(|(_, _, until)| clock::now() < *until) {
-        Some((game, id, _)) => (game, id),
-        None => find_newest(stage, &api, viewer.slot)?,
+fn watch(context: &ShardContext, spectator: &Spectator) -> Result<(), RetryReason> {
+    let api = context.api_for(spectator.slot);
+    let known = lock(&context.known_matches).spectated.get(&spectator.slot).cloned();
+    let (match_plan, id) = match known.filter(|(_, _, until)| clock::now() < *until) {
+        Some((match_plan, id, _)) => (match_plan, id),
+        None => find_newest(context, &api, spectator.slot)?,
     };
     let request = PassRequest { spectators: 1, ..PassRequest::default() };
-    let pass = api.passes(id, &request)?.pop().ok_or(Later::NotYet)?;
-    let asked_at = stage.timetable.at(viewer.join_s);
-    let visit =
-        Visit { number: viewer.number, asked_at, leaves_at: asked_at + seconds(viewer.stay_s) };
-    let recorded = stage.placement.is_sampled(game.key) && stage.placement.records(viewer);
-    stage.admit(Entry { game, pass, visit: Some(visit), recorded, life: 0 });
+    let pass = api.passes(id, &request)?.pop().ok_or(RetryReason::NotYet)?;
+    let asked_at = context.window.at(spectator.join_s);
+    let visit = Visit {
+        number: spectator.number,
+        asked_at,
+        leaves_at: asked_at + seconds(spectator.stay_s),
+    };
+    let recorded =
+        context.placement.is_sampled(match_plan.key) && context.placement.records(spectator);
+    context.admit(BotSpec { match_plan, pass, visit: Some(visit), recorded, incarnation: 0 });
     Ok(())
 }
 
-fn find_newest(stage: &Stage, api: &Api, slot: u32) -> Result<(Arc<MatchPlan>, MatchId), Later> {
-    let prefix = format!("{}-{slot}.", stage.assignment.run);
+fn find_newest(
+    context: &ShardContext,
+    api: &Api,
+    slot: u32,
+) -> Result<(Arc<MatchPlan>, MatchId), RetryReason> {
+    let prefix = format!("{}-{slot}.", context.assignment.run);
     let numbered =
         |it: MatchStatus| Some((it.label.strip_prefix(&prefix)?.parse::<u32>().ok()?, it));
     // No replacement comes after the measured time, so then an ended match has to do.
-    let over = clock::now() >= stage.timetable.end();
+    let over = clock::now() >= context.window.end();
     let watchable = |it: &MatchStatus| match it.room.phase {
         Phase::Loading => false,
         Phase::Ending | Phase::Ended => over,
@@ -304,41 +281,41 @@ fn find_newest(stage: &Stage, api: &Api, slot: u32) -> Result<(Arc<MatchPlan>, M
     };
     let found = api.search(&prefix)?.into_iter().filter(watchable).filter_map(numbered);
     let (generation, status) =
-        found.max_by_key(|(generation, _)| *generation).ok_or(Later::NotYet)?;
-    let game = Arc::new(stage.plan.game(MatchKey { slot, generation }));
-    show(stage, &game, &status);
-    Ok((game, status.id))
+        found.max_by_key(|(generation, _)| *generation).ok_or(RetryReason::NotYet)?;
+    let match_plan = Arc::new(context.plan.match_plan(MatchKey { slot, generation }));
+    remember_for_spectators(context, &match_plan, &status);
+    Ok((match_plan, status.id))
 }
 
-fn end(stage: &Stage, key: MatchKey, id: MatchId) -> Result<(), Later> {
-    close_record(stage, key);
-    Ok(api_for(stage, key.slot).end(id).map(drop)?)
+fn end(context: &ShardContext, key: MatchKey, id: MatchId) -> Result<(), RetryReason> {
+    close_record(context, key);
+    Ok(context.api_for(key.slot).end(id).map(drop)?)
 }
 
-fn replace(stage: &Stage, finished: Finished) -> Result<(), Later> {
-    close_record(stage, finished.key);
-    let known = &mut lock(&stage.ledger).finished;
+fn replace(context: &ShardContext, finished: Finished) -> Result<(), RetryReason> {
+    close_record(context, finished.key);
+    let known = &mut lock(&context.known_matches).finished;
     let is_news = !known.iter().rev().take(64).any(|it| it.id == finished.id);
     if finished.hash.is_some() && is_news {
         known.push_back(finished);
         known.drain(..known.len().saturating_sub(FINISHED_KEPT_MAX));
     }
-    stage.post(Job::Enter(finished.key.next()));
+    context.post(Job::Enter(finished.key.next()));
     Ok(())
 }
 
 /// Writes a sampled match's own lines, the first time that its end is asked for or seen.
-fn close_record(stage: &Stage, key: MatchKey) {
-    let Some(Sampled { id, asked_at, created_at }) = lock(&stage.ledger).sampled.remove(&key)
+fn close_record(context: &ShardContext, key: MatchKey) {
+    let Some(Sampled { id, asked_at, created_at }) =
+        lock(&context.known_matches).sampled.remove(&key)
     else {
         return;
     };
-    let (game, history, room, now) =
-        (stage.plan.game(key), &stage.history, &key.to_string(), clock::now());
-    let (rate, seats, preloaded) = (game.spec.turn_hz, game.spec.seats, game.age);
+    let (match_plan, history, room, now) =
+        (context.plan.match_plan(key), &context.history, &key.to_string(), clock::now());
+    let (rate, seats, preloaded) = (match_plan.spec.turn_hz, match_plan.spec.seats, match_plan.age);
     // A first match may wait for its players until the measured time begins; a replacement may not.
-    let due =
-        if key.generation == 0 { stage.timetable.start().max(created_at) } else { created_at };
+    let due = if key.generation == 0 { context.window.start().max(created_at) } else { created_at };
     history.write(&Line::Room {
         t: history.t(asked_at),
         room,
@@ -349,5 +326,5 @@ fn close_record(stage: &Stage, key: MatchKey) {
     });
     history.write(&Line::Start { t: history.t(due.min(now)), room });
     history.write(&Line::End { t: history.t(now), room });
-    stage.post(Job::Record(key, id));
+    context.post(Job::Record(key, id));
 }

@@ -1,11 +1,13 @@
-//! What a workload's types cannot say: ranges, references and combinations.
+//! Validates what a workload's types cannot express: ranges, references between blocks, and
+//! combinations of keys.
 
-use super::{Inputs, Population, Target, Workload};
-use crate::report::Figures;
+use super::schema::{Inputs, Population, Target, Workload};
+use crate::metrics::Metrics;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, SEATS_MAX, SEATS_MIN, TURN_HZ_MAX};
 
-/// A week. It keeps every time in a run well inside 32 bits of milliseconds.
+/// The longest time in a workload, which is a week. It keeps every time in a run well inside 32
+/// bits of milliseconds.
 const SECONDS_MAX: f64 = 604_800.0;
 
 pub fn check(workload: &Workload) -> Result<()> {
@@ -25,7 +27,7 @@ pub fn check(workload: &Workload) -> Result<()> {
     };
     for it in &workload.surge {
         known(&it.matches)?;
-        spell(it.share, it.at_s, it.for_s)?;
+        interval(it.share, it.at_s, it.for_s)?;
         within("times", it.times, 0.0, 10_000.0)?;
     }
     for it in &workload.spectators {
@@ -36,13 +38,13 @@ pub fn check(workload: &Workload) -> Result<()> {
     }
     for it in &workload.misbehave {
         known(&it.matches)?;
-        spell(it.share, it.at_s, it.for_s)?;
+        interval(it.share, it.at_s, it.for_s)?;
         within("players", it.players.into(), 1.0, SEATS_MAX.into())?;
     }
     workload.replays.iter().try_for_each(|it| within("per_s", it.per_s, 0.0, 1e6))?;
     faults(workload)?;
     for key in workload.expect.keys() {
-        ensure!(Figures::has(key), "[expect] bounds `{key}`, which is not in a report");
+        ensure!(Metrics::has(key), "[expect] bounds `{key}`, which is not in a report");
     }
     Ok(())
 }
@@ -71,7 +73,7 @@ fn population(it: &Population) -> Result<()> {
 fn faults(workload: &Workload) -> Result<()> {
     let gateways = workload.cluster.gateways + workload.cluster.sidecars;
     for (index, it) in workload.fault.iter().enumerate() {
-        spell(1.0, it.at_s, it.for_s.unwrap_or(0.0))?;
+        interval(1.0, it.at_s, it.for_s.unwrap_or(0.0))?;
         match it.target {
             Target::Gateway => ensure!(gateways > 0, "a fault needs a gateway, but there is none"),
             Target::Same => ensure!(index > 0, "the first fault has no fault before it"),
@@ -81,7 +83,7 @@ fn faults(workload: &Workload) -> Result<()> {
     Ok(())
 }
 
-fn spell(share: f64, at_s: f64, for_s: f64) -> Result<()> {
+fn interval(share: f64, at_s: f64, for_s: f64) -> Result<()> {
     within("share", share, 0.0, 1.0)?;
     within("at_s", at_s, 0.0, SECONDS_MAX)?;
     within("for_s", for_s, 0.0, f64::INFINITY)

@@ -1,4 +1,5 @@
-//! `--set matches.0.count=1250`: varies a workload for an experiment, with no second file.
+//! Applies settings such as `--set matches.0.count=1250`, which vary a workload without a second
+//! file.
 
 use anyhow::Context;
 use toml::{Table, Value};

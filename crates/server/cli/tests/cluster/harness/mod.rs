@@ -9,7 +9,7 @@ pub use bot::Bot;
 pub use relay::Gate;
 pub use wire::Wire;
 
-use ironfield_loadtest::api::{Api, ApiError, persist};
+use ironfield_loadtest::api::{Api, ApiError, retry_for};
 use ironfield_loadtest::cluster::{Cluster, Launch};
 use ironfield_protocol::api::NodeState;
 use ironfield_protocol::replay::{Codec, Header, Replay};
@@ -127,7 +127,7 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
 /// Repeats a request until it is answered.
 #[track_caller]
 pub fn ask<T>(request: impl FnMut() -> Result<T, ApiError>) -> T {
-    persist(PATIENCE, request).unwrap()
+    retry_for(PATIENCE, request).unwrap()
 }
 
 /// Fast turns keep the tests short.

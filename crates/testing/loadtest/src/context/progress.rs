@@ -1,4 +1,5 @@
-//! How a shard is getting on, for the progress line and for choosing a fault's target.
+//! Counts a shard's progress while it runs, for the progress line and for choosing a fault's
+//! target.
 
 use crate::histogram::Histogram;
 use crate::lock;
@@ -13,26 +14,27 @@ pub struct Progress {
     seats: AtomicU64,
     seated: AtomicU64,
     bots: AtomicU64,
-    /// As each crowd last said.
-    crowds: Mutex<BTreeMap<usize, Status>>,
-    crowds_made: AtomicU64,
-    trouble: Mutex<Option<String>>,
+    /// The latest status of each thread of bots.
+    bot_threads: Mutex<BTreeMap<usize, Status>>,
+    bot_threads_made: AtomicU64,
+    last_error: Mutex<Option<String>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
-    /// Of the first matches: all their seats, and those that are in a running match.
+    /// The number of seats in the first matches.
     pub seats: u64,
+    /// How many of those seats have a player in a running match.
     pub seated: u64,
     pub bots: u64,
-    /// By the bots that are still on their way in.
+    /// The turns replayed so far by the bots that are still catching up.
     pub turns_replayed: u64,
     pub connected: BTreeMap<NodeId, u64>,
-    /// Of a recent second.
+    /// The command latencies of a recent second.
     pub commands: Histogram,
     pub violations: u64,
-    /// The last thing that the API refused.
-    pub trouble: Option<String>,
+    /// The last error from the API.
+    pub last_error: Option<String>,
 }
 
 impl Progress {
@@ -56,23 +58,24 @@ impl Progress {
         self.bots.load(Relaxed)
     }
 
-    pub fn new_crowd(&self) -> usize {
-        self.crowds_made.fetch_add(1, Relaxed) as usize
+    pub fn register_bot_thread(&self) -> usize {
+        self.bot_threads_made.fetch_add(1, Relaxed) as usize
     }
 
-    pub fn crowd_says(&self, crowd: usize, status: Status) {
-        lock(&self.crowds).insert(crowd, status);
+    pub fn report_status(&self, bot_thread: usize, status: Status) {
+        lock(&self.bot_threads).insert(bot_thread, status);
     }
 
-    pub fn trouble(&self, what: String) {
-        *lock(&self.trouble) = Some(what);
+    pub fn last_error(&self, what: String) {
+        *lock(&self.last_error) = Some(what);
     }
 
     pub fn status(&self) -> Status {
         let (seats, seated) = (self.seats.load(Relaxed), self.seated.load(Relaxed));
-        let trouble = lock(&self.trouble).clone();
-        let mut status = Status { seats, seated, bots: self.bots(), trouble, ..Status::default() };
-        lock(&self.crowds).values().for_each(|crowd| status.add(crowd));
+        let last_error = lock(&self.last_error).clone();
+        let mut status =
+            Status { seats, seated, bots: self.bots(), last_error, ..Status::default() };
+        lock(&self.bot_threads).values().for_each(|bot_thread| status.add(bot_thread));
         status
     }
 }
@@ -89,19 +92,20 @@ impl Status {
             .for_each(|(node, count)| *self.connected.entry(*node).or_default() += count);
         self.commands.add(&other.commands);
         self.violations += other.violations;
-        self.trouble = self.trouble.take().or_else(|| other.trouble.clone());
+        self.last_error = self.last_error.take().or_else(|| other.last_error.clone());
     }
 
-    /// `run_s` is `None` before the measured time.
+    /// Formats the progress line. `run_s` is `None` before the measured time.
     pub fn line(&self, run_s: Option<f64>, duration_s: f64) -> String {
         let Status { seats, seated, bots, violations, .. } = self;
         let connected: u64 = self.connected.values().sum();
         match run_s {
             None => {
-                let trouble = self.trouble.as_ref().map(|it| format!(" (last refusal: {it})"));
+                let last_error =
+                    self.last_error.as_ref().map(|it| format!(" (last refusal: {it})"));
                 format!(
                     "starting: {seated} of {seats} players are in{}",
-                    trouble.unwrap_or_default()
+                    last_error.unwrap_or_default()
                 )
             }
             Some(run_s) if run_s > duration_s => {

@@ -1,4 +1,4 @@
-//! Jobs in order of when they are due, for a pool of threads.
+//! A queue of jobs, ordered by when they are due, that a pool of threads serves.
 
 use crate::{clock, lock};
 use ironfield_protocol::Time;
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::Duration;
 
-pub struct Agenda<T> {
+pub struct JobQueue<T> {
     state: Mutex<State<T>>,
     changed: Condvar,
 }
@@ -20,11 +20,11 @@ struct State<T> {
     closed: bool,
 }
 
-impl<T> Agenda<T> {
-    pub fn new() -> Agenda<T> {
+impl<T> JobQueue<T> {
+    pub fn new() -> JobQueue<T> {
         let state =
             State { jobs: BTreeMap::new(), posted: 0, running: 0, timed: false, closed: false };
-        Agenda { state: Mutex::new(state), changed: Condvar::new() }
+        JobQueue { state: Mutex::new(state), changed: Condvar::new() }
     }
 
     pub fn post(&self, due: Time, job: T) {
@@ -38,7 +38,7 @@ impl<T> Agenda<T> {
         }
     }
 
-    /// Does each job as it falls due, until the agenda is closed.
+    /// Does each job as it falls due, until the queue is closed.
     pub fn serve(&self, mut work: impl FnMut(T)) {
         let mut state = lock(&self.state);
         while !state.closed {

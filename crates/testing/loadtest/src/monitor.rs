@@ -1,10 +1,11 @@
-//! Looks at the servers from outside: what they cost, who leads each group, and their elections.
+//! Monitors the servers from outside: their use of CPU, memory and disk, the leader of each group,
+//! and their elections.
 
 use crate::api::Api;
-use crate::clock::{self, Timetable};
+use crate::clock::{self, MeasuredWindow};
 use crate::cluster::disk;
 use crate::lock;
-use crate::tally::{GroupSighting, ServerLog};
+use crate::tally::{GroupObservation, ServerLog};
 use ironfield_protocol::api::{Cluster, NodeState};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::HashMap;
@@ -12,19 +13,19 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
 
-/// Linux reports process times in these on every architecture.
+/// The clock ticks per second in which Linux reports process times, on every architecture.
 const TICKS_PER_S: f64 = 100.0;
 const FSYNC_BUCKET: &str = "ironfield_fsync_seconds_bucket{";
 
-pub struct Watcher<'a> {
-    /// Any host of the cell.
+pub struct ServerMonitor<'a> {
+    /// A client that may call any host of the cell.
     pub cell: Api,
-    /// The hosts whose elections and fsyncs are this watcher's to count.
+    /// A client for each host whose elections and fsyncs this monitor counts.
     pub hosts: Vec<Api>,
     pub pids: Box<dyn Fn() -> Vec<u32> + Sync + 'a>,
     pub folders: Vec<PathBuf>,
     pub every: Duration,
-    pub timetable: &'a Timetable,
+    pub window: &'a MeasuredWindow,
     pub seen: Mutex<Seen>,
 }
 
@@ -36,22 +37,23 @@ pub struct Seen {
     groups: HashMap<GroupId, (u64, Vec<NodeId>)>,
 }
 
-impl Watcher<'_> {
-    /// Returns when the measured time is over.
+impl ServerMonitor<'_> {
+    /// Monitors the servers until the measured time is over, and returns what it saw.
     pub fn run(&self) -> ServerLog {
-        while clock::now() + self.every + self.every < self.timetable.start() {
+        while clock::now() + self.every + self.every < self.window.start() {
             std::thread::sleep(Duration::from_millis(100));
         }
         let ids = self.hosts.iter().filter_map(|host| Some(host.node().ok()?.info.id)).collect();
         lock(&self.seen).log.nodes = ids;
         let fsyncs: Vec<_> = self.hosts.iter().map(fsync_buckets).collect();
         self.look();
-        self.timetable.wait_for(0.0);
+        self.window.wait_for(0.0);
         let busy = std::thread::scope(|scope| {
-            // Apart from `look`, which a frozen host can hold up for seconds.
-            let busy = scope.spawn(|| self.meter_until_the_end());
-            while clock::now() < self.timetable.end() {
-                clock::sleep_until((clock::now() + self.every).min(self.timetable.end()));
+            // Usage is sampled on its own thread, because a frozen host can block `look` for
+            // seconds.
+            let busy = scope.spawn(|| self.sample_until_the_end());
+            while clock::now() < self.window.end() {
+                clock::sleep_until((clock::now() + self.every).min(self.window.end()));
                 self.look();
             }
             busy.join().ok().flatten()
@@ -67,20 +69,21 @@ impl Watcher<'_> {
         ServerLog { fsync_p99_ms, disk_bytes, machine_busy: busy, ..log }
     }
 
-    fn meter_until_the_end(&self) -> Option<f64> {
+    fn sample_until_the_end(&self) -> Option<f64> {
         let at_start = (self.pids)().into_iter().filter_map(|pid| Some((pid, usage(pid)?.0)));
         lock(&self.seen).cpu_s = at_start.collect();
         let machine_before = machine_ticks();
-        while clock::now() < self.timetable.end() {
-            clock::sleep_until((clock::now() + Duration::from_secs(1)).min(self.timetable.end()));
-            self.meter();
+        while clock::now() < self.window.end() {
+            clock::sleep_until((clock::now() + Duration::from_secs(1)).min(self.window.end()));
+            self.sample_usage();
         }
         let ((idle_before, all_before), (idle, all)) = (machine_before?, machine_ticks()?);
         Some(1.0 - (idle - idle_before) / (all - all_before))
     }
 
-    /// Adds what the servers have used since the last call. Call it before killing one.
-    pub fn meter(&self) {
+    /// Adds the CPU time that the servers have used since the last call. Call it before killing a
+    /// server, or that time is lost.
+    pub fn sample_usage(&self) {
         let seen = &mut *lock(&self.seen);
         let mut rss_now = None;
         for pid in (self.pids)() {
@@ -92,15 +95,15 @@ impl Watcher<'_> {
         seen.log.rss_bytes = seen.log.rss_bytes.max(rss_now);
     }
 
-    /// Notes what has changed in the cell, and returns it as it is.
+    /// Fetches the cell's state, records what has changed, and returns the state.
     pub fn look(&self) -> Option<Cluster> {
         let cluster = self.cell.cluster().or_else(|_| self.cell.cluster()).ok()?;
-        let at_ms = self.timetable.run_ms(clock::now());
+        let at_ms = self.window.run_ms(clock::now());
         let Seen { log, elections, groups, .. } = &mut *lock(&self.seen);
         let ours = cluster.nodes.iter().filter(|node| log.nodes.contains(&node.info.id));
         for node in ours.filter(|node| node.state != NodeState::Unreachable) {
             let before = elections.insert(node.info.id, node.elections).unwrap_or(node.elections);
-            // A lower count is a restarted host's.
+            // A count that went down means that the host restarted and began again from 0.
             let won = node.elections.checked_sub(before).unwrap_or(node.elections);
             log.elections.extend((won > 0 && at_ms > 0).then_some((at_ms, node.info.id, won)));
         }
@@ -110,17 +113,17 @@ impl Watcher<'_> {
             };
             if groups.insert(it.id, state.clone()).as_ref() != Some(&state) {
                 let (term, replicas) = state;
-                log.groups.push(GroupSighting { at_ms, group: it.id, term, leader, replicas });
+                log.groups.push(GroupObservation { at_ms, group: it.id, term, leader, replicas });
             }
         }
         Some(cluster)
     }
 }
 
-/// A process's user and system seconds, and its resident bytes.
+/// Returns a process's CPU seconds, user and system together, and its resident bytes.
 pub fn usage(pid: u32) -> Option<(f64, u64)> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // Numbered as in proc(5), where the one after the name is the third.
+    // Fields are numbered as in proc(5), where the first one after the program's name is field 3.
     let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
     // SAFETY: no pointer is passed.
@@ -128,7 +131,7 @@ pub fn usage(pid: u32) -> Option<(f64, u64)> {
     Some(((field(14)? + field(15)?) as f64 / TICKS_PER_S, field(24)? * page))
 }
 
-/// The idle ticks of all cores, and all their ticks.
+/// Returns the idle ticks and the total ticks of all cores.
 fn machine_ticks() -> Option<(f64, f64)> {
     let stat = std::fs::read_to_string("/proc/stat").ok()?;
     let words = stat.split_whitespace().skip(1).take(8);

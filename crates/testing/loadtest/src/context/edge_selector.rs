@@ -1,4 +1,4 @@
-//! Which edge a bot dials, set by the order of the edges in its pass.
+//! Chooses which edge a bot dials, by reordering the list of edges that the API gave it.
 
 use crate::api::{self, Api};
 use anyhow::Context;
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Enough to outlive any fault that leaves a majority. More would only cost each bot memory.
+/// The most edges that a bot is given. They outlast any fault that leaves a majority, and more
+/// would only cost memory.
 const EDGES_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -17,35 +18,36 @@ pub enum Edges {
     Leader,
     /// Any gateway that has a machine of its own, and never a host.
     Gateways,
-    /// The host on the bot's own machine, and no other. The two stall and fail together, and bots
-    /// that fled a moment's stall would cost their machine a packet across the network every turn.
+    /// The host on the bot's own machine, and no other. The two stall and fail together, and a bot
+    /// that moved away during a brief stall would then cost its machine a packet across the network
+    /// every turn.
     Local,
 }
 
-pub struct Steering {
+pub struct EdgeSelector {
     edges: Edges,
     own: NodeInfo,
-    /// Those of the shard's own cell.
+    /// The nodes of the shard's own cell.
     nodes: Vec<NodeInfo>,
     edge_threads: BTreeMap<NodeId, usize>,
-    /// Those that its nearest host can reach.
+    /// The cells that the shard's nearest host can reach.
     cells: Vec<CellId>,
 }
 
-impl Steering {
-    /// `own` asks only the shard's nearest host.
-    pub fn new(edges: Edges, own: &Api, patience: Duration) -> anyhow::Result<Steering> {
+impl EdgeSelector {
+    /// Reads the cell's membership through `own`, which must call only the shard's nearest host.
+    pub fn new(edges: Edges, own: &Api, timeout: Duration) -> anyhow::Result<EdgeSelector> {
         let ask = || own.ready().and_then(|()| Ok((own.node()?.info, own.cluster()?)));
-        let (own, cell) = api::persist(patience, ask).context("the nearest host is not ready")?;
+        let (own, cell) = api::retry_for(timeout, ask).context("the nearest host is not ready")?;
         let edge_threads = cell.nodes.iter().map(|it| (it.info.id, it.edge_threads)).collect();
         let nodes = cell.nodes.into_iter().map(|node| node.info).collect();
-        Ok(Steering { edges, own, nodes, edge_threads, cells: cell.cells })
+        Ok(EdgeSelector { edges, own, nodes, edge_threads, cells: cell.cells })
     }
 
-    /// Fallbacks are shuffled as the API shuffles them, so that the clients of a dead edge spread
-    /// evenly over the threads of the rest.
-    /// Players whose history `is_recorded` go their own ways, so that it compares different edges.
-    pub fn steer(&self, mut pass: Pass, is_recorded: bool) -> Pass {
+    /// Puts the chosen edge first. The fallbacks are shuffled as the API shuffles them, so that the
+    /// clients of a dead edge spread evenly over the other edges' threads. Recorded players each
+    /// get an order of their own, so that the history compares what different edges sent.
+    pub fn select(&self, mut pass: Pass, is_recorded: bool) -> Pass {
         let order = match pass.seat {
             Some(_) if !is_recorded => EdgeOrder::for_players_of(pass.match_id),
             _ => EdgeOrder::drawn(fastrand::u128(..)),
@@ -80,7 +82,7 @@ impl Steering {
         };
         if let Some(first) = first.cloned() {
             edges.retain(|edge| edge.node != first.node);
-            // What shares its machine shares its fate, and so comes last.
+            // Edges on the same machine as the first would fail with it, so they come last.
             edges.sort_by_key(|edge| machine(edge.node) == machine(first.node));
             edges.insert(0, first);
             edges.truncate(if self.edges == Edges::Local { 1 } else { EDGES_MAX });

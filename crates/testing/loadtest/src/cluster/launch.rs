@@ -1,0 +1,52 @@
+//! The settings of a local cluster.
+
+use super::cores::Cores;
+use super::disk;
+use crate::workload::{Shape, Transport};
+use std::path::PathBuf;
+
+/// The settings with which a local cluster is started.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// The `ironfield` program.
+    pub binary: PathBuf,
+    /// The folder that gets `keys/`, `data/`, `archive/` and `logs/`. All four are emptied at the
+    /// start.
+    pub dir: PathBuf,
+    pub shape: Shape,
+    /// Whether nodes find each other through an `etcd`, from the `PATH`, instead of a static list.
+    pub etcd: bool,
+    /// Whether nodes take WebSockets as well, on a port of their own.
+    pub browsers: bool,
+    pub host_flags: Vec<String>,
+    pub gateway_flags: Vec<String>,
+    /// The cores to which the servers are pinned, or `None` if they may use any.
+    pub cores: Option<Cores>,
+}
+
+impl Launch {
+    /// Returns the settings for three hosts with one edge thread each.
+    pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Launch {
+        let shape = Shape { hosts: 3, threads: 1, ..Shape::default() };
+        let (binary, dir) = (binary.into(), dir.into());
+        Launch {
+            binary,
+            dir,
+            shape,
+            etcd: false,
+            browsers: false,
+            cores: None,
+            host_flags: vec![],
+            gateway_flags: vec![],
+        }
+    }
+
+    pub(super) fn is_plaintext(&self) -> bool {
+        self.shape.transport != Transport::Tls
+    }
+
+    /// Removes everything but the logs.
+    pub fn clean(&self) -> std::io::Result<()> {
+        ["keys", "data", "archive"].iter().try_for_each(|it| disk::wipe(&self.dir.join(it)))
+    }
+}

@@ -1,0 +1,80 @@
+//! The jobs of a shard's matchmaker, and what it remembers between them.
+
+use crate::api::ApiError;
+use crate::plan::{MatchKey, MatchPlan, Spectator};
+use ironfield_protocol::{Link, MatchId, StateHash, Time, TurnNumber};
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+/// One piece of work for the matchmaker's threads.
+#[derive(Clone, Copy)]
+pub enum Job {
+    /// Puts this shard's players into the match, and creates the match if need be.
+    Enter(MatchKey),
+    /// Starts a spectator.
+    Watch(Spectator),
+    /// Asks the API to end the match.
+    End(MatchKey, MatchId),
+    /// Notes how a match ended, and starts the next one in its slot.
+    Replace(Finished),
+    /// Checks the replay of a finished match, chosen at random.
+    Replay,
+    /// Puts a sampled match's replay into the history.
+    Record(MatchKey, MatchId),
+}
+
+/// A job, with when it was first tried and how often it has failed.
+pub struct Attempt {
+    pub job: Job,
+    pub since: Time,
+    pub failures: u32,
+}
+
+impl Attempt {
+    pub fn first(job: Job) -> Attempt {
+        Attempt { job, since: Time::NEVER, failures: 0 }
+    }
+}
+
+/// Why a job has to be tried again.
+pub enum RetryReason {
+    NotYet,
+    Api(ApiError),
+}
+
+impl From<ApiError> for RetryReason {
+    fn from(error: ApiError) -> RetryReason {
+        RetryReason::Api(error)
+    }
+}
+
+/// How a match ended, as one of its players saw it.
+#[derive(Clone, Copy)]
+pub struct Finished {
+    pub key: MatchKey,
+    pub id: MatchId,
+    pub turns: TurnNumber,
+    pub link: Link,
+    /// The final state's hash, or `None` from a player whose state may be wrong.
+    pub hash: Option<StateHash>,
+}
+
+/// What the matchmaker remembers about this shard's matches.
+#[derive(Default)]
+pub struct KnownMatches {
+    /// For each slot, the newest generation that this shard has entered or is entering.
+    pub entered: FxHashMap<u32, u32>,
+    /// For each slot, the match to send spectators to, and the time until which it cannot have
+    /// ended.
+    pub spectated: FxHashMap<u32, (Arc<MatchPlan>, MatchId, Time)>,
+    /// This shard's sampled matches that are still to be ended.
+    pub sampled: BTreeMap<MatchKey, Sampled>,
+    pub finished: VecDeque<Finished>,
+}
+
+pub struct Sampled {
+    pub id: MatchId,
+    pub asked_at: Time,
+    pub created_at: Time,
+}

@@ -1,0 +1,79 @@
+//! The finished report, as it is written to `report.json` and printed.
+
+use super::failover::FaultMetrics;
+use super::results::Machines;
+use super::{audit, chains, scope};
+use crate::metrics::Metrics;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::path::Path;
+
+/// The contents of `report.json`.
+#[derive(Serialize)]
+pub struct Report {
+    pub ok: bool,
+    #[serde(flatten)]
+    pub metrics: Metrics,
+    pub populations: BTreeMap<String, Metrics>,
+    pub first_violations: Vec<String>,
+    pub bounds: Vec<BoundCheck>,
+    pub faults: Vec<FaultMetrics>,
+    pub chains: chains::Coverage,
+    /// The verdict of `check-history` on the history, or why it could not be run.
+    pub history_check: serde_json::Value,
+    pub worst_match: Option<scope::WorstMatch>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub machines: Option<MachineReport>,
+}
+
+#[derive(Serialize)]
+pub struct BoundCheck {
+    pub key: String,
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+    pub value: Option<f64>,
+    pub held: bool,
+}
+
+#[derive(Serialize)]
+pub struct MachineReport {
+    #[serde(flatten)]
+    pub summary: Machines,
+    /// The least, median and greatest value of each metric, over the machines that did not fail.
+    pub spread: BTreeMap<&'static str, [f64; 3]>,
+    /// The machine with the highest p99 of command latency.
+    pub worst: Option<u32>,
+    pub each: BTreeMap<u32, BTreeMap<&'static str, f64>>,
+}
+
+pub fn show(value: Option<f64>) -> String {
+    value.map_or("null".into(), |value| value.to_string())
+}
+
+impl BoundCheck {
+    pub fn limits(&self) -> String {
+        let limits = [("at least", self.min), ("at most", self.max)];
+        let limits =
+            limits.iter().filter_map(|(words, limit)| Some(format!("{words} {}", (*limit)?)));
+        limits.collect::<Vec<_>>().join(" and ")
+    }
+}
+
+impl Report {
+    pub fn print(&self, out: &Path) {
+        for (key, value) in self.metrics.list() {
+            match self.bounds.iter().find(|bound| bound.key == key) {
+                Some(bound) => {
+                    let verdict = if bound.held { "held" } else { "MISSED" };
+                    println!("{key:30}{:>12}  {verdict}: {}", show(value), bound.limits());
+                }
+                None if value.is_some() => println!("{key:30}{:>12}", show(value)),
+                None => {}
+            }
+        }
+        println!("{}", audit::summary(&self.history_check));
+        self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));
+        let verdict = if self.ok { "Every promise and bound held" } else { "FAILED" };
+        println!("{verdict}: see {}", out.join("report.html").display());
+    }
+}

@@ -1,0 +1,123 @@
+//! Works out what each injected fault did to the replica groups, and writes the faults into the
+//! history.
+
+use super::results::{InjectedFault, RunResults};
+use crate::history::{History, Line};
+use crate::tally::GroupObservation;
+use ironfield_protocol::{GroupId, NodeId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::path::Path;
+
+/// How long after a machine fails or returns the promises allow a match to be disturbed.
+const FAILOVER_MS: f64 = 2000.0;
+
+/// The observed leaders and replicas of each group, oldest first.
+pub struct Groups(FxHashMap<GroupId, Vec<GroupObservation>>);
+
+impl Groups {
+    pub fn new(results: &RunResults) -> Groups {
+        let mut groups: FxHashMap<_, Vec<_>> = FxHashMap::default();
+        for observation in results.shards.iter().flat_map(|shard| &shard.tally.servers.groups) {
+            groups.entry(observation.group).or_default().push(observation.clone());
+        }
+        for past in groups.values_mut() {
+            past.sort_by_key(|it| (it.at_ms, it.term));
+            // A monitor that was cut off may have reported a deposed leader.
+            past.dedup_by(|later, earlier| later.term < earlier.term);
+        }
+        Groups(groups)
+    }
+
+    pub fn at(&self, group: GroupId, at_ms: f64) -> Option<&GroupObservation> {
+        let past = self.0.get(&group)?;
+        past.iter().rfind(|it| f64::from(it.at_ms) <= at_ms).or(past.first())
+    }
+
+    fn all_at(&self, at_ms: f64) -> impl Iterator<Item = &GroupObservation> {
+        self.0.keys().filter_map(move |&group| self.at(group, at_ms))
+    }
+
+    /// The hosts that share a group with any of `nodes`.
+    pub fn neighbours(&self, nodes: &[NodeId]) -> FxHashSet<NodeId> {
+        let sharing =
+            self.0.values().flatten().filter(|it| it.replicas.iter().any(|id| nodes.contains(id)));
+        sharing.flat_map(|it| it.replicas.iter().copied()).collect()
+    }
+}
+
+fn lacks_majority(group: &GroupObservation, down: &[NodeId]) -> bool {
+    2 * group.replicas.iter().filter(|id| !down.contains(id)).count() <= group.replicas.len()
+}
+
+impl InjectedFault {
+    /// Whether every group keeps a majority, with the faults that are still in force.
+    pub fn leaves_majority(&self, results: &RunResults, groups: &Groups) -> bool {
+        let others = results.injected_faults.iter().filter(|it| it.is_in_force(self.from_ms));
+        let down = others.chain([self]).filter(|it| it.counts_as_down).flat_map(|it| &it.nodes);
+        let down: Vec<_> = down.copied().collect();
+        !groups.all_at(self.from_ms).any(|group| lacks_majority(group, &down))
+    }
+
+    /// Whether the group had a replica on these machines while they failed or came back.
+    fn holds_replica_of(&self, group: GroupId, groups: &Groups) -> bool {
+        let moments =
+            [self.from_ms].into_iter().chain(self.until_ms).flat_map(|it| [it, it + FAILOVER_MS]);
+        let mut observations = moments.map(|at_ms| groups.at(group, at_ms));
+        let has = |it: &GroupObservation| it.replicas.iter().any(|id| self.nodes.contains(id));
+        !self.nodes.is_empty() && observations.any(|it| it.is_none_or(has))
+    }
+}
+
+/// Writes the history's `fault` and `outage` lines.
+pub fn record(results: &RunResults, groups: &Groups, file: &Path) -> std::io::Result<()> {
+    let (history, writer) = History::create(file, &results.clock, results.history_files)?;
+    let rooms: Vec<_> = results.shards.iter().flat_map(|shard| &shard.tally.rooms).collect();
+    let clients = results.shards.iter().flat_map(|shard| &shard.tally.clients);
+    let sampled: Vec<_> =
+        clients.filter(|it| rooms.iter().any(|(key, _)| *key == it.key)).collect();
+    for injected in &results.injected_faults {
+        let last_ms = injected.until_ms.unwrap_or(f64::INFINITY);
+        let connected = sampled.iter().filter(|client| {
+            let during =
+                client.edges.iter().filter(|it| (injected.from_ms..last_ms).contains(&it.0.into()));
+            let mut edges = during.map(|it| it.1).chain(client.edge_at(injected.from_ms as u32));
+            edges.any(|edge| injected.nodes.contains(&edge))
+        });
+        let connected: FxHashSet<_> = connected.map(|client| client.key).collect();
+        let touched = rooms.iter().filter(|(key, group)| {
+            connected.contains(key) || injected.holds_replica_of(*group, groups)
+        });
+        history.write(&Line::Fault {
+            t: results.start_t + injected.from_ms,
+            until: results.start_t + injected.until_ms.unwrap_or(injected.from_ms),
+            machines: injected.machines,
+            majority: injected.leaves_majority(results, groups),
+            rooms: touched.map(|(key, _)| key.to_string()).collect(),
+            kind: &injected.kind,
+        });
+    }
+    for (from_ms, until_ms, down) in certainly_down(results) {
+        let lost = |group| groups.at(group, from_ms).is_some_and(|it| lacks_majority(it, &down));
+        for (key, _) in rooms.iter().filter(|(_, group)| lost(*group)) {
+            let (t, until) = (results.start_t + from_ms, results.start_t + until_ms);
+            history.write(&Line::Outage { t, until, room: &key.to_string() });
+        }
+    }
+    writer.finish()
+}
+
+/// Returns the spans in which some hosts were certainly unable to save a turn, each with those
+/// hosts.
+fn certainly_down(results: &RunResults) -> Vec<(f64, f64, Vec<NodeId>)> {
+    let end_ms = results.workload.duration_s * 1e3;
+    let spans =
+        || results.injected_faults.iter().filter_map(|it| Some((it.certain_ms?, &it.nodes)));
+    let mut edges: Vec<_> =
+        spans().flat_map(|((from, until), _)| [from, until.min(end_ms)]).collect();
+    edges.sort_by(f64::total_cmp);
+    let between = edges.windows(2).filter(|pair| pair[0] < pair[1]).map(|pair| {
+        let covering = spans().filter(|((from, until), _)| *from <= pair[0] && pair[1] <= *until);
+        (pair[0], pair[1], covering.flat_map(|(_, nodes)| nodes.iter().copied()).collect())
+    });
+    between.collect()
+}

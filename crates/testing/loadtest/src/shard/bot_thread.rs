@@ -1,0 +1,239 @@
+//! A thread that runs thousands of bots on one poll.
+//!
+//! The thread sleeps for a tick and then handles everything that has arrived, because waking for
+//! each packet would cost more than the bots do. Bots that are playing come first. Bots that are
+//! reconnecting, and then bots that are replaying a log, wait in two queues, each of which gets a
+//! limited time in every iteration.
+
+use super::prefetch;
+use crate::bot::{Bot, BotEnv, Next};
+use crate::clock;
+use crate::context::{BotSpec, ShardContext, Status};
+use crate::tally::Tally;
+use crate::workload::Transport;
+use anyhow::Result;
+use crossbeam_channel::Receiver;
+use ironfield_client as sdk;
+use ironfield_protocol::Time;
+use mio::{Events, Poll, Token};
+use slab::Slab;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The capacity of the table of bots, which is as many as a process may have sockets. Unused
+/// entries take no memory, whereas growing the table would stall every bot while megabytes were
+/// copied.
+const BOTS_RESERVED: usize = 20_000;
+const EVENTS_MAX: usize = 4096;
+const ADMISSIONS_PER_ITERATION_MAX: usize = 32;
+/// The most work that a playing bot does in one step. It covers the turns and hashes that pile up
+/// during a failover.
+const LIVE_REQUESTS_MAX: usize = 64;
+/// The most work that a queued bot does in one step. It takes about a fifth of a millisecond, so
+/// that a queue keeps to its time.
+const BACKLOG_REQUESTS_MAX: usize = 256;
+/// The least time that each queue gets in one iteration. The thread does not sleep while any bot is
+/// reconnecting, so those bots also get all its idle time.
+const QUEUE_TIME_MIN: Duration = Duration::from_millis(1);
+/// A fully loaded machine has no idle time for reconnecting bots. Once their queue has been waiting
+/// this long, it gets as much time in each iteration as the playing bots took.
+const RECONNECT_STARVATION_LIMIT: Duration = Duration::from_millis(400);
+const STATUS_EVERY: Duration = Duration::from_millis(500);
+
+pub struct BotThread<'a> {
+    context: &'a ShardContext,
+    number: usize,
+    inbox: Receiver<BotSpec>,
+    poll: Poll,
+    dialer: sdk::Dialer,
+    bots: Slab<PolledBot>,
+    /// When each bot next needs a step, by its key in `bots`. Every turn moves a bot's deadline, so
+    /// scanning them all costs less than keeping a heap.
+    deadlines: Vec<Time>,
+    queues: [VecDeque<usize>; 2],
+    tally: Tally,
+}
+
+#[derive(Clone, Copy)]
+enum Queue {
+    Reconnecting,
+    Replaying,
+}
+
+struct PolledBot {
+    bot: Bot,
+    in_backlog: bool,
+}
+
+impl<'a> BotThread<'a> {
+    pub fn new(context: &'a ShardContext) -> Result<BotThread<'a>> {
+        let transport = match context.plan.workload.cluster.transport {
+            Transport::Tcp => sdk::Transport::Tcp,
+            Transport::Tls => sdk::Transport::Tls,
+            Transport::Websocket => sdk::Transport::WebSocket,
+            Transport::Udp => sdk::Transport::Udp,
+        };
+        let (poll, number) = (Poll::new()?, context.progress.register_bot_thread());
+        let trust = sdk::Trust::from_pem(context.assignment.access.trust_pem.as_bytes())?;
+        let mut dialer = sdk::Dialer::new(poll.registry(), transport, trust)?;
+        dialer.set_loopback_source(
+            [127, 2, context.assignment.index as u8, 1 + (number % 250) as u8].into(),
+        );
+        Ok(BotThread {
+            context,
+            number,
+            inbox: context.inbox(number),
+            dialer,
+            poll,
+            bots: Slab::with_capacity(BOTS_RESERVED),
+            deadlines: Vec::new(),
+            queues: Default::default(),
+            tally: Tally::new(context.plan.slots.len()),
+        })
+    }
+
+    pub fn run(mut self) -> Result<Tally> {
+        let (mut events, mut status_at) = (Events::with_capacity(EVENTS_MAX), Time::ZERO);
+        let mut unqueued_at = Time::ZERO;
+        while !(self.context.is_closed() && self.bots.is_empty()) {
+            let began = clock::now();
+            for _ in 0..ADMISSIONS_PER_ITERATION_MAX {
+                let Ok(bot_spec) = self.inbox.try_recv() else { break };
+                self.admit(bot_spec);
+            }
+            // Socket events come first, so that a bot whose deadline has passed has already seen
+            // what arrived.
+            let mut more = self.take_events(&mut events)?;
+            self.wake_due(clock::now());
+            let playing = clock::now() - began;
+            let is_overdue = began - unqueued_at >= RECONNECT_STARVATION_LIMIT;
+            let share = if is_overdue { playing } else { Duration::ZERO };
+            if self.serve_queue(Queue::Reconnecting, share) {
+                more = true;
+            } else {
+                unqueued_at = began;
+            }
+            let replaying = self.serve_queue(Queue::Replaying, playing / 16);
+            if began >= status_at {
+                status_at = began + STATUS_EVERY;
+                self.context.progress.report_status(self.number, self.status(began));
+            }
+            if !more && replaying {
+                // Replaying gets only half of the idle time. With all of it, the bots would take
+                // the servers' share of the machine.
+                std::thread::sleep(QUEUE_TIME_MIN);
+            } else if !more {
+                clock::sleep_until(began + self.context.assignment.tick);
+            }
+        }
+        Ok(self.tally)
+    }
+
+    fn admit(&mut self, bot_spec: BotSpec) {
+        let bot = Bot::new(bot_spec, Token(self.bots.vacant_key()), self.context);
+        let key = self.bots.insert(PolledBot { bot, in_backlog: false });
+        self.deadlines.resize(self.deadlines.len().max(key + 1), Time::NEVER);
+        self.wake(key);
+    }
+
+    fn wake_due(&mut self, now: Time) {
+        let due = self.deadlines.iter().enumerate().filter(|&(_, &at)| at <= now);
+        for keys in due.map(|(key, _)| key).collect::<Vec<_>>().chunks(prefetch::BATCH) {
+            self.fetch(keys.iter().copied());
+            for &key in keys {
+                self.deadlines[key] = Time::NEVER;
+                self.wake(key);
+            }
+        }
+    }
+
+    /// Handles one batch of socket events, and returns whether more may be waiting.
+    fn take_events(&mut self, events: &mut Events) -> Result<bool> {
+        match self.poll.poll(events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => return Ok(true),
+            outcome => outcome?,
+        }
+        let events: Vec<_> = events.iter().collect();
+        for events in events.chunks(prefetch::BATCH) {
+            let keys = events.iter().map(|event| event.token().0);
+            self.fetch(keys.clone());
+            for event in events {
+                if let Some(polled) = self.bots.get_mut(event.token().0) {
+                    polled.bot.sockets.on_event(event);
+                }
+            }
+            keys.for_each(|key| self.wake(key));
+        }
+        Ok(events.len() == EVENTS_MAX)
+    }
+
+    fn fetch(&self, keys: impl Iterator<Item = usize>) {
+        keys.filter_map(|key| self.bots.get(key)).for_each(prefetch::request);
+    }
+
+    /// Steps the bots in `queue` for about `time`, and returns whether any are still waiting.
+    fn serve_queue(&mut self, queue: Queue, time: Duration) -> bool {
+        let until = clock::now() + time.max(QUEUE_TIME_MIN);
+        while let Some(key) = self.queues[queue as usize].pop_front() {
+            if let Some(polled) = self.bots.get_mut(key).filter(|polled| polled.in_backlog) {
+                polled.in_backlog = false;
+                self.step(key, BACKLOG_REQUESTS_MAX);
+            }
+            if clock::now() >= until {
+                break;
+            }
+        }
+        !self.queues[queue as usize].is_empty()
+    }
+
+    fn wake(&mut self, key: usize) {
+        let Some(PolledBot { bot, .. }) = self.bots.get(key) else { return };
+        if bot.is_reconnecting() || bot.is_catching_up() {
+            self.defer(key)
+        } else {
+            self.step(key, LIVE_REQUESTS_MAX)
+        }
+    }
+
+    fn defer(&mut self, key: usize) {
+        let polled = &mut self.bots[key];
+        if !std::mem::replace(&mut polled.in_backlog, true) {
+            let queue =
+                if polled.bot.is_reconnecting() { Queue::Reconnecting } else { Queue::Replaying };
+            self.queues[queue as usize].push_back(key);
+        }
+    }
+
+    fn step(&mut self, key: usize, requests_max: usize) {
+        let polled = &mut self.bots[key];
+        let counts = &mut self.tally.populations[polled.bot.match_plan().population];
+        let env = &mut BotEnv { context: self.context, counts, dialer: &mut self.dialer };
+        self.deadlines[key] = Time::NEVER;
+        match polled.bot.step(requests_max, env) {
+            Next::At(at) => self.deadlines[key] = at,
+            Next::Busy => self.defer(key),
+            Next::Gone(exit) => {
+                let (log, next_incarnation) = self.bots.remove(key).bot.finish(exit, env);
+                self.tally.clients.push(log);
+                match next_incarnation {
+                    Some(bot_spec) => self.admit(bot_spec),
+                    None => self.context.progress.bot_went(),
+                }
+            }
+        }
+    }
+
+    fn status(&self, now: Time) -> Status {
+        let mut status = Status::default();
+        for (_, PolledBot { bot, .. }) in &self.bots {
+            bot.edge().into_iter().for_each(|node| *status.connected.entry(node).or_default() += 1);
+            status.turns_replayed += u64::from(bot.turns_replayed());
+        }
+        let second = (self.context.window.run_ms(now) as usize / 1000).saturating_sub(1);
+        for counts in &self.tally.populations {
+            counts.seconds.get(second).into_iter().for_each(|it| status.commands.add(&it.commands));
+            status.violations += counts.violations.count;
+        }
+        status
+    }
+}
