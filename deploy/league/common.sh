@@ -13,5 +13,5 @@ machines=${#addresses[@]}
 # Equal runs of the list, cut where `ironfield league --cells` cuts it.
 cells=$((machines < CELL_SIZE ? 1 : machines / CELL_SIZE))
 cell=$((((index + 1) * cells - 1) / machines))
-trunk_port=$PORT api_port=$((PORT + 1)) edge_port=$((PORT + 2))
+peer_port=$PORT api_port=$((PORT + 1)) edge_port=$((PORT + 2))
 mkdir -p "$STATE"

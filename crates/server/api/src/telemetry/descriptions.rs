@@ -13,10 +13,11 @@ pub fn register() {
 pub type Description = (&'static str, &'static str);
 
 // These three count fractions of a second, so they do not go through the recorder.
-pub const CPU_SECONDS: Description = ("process_cpu_seconds_total", "User and system time");
+pub const CPU_SECONDS: Description =
+    ("process_cpu_seconds_total", "Processor time used, in user and system mode");
 pub const COMMIT_SECONDS: Description = (
     "ironfield_commit_seconds_total",
-    "Time from closing those entries until a majority had saved them",
+    "Time from proposing those entries until a quorum had synced them",
 );
 pub const TIME_LOST_SECONDS: Description = (
     "ironfield_time_lost_seconds_total",
@@ -27,7 +28,7 @@ const COUNTERS: &[Description] = &[
     ("ironfield_api_requests_total", "Requests under /v1, by status"),
     (
         "ironfield_edge_turns_overdue_total",
-        "Writes of turns that began after their deadline. If it keeps rising, add cores or gateways",
+        "Writes of turns that began after their deadline; if it keeps rising, add cores or gateways",
     ),
     (
         "ironfield_edge_evicted_total",
@@ -40,26 +41,29 @@ const COUNTERS: &[Description] = &[
     ("ironfield_edge_turns_received_total", "Turns received from leaders"),
     (
         "ironfield_edge_relays_sought_total",
-        "Times that a group's turn was overdue from a silent leader, and the other hosts were asked for it",
+        "Times that followers were asked to relay a turn, because the leader was silent",
     ),
     (
         "ironfield_edge_turns_relayed_total",
-        "Turns that came from a follower first. If it rises, a path between servers is stalling",
+        "Turns that arrived from a follower first; if it rises, a path between servers is stalling",
     ),
-    ("ironfield_edge_inputs_taken_total", "Inputs taken from players"),
+    ("ironfield_edge_inputs_taken_total", "Inputs accepted from players"),
     ("ironfield_edge_inputs_refused_total", "Inputs refused"),
     ("ironfield_edge_pages_received_total", "Pages of old turns fetched from leaders"),
     ("ironfield_edge_snapshots_received_total", "Snapshots fetched from leaders"),
-    ("ironfield_edge_feeds_opened_total", "Feeds opened, those after a failover included"),
-    ("ironfield_edge_welcomed_total", "Clients let in"),
+    (
+        "ironfield_edge_feeds_opened_total",
+        "Subscriptions to rooms that were opened, including again after a failover",
+    ),
+    ("ironfield_edge_welcomed_total", "Clients admitted with a valid ticket"),
     (
         "ironfield_edge_unreachable_total",
-        "Clients sent away because their match could not be reached",
+        "Clients disconnected because this edge could not reach their match's leader",
     ),
-    ("ironfield_edge_overloaded_total", "Clients sent away because this edge was full"),
+    ("ironfield_edge_overloaded_total", "Clients turned away because this edge was full"),
     (
         "ironfield_edge_rejected_total",
-        "Clients sent away for a bad ticket, a bad message or silence",
+        "Clients disconnected for a bad ticket, a bad message or silence",
     ),
     (
         "ironfield_edge_accept_errors_total",
@@ -69,16 +73,28 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_datagrams_unsent_total",
         "UDP packets that the kernel refused, as when its buffer is full",
     ),
-    ("ironfield_turns_saved_total", "Turns saved in matches led from here"),
-    ("ironfield_commits_total", "Log entries saved; each holds one turn of every match in a group"),
-    ("ironfield_elections_total", "Leaderships won because a leader was lost"),
-    ("ironfield_handovers_total", "Leaderships handed to this host"),
-    ("ironfield_replicas_replaced_total", "Replicas made anew on another host"),
+    ("ironfield_turns_saved_total", "Turns saved in the matches that this host leads"),
+    (
+        "ironfield_commits_total",
+        "Raft entries committed; each holds one turn of every match in a group",
+    ),
+    ("ironfield_elections_total", "Elections that this host won after a leader was lost"),
+    ("ironfield_handovers_total", "Times that another leader handed a group to this host"),
+    ("ironfield_replicas_replaced_total", "Replicas rebuilt on another host"),
     ("ironfield_divergences_total", "Divergences flagged"),
-    ("ironfield_snapshots_accepted_total", "Uploaded snapshots that matched their vote"),
-    ("ironfield_snapshots_rejected_total", "Uploaded snapshots that did not"),
-    ("ironfield_log_bytes_total", "Bytes written to the log"),
-    ("ironfield_segments_repaired_total", "Segments fetched from a peer"),
+    (
+        "ironfield_snapshots_accepted_total",
+        "Uploaded snapshots whose bytes were those that the seats had vouched for",
+    ),
+    (
+        "ironfield_snapshots_rejected_total",
+        "Uploaded snapshots whose bytes were not those that the seats had vouched for",
+    ),
+    ("ironfield_log_bytes_total", "Bytes written to the write-ahead log"),
+    (
+        "ironfield_segments_repaired_total",
+        "Damaged or absent segments that were fetched from a peer",
+    ),
     ("ironfield_matches_archived_total", "Matches put in the archive"),
     (
         "ironfield_archive_objects_damaged_total",
@@ -96,37 +112,49 @@ const COUNTERS: &[Description] = &[
 ];
 
 const GAUGES: &[Description] = &[
-    ("ironfield_ready", "1 if the node is in touch with its cell, caught up and not draining"),
+    ("ironfield_ready", "1 if the node is connected to its cell, caught up and not draining"),
     ("ironfield_build_info", "Always 1; its label `build` is the program's version and commit"),
     ("ironfield_format_newest", "The newest format that the node speaks"),
-    ("ironfield_format_in_use", "The format that its cell uses; no build that lacks it can join"),
+    (
+        "ironfield_format_in_use",
+        "The format that its cell uses; a build that does not speak it cannot join",
+    ),
     ("ironfield_registry_up", "1 if the node is following etcd; absent with a static peer list"),
     (
         "ironfield_clock_skew_seconds",
-        "How far the system clock has moved from the node's own since it started",
+        "How far the system's wall clock has moved from the node's monotonic clock since the start",
     ),
     ("process_resident_memory_bytes", "Resident memory"),
     ("ironfield_edge_players", "Players connected here"),
     ("ironfield_edge_spectators", "Spectators connected here"),
     ("ironfield_edge_unauthenticated", "Connections that have not shown a ticket yet"),
-    ("ironfield_edge_feeds", "Matches whose turns come to this edge, counted once for each thread"),
+    (
+        "ironfield_edge_feeds",
+        "Subscriptions to rooms; each edge thread has one for each match that it has clients in",
+    ),
     ("ironfield_edge_upstreams", "Connections from edge threads to hosts"),
-    ("ironfield_edge_threads_in_touch", "Edge threads that hear a working host of their cell"),
+    (
+        "ironfield_edge_threads_in_touch",
+        "Edge threads that are connected to a working host of their cell",
+    ),
     ("ironfield_edge_cache_bytes", "Old turns and snapshots cached for joiners"),
     (
         "ironfield_edge_datagram_connections",
-        "Clients on UDP. If it is low, they may be falling back to TLS",
+        "Clients connected over UDP; if it is low, they may be falling back to TLS",
     ),
-    ("ironfield_rooms_led", "Matches led from here"),
+    ("ironfield_rooms_led", "Matches whose leader is this host"),
     ("ironfield_rooms_followed", "Matches of which this host is a follower"),
     ("ironfield_rooms_unarchived", "Ended matches that the archive does not have yet"),
-    ("ironfield_groups_led", "Groups led from here"),
-    ("ironfield_groups_followed", "Groups followed"),
+    ("ironfield_groups_led", "Groups whose leader is this host"),
+    ("ironfield_groups_followed", "Groups of which this host is a follower"),
     (
         "ironfield_groups_recovering",
-        "Groups that this host may not take part in until it has heard from their other replicas",
+        "Groups in which this host cannot vote until it has heard from the other replicas",
     ),
-    ("ironfield_groups_degraded", "Groups led from here with fewer than three replicas keeping up"),
+    (
+        "ironfield_groups_degraded",
+        "Groups that this host leads in which fewer than three replicas keep up",
+    ),
     ("ironfield_snapshot_cache_bytes", "Snapshots held for joiners"),
     ("ironfield_disk_free_bytes", "Free space under the data directory"),
     (
@@ -139,9 +167,9 @@ const HISTOGRAMS: &[Description] = &[
     ("ironfield_api_request_seconds", "Time to answer a request under /v1"),
     (
         "ironfield_edge_longest_pass_seconds",
-        "The longest pass of an edge thread's loop in each short interval",
+        "The longest iteration of an edge thread's event loop in each short interval",
     ),
-    ("ironfield_fsync_seconds", "Time to sync the log"),
+    ("ironfield_fsync_seconds", "Time taken to sync the write-ahead log"),
 ];
 
 #[cfg(test)]
