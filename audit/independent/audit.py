@@ -16,9 +16,12 @@ import time
 from asyncio import create_task, gather, sleep
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Callable, NamedTuple
 
+import large_cell
 import probes
 import record
+import sick_hosts
 from cast import (Babbler, BadUploader, Colluder, Diverger, Flaky, Flooder, LateLiar, Liar, LonePauser,
                   Sloppy, Slow)
 from client import Client
@@ -29,7 +32,6 @@ from room import Room, rooms, spreads
 
 HERE = Path(__file__).resolve().parent
 CHECKER = HERE.parent / "check-history"
-REQUIRED = ",".join(f"P{n}" for n in range(1, 19))
 RAMP_S = 6
 stalls = []  # (what, from, until)
 
@@ -96,12 +98,34 @@ async def fail_nodes(faults):
     await faults.stale_disk("wipe")
     await faults.stale_disk("rollback")
     await faults.power_cut(race=True)
+    apart = sum(edges > 1 for edges in spreads)
+    say(f"a match's players were on several edges in {apart} of {len(spreads)} looks")
+    expect("players were compared across edges", apart >= len(spreads) / 4, f"{apart} of {len(spreads)}")
+
+
+class Script(NamedTuple):
+    hosts: int
+    run: Callable
+    loaded_through: int  # The background load is checked after this many faults, the first ones.
+    unreached: tuple = ()  # Promises for which this script gives the checker no case.
+
+
+SCRIPTS = {
+    "faults": Script(5, fail_nodes, len(SINGLES)),
+    # With three hosts, every fault touches every room, which leaves none for P12 (no missed deadlines elsewhere).
+    "sick-hosts": Script(3, sick_hosts.run, 3, unreached=(12,)),
+    "large-cell": Script(7, large_cell.run, 1),
+}
 
 
 async def play(cluster, options):
+    script = SCRIPTS[options.script]
+    HOSTS.extend(range(1, script.hosts + 1))
     for host in HOSTS:
         cluster.start(host)
-    assert await cluster.whole(), "the cluster did not start"
+    assert await cluster.healthy(), "the cluster did not start"
+    # No match has been made yet, so the only group is the one with the idempotency keys.
+    cluster.key_holders = (await cluster.whole())["groups"][0]["replicas"]
     start_load(cluster, options.matches)
     for name, settings in MATCHES.items():  # Among the league's, so that they fall in different groups.
         await gather(Room(cluster, name, **settings).open(), sleep(RAMP_S / len(MATCHES)))
@@ -114,12 +138,9 @@ async def play(cluster, options):
     await gather(probes.refusals(cluster, rooms["eight"]), rooms["paused"].pause(2))
 
     faults = Faults(cluster, options.seed, options.stale_s)
-    await fail_nodes(faults)
-    expect("the background load was there", min(f["clients"] or 0 for f in figures[:len(SINGLES)])
+    await script.run(faults)
+    expect("the background load was there", min(f["clients"] or 0 for f in figures[:script.loaded_through])
            >= 4 * options.matches, [f["clients"] for f in figures])
-    apart = sum(edges > 1 for edges in spreads)
-    say(f"a match's players were on several edges in {apart} of {len(spreads)} looks")
-    expect("players were compared across edges", apart >= len(spreads) / 4, f"{apart} of {len(spreads)}")
     say("playing on, until no fault excuses anything")
     await sleep(31)
     crowd.result() if crowd.done() else crowd.cancel()
@@ -157,13 +178,14 @@ def lateness(history):
         yield text
 
 
-def judge(folder):
+def judge(folder, script):
+    required = ",".join(f"P{n}" for n in range(1, 19) if n not in script.unreached)
     history = folder / "history.jsonl"
     record.save(history)
     for log in sorted(folder.glob("?.log")):
         expect("no host panics", "panicked" not in log.read_text(errors="replace"), log)
     print(flush=True)
-    code = subprocess.run([sys.executable, CHECKER, "--require", REQUIRED, history]).returncode
+    code = subprocess.run([sys.executable, CHECKER, "--require", required, history]).returncode
     print()
     for promise, check in sorted(record.checks.items()):
         verdict = f"BREACHED x{len(check['breaches'])}" if check["breaches"] else "held"
@@ -186,6 +208,7 @@ def judge(folder):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=lambda path: Path(path).resolve(strict=True))
+    parser.add_argument("--script", choices=SCRIPTS, default="faults")
     parser.add_argument("--matches", type=int, default=300, help="of background load")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--stale-s", type=int, default=3, help="how long P19's experiments keep A away")
@@ -202,11 +225,11 @@ def main():
         asyncio.run(conduct(cluster, options))
     finally:
         cluster.stop()
-        for disk in folder.glob("disk?"):
+        for disk in folder.glob("disk*"):
             shutil.rmtree(disk)
     for what, *span in map(str.split, (folder / "stalls").read_text().splitlines()):
         stalls.append((what, *((float(t) - record.ORIGIN) * 1000 for t in span)))
-    return judge(folder)
+    return judge(folder, SCRIPTS[options.script])
 
 
 if __name__ == "__main__":

@@ -1,25 +1,29 @@
-"""Five real hosts, the ways to harm them, and their HTTP API as docs/api.md describes it."""
+"""Real hosts, the ways to harm them, and their HTTP API as docs/api.md describes it."""
 
 import asyncio
 import http.client
 import json
+import os
 import random
 import shutil
 import socket
 import subprocess
-from itertools import cycle
+import tempfile
+from itertools import count
+from pathlib import Path
 
 from record import now
 
-HOSTS, GATEWAY = (1, 2, 3, 4, 5), 6
+HOSTS = []  # The hosts of the cell. The script fills it in, and takes out those that it retires.
+GATEWAY = 9
 
 
-def free_ports(count):
+def free_ports(how_many):
     """Below the kernel's own range, so that nothing takes a port while its host is down."""
     while True:
         first = random.SystemRandom().randrange(10_000, 30_000)
         try:
-            for port in range(first, first + count):
+            for port in range(first, first + how_many):
                 socket.create_server(("127.0.0.1", port)).close()
             return first
         except OSError:
@@ -32,7 +36,9 @@ class Cluster:
         self.keys, self.ports = folder / "keys", free_ports(3 * GATEWAY + 3)
         subprocess.run([binary, "keys", "new", self.keys], check=True, capture_output=True)
         self.key = subprocess.check_output([binary, "keys", "show", self.keys], text=True).strip()
-        self.rota = cycle(HOSTS)
+        self.rota = (HOSTS[turn % len(HOSTS)] for turn in count())
+        self.key_holders = []  # the hosts that held the idempotency keys when the cell was new
+        self.memory = Path(tempfile.mkdtemp(prefix="ironfield-audit-", dir="/dev/shm"))
 
     def address(self, host, service):
         return f"127.0.0.1:{self.ports + 3 * host + ('trunk', 'api', 'tcp').index(service)}"
@@ -40,21 +46,29 @@ class Cluster:
     def data(self, host):
         return self.folder / f"disk{host}" / "data"  # Its archive is beside it, on the same "disk".
 
+    def backup(self, host):
+        return self.folder / f"disk{host}-backup"
+
+    def archive(self, host):
+        return self.data(host).parent / "archive"
+
     def spawn(self, name, *arguments):
+        environment = os.environ | {"RUNTIME_DIRECTORY": str(self.memory / str(name))}
         with open(self.folder / f"{name}.log", "a") as log:
             print(f"--- started at t={now():.0f}", file=log, flush=True)
             self.processes[name] = subprocess.Popen(
-                [self.binary, *map(str, arguments)], stdout=log, stderr=log, cwd=self.folder)
+                [self.binary, *map(str, arguments)], stdout=log, stderr=log, cwd=self.folder, env=environment)
 
-    def start(self, host):
+    def start(self, host, *more_flags, data=None):
         self.data(host).parent.mkdir(exist_ok=True)
         flags = [f"--peer={p}@{self.address(p, 'trunk')}@{self.address(p, 'api')}" for p in HOSTS]
         flags += [f"--{service}={self.address(host, service)}" for service in ("api", "tcp")]
         if host != GATEWAY:  # Small groups, so that a few hundred matches have many sets of replicas.
-            flags += [f"--trunk={self.address(host, 'trunk')}", "--rooms-per-group=20"]
+            flags += [f"--trunk={self.address(host, 'trunk')}", "--rooms-per-group=20",
+                      f"--archive={self.archive(host)}"]
         self.spawn(host, "gateway" if host == GATEWAY else "host", "--id", host, "--keys", self.keys,
-                   "--data", self.data(host), "--plaintext", "--threads=1",
-                   f"--fault-socket={self.folder}/{host}.sock", *flags)
+                   "--data", data or self.data(host), "--plaintext", "--threads=1",
+                   f"--fault-socket={self.folder}/{host}.sock", *flags, *more_flags)
 
     async def kill(self, *hosts):
         for host in hosts:
@@ -62,10 +76,20 @@ class Cluster:
         for host in hosts:
             await asyncio.to_thread(self.processes[host].wait)
 
+    async def terminate(self, host):
+        self.processes[host].terminate()
+        return await asyncio.to_thread(self.processes[host].wait)
+
+    def reboot(self, *hosts):
+        """Clears the memory of these stopped hosts' machines, and with it their restart markers."""
+        for host in hosts:
+            shutil.rmtree(self.memory / str(host), ignore_errors=True)
+
     def stop(self):
         for process in self.processes.values():
             process.kill()
             process.wait()
+        shutil.rmtree(self.memory)
 
     async def switch(self, command, *hosts):
         async def one(host):
@@ -78,16 +102,17 @@ class Cluster:
 
     async def copy_disk(self, host):
         # The host is running, so a file may vanish under cp. Such a backup is fair game.
-        copy = ["cp", "-aT", self.data(host).parent, self.folder / "backup"]
+        copy = ["cp", "-aT", self.data(host).parent, self.backup(host)]
         await asyncio.to_thread(subprocess.run, copy, capture_output=True)
 
     async def replace_disk(self, host, backup):
         await asyncio.to_thread(shutil.rmtree, self.data(host).parent)
         if backup:
-            (self.folder / "backup").rename(self.data(host).parent)
+            self.backup(host).rename(self.data(host).parent)
 
-    def corrupt(self, host, chance):
-        for path in sorted(self.data(host).parent.rglob("*")):
+    def corrupt(self, host, chance, folder=None):
+        """Flips three bits in each file under `folder`, or else on the whole disk."""
+        for path in sorted((folder or self.data(host).parent).rglob("*")):
             if path.is_file() and path.parent != self.data(host):
                 with open(path, "r+b") as file:
                     used = len(file.read().rstrip(b"\0"))
@@ -96,6 +121,21 @@ class Cluster:
                         byte = file.read(1)[0]
                         file.seek(place)
                         file.write(bytes([byte ^ 0x10]))
+
+    async def health(self, host):
+        """Whether `ironfield admin health` exits with 0 at this host, and what it prints."""
+        command = [self.binary, "admin", "health", f"--url=http://{self.address(host, 'api')}", f"--key={self.key}"]
+        run = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        return run.returncode == 0, run.stdout
+
+    async def healthy(self):
+        """Returns the moment that `admin health` passes, as an operator's script would. It waits 90 s at most."""
+        deadline = now() + 90_000
+        while now() < deadline:
+            if (await self.health(next(self.rota)))[0]:
+                return True
+            await asyncio.sleep(0.05)
+        return False
 
     def request(self, host, method, path, body, headers, timeout):
         connection = http.client.HTTPConnection(self.address(host, "api"), timeout=timeout)
@@ -128,10 +168,10 @@ class Cluster:
 
     async def whole(self):
         """Waits, for 30 s at most, until every group has its leader and all its replicas."""
-        deadline, count = now() + 30_000, len(HOSTS) + (GATEWAY in self.processes)
+        deadline, nodes = now() + 30_000, len(HOSTS) + (GATEWAY in self.processes)
         while now() < deadline:
             status, view = await self.ask(next(self.rota), "GET", "/v1/cluster")
-            if (status == 200 and [node["state"] for node in view["nodes"]] == ["ready"] * count
+            if (status == 200 and [node["state"] for node in view["nodes"]] == ["ready"] * nodes
                     and all(g["leader"] and not g["behind"] + g["waiting_for"] for g in view["groups"])):
                 return view
             await asyncio.sleep(0.2)

@@ -35,6 +35,14 @@ def longest_gap(since, until):
     return max(gaps, default=(0, ""))
 
 
+async def stuck_matches():
+    """The matches that get no new turns within 30 s."""
+    deadline, tops = now() + 30_000, {room: room.top for room in live()}
+    while (stuck := [r.name for r in tops if r.top <= tops[r] + 1 and r in live()]) and now() < deadline:
+        await sleep(0.05)
+    return stuck
+
+
 class Faults:
     def __init__(self, cluster, seed, stale_s):
         self.cluster, self.random, self.stale_s = cluster, random.Random(seed), stale_s
@@ -48,11 +56,9 @@ class Faults:
         say(f"{name}: hosts {sorted(hosts)}")
         began = now()
         yield
-        until, tops = now(), {room: room.top for room in live()}
-        view = await self.cluster.whole()
+        until = now()
+        view, stuck = await gather(self.cluster.whole(), stuck_matches())
         expect("the cluster is whole within 30 s of a fault's end", view, name)
-        while (stuck := [r.name for r in tops if r.top <= tops[r] + 1 and r in live()]) and now() < until + 30_000:
-            await sleep(0.05)
         expect("matches go on within 30 s of a fault's end", not stuck, f"{name}: {stuck}")
         back = now() - until
         await sleep(max(0.5, 2.2 - back / 1000))
@@ -64,6 +70,16 @@ class Faults:
                         "clients": view and sum(node["clients"] for node in view["nodes"])})
         if name in ("drain", "sigterm"):
             expect("a planned move leaves no gap above 300 ms", gap <= 300, f"{name}: {gap} ms in {where}")
+
+    @asynccontextmanager
+    async def second_fault(self, name, hosts):
+        """A fault beside one that stays in force. Matches must go on once it is undone."""
+        say(f"  and {name}: hosts {sorted(hosts)}")
+        began = now()
+        yield
+        write("fault", began, until=now(), machines=len(hosts), majority=False, what=name)
+        stuck = await stuck_matches()
+        expect("matches go on beside a host that stays out", not stuck, f"{name}: {stuck}")
 
     @asynccontextmanager
     async def outage(self, victims):
@@ -79,6 +95,15 @@ class Faults:
         self.errands.append(asyncio.create_task(self.racer.open([host, *others])))
         if ending:
             self.errands.append(asyncio.create_task(ending.end()))
+
+    async def new_matches(self, name, hosts):
+        """Makes more matches than a group has places, so that the hosts must found one, and records the last."""
+        cluster = self.cluster
+        request = "POST", "/v1/matches", {"spec": {"start_timeout_s": 0, "abandon_after_s": 20}}
+        asking = [cluster.insist(*request, host=hosts[n % 2], timeout=30) for n in range(45)]
+        for status, answer in await gather(*asking):
+            expect("matches are made with two hosts of three", status == 201, f"{name}: {status} {answer}")
+        return await Room(cluster, f"born beside {name}", [Client] * 2).open(hosts)
 
     async def single(self, kind, target, role="leader", name=None):
         cluster = self.cluster
@@ -112,13 +137,13 @@ class Faults:
             return await cluster.switch("clock_jump -7200", host)  # and there it stays
         if kind == "power_loss":
             await cluster.switch("power_loss", host)
+            cluster.reboot(host)
             await sleep(HOLD_S)
         if kind == "drain":
             status, answer = await cluster.ask(host % 5 + 1, "POST", f"/v1/nodes/{host}/drain", timeout=70)
             expect("a right request gets no final error", status == 200, f"drain: {status} {answer}")
         if kind in ("drain", "sigterm"):
-            process.terminate()
-            expect("SIGTERM ends a host cleanly", await asyncio.to_thread(process.wait) == 0, kind)
+            expect("SIGTERM ends a host cleanly", await cluster.terminate(host) == 0, kind)
         await cluster.kill(host)
         if kind in ("wipe", "rollback"):
             await cluster.replace_disk(host, backup=kind == "rollback")
@@ -238,5 +263,6 @@ class Faults:
             async with self.outage(live()):
                 await sleep(1)
                 await self.cluster.kill(*HOSTS)
+            self.cluster.reboot(*HOSTS)
             for host in HOSTS:
                 self.cluster.start(host)

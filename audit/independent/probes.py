@@ -83,6 +83,16 @@ async def stale_answers(cluster, room, host, patience):
            f"host {host}'s edge: {ending} after {turns} turns")
 
 
+async def no_denial(cluster, room, host):
+    """While the hosts that know of a live match are away, the others may say nothing, or the truth."""
+    (known, status), (made, answer) = await asyncio.gather(
+        cluster.ask(host, "GET", f"/v1/matches/{room.id}"),
+        cluster.ask(host, "POST", *await room.request(), {"Idempotency-Key": room.name}))
+    expect("a live match never gets a 404", known in (None, 503, 200), f"{room.name} at {host}: {known} {status}")
+    expect("one key makes one match", made in (None, 503) or made == 201 and answer["status"]["id"] == room.id,
+           f"{room.name} is {room.id}, and at host {host} {made} {answer!s:.100}")
+
+
 async def no_spare_match(cluster, room):
     found, after = set(), ""
     while after is not None:

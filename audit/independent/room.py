@@ -24,11 +24,15 @@ class Room:
         self.touched = set()  # hosts that it has had a replica or a connection on, since the last look
         self.id, self.ended_at, self.top, self.events, self.turns = None, inf, -1, set(), None
 
+    async def request(self):
+        """The path and the body that create this match."""
+        if self.preloaded:
+            return "/v1/matches/from-replay", await asyncio.to_thread(wire.invent_replay, self.spec, self.preloaded)
+        return "/v1/matches", {"spec": self.spec, "label": f"audit {self.name};"}
+
     async def create(self, host=None):
         """Asks for the match; every answer, whenever it is asked again, must name the same one."""
-        request = "/v1/matches", {"spec": self.spec, "label": f"audit {self.name};"}
-        if self.preloaded:
-            request = "/v1/matches/from-replay", await asyncio.to_thread(wire.invent_replay, self.spec, self.preloaded)
+        request = await self.request()
         status, answer = await self.cluster.insist(
             "POST", *request, {"Idempotency-Key": self.name}, host, timeout=30 if self.preloaded else 3)
         got = answer["status"]["id"] if status == 201 else f"{status} {answer}"
