@@ -98,7 +98,8 @@ impl Host {
             let recovery = Recovery::new(group, log, &mut cx).with_damage(damage);
             replicas.insert(group, Replica::Recovering(recovery));
         }
-        let (allocations, periodic) = (Allocations::default(), PeriodicTasks::new(now));
+        let (allocations, periodic) =
+            (Allocations::default(), PeriodicTasks::new(now, restored.has_run_before));
         Host {
             cx,
             replicas,

@@ -201,7 +201,9 @@ impl Recovery {
     /// The hosts without whose answer it is not safe to go on.
     pub fn waiting_for(&self, cx: &Context) -> BTreeSet<NodeId> {
         let mut needed = self.unanswered(cx);
-        needed.retain(|&host| !cx.cell.is_lost(host));
+        // An old disk may bring back a loss that has been withdrawn. So just after a start, even a
+        // lost host is given the time to be heard.
+        needed.retain(|&host| !cx.cell.is_lost(host) || cx.cell.may_be_alive(cx.now, host));
         needed
     }
 

@@ -40,7 +40,9 @@ impl Host {
                     Err(Refusal::NoEffect(format!("no operator has given host {host} up")))
                 }
             },
-            Call::AcceptLoss(host) if !cx.cell.is_silent(cx.now, host) => {
+            Call::AcceptLoss(host)
+                if !cx.cell.is_silent(cx.now, host) || cx.cell.is_deaf(cx.now, host) =>
+            {
                 Err(Refusal::Invalid(format!("host {host} is not lost: it is running")))
             }
             Call::AcceptLoss(host) if cx.cell.is_lost(host) => {

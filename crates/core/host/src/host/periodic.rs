@@ -20,15 +20,17 @@ const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 
 pub struct PeriodicTasks {
     started: Time,
+    has_run_before: bool,
     next_status: Time,
     next_tidy: Time,
     next_orphan_sweep: Time,
 }
 
 impl PeriodicTasks {
-    pub fn new(now: Time) -> PeriodicTasks {
+    pub fn new(now: Time, has_run_before: bool) -> PeriodicTasks {
         PeriodicTasks {
             started: now,
+            has_run_before,
             next_status: now,
             next_tidy: now,
             next_orphan_sweep: now + ORPHANS_KEPT_FOR,
@@ -162,9 +164,25 @@ impl Host {
             .collect();
         let known = cell.hosts().filter(|&(id, _)| !cell.is_lost(id)).count();
         let waited = now - self.periodic.started >= FOUND_WITHOUT_ALL_AFTER;
-        if up.first() == Some(&cell.me) && (up.len() == known || waited && up.len() > known / 2) {
+        let has_enough_hosts = up.len() == known || waited && up.len() > known / 2;
+        if up.first() != Some(&cell.me) || !has_enough_hosts {
+            return;
+        }
+        if self.silent_hosts_may_hold_the_directory() {
+            cov_mark::hit!(directory_awaited_from_silent_hosts);
+        } else {
             self.found_group(true);
         }
+    }
+
+    /// Only the directory's own hosts save its id, so after a power cut a majority of a large cell
+    /// may know nothing of it. One silent host alone cannot hide it, since it is saved on two.
+    fn silent_hosts_may_hold_the_directory(&self) -> bool {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        let silent = cell.others().filter(|&host| cell.is_silent(now, host) && !cell.is_lost(host));
+        let is_new_cell = !self.periodic.has_run_before
+            && cell.hosts().all(|(_, peer)| peer.status.groups_recovering == 0);
+        silent.count() >= 2 && !is_new_cell
     }
 
     fn tidy_disk(&mut self) {

@@ -114,3 +114,63 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     cell.run_ms(3000);
     assert!(overview(&mut cell, a).groups.iter().all(|group| group.id != old.id));
 }
+
+/// The hosts that boot first are a majority of the cell, and none of them has saved a word of its directory.
+#[test]
+fn no_second_directory_is_founded_when_its_hosts_are_the_last_to_boot() {
+    cov_mark::check!(directory_awaited_from_silent_hosts);
+    let mut cell = Cell::new(7);
+    let holders = overview(&mut cell, NodeId(1)).groups.remove(0).replicas;
+    let hosts: Vec<_> = (1..=7).map(NodeId).collect();
+    let early: Vec<_> = hosts.iter().copied().filter(|host| !holders.contains(host)).collect();
+    hosts.iter().for_each(|&host| cell.stop(host));
+    early.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(10_000);
+    assert!(early.iter().all(|&host| overview(&mut cell, host).groups.is_empty()));
+
+    for &host in &holders {
+        cell.call(early[0], Call::AcceptLoss(host)).unwrap();
+    }
+    cell.run_ms(3000);
+    assert!(early.iter().all(|&host| overview(&mut cell, host).ready));
+}
+
+#[test]
+fn a_new_cell_founds_its_directory_though_two_of_five_hosts_never_came_up() {
+    let mut cell = Cell::default();
+    cell.disks.extend((1..=5).map(|id| (NodeId(id), Disk::default())));
+    (1..=3).for_each(|id| cell.start(NodeId(id)));
+    cell.run_ms(5000);
+    assert!(overview(&mut cell, NodeId(1)).ready);
+}
+
+/// Its next bulletin would withdraw the loss, so the order would be answered and then come to nothing.
+#[test]
+fn the_loss_of_a_host_that_runs_but_cannot_be_dialled_is_refused() {
+    let mut cell = Cell::new(4);
+    cell.stalled.insert(NodeId(4));
+    cell.run_ms(3000);
+    assert!(cell.call(NodeId(1), Call::AcceptLoss(NodeId(4))).is_err());
+}
+
+#[test]
+fn two_old_disks_that_take_a_running_host_for_lost_still_ask_it() {
+    let mut cell = Cell::new(3);
+    let (_, [a, b, c]) = cell.play();
+    cell.stop(a);
+    cell.run_ms(1000);
+    cell.call(b, Call::AcceptLoss(a)).unwrap();
+    cell.run_ms(100);
+    let old = [b, c].map(|host| (host, cell.disks[&host].clone()));
+    cell.start(a);
+    cell.run_ms(3000);
+    assert_turns_flow(&mut cell);
+
+    // The two reach each other a moment before they reach the third.
+    cell.disks.extend(old);
+    cell.cut_off.insert(a);
+    [b, c].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(200);
+    cell.cut_off.clear();
+    assert_turns_flow(&mut cell);
+}
