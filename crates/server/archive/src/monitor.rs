@@ -63,8 +63,8 @@ struct State {
     peers: BTreeMap<NodeId, Peer>,
     /// The view in which all of this host's objects were last found to have enough copies.
     checked: View,
-    /// Partitions that are known or suspected to be short of copies.
-    short: BTreeSet<Partition>,
+    /// Partitions that are known or suspected to be short of copies, and how often that was noted.
+    short: BTreeMap<Partition, u64>,
     /// How many machines could have a copy, as of the last round.
     copies_possible: usize,
     is_sampled: bool,
@@ -79,11 +79,13 @@ impl State {
         present.map(|(&id, peer)| Some((id, (peer.answer?.epoch, peer.machine.clone())))).collect()
     }
 
-    fn problem(&self) -> Option<String> {
+    /// `hosts` are those of the cell at present, which may have changed since the last round.
+    fn problem(&self, hosts: &BTreeSet<NodeId>) -> Option<String> {
         if let Some(failure) = self.folder_failure.as_ref().or(self.check_failure.as_ref()) {
             return Some(format!("cannot check the copies of its archive: {failure}"));
         }
-        let is_checked_here = self.view().is_some_and(|view| view == self.checked)
+        let is_checked_here = self.peers.keys().eq(hosts)
+            && self.view().is_some_and(|view| view == self.checked)
             && self.checked.values().any(|(epoch, _)| *epoch == self.epoch);
         if !is_checked_here || !self.short.is_empty() {
             return Some("is checking that its archived matches have enough copies".into());
@@ -117,7 +119,7 @@ impl Default for Monitor {
             epoch: crate::random(),
             peers: BTreeMap::new(),
             checked: View::new(),
-            short: BTreeSet::new(),
+            short: BTreeMap::new(),
             copies_possible: COPIES_WANTED,
             is_sampled: false,
             folder_failure: None,
@@ -145,18 +147,19 @@ impl Monitor {
     }
 
     pub fn note_short(&self, partition: Partition) {
-        self.state().short.insert(partition);
+        *self.state().short.entry(partition).or_default() += 1;
     }
 }
 
 impl Archive {
     /// Why it may not be safe to take a host away, as the end of a sentence that begins "Host 1".
-    pub fn problem(&self) -> Option<String> {
+    pub fn problem(&self, cell: &impl Cell) -> Option<String> {
         if !self.store.is_folder() {
             return None;
         }
+        let hosts = cell.keepers().iter().map(|keeper| keeper.id).collect();
         match self.store.damaged().len() {
-            0 => self.monitor.state().problem(),
+            0 => self.monitor.state().problem(&hosts),
             count => Some(format!("has damaged files in its archive, not yet replaced: {count}")),
         }
     }
@@ -196,7 +199,7 @@ impl Archive {
                 }
                 state.check_failure = failure;
             }
-            gap = if self.problem().is_some() { ROUND_GAP.min(gap * 5 / 4) } else { ROUND_GAP };
+            gap = if self.problem(cell).is_some() { ROUND_GAP.min(gap * 5 / 4) } else { ROUND_GAP };
             // A check that keeps failing must not keep the disks busy.
             let has_failed = self.monitor.state().check_failure.is_some();
             let rest = if has_failed { gap.max(began.elapsed()) } else { gap };
@@ -232,7 +235,7 @@ impl Archive {
             let machines: BTreeSet<_> = view.values().map(|(_, machine)| machine).collect();
             state.copies_possible = machines.len().min(COPIES_WANTED);
             let is_new_view = view != state.checked;
-            (view, is_new_view, state.short.clone())
+            (view, is_new_view, state.short.keys().copied().collect::<BTreeSet<_>>())
         };
         if is_new_view {
             partitions.extend(self.store.in_folder(|folder| folder.partitions()).await?);
@@ -241,8 +244,13 @@ impl Archive {
         let (mut partitions, keepers) = (Vec::from_iter(partitions), keepers_in(&view));
         fastrand::shuffle(&mut partitions);
         for partition in partitions {
+            let noted = self.monitor.state().short.get(&partition).copied();
             self.restore_copies(cell, &keepers, partition).await?;
-            self.monitor.state().short.remove(&partition);
+            // An object that was stored short of a copy meanwhile may have been missed.
+            let mut state = self.monitor.state();
+            if state.short.get(&partition).copied() == noted {
+                state.short.remove(&partition);
+            }
         }
         self.monitor.state().checked = view;
         Ok(())

@@ -51,7 +51,7 @@ impl Rpc for GetReport {
         };
         let core = node.host.as_ref().map(|host| host.core.stats()).unwrap_or_default();
         let (edge, usage) = (node.edge.stats(), telemetry::Usage::now());
-        let archive_problem = node.host.as_ref().and_then(|host| host.archive.problem());
+        let archive_problem = node.host.as_ref().and_then(|host| host.archive.problem(node));
         let status = NodeStatus {
             info: node.info.clone(),
             state,

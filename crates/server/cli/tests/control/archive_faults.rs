@@ -191,3 +191,25 @@ fn one_fast_clock_expires_nothing_in_a_shared_bucket() {
     // S3 refuses requests from a clock that is more than a quarter of an hour off.
     replays_last_their_retention(lab, "--archive s3://bucket/league", 600, &["s3/bucket/league"]);
 }
+
+#[test]
+fn health_passes_only_once_a_removed_hosts_copies_are_made_elsewhere() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    lab.plan(4, "host", &format!("{HASTY} {}", lab.as_peer(1)));
+    lab.start(4);
+    lab.await_members(1, 4);
+    let path = format!("replays/0/{}/{id}.replay", id.group());
+    assert!(!folder(&lab, 4).join(&path).exists());
+
+    assert!(lab.run(1, "admin give-up 3").status.success());
+    until("no group counts on host 3", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let mut replicas = cell.groups.iter().flat_map(|group| &group.replicas);
+        replicas.all(|host| host.0 != 3).then_some(())
+    });
+    lab.kill(3);
+    until("host 3 is removed", || lab.run(1, "admin remove 3").status.success().then_some(()));
+    lab.await_members(1, 3);
+    assert!(folder(&lab, 4).join(&path).exists(), "health passed with two copies");
+}
