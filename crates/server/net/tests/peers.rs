@@ -227,3 +227,39 @@ fn callers_that_have_not_said_who_they_are_are_read_one_in_each_pass() {
         }
     }
 }
+
+/// A TLS 1.3 `ClientHello` that offers early data and no key share. The server asks for another,
+/// and until that comes it skips application records, as the standard requires.
+fn hello_with_early_data() -> Vec<u8> {
+    let sized = |bytes: &[u8]| [&(bytes.len() as u16).to_be_bytes(), bytes].concat();
+    let versions = [0, 43, 0, 3, 2, 3, 4];
+    let groups = [0, 10, 0, 4, 0, 2, 0, 0x1d];
+    let signatures = [0, 13, 0, 8, 0, 6, 4, 3, 8, 7, 8, 4];
+    let (no_key_share, early_data) = ([0, 51, 0, 2, 0, 0], [0, 42, 0, 0]);
+    let extensions = [&versions[..], &groups, &signatures, &no_key_share, &early_data].concat();
+    let suites = sized(&[0x13, 1, 0x13, 2, 0x13, 3]);
+    let hello = [&[3, 3][..], &[0; 33], &suites, &[1, 0], &sized(&extensions)].concat();
+    [&[0x16, 3, 1][..], &sized(&[&[1, 0][..], &sized(&hello)].concat())].concat()
+}
+
+#[test]
+fn a_stranger_whose_tls_records_carry_nothing_is_read_only_a_little_in_each_pass() {
+    let (_dir, keys) = new_keys();
+    let mut node = host(1, Some(&keys));
+    let mut caller = std::net::TcpStream::connect(node.roster.me().peer_address.unwrap()).unwrap();
+    // That is 60 KB of records to be skipped, and then one that ends the connection.
+    let skipped = [0x17, 3, 3, 0, 1, 0].repeat(10_000);
+    caller.write_all(&[hello_with_early_data(), skipped, vec![0xff; 5]].concat()).unwrap();
+    caller.set_nonblocking(true).unwrap();
+    let mut passes_since_answered = 0;
+    loop {
+        node.step();
+        let mut answer = Vec::new();
+        let outcome = caller.read_to_end(&mut answer);
+        passes_since_answered += usize::from(passes_since_answered > 0 || !answer.is_empty());
+        if !outcome.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock) {
+            break;
+        }
+    }
+    assert!(passes_since_answered >= 7, "it was all read in {passes_since_answered} passes");
+}

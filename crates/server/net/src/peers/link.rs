@@ -130,6 +130,9 @@ impl Link {
     pub fn fill(&mut self, now: Time, scratch: &mut [u8]) -> io::Result<bool> {
         self.read_at = now;
         self.inbox.compact();
+        if self.is_stranger() {
+            return self.fill_from_stranger(now, scratch);
+        }
         let mut budget = self.frame_max().min(READ_BUDGET);
         while budget > 0 {
             let room = budget.min(scratch.len());
@@ -144,6 +147,21 @@ impl Link {
             }
         }
         Ok(true)
+    }
+
+    /// A stranger's budget counts raw bytes, since it may send TLS records that carry nothing.
+    fn fill_from_stranger(&mut self, now: Time, scratch: &mut [u8]) -> io::Result<bool> {
+        let room = HELLO_MAX.min(scratch.len());
+        match self.stream.read_counted(&mut scratch[..room]) {
+            (Ok(0), _) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed")),
+            (Ok(read), _) => {
+                self.inbox.bytes.extend_from_slice(&scratch[..read]);
+                self.heard = now;
+                Ok(true)
+            }
+            (Err(error), raw_len) if error.kind() == ErrorKind::WouldBlock => Ok(raw_len > 0),
+            (Err(error), _) => Err(error),
+        }
     }
 
     pub fn flush(&mut self, now: Time) -> io::Result<()> {
