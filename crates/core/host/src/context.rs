@@ -16,21 +16,26 @@ use ironfield_protocol::{MatchId, NodeId, Time, TurnNumber};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// Blocks read from segments, so that paging through one does not read it again and again.
+/// The size of the cache of blocks read from segments. A client fetches a block in many pages, and
+/// the cache saves reading it for each.
 const BLOCK_CACHE_BYTES: usize = 32 << 20;
 
 /// A sync that takes this long marks the disk as slow; a healthy one takes a few milliseconds.
 const SLOW_SYNC: Duration = Duration::from_millis(300);
 
-/// And the mark stays for this long, since a slow disk looks well just after each sync.
+/// How long a host stays degraded after the last sign of trouble. A slow disk looks healthy just
+/// after each sync, so the mark has to outlast that.
 const DEGRADED_FOR: Duration = Duration::from_secs(1);
 
-/// Hosts that share a disk all stall together. This is time to hear of it before handing over.
+/// How long a degraded host waits before it hands its groups over. Hosts that share a disk all
+/// stall together, and this gives it time to hear that the others are no better.
 const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
 
-/// Logs borrowed at once. Each is a megabyte or two, and a lender has turns to close.
+/// How many logs this host copies from its peers at once. Each is a megabyte or two, and the peer
+/// that sends it has turns to close.
 const TRANSFERS_MAX: usize = 3;
 
+/// The state that all of a host's replicas share. It is passed to nearly every function as `cx`.
 pub struct Context {
     pub now: Time,
     pub config: Config,
@@ -46,17 +51,19 @@ pub struct Context {
     pub snapshots: Cache<(MatchId, TurnNumber), (SnapshotHeader, Bytes)>,
     pub stagger: Stagger,
     pub stats: Stats,
-    /// The turns a second of all rooms led from here.
+    /// The total turns per second of all rooms that this host leads.
     pub turns_per_s: u32,
-    /// The sum of the leaders' `uploading`.
+    /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.
     pub uploading: u32,
-    /// The logs being borrowed right now.
-    pub transfer: BTreeSet<ironfield_protocol::GroupId>,
+    /// The groups whose logs are being copied from a peer right now.
+    pub transfers: BTreeSet<ironfield_protocol::GroupId>,
+    /// The earliest time at which this host may begin another handover.
     pub next_handover: Time,
-    /// This process has just stalled. Until then, the silence of others proves nothing.
+    /// Until this time, the silence of other hosts proves nothing, because this process has just
+    /// stalled and may not have read their messages yet.
     pub unsure_until: Time,
     pub draining: bool,
-    /// Since when, and until when, the disk or the network counts as bad.
+    /// The times since when and until when this host's disk or network counts as degraded.
     degraded: Option<(Time, Time)>,
 }
 
@@ -78,7 +85,7 @@ impl Context {
             stats: Stats::default(),
             turns_per_s: 0,
             uploading: 0,
-            transfer: BTreeSet::new(),
+            transfers: BTreeSet::new(),
             next_handover: now,
             unsure_until: now,
             draining: false,
@@ -91,10 +98,13 @@ impl Context {
         self.config.id
     }
 
+    /// Whether another replica may start to copy a log from a peer.
     pub fn may_start_transfer(&self) -> bool {
-        self.transfer.len() < TRANSFERS_MAX && !self.wal.is_backed_up()
+        self.transfers.len() < TRANSFERS_MAX && !self.wal.is_backed_up()
     }
 
+    /// Marks this host as degraded if its disk is failing or slow, and clears a mark that has run
+    /// out.
     pub fn check_disk(&mut self) {
         let now = self.now;
         if self.wal.failing || now >= self.unsure_until && self.wal.stalled_for(now) >= SLOW_SYNC {
@@ -103,7 +113,7 @@ impl Context {
         self.degraded = self.degraded.filter(|&(_, until)| now < until);
     }
 
-    /// A host behind a slow network is treated like one with a slow disk: it gets no new work.
+    /// Marks this host as degraded if its network is slow, so that it gets no new work.
     pub fn check_network(&mut self) {
         if self.now >= self.unsure_until && self.cell.has_slow_network(self.now) {
             cov_mark::hit!(host_found_its_network_slow);
@@ -120,6 +130,7 @@ impl Context {
         self.degraded.is_some()
     }
 
+    /// Whether this host is being drained or has been given up.
     pub fn is_leaving(&self) -> bool {
         self.draining || self.cell.health(self.now, self.me()) == Health::GivenUp
     }

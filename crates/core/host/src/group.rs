@@ -1,4 +1,5 @@
-//! A replica that takes part in its group: it saves entries, applies them, and may lead.
+//! A replica that has finished recovery. It saves its group's entries, applies the committed ones,
+//! and may lead.
 
 pub mod command;
 pub mod history;
@@ -25,9 +26,11 @@ use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::VecDeque;
 
-/// The most that one pass applies: about a millisecond's work, so catching up holds up no turn.
+/// The most bytes of entries that one tick applies. That is about a millisecond's work, so a
+/// replica that is catching up does not delay the turns of other groups.
 const APPLY_BYTES_MAX: usize = 128 << 10;
 
+/// This host's active replica of one group.
 pub struct Group {
     pub consensus: Consensus,
     pub state: State,
@@ -36,7 +39,8 @@ pub struct Group {
     closings: Closings,
     /// The size of the commands applied since the last `Compact`.
     uncompacted_bytes: usize,
-    /// Present once this replica leads and has applied everything from earlier terms.
+    /// The leader's state. It exists once this replica leads and has applied everything from
+    /// earlier terms.
     leader: Option<Box<Leader>>,
     relays: Relays,
     /// When this replica won its recent elections, oldest first.
@@ -44,7 +48,7 @@ pub struct Group {
 }
 
 impl Group {
-    /// A replica of a new group, or `None` if no group can have these members.
+    /// Makes a replica of a new group. Returns `None` if no group can have these members.
     pub fn found(
         id: GroupId,
         members: Members,
@@ -58,6 +62,7 @@ impl Group {
         Group::resume(id, log, cx).ok()
     }
 
+    /// Makes a replica from a log that recovery has approved. It starts as a follower.
     pub fn resume(id: GroupId, log: Log, cx: &mut Context) -> Result<Group, Unreadable> {
         let state = read_checkpoint(id, &log.checkpoint, cx.formats.newest)?;
         Ok(Group {
@@ -82,22 +87,27 @@ impl Group {
         self.consensus.committed() == Position::FOUNDING.index
     }
 
+    /// Gives access to the leader's operations, if this replica leads.
     pub fn leading<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
         let Group { leader, consensus, state, .. } = self;
         Some(Leading { leader: leader.as_mut()?, consensus, state, cx })
     }
 
+    /// Takes a Raft message from another replica.
     pub fn on_raft(&mut self, from: NodeId, message: RaftMessage, cx: &mut Context) {
         self.consensus.step(from, message, cx);
         self.check_role(cx);
     }
 
+    /// Takes an edge's request to be sent a room's saved turns by this replica. See [`relays`].
     pub fn relay(&mut self, request: RelayRequest, room: MatchId, cx: &mut Context) {
         if !lost_majority::is_unconfirmed(self.consensus.log()) {
             self.relays.grant(request, room, &self.state, cx);
         }
     }
 
+    /// Does whatever is due: applies committed entries, compacts, runs Raft's timers and closes
+    /// turns.
     pub fn tick(&mut self, cx: &mut Context) {
         self.relays.expire(cx.now);
         self.consensus.flush(cx);
@@ -117,6 +127,7 @@ impl Group {
         self.consensus.flush(cx);
     }
 
+    /// The time at which [`tick`](Self::tick) next has something to do.
     pub fn deadline(&self, cx: &Context) -> Time {
         if self.can_apply() {
             return cx.now;
@@ -141,6 +152,7 @@ impl Group {
         }
     }
 
+    /// Drops the leader's state, if any, and tells its edges and callers who leads now.
     pub fn resign(&mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
             leader.resign(self.consensus.leader().filter(|&next| next != cx.me()), cx);
@@ -151,7 +163,9 @@ impl Group {
         self.applied.index < self.consensus.committed() && !self.compaction.is_backed_up()
     }
 
-    /// An entry that cannot be read is never skipped: the replicas that can read it would differ.
+    /// Applies committed entries, up to [`APPLY_BYTES_MAX`]. An entry that cannot be read is an
+    /// error and is never skipped, because this replica would then differ from those that can read
+    /// it.
     fn apply(&mut self, cx: &mut Context) -> Result<(), FormatError> {
         let mut bytes = 0;
         while self.can_apply() && bytes < APPLY_BYTES_MAX {
@@ -186,7 +200,8 @@ impl Group {
             }
             if let Outcome::Compacted { number, blocks } = outcome {
                 self.uncompacted_bytes = 0;
-                // In the format of the `Compact`, so that every replica writes the same checkpoint.
+                // The checkpoint is encoded in the format of the `Compact` entry, so that every
+                // replica writes the same bytes.
                 format.scope(|| {
                     self.compaction.begin(at, (number, blocks), &self.consensus, &self.state, cx)
                 });
@@ -205,6 +220,7 @@ impl Group {
         })
     }
 
+    /// Describes this replica for the health report.
     pub fn view(&self, cx: &Context) -> GroupView {
         let consensus = &self.consensus;
         let is_recent = |&&at: &&Time| cx.now - at < RECENT_ELECTIONS;
@@ -231,6 +247,7 @@ impl Group {
     }
 }
 
+/// Decodes the group's state from a checkpoint, for a build that speaks formats up to `newest`.
 pub fn read_checkpoint(
     group: GroupId,
     checkpoint: &Checkpoint,

@@ -1,4 +1,5 @@
-//! One host: it routes each input to the replica that it is for, and wakes replicas when they are due.
+//! A host's entry points. They route each input to the replica that it is for, and wake replicas
+//! when their timers are due.
 
 mod allocation;
 mod api;
@@ -38,12 +39,17 @@ use periodic::PeriodicTasks;
 use replicas::{Replica, Replicas};
 use std::time::Duration;
 
-/// The routine runs every 100 ms, so a gap this long means that this process was not running.
+/// A gap this long between two ticks means that this process was not running, since the periodic
+/// tasks wake it every 100 ms.
 const STALL: Duration = Duration::from_millis(200);
 
-/// After a stall, the time that peers get to be heard before anything is concluded from silence.
+/// After this process has stalled, how long its peers get to be heard before their silence counts
+/// against them.
 const AFTER_STALL: Duration = Duration::from_millis(150);
 
+/// One host: all its replicas, and what it knows about its cell.
+///
+/// A driver passes it each [`Input`], calls [`tick`](Host::tick), and carries out each [`Effect`].
 pub struct Host {
     cx: Context,
     replicas: Replicas,
@@ -62,7 +68,8 @@ pub struct Host {
 }
 
 impl Host {
-    /// If it cannot read all that was `restored`, it has [`halted`](Host::halted) from the start.
+    /// Starts a host from what was found on its disk. If this build cannot read all of that, the
+    /// host has [`halted`](Host::halted) from the start.
     pub fn new(config: Config, restored: Restored, now: Time) -> Host {
         let readable = restored.check(config.format_max);
         let mut host = restored.in_use.scope(|| Host::resume(config, restored, now));
@@ -117,12 +124,14 @@ impl Host {
         }
     }
 
+    /// Takes one input. Call [`tick`](Host::tick) afterwards to act on it.
     pub fn handle(&mut self, now: Time, input: Input) {
         self.cx.now = now;
         self.in_format(|host| host.route(now, input));
     }
 
-    /// Runs `work` in the cell's format: all that it proposes, logs and sends to peers is in that.
+    /// Runs `work` with the cell's format as the current one, so that everything it proposes, logs
+    /// or sends to peers is encoded in that format.
     fn in_format(&mut self, work: impl FnOnce(&mut Host)) {
         if self.halted().is_none() {
             self.format().scope(|| work(self));
@@ -152,7 +161,8 @@ impl Host {
         }
     }
 
-    /// `now` must be read after the last `handle`: it is taken as the moment when turns close.
+    /// Does whatever is due, such as closing turns. `now` must be read after the last `handle`,
+    /// because it is taken as the moment at which the turns close.
     pub fn tick(&mut self, now: Time) {
         self.cx.now = now;
         let cx = &mut self.cx;
@@ -178,11 +188,13 @@ impl Host {
         self.cx.wal.flush(now, &mut self.cx.out);
     }
 
+    /// Takes the next effect that the driver must carry out.
     pub fn poll(&mut self) -> Option<Effect> {
         self.cx.out.pop()
     }
 
-    /// What this host met that it cannot read. It does nothing more, and its process must stop.
+    /// The data that this build could not read, if the host has met any. A halted host does nothing
+    /// more, and its process must stop.
     pub fn halted(&self) -> Option<&Unreadable> {
         self.cx.out.halted()
     }
@@ -192,6 +204,7 @@ impl Host {
         self.cx.formats.in_use
     }
 
+    /// The time by which `tick` must be called again, even if no input arrives.
     pub fn next_deadline(&self) -> Time {
         if let Some(departure) = &self.departure {
             return departure.next_deadline();
@@ -199,7 +212,8 @@ impl Host {
         self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline())
     }
 
-    /// For checking invariants: see [`crate::inspect`].
+    /// The replicas that have finished recovery, for tests that check invariants. See
+    /// [`crate::inspect`].
     pub fn active_replicas(&self) -> impl Iterator<Item = ActiveReplica<'_>> {
         self.replicas.active().map(|group| ActiveReplica {
             group: group.consensus.group,
@@ -214,7 +228,7 @@ impl Host {
         groups.any(|group| matches!(group.state.find(id), Err(crate::Refusal::Archived)))
     }
 
-    /// Levels are as of the last 100 ms.
+    /// The host's metrics. The gauges are up to 100 ms old.
     pub fn stats(&self) -> Stats {
         self.cx.stats
     }

@@ -1,8 +1,9 @@
 //! Everything that goes into a [`Host`](crate::Host) and comes out of it.
 //!
-//! A driver's loop is: `handle` every input that is ready, read the clock again, `tick`, then `poll`
-//! until it is empty, and sleep until `next_deadline` or the next input. It ends
-//! when the host has [`halted`](crate::Host::halted).
+//! The *driver* is the code that connects a host to sockets, a disk and a clock. In a loop, it
+//! calls `handle` for every input that is ready, reads the clock again, calls `tick`, calls `poll`
+//! until no effect is left, and sleeps until `next_deadline` or the next input. It stops once the
+//! host has [`halted`](crate::Host::halted).
 
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
 use bytes::Bytes;
@@ -12,16 +13,18 @@ use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, TurnNumber};
 use std::time::Duration;
 
-/// The largest frame between two hosts: a lent log, or a segment.
+/// The size limit of a frame between two hosts. The largest frames hold a whole log or segment.
 pub const PEER_FRAME_MAX: usize = 256 << 20;
 
+/// The settings of one host.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub id: NodeId,
     pub cell: CellId,
-    /// Must differ from one start to the next. It names this run in a [`Marker`](crate::Marker), and
-    /// group ids and recovery's questions are drawn from it.
+    /// The seed of the host's random numbers, which must differ from one start to the next. It also
+    /// names this run in a [`Marker`](crate::Marker).
     pub seed: u64,
+    /// The number of live rooms at which a group takes no more.
     pub rooms_per_group: usize,
     /// No new match is placed on a host that holds this many replicas of rooms.
     pub rooms_max: usize,
@@ -29,24 +32,28 @@ pub struct Config {
     pub replace_after: Duration,
     /// How long turns stay in the shared log before they are compacted into a segment.
     pub compact_every: Duration,
-    /// How long an ended match stays, even once archived, so that every client gets its last turns.
+    /// How long an ended match stays on its replicas, even once it is archived, so that every
+    /// client can get its last turns.
     pub linger: Duration,
     /// A group that has had no match for this long is disbanded. If it is less than the hour for
     /// which idempotency keys last, a late retry of a create may be refused as unavailable.
     pub disband_after: Duration,
-    /// A match is ended once its turns come to this, so that its replay stays under
-    /// `replay::BODY_BYTES_MAX`, which is all that readers accept.
+    /// A match is ended once its turns add up to this many bytes. That keeps its replay under
+    /// `replay::BODY_BYTES_MAX`, the most that readers accept.
     pub match_bytes_max: u64,
+    /// The memory for snapshots that are kept for late joiners.
     pub snapshot_cache_bytes: usize,
-    /// Ask for every snapshot that wins its vote, not only for those that a joiner needs.
+    /// Whether to have every snapshot uploaded that wins its vote, and not only those that a joiner
+    /// needs.
     pub periodic_uploads: bool,
-    /// Lead new matches only if no other host can.
+    /// Whether this host leads new matches only if no other host can.
     pub avoid_leading: bool,
     /// The newest format that this host will speak.
     pub format_max: Format,
 }
 
 impl Config {
+    /// The default settings for host `id` of `cell`.
     pub fn new(id: NodeId, cell: CellId, seed: u64) -> Config {
         Config {
             id,
@@ -67,7 +74,7 @@ impl Config {
     }
 }
 
-/// A host of this cell.
+/// A host of this cell, and where it stands. Replicas of a group go on different machines.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub id: NodeId,
@@ -79,39 +86,36 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct EdgeId(pub u64);
 
-/// Two connections join each pair of hosts, so that repair never queues in front of a turn.
+/// One of the two connections between a pair of hosts. Large transfers have their own, so that they
+/// never queue in front of a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum PeerChannel {
+    /// Carries Raft messages and everything else that is small.
     Live,
+    /// Carries whole logs, segments and lists of tombstones.
     Bulk,
 }
 
 /// A batch's position in the write-ahead log. It starts from 1 again at every start.
 pub type BatchNumber = u64;
 
-/// A segment's position among those of its group. Every replica cuts the same segments.
+/// A segment's position among those of its group. Every replica writes the same segments under the
+/// same numbers.
 pub type SegmentNumber = u32;
 
+/// Something that has happened, which the driver passes to [`Host::handle`](crate::Host::handle).
 #[derive(Debug)]
 pub enum Input<'a> {
-    /// One frame's body from another host, on either lane. Frames may be lost.
-    Peer {
-        from: NodeId,
-        frame: &'a [u8],
-    },
+    /// The body of one frame from another host, on either channel. Frames may be lost.
+    Peer { from: NodeId, frame: &'a [u8] },
     /// The live connection from that host was closed or reset: it has probably died.
     PeerClosed(NodeId),
-    /// The upstream connection speaks `format`. `foreign`: the edge belongs to another cell.
-    EdgeOpened {
-        edge: EdgeId,
-        format: Format,
-        foreign: bool,
-    },
-    /// One frame's body from an edge. Frames are in order and none is lost until `EdgeClosed`.
-    Edge {
-        from: EdgeId,
-        frame: &'a [u8],
-    },
+    /// An edge has connected, and speaks `format`. `foreign` is set if it belongs to another cell.
+    EdgeOpened { edge: EdgeId, format: Format, foreign: bool },
+    /// The body of one frame from an edge. Frames arrive in order, and none is lost until
+    /// `EdgeClosed`.
+    Edge { from: EdgeId, frame: &'a [u8] },
+    /// The connection to this edge has ended.
     EdgeClosed(EdgeId),
     /// This batch and all before it are on stable storage, and its [`Marker`](crate::Marker) is
     /// stored if the driver keeps one.
@@ -120,46 +124,44 @@ pub enum Input<'a> {
     DiskFailing(bool),
     /// A scrub or a read found this segment damaged or missing. It is fetched again from a peer.
     SegmentDamaged(SegmentId),
+    /// A [`Job`] has finished.
     Done(Done),
-    /// Answered by exactly one `Effect::Reply`, within a few seconds.
+    /// A call from the HTTP API. Exactly one `Effect::Reply` answers it, within a few seconds.
     Call(CallId, Call),
-    /// Every host of the cell that is known, alive or not, this one included.
+    /// The list of all known hosts of the cell, alive or not, including this one.
     Roster(Vec<Member>),
 }
 
+/// Something that the driver must do, which it gets from [`Host::poll`](crate::Host::poll).
 #[derive(Debug)]
 pub enum Effect {
-    /// Whole frames. They may be dropped if there is no connection.
-    ToPeer {
-        to: NodeId,
-        channel: PeerChannel,
-        frames: Vec<u8>,
-    },
-    /// Whole frames. If they cannot be queued, the upstream connection must be closed.
-    ToEdge {
-        to: EdgeId,
-        frames: Vec<u8>,
-    },
-    /// This edge broke the protocol. Close its upstream connection; the core has already forgotten it.
+    /// Send these whole frames to another host. They may be dropped if there is no connection.
+    ToPeer { to: NodeId, channel: PeerChannel, frames: Vec<u8> },
+    /// Send these whole frames to an edge. If they cannot be queued, its connection must be closed.
+    ToEdge { to: EdgeId, frames: Vec<u8> },
+    /// This edge broke the protocol. Close its upstream connection; the core has already forgotten
+    /// it.
     CloseEdge(EdgeId),
-    /// Append and sync, in order, retrying for as long as it takes. Answered by `Input::Logged`.
+    /// Append this batch to the write-ahead log and sync it, in order, retrying for as long as it
+    /// takes. `Input::Logged` reports that it is done.
     Log {
         batch: BatchNumber,
         bytes: Vec<u8>,
-        /// Says which groups the batch took how far. It is to be stored apart from `bytes`, and
-        /// given to `Restored::summary` in their place if they are lost.
+        /// How far this batch took each group. The driver stores the summary apart from `bytes`,
+        /// and passes it to `Restored::summary` if `bytes` are lost.
         summary: Vec<u8>,
     },
     /// Mark the data directory as needing this format, durably, before any later `Log` is written.
     Adopt(Format),
     /// Batches below this one, and all from earlier starts, are no longer needed.
-    Trim {
-        before: BatchNumber,
-    },
+    Trim { before: BatchNumber },
+    /// Run this job on another thread.
     Job(Job),
+    /// Answer this call from the HTTP API.
     Reply(CallId, Result<Reply, Refusal>),
 }
 
+/// The name of a segment: a file with about half a minute of turns of every room of one group.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
 )]
@@ -179,40 +181,44 @@ pub struct Block {
     pub reports: Bytes,
 }
 
-/// A segment's file as it is on one disk.
+/// The bytes of a segment's file on one disk, and whether they failed their checksums.
 #[derive(Debug)]
 pub struct SegmentFile {
     pub bytes: Vec<u8>,
     pub is_damaged: bool,
 }
 
-/// Slow work, for other threads. The core bounds how many of each kind are out at once. Jobs that
-/// write, install or delete one segment must be done in the order given.
+/// Slow work that the driver runs on other threads. The core limits how many jobs of each kind are
+/// unfinished at once. Jobs that write, install or delete the same segment must be done in the
+/// order given.
 #[derive(Debug)]
 pub enum Job {
-    /// Durably, replacing any such file, and retrying for as long as it takes.
+    /// Write this segment durably, replacing any file of that name and retrying for as long as it
+    /// takes.
     WriteSegment { id: SegmentId, blocks: Vec<Block> },
-    /// This room's block from each of these segments of its group.
+    /// Read this room's block from each of these segments of its group.
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
-    /// [`LateReportsJob::run`](crate::RecallJob::run). Each room has at most one out in a term.
+    /// Run [`LateReportsJob::run`](crate::LateReportsJob::run). A room has at most one such job
+    /// unfinished in each term.
     JudgeLateReports { token: u64, job: crate::LateReportsJob },
-    /// The whole file, even if it is damaged, for a peer that lacks some or all of it.
+    /// Read the whole file, even if it is damaged, for a peer that lacks some or all of it.
     ExportSegment { id: SegmentId, to: NodeId },
-    /// Verify what a peer exported and store it durably, replacing any such file. If it is damaged,
-    /// only mend the file that is here with its sound pieces.
+    /// Verify a file that a peer exported and store it durably, replacing any file of that name. If
+    /// the peer's copy is damaged, use only its sound pieces, to mend the local file.
     InstallSegment { id: SegmentId, file: Vec<u8> },
-    /// Has no answer.
+    /// Delete this segment's file. No [`Done`] follows.
     DeleteSegment(SegmentId),
-    /// `ironfield_core_room::check_snapshot`.
+    /// Check an uploaded snapshot with `ironfield_core_room::check_snapshot`.
     CheckSnapshot { token: u64, header: SnapshotHeader, packed: Bytes },
-    /// Put an ended match's replay in the archive. It may be asked for more than once.
+    /// Put an ended match's replay in the archive. The same match may be asked for more than once.
     Archive(Box<Recording>),
 }
 
+/// The result of a [`Job`].
 #[derive(Debug)]
 pub enum Done {
     SegmentWritten(SegmentId),
-    /// `Err` names a segment that is damaged or missing.
+    /// The blocks that were read, or the number of a segment that is damaged or missing.
     Read {
         token: u64,
         blocks: Result<Vec<Block>, SegmentNumber>,
@@ -221,13 +227,13 @@ pub enum Done {
         token: u64,
         answer: Result<ironfield_core_room::ScanResult, SegmentNumber>,
     },
-    /// `None` if it is missing.
+    /// The file to send to the peer `to`, or `None` if it is missing.
     SegmentExported {
         id: SegmentId,
         to: NodeId,
         file: Option<SegmentFile>,
     },
-    /// `ok` if the file here is now whole.
+    /// A peer's copy was installed. `ok` is set if the local file is now whole.
     SegmentInstalled {
         id: SegmentId,
         ok: bool,
@@ -236,20 +242,22 @@ pub enum Done {
         token: u64,
         ok: bool,
     },
-    /// `ok` only if the archive holds it durably. If not, the core asks again later.
+    /// An attempt to archive a match has ended. `ok` is set only if the archive holds it durably;
+    /// otherwise the core asks again later.
     Archived {
         room: MatchId,
         ok: bool,
     },
 }
 
-/// For metrics. The first block are levels; the rest count up from the start.
+/// The host's metrics. The fields before the blank line are gauges, and the rest are counters that
+/// start from zero with the process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     pub groups_led: u64,
     pub groups_followed: u64,
     pub groups_recovering: u64,
-    /// Led from here, with fewer than three replicas keeping up.
+    /// Groups that this host leads and in which fewer than three replicas are keeping up.
     pub groups_degraded: u64,
     pub rooms_led: u64,
     pub rooms_followed: u64,
@@ -257,15 +265,16 @@ pub struct Stats {
     pub segments_missing: u64,
     pub snapshot_cache_bytes: u64,
 
-    /// Turns saved in rooms led from here, recorded logs aside.
+    /// Turns saved in rooms that this host leads, not counting those loaded from a recorded log.
     pub turns_saved: u64,
-    /// Leaderships won because a leader was lost.
+    /// Elections that this host won after a group had lost its leader.
     pub elections: u64,
     /// Leaderships handed to this host.
     pub handovers: u64,
-    /// Time by which groups' grids have moved after stalls.
+    /// The total time by which groups' schedules of turns have slipped because of stalls.
     pub time_lost_us: u64,
-    /// From closing a group's turns until a majority had saved them: the sum, and the count.
+    /// The total time from closing a group's turns until a majority had saved them. Dividing it by
+    /// `commits` gives the mean.
     pub commit_us: u64,
     pub commits: u64,
     pub divergences: u64,

@@ -1,5 +1,5 @@
-//! What a replica does while it leads. Nothing here is replicated: it all ends with the term, and the
-//! next leader rebuilds it from the group's state and from what edges send again.
+//! What a replica does while it leads. Nothing here is replicated: it all ends with the term, and
+//! the next leader rebuilds it from the group's state and from what edges send again.
 
 mod calls;
 mod feeds;
@@ -31,44 +31,46 @@ use maintenance::{Maintenance, Retirement};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// No turn closes while one has waited this long to be saved.
+/// How long a closed turn may wait to be saved before the leader stops closing more.
 const UNSAVED_MAX: Duration = Duration::from_millis(500);
 
-/// How often a leader that cannot close turns looks again.
+/// How often a leader that cannot close turns checks whether it can again.
 const RETRY_EVERY: Duration = Duration::from_millis(10);
 
+/// The state that a replica has only while it leads.
 pub struct Leader {
     pub term: u64,
-    /// By slot.
+    /// The group's rooms, indexed by slot.
     rooms: Vec<Option<Led>>,
-    /// By turns a second.
+    /// The schedule of turns for each rate that the group's rooms use, by turns a second.
     paces: BTreeMap<u8, Pace>,
-    /// The entries with turns that are not yet saved, and when each was closed.
+    /// The index of each entry with turns that is not yet saved, and when it was closed.
     unsaved: VecDeque<(u64, Time)>,
     waiters: Waiters,
-    /// Ids given out for matches not yet created, and until when they hold a place.
+    /// The ids that were given out for matches not yet created, and until when each holds a place.
     reserved: BTreeMap<MatchId, Time>,
     maintenance: Maintenance,
     /// When the handover that is under way will be abandoned.
     handover_until: Option<Time>,
-    /// Numbers this term's attachments and feeds.
+    /// A counter that numbers the feeds and attachments of this term.
     serial: u64,
-    /// The rooms that have not ended, and their turns a second, as of the last upkeep.
+    /// The number of rooms that have not ended, as of the last review.
     live_rooms: usize,
     turns_per_s: u32,
-    /// The bytes of the snapshots being uploaded at the last upkeep, and of those asked for since.
+    /// The bytes of the snapshots that were being uploaded at the last review, and of those asked
+    /// for since.
     pub uploading: u32,
 }
 
 /// One room, as its leader sees it.
 struct Led {
-    /// `None` while its recorded log is loading.
+    /// The room's sequencer, or `None` while its recorded log is loading.
     sequencer: Option<Sequencer>,
     subscribers: Subscribers,
     retirement: Retirement,
 }
 
-/// A leader together with all that it may touch.
+/// A leader, together with the other parts of the host that its operations need.
 pub struct Leading<'a> {
     pub leader: &'a mut Leader,
     pub consensus: &'a mut Consensus,
@@ -77,6 +79,7 @@ pub struct Leading<'a> {
 }
 
 impl Leader {
+    /// Takes over the group's rooms, and announces the new leader to all hosts and edges.
     pub fn new(
         consensus: &Consensus,
         state: &State,
@@ -99,8 +102,9 @@ impl Leader {
             uploading: 0,
         };
         for (slot, hosted) in state.rooms() {
-            // Whoever closed the log's last turn did so before this replica received it. So after a
-            // silent failure the next turn is due at once, and after a handover on the old beat.
+            // The old leader closed the log's last turn before this replica received it, so a
+            // period from then is never too early. After a silent failure the next turn is due at
+            // once, and after a handover it is on the old schedule.
             leader.take_on(slot, hosted, closings.last(hosted.room.spec().turn_hz), cx);
         }
 
@@ -145,6 +149,8 @@ impl Leader {
         self.reserved.remove(&hosted.id);
     }
 
+    /// Ends the leadership. Waiting calls are refused and feeds are closed, with `successor` as the
+    /// host to try.
     pub fn resign(mut self, successor: Option<NodeId>, cx: &mut Context) {
         self.waiters.refuse_all(successor, cx);
         for led in self.rooms.into_iter().flatten() {
@@ -156,7 +162,8 @@ impl Leader {
         self.rooms.get_mut(slot.0 as usize)?.as_mut()
     }
 
-    /// The places taken in this group, by live rooms or by ids given out.
+    /// The number of places in this group that are taken, by live rooms or by ids that were given
+    /// out.
     pub fn load(&self) -> usize {
         self.live_rooms + self.reserved.len()
     }
@@ -165,6 +172,7 @@ impl Leader {
         self.turns_per_s
     }
 
+    /// Sends a saved turn to every edge that has a feed of its room.
     pub fn publish(&self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
         if let Some(Some(led)) = self.rooms.get(slot.0 as usize) {
             led.subscribers.send(turn, cx);
@@ -183,6 +191,7 @@ impl Leader {
         consensus.can_propose() && !self.is_stuck(now)
     }
 
+    /// The time at which the leader should next try to close turns.
     pub fn deadline(&self, consensus: &Consensus, cx: &Context) -> Time {
         let Some(due) = self.paces.values().map(Pace::due).min() else { return Time::NEVER };
         if self.can_close(consensus, cx.now) { due } else { due.max(cx.now + RETRY_EVERY) }
@@ -190,6 +199,7 @@ impl Leader {
 }
 
 impl Leading<'_> {
+    /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
         self.close_turns();
         self.tick_calls();
@@ -223,7 +233,8 @@ impl Leading<'_> {
             }
         }
         if !records.is_empty() {
-            // The sequencers have moved on, so these records must not be dropped.
+            // The sequencers have already moved on to the next turn, so these records must not be
+            // dropped.
             let index = self.consensus.propose(&Command::Records(&records), now);
             self.leader.unsaved.push_back((index.expect("a leader that may propose"), now));
         }
@@ -235,6 +246,7 @@ impl Leading<'_> {
         }
     }
 
+    /// Acts on an entry that has just been applied, and answers the calls that waited for it.
     pub fn on_applied(&mut self, index: u64, outcome: &Outcome) {
         if let Some((_, closed)) = self.leader.unsaved.pop_front_if(|unsaved| unsaved.0 == index) {
             self.cx.stats.commits += 1;
@@ -243,7 +255,8 @@ impl Leading<'_> {
         match *outcome {
             Outcome::Grown(slot) => {
                 if let Some(hosted) = self.state.get(slot) {
-                    // A new grid starts at a random phase, so that groups do not tick together.
+                    // A new schedule starts at a random point in the period, so that groups do not
+                    // all close at once.
                     let phase = hosted.room.spec().period() * self.cx.rng.u32(..1000) / 1000;
                     self.leader.take_on(slot, hosted, self.cx.now + phase, self.cx);
                 }

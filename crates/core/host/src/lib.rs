@@ -1,8 +1,13 @@
-//! A host's core: its groups, their rooms' pace, recovery after a restart, and placement.
+//! The logic of one host, without I/O. A host holds replicas of Raft groups, and each group saves
+//! the turns of up to a hundred rooms.
 //!
-//! It does no I/O and reads no clock, so the server and the simulator drive the same code. Start at
-//! [`Host`]. Consensus is the `raft` crate's; what is ours is when to hold an election
-//! (`election`), when a replica may take part at all (`recovery`), and what a leader does (`leader`).
+//! This crate opens no socket or file and reads no clock, so the server and the simulator run the
+//! same code. Start at [`Host`]. The modules are:
+//!
+//! `host` routes inputs to replicas. `raft` wraps the `raft` crate. `group` applies a group's
+//! committed entries, and `leader` closes turns and serves edges. `storage` decides what goes to
+//! disk, and `recovery` decides when a restarted replica may take part again. `cell` is what a host
+//! knows about the other hosts, and `api` is what the HTTP API asks of them.
 
 #![forbid(unsafe_code)]
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.

@@ -1,4 +1,5 @@
-//! Effects on their way out. All that one pass sends to one peer or edge leaves as one write.
+//! The effects that are waiting for the driver. All frames for one peer or edge are gathered into
+//! one effect, so that they leave in one write.
 
 use crate::wire::{GroupMessage, PeerMessage};
 use crate::{CallId, EdgeId, Effect, Job, PeerChannel, Refusal, Reply};
@@ -7,6 +8,7 @@ use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, NodeId, frame};
 use std::collections::{BTreeMap, VecDeque};
 
+/// The queue that [`Host::poll`](crate::Host::poll) empties.
 #[derive(Default)]
 pub struct Outbox {
     peers: BTreeMap<(PeerChannel, NodeId), Vec<u8>>,
@@ -18,6 +20,7 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// Queues a message for another host, on the channel that suits its size.
     pub fn peer(&mut self, to: NodeId, message: &PeerMessage) {
         let channel = match message {
             PeerMessage::Segment(..)
@@ -32,15 +35,17 @@ impl Outbox {
         frame::put_with(frames, |out| Format::current().put_tagged(out, message));
     }
 
+    /// Queues a message for another host's replica of `group`.
     pub fn group(&mut self, to: NodeId, group: GroupId, message: GroupMessage) {
         self.peer(to, &PeerMessage::Group(group, message));
     }
 
-    /// What may be said to this edge, and how.
+    /// The format in which messages to and from this edge are encoded.
     pub fn edge_format(&self, edge: EdgeId) -> Format {
         self.edge_formats.get(&edge).copied().unwrap_or(Format::current())
     }
 
+    /// Queues a message for an edge.
     pub fn edge(&mut self, to: EdgeId, message: &ToEdge) {
         self.edge_format(to).scope(|| frame::put(self.edges.entry(to).or_default(), message));
     }
@@ -66,7 +71,8 @@ impl Outbox {
         self.halted.as_ref()
     }
 
-    /// Saved turns go first: players are waiting for them.
+    /// Takes the next effect. Frames for edges go first, because players are waiting for the turns
+    /// in them.
     pub fn pop(&mut self) -> Option<Effect> {
         if self.halted.is_some() {
             return None;

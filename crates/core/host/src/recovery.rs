@@ -1,11 +1,12 @@
-//! How a replica earns the right to take part (P19).
+//! Recovery: what a replica must do before it may vote or answer. This keeps P19 (stale nodes
+//! wait).
 //!
-//! A disk that was rolled back looks healthy, so no start trusts its disk. A replica asks the others
-//! what they hold, and waits until it has heard from a majority without itself, which with three
-//! replicas is both. Anything that it ever acknowledged or voted for is then known to one of them.
-//! It copies the best log if that is not its own, fetches that log's segments, takes the highest
-//! term and gives up its vote in it. Until then it has no Raft node at all, so it cannot vote.
-//! If its disk is proven current (see `restart`), it counts itself towards that majority.
+//! A disk that was rolled back looks healthy, so no start trusts its disk. A replica asks the
+//! others what they hold, and waits until it has heard from a majority without itself, which with
+//! three replicas is both. Anything that it ever acknowledged or voted for is then known to one of
+//! them. It copies the best log if that is not its own, fetches that log's segments, takes the
+//! highest term and gives up its vote in it. Until then it has no Raft node at all, so it cannot
+//! vote. If its disk is proven current (see `restart`), it counts itself towards that majority.
 //!
 //! If some of those logs are damaged, `repair` decides whether the best one is good enough.
 //!
@@ -28,20 +29,24 @@ use std::time::Duration;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-/// A log lent just after a start or a partition is often lost, the lender not having dialled the
-/// bulk lane again yet. So the first wait is short, and doubles for a log that really takes longer.
+/// The first timeout for copying a log. Just after a start or a partition the copy is often lost,
+/// because the sender has not dialled its bulk connection again yet. So the timeout starts short,
+/// and doubles for a log that really takes longer.
 const TRANSFER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
 const NUDGE_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
+/// The three steps of recovery: asking the peers what they hold, copying the best log, and fetching
+/// its segments.
 enum Step {
     Asking {
         answers: BTreeMap<NodeId, Option<Holding>>,
         next_ask: Time,
     },
-    /// `until` is `None` while it waits its turn to ask.
+    /// Copying the log of `source`. `until` is `None` while this replica waits for other transfers
+    /// to finish.
     Transferring {
         source: NodeId,
         at_least: Position,
@@ -50,24 +55,27 @@ enum Step {
     Fetching,
 }
 
+/// The result of one tick of recovery.
 pub enum Progress {
     Waiting,
     Recovered(Log),
-    /// There is nothing here, and nothing should be.
+    /// This host holds nothing of the group and is not a member, so the replica is to be dropped.
     Unwanted,
 }
 
+/// A replica that is recovering.
 pub struct Recovery {
     group: GroupId,
-    /// Tells answers to this survey from those to any earlier one.
+    /// Tells the answers to the present query from those to any earlier one.
     nonce: u64,
     log: Option<Log>,
     repair: Repair,
-    /// The highest term heard of.
+    /// The highest term that this replica has heard of.
     term: u64,
-    /// Set if this replica has been running all along, and only fell behind.
+    /// Set if this replica has been running all along, and only fell behind. Its own log is then
+    /// still safe to vote with.
     trusted: bool,
-    /// Set if it goes on without a host that it needed, on an operator's word.
+    /// Set if it goes on without a host that it needed, because an operator has accepted the loss.
     after_loss: bool,
     step: Step,
     timeout: Duration,
@@ -76,6 +84,7 @@ pub struct Recovery {
 }
 
 impl Recovery {
+    /// Starts recovery from `log`, which is whatever this host's disk had of the group.
     pub fn new(group: GroupId, log: Option<Log>, cx: &mut Context) -> Box<Recovery> {
         Box::new(Recovery {
             group,
@@ -92,7 +101,7 @@ impl Recovery {
         })
     }
 
-    /// For a replica whose disk has lost some or all of its log.
+    /// Adds what is known about the part of the log that this replica's disk has lost.
     pub fn with_damage(mut self: Box<Self>, damage: Option<Damage>) -> Box<Recovery> {
         self.repair = Repair::new(damage);
         self
@@ -102,13 +111,15 @@ impl Recovery {
         &self.repair
     }
 
-    /// Goes on from the longest log that can be assembled, on an operator's word.
+    /// Goes on from the longest log that can be assembled, because an operator has accepted the
+    /// damage.
     pub fn accept_damage(&mut self, cx: &mut Context) {
         self.repair.accept_loss();
         self.ask_again(cx.now, cx);
     }
 
-    /// For a running replica whose leader no longer has the entries that it lacks.
+    /// Starts recovery for a running replica whose leader no longer has the entries that it lacks.
+    /// It copies the leader's log, and need not ask anyone else.
     pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
         let step = Step::Transferring { source: leader, at_least: log.last(), until: None };
 
@@ -119,10 +130,12 @@ impl Recovery {
         self.log.as_ref()
     }
 
+    /// Whether this replica is waiting for other transfers to finish before it starts its own.
     pub fn waits_for_transfer(&self) -> bool {
         matches!(self.step, Step::Transferring { until: None, .. })
     }
 
+    /// Takes a peer's answer to the query.
     pub fn on_holds(
         &mut self,
         from: NodeId,
@@ -136,17 +149,19 @@ impl Recovery {
         }
     }
 
+    /// Takes the pieces of a damaged log that a peer has sent.
     pub fn on_remains(&mut self, from: NodeId, nonce: u64, remains: Remains) {
         if nonce == self.nonce {
             self.repair.on_remains(from, remains);
         }
     }
 
+    /// Takes the log that this replica asked a peer for.
     pub fn on_log_copy(&mut self, nonce: u64, image: Image, cx: &mut Context) {
         let (Step::Transferring { at_least, .. }, true) = (&self.step, nonce == self.nonce) else {
             return;
         };
-        // The lender may itself have restarted since it answered, and hold less.
+        // The peer may itself have restarted since it answered, and now hold less than it said.
         match Log::from_image(image).filter(|log| log.last() >= *at_least) {
             Some(log) => match self.log.take() {
                 Some(own) => self.adopt(log.grafted_onto(&own), cx),
@@ -156,6 +171,7 @@ impl Recovery {
         }
     }
 
+    /// Moves recovery on as far as it can.
     pub fn tick(&mut self, cx: &mut Context) -> Progress {
         if matches!(self.step, Step::Asking { .. }) && !self.query(cx) {
             return Progress::Unwanted;
@@ -168,8 +184,9 @@ impl Recovery {
         Progress::Waiting
     }
 
-    /// A peer may have the entries for a missing segment, and no leader to say that they are
-    /// committed, because that would take this replica's vote.
+    /// While segments are missing, tells the peers that this log's checkpoint is committed. A peer
+    /// may have the entries for a missing segment, and no leader to say that they are committed,
+    /// because electing one would take this replica's vote.
     fn nudge(&mut self, cx: &mut Context) {
         if let (Step::Fetching, Some(log), true) =
             (&self.step, &self.log, cx.now >= self.next_nudge)
@@ -181,18 +198,21 @@ impl Recovery {
         }
     }
 
-    /// The fullest account of the group among the answers and this disk; `None` names this disk.
+    /// The most up-to-date log among the answers and this disk: its holder, its end and its
+    /// members. A holder of `None` means this disk.
     fn best(&self) -> Option<(Option<NodeId>, Position, Members)> {
         let Step::Asking { answers, .. } = &self.step else { return None };
         let theirs = answers.iter().filter_map(|(&host, holding)| {
             holding.as_ref().map(|held| (Some(host), held.last, held.members.clone()))
         });
         let ours = self.log.as_ref().map(|log| (None, log.last(), log.possible_members()));
-        // The last of equals wins, which spares a copy.
+        // This disk comes last, because `max_by_key` picks the last of equals and that saves
+        // copying a log.
         let accounts: Vec<_> = theirs.chain(ours).collect();
         let &(holder, last, _) = accounts.iter().max_by_key(|(_, last, _)| *last)?;
-        // Equal logs may differ in how much is known to be committed. A disk is often behind in
-        // that, and would have us wait for a host whose removal the others know to be final.
+        // Equally long logs may differ in how much is known to be committed. A restarted disk is
+        // often behind in that, and would make us wait for a host whose removal the others know to
+        // be final.
         let equals = accounts.into_iter().filter(|account| account.1 == last);
         let (.., members) = equals.min_by_key(|(.., members)| members.voters.len())?;
         Some((holder, last, members))
@@ -207,7 +227,7 @@ impl Recovery {
         needed
     }
 
-    /// The same, lost hosts included.
+    /// The hosts whose answer is needed and missing, including those whose loss was accepted.
     fn unanswered(&self, cx: &Context) -> BTreeSet<NodeId> {
         let Step::Asking { answers, .. } = &self.step else { return BTreeSet::new() };
         let members = self.best().map(|(.., members)| members).unwrap_or_default();
@@ -223,9 +243,10 @@ impl Recovery {
         if trusted < members.majority() {
             needed.extend(&members.voters);
         }
-        // If no other replica holds anything, the group may have moved on to hosts that are down.
-        // With nothing here either there is nothing to wait with, and those hosts will call.
-        // Damage can take the list of members too, and then any host may be one.
+        // If no other replica holds anything, the group may have moved on to hosts that are down,
+        // so every host must answer. Damage can destroy the list of members too, and then any host
+        // may be one. If nothing at all is known of the group, there is nothing to protect, and its
+        // members will get in touch.
         let is_known = !members.voters.is_empty() || self.repair.knows_of_damage();
         if is_known && members.voters.iter().all(|voter| held(voter).is_none()) {
             needed.extend(cx.cell.others());
@@ -234,7 +255,8 @@ impl Recovery {
         needed
     }
 
-    /// False if it turns out that this host has no part in the group.
+    /// Asks the hosts that have yet to answer, and chooses the next step once all have. Returns
+    /// false if this host turns out to have no part in the group.
     fn query(&mut self, cx: &mut Context) -> bool {
         let (waiting_for, best) = (self.waiting_for(cx), self.best());
         self.after_loss = waiting_for.is_empty() && !self.unanswered(cx).is_empty();
@@ -261,7 +283,7 @@ impl Recovery {
                 self.next_warning = cx.now + WARN_EVERY;
                 tracing::warn!(group = %self.group, ?waiting_for, "cannot recover until these hosts answer");
                 if self.log.is_none() && best.is_some_and(|best| best.1 == Position::FOUNDING) {
-                    // Its founder may have given it up since.
+                    // The group's founder may have abandoned it since it answered, so ask afresh.
                     self.ask_again(cx.now, cx);
                 }
             }
@@ -307,15 +329,17 @@ impl Recovery {
                 self.step = Step::Transferring { source, at_least, until: None };
             }
             Some((None, ..)) => self.log.take().into_iter().for_each(|log| self.adopt(log, cx)),
-            // Replaced while it was away. It keeps its copy until a leader dismisses it.
+            // This replica was replaced while it was away. It keeps its copy until a leader
+            // dismisses it.
             _ if self.log.is_some() => self.ask_again(cx.now + ASK_EVERY * 10, cx),
             _ => return false,
         }
         true
     }
 
-    /// Of the hosts whose logs end at `best`, the lowest changes the members. The rest copy nothing
-    /// until it has, so that no second host can come to think that the task is its own.
+    /// Recovers a group whose majority is lost. Of the hosts whose logs end at `best`, the lowest
+    /// forces a change of members. The rest copy nothing until it has, so that no second host can
+    /// come to think that the task is its own.
     fn go_on_without_majority(&mut self, best: Position, cx: &mut Context) {
         let Step::Asking { answers, .. } = &self.step else { return };
         let mut lower = answers.range(..cx.me()).flat_map(|(_, holding)| holding);
@@ -341,13 +365,13 @@ impl Recovery {
             cov_mark::hit!(copied_log_timed_out);
         }
         if is_late && is_alive && self.trusted && self.timeout < TRANSFER_TIMEOUT_MAX {
-            // Its lender is the leader, so there is nobody better to ask.
-            cx.transfer.remove(&self.group);
+            // The source is the leader, so there is nobody better to ask. Try it again.
+            cx.transfers.remove(&self.group);
             *until = None;
         } else if is_late || !is_alive {
             self.give_up_transfer(cx);
         } else if until.is_none() && cx.may_start_transfer() {
-            cx.transfer.insert(self.group);
+            cx.transfers.insert(self.group);
             *until = Some(cx.now + self.timeout);
             self.timeout = TRANSFER_TIMEOUT_MAX.min(2 * self.timeout);
             cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce: self.nonce });
@@ -355,9 +379,9 @@ impl Recovery {
     }
 
     fn give_up_transfer(&mut self, cx: &mut Context) {
-        cx.transfer.remove(&self.group);
+        cx.transfers.remove(&self.group);
         if self.trusted {
-            // Its own log is still good to vote with, and the group may need that vote.
+            // This replica's own log is still safe to vote with, and the group may need that vote.
             self.step = Step::Fetching;
         } else {
             self.ask_again(cx.now, cx);
@@ -365,16 +389,17 @@ impl Recovery {
     }
 
     fn ask_again(&mut self, next_ask: Time, cx: &mut Context) {
-        cx.transfer.remove(&self.group);
+        cx.transfers.remove(&self.group);
         self.repair.forget_answers();
         self.nonce = cx.rng.u64(..);
         self.step = Step::Asking { answers: BTreeMap::new(), next_ask };
     }
 
     fn adopt(&mut self, mut log: Log, cx: &mut Context) {
-        cx.transfer.remove(&self.group);
+        cx.transfers.remove(&self.group);
         self.repair = Repair::default();
-        // It may have voted in this term and forgotten. A vote for itself is one that nobody counts.
+        // This replica may have voted in the highest term and forgotten it. So it records a vote
+        // for itself in that term, which nobody counts and which stops it from voting again.
         log.hard_state.term = log.hard_state.term.max(self.term);
         if self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);

@@ -1,4 +1,4 @@
-//! What the hosts of a cell say to each other.
+//! The messages between the hosts of a cell.
 
 use crate::SegmentId;
 use crate::cell::Status;
@@ -17,6 +17,7 @@ use ironfield_protocol::{GroupId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
+/// The content of one frame from one host to another.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerMessage<'a> {
     Group(GroupId, GroupMessage),
@@ -25,13 +26,13 @@ pub enum PeerMessage<'a> {
     Leads(Vec<(GroupId, u64)>),
     WantSegment(SegmentId),
     Segment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// The sender's copy, which is damaged too, though perhaps not in the same place.
+    /// The sender's copy of a segment, which is damaged too, though perhaps not in the same place.
     DamagedSegment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
     NoSegment(SegmentId, Lack),
     /// These groups have been disbanded.
     Tombstones(Vec<GroupId>),
     Formats(Support),
-    /// Where is this group? The sender has never heard of it.
+    /// Asks where a group is that the sender has never heard of.
     Locate {
         nonce: u64,
         group: GroupId,
@@ -41,7 +42,8 @@ pub enum PeerMessage<'a> {
         location: Location,
     },
     Bulletin(Bulletin),
-    /// You have taken up this incarnation from your disk, but I have heard of another since.
+    /// The receiver has resumed this incarnation from its disk, but the sender has heard of a later
+    /// one.
     Superseded(Incarnation),
     /// This run of the sender has stopped taking part, and asks for a receipt.
     Goodbye {
@@ -60,10 +62,12 @@ pub struct Bulletin {
     pub decisions: Decisions,
 }
 
+/// A message between two replicas of one group.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft(RaftMessage),
-    /// What do you hold of this group? `member`: the asker believes that you should hold it.
+    /// A recovering replica asks what the receiver holds of this group. `member` is set if it
+    /// believes that the receiver should hold it.
     Query {
         nonce: u64,
         member: bool,
@@ -71,12 +75,12 @@ pub enum GroupMessage {
     },
     Holds {
         nonce: u64,
-        /// Of the intact part of the sender's log.
+        /// A description of the intact part of the sender's log.
         holding: Option<Holding>,
         /// How far that log had come, if the sender's disk has lost some of it.
         damaged: Option<Extent>,
     },
-    /// No intact log is long enough, so send every piece that you have.
+    /// Asks for every piece of the log that the receiver has, because no intact log is long enough.
     Gather {
         nonce: u64,
     },
@@ -91,38 +95,43 @@ pub enum GroupMessage {
         nonce: u64,
         image: Box<Image>,
     },
-    /// From the leader: the entries that you need are gone, so borrow my log.
+    /// The leader no longer has the entries that the receiver needs, so the receiver must copy its
+    /// whole log.
     Behind {
         term: u64,
     },
-    /// From a replica that has no vote and hears from no leader: am I still wanted?
+    /// A replica that has no vote, and hears from no leader, asks whether it is still a member.
     Stray,
-    /// From the leader: as of `index` you are no member, and every member knows it.
+    /// The leader says that the receiver is no member as of `index`, and that every member knows
+    /// it.
     Dismiss {
         index: u64,
     },
-    /// This entry is committed, and the sender is waiting for a segment that applying it would cut.
+    /// This entry is committed, and the sender is waiting for a segment that applying it would
+    /// write.
     Committed(Position),
-    /// From the founder of a new group.
+    /// The founder of a new group asks the receiver to join it.
     Invite(Invitation),
 }
 
-/// One host's answer to a survey.
+/// One host's answer to a recovery query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub term: u64,
     pub last: Position,
     pub members: Members,
-    /// Its log has no change of members after this index.
+    /// The host's log has no change of members after this index.
     pub last_change: u64,
     /// Whether the answer counts towards a majority: its replica has forgotten nothing, and knows
     /// of no other incarnation of the asker.
     pub trusted: bool,
-    /// What it gave for the asker's goodbye, unless another incarnation has asked since.
+    /// The receipt that the host gave for the asker's goodbye, unless another incarnation has asked
+    /// for it since.
     pub receipt: Option<Receipt>,
 }
 
-/// The Raft messages that we use. The rest, such as forwarded proposals, cannot even be sent.
+/// The kinds of Raft message that we use. The others, such as forwarded proposals, cannot be sent
+/// at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     Append,
@@ -151,19 +160,22 @@ const KINDS: [(Kind, MessageType); 9] = [
 /// How the `raft` crate marks the votes of a handover.
 const HANDOVER: &[u8] = b"CampaignTransfer";
 
+/// A message of the `raft` crate, in our own compact encoding.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RaftMessage {
     pub kind: Kind,
     pub term: u64,
     pub at: Position,
     pub commit: Position,
-    /// A refusal, with where the sender's log may match.
+    /// Set if the message is a refusal. It holds the index up to which the sender's log may match.
     pub reject: Option<u64>,
     pub handover: bool,
     pub entries: Vec<Entry>,
 }
 
 impl RaftMessage {
+    /// Converts a message of the `raft` crate, or returns `None` if it is of a kind that we do not
+    /// use.
     pub fn from_raft(message: &Message) -> Option<RaftMessage> {
         Some(RaftMessage {
             kind: KINDS.iter().find(|(_, kind)| *kind == message.msg_type)?.0,
@@ -194,13 +206,15 @@ impl RaftMessage {
         }
     }
 
+    /// Whether the sender takes the receiver for a member of the group.
     pub fn expects_a_member(&self) -> bool {
         matches!(self.kind, Kind::Append | Kind::Heartbeat | Kind::AskPreVote | Kind::AskVote)
     }
 }
 
 impl GroupMessage {
-    /// Any host may send an answer. Only one that holds the group, or means to, sends the rest.
+    /// Whether this message answers a request. Any host may send an answer, but only one that holds
+    /// the group, or means to, sends the other messages.
     pub fn is_answer(&self) -> bool {
         matches!(
             self,
@@ -211,7 +225,7 @@ impl GroupMessage {
     }
 }
 
-/// `value` in the current format, after that format's tag.
+/// Encodes `value` in the current format, after that format's tag.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     Format::current().tagged(value)
 }

@@ -1,4 +1,4 @@
-//! The hook through which ended matches leave for the archive. The archive itself is elsewhere.
+//! The hook through which ended matches leave the host. The archive itself is another crate.
 
 use crate::mailbox::{Mailbox, Message};
 use ironfield_core_host::Done;
@@ -18,7 +18,8 @@ pub struct ArchiveJob {
     pub receipt: Receipt,
 }
 
-/// Dropping it reports a failure, and the match is offered again later.
+/// The way to report that a match is archived. Dropping it without calling
+/// [`stored`](Receipt::stored) reports a failure, and the match is offered again later.
 pub struct Receipt {
     room: MatchId,
     ok: bool,
@@ -30,7 +31,7 @@ impl Receipt {
         Receipt { room, ok: false, mailbox }
     }
 
-    /// The archive holds the match durably: the replicas may let go of it.
+    /// Reports that the archive holds the match durably, so that the replicas may release it.
     pub fn stored(mut self) {
         self.ok = true;
     }

@@ -1,4 +1,5 @@
-//! The replica thread: sockets and letters in, the core in the middle, effects out.
+//! The replica thread. It passes frames from sockets and messages from other threads to the core,
+//! and carries out the core's effects.
 
 use crate::jobs::Jobs;
 use crate::log_thread::Order;
@@ -20,17 +21,21 @@ use std::ops::ControlFlow;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+/// The poll token with which other threads wake this one.
 pub const WAKER: Token = Token(0);
 const TIMER: Token = Token(1);
 const FIRST_PEER_TOKEN: usize = 2;
 
+/// How often the core's statistics are copied to the metrics.
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 
-/// A flood of calls is taken in slices, with the turns that fall due closed in between.
+/// The most messages from other threads that are taken in one iteration. A flood of calls is taken
+/// in slices, so that turns still close on time.
 const MESSAGES_PER_PASS: usize = 64;
 
 const _: () = assert!(ironfield_core_host::PEER_FRAME_MAX <= ironfield_server_net::PEER_FRAME_MAX);
 
+/// What the replica thread needs to connect to peers and accept edges.
 pub struct Network {
     pub listener: std::net::TcpListener,
     pub roster: Roster,
@@ -46,6 +51,7 @@ pub struct Helpers {
     pub board: Board,
 }
 
+/// The state of the replica thread.
 pub struct Driver {
     core: Host,
     poll: Poll,
@@ -55,7 +61,8 @@ pub struct Driver {
     roster: Roster,
     roster_version: u64,
     members: Vec<Member>,
-    /// The newest live link from each peer. The end of an older one says nothing about that peer.
+    /// The newest live connection from each peer. Only its end suggests that the peer has died; an
+    /// older one may end at any time.
     heard_on: FxHashMap<NodeId, LinkId>,
     helpers: Helpers,
     last_batch: BatchNumber,
@@ -96,7 +103,8 @@ impl Driver {
         })
     }
 
-    /// Returns when told to stop, or when the core has met something that it cannot read.
+    /// Runs the loop until it is told to stop, or until the core meets something that it cannot
+    /// read.
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1024);
         loop {
@@ -107,7 +115,8 @@ impl Driver {
             if self.read_mailbox(now).is_break() {
                 return;
             }
-            // A turn must not be dated earlier than the inputs in it were read.
+            // The clock is read again, because a turn must not be dated earlier than the inputs in
+            // it were read.
             let now = clock::now();
             self.core.tick(now);
             if let Some(unreadable) = self.core.halted() {
@@ -144,7 +153,8 @@ impl Driver {
         }
         let member = |id| match self.roster.get(id) {
             Some(node) => Member { id, machine: node.machine, zone: node.zone },
-            // Never heard from, so nothing is placed on it until it has said where it is.
+            // This host has not said where it is yet. Nothing is placed on it until it has been
+            // heard.
             None => Member { id, machine: format!("unknown-{id}"), zone: String::new() },
         };
         let members: Vec<_> = self.roster.hosts().into_iter().map(|host| member(host.id)).collect();

@@ -1,4 +1,4 @@
-//! What the rest of the process holds of a running host.
+//! The handle through which the rest of the process uses a running host.
 
 use crate::jobs::Scrubbed;
 use crate::mailbox::{Caller, Download, Mailbox, Message};
@@ -10,13 +10,16 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use tokio::sync::{Semaphore, oneshot};
 
-/// Calls awaiting an answer. The largest is a 128 KiB part of a recorded log: 256 MiB at worst.
+/// The most calls that may await an answer. The largest call is a 128 KiB part of a recorded log,
+/// so they take 256 MiB at worst.
 const CALLS_MAX: usize = 2048;
 
-/// Replays waiting to be put together. They are small until their turn comes, one at a time.
+/// The most replays that may wait to be put together. They are built one at a time, and take little
+/// memory until then.
 const DOWNLOADS_MAX: usize = 256;
 
-/// The host runs until [`stop`](Handle::stop), whether or not a handle is left.
+/// A handle to a running host. The host runs until [`stop`](Handle::stop), even if every handle is
+/// dropped.
 #[derive(Clone)]
 pub struct Handle {
     mailbox: Mailbox,
@@ -46,7 +49,8 @@ impl Handle {
         }
     }
 
-    /// With no slot free the answer is dropped unsent, as it is when the host has stopped.
+    /// Posts a message that expects an answer, if one of `slots` is free. Otherwise the answer's
+    /// channel closes at once, as it does when the host has stopped.
     fn ask<T>(
         &self,
         slots: &Arc<Semaphore>,
@@ -59,20 +63,21 @@ impl Handle {
         answer
     }
 
-    /// `Unavailable` if too many calls are waiting, or the host has stopped.
+    /// Makes a call on the host. It fails with `Unavailable` if too many calls are waiting, or if
+    /// the host has stopped.
     pub async fn call(&self, call: Call) -> Result<Reply, Refusal> {
         let answer = self.ask(&self.calls, |caller| Message::Call(call, caller));
         answer.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// The replay file of a recording that this host gave out. It is never short: while one of its
-    /// segments is being repaired, the answer is `Unavailable`.
+    /// Builds the replay file of a recording that this host gave out. The file is never incomplete:
+    /// while one of its segments is being repaired, the answer is `Unavailable`.
     pub async fn replay(&self, recording: Recording) -> Result<Blob, Refusal> {
         let message = |caller| Message::Download(Box::new(Download { recording, caller }));
         self.ask(&self.downloads, message).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// At most a few tenths of a second old.
+    /// The host's statistics, at most a few tenths of a second old.
     pub fn stats(&self) -> Stats {
         self.board.latest()
     }
@@ -83,12 +88,14 @@ impl Handle {
         self.scrubbed.get()
     }
 
-    /// Hands every leadership over, and says whether that was done within `limit`. It blocks.
+    /// Hands over every group that this host leads, and returns whether that was done within
+    /// `limit`. It blocks.
     pub fn drain(&self, limit: Duration) -> bool {
         let until = Instant::now() + limit;
         self.ask(&self.calls, |caller| Message::Call(Call::Drain(true), caller));
         while Instant::now() < until {
-            // Long enough for figures from after the call, and for edges to hear who leads now.
+            // This is long enough for the statistics to be newer than the call, and for edges to
+            // hear who leads now.
             std::thread::sleep(Duration::from_millis(250));
             if self.stats().groups_led == 0 {
                 return true;
@@ -97,7 +104,8 @@ impl Handle {
         false
     }
 
-    /// Closes the peer connections, finishes the writes under way and unlocks the data directory. It blocks.
+    /// Closes the peer connections, finishes the writes under way and unlocks the data directory.
+    /// It blocks.
     pub fn stop(&self) {
         self.mailbox.post(Message::Stop);
         if let Some(thread) = self.thread.lock().expect("no holder panics").take() {

@@ -1,4 +1,5 @@
-//! Runs a host's core, [`ironfield_core_host::Host`], on real sockets, a real disk and a real clock.
+//! Runs a host's core, [`ironfield_core_host::Host`], on real sockets, a real disk and a real
+//! clock.
 //!
 //! ```text
 //! peers, edges <--peer connections--> replica thread <--> log thread      one sync for all groups
@@ -34,26 +35,30 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// What [`start`] needs to run a host.
 pub struct Config {
-    /// Its seed is replaced by a random one.
+    /// The core's settings. Their seed is replaced by a random one.
     pub replica: ironfield_core_host::Config,
     pub data: PathBuf,
     /// Where peers and edges connect.
     pub listener: std::net::TcpListener,
     pub roster: Roster,
-    /// With keys, peer connections are mutual TLS.
+    /// If keys are given, connections to peers and edges use mutual TLS.
     pub keys: Option<Keys>,
     pub faults: Faults,
     pub tuning: Tuning,
 }
 
+/// The driver's settings that an operator may tune.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// The least time from the start of one sync of the log to the start of the next.
     pub sync_batch: Duration,
-    /// With less free space than this the host takes no new matches, and keeps it for those it has.
+    /// With less free disk space than this, the host takes no new matches, and keeps the rest for
+    /// those that it has.
     pub disk_reserve_bytes: u64,
-    /// Off, catch-up, replays and repair compete with live turns as equals. Only for measuring.
+    /// Whether background jobs run at a lower priority and rate than live turns. Turn it off only
+    /// to measure the difference.
     pub budgets: bool,
 }
 
@@ -67,6 +72,7 @@ impl Default for Tuning {
     }
 }
 
+/// The reason why a host could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error(transparent)]
@@ -130,7 +136,7 @@ fn open_marker(
     match &opened {
         Ok((file, _)) => {
             let path = file.path().to_owned();
-            // A real loss of power takes the marker with it.
+            // A real loss of power destroys the marker, so an imitated one must too.
             faults.on_power_loss(move || drop(std::fs::remove_file(&path)));
         }
         Err(error) => tracing::warn!(

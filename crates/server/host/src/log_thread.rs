@@ -17,13 +17,14 @@ use std::time::{Duration, Instant};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// A request from the replica thread to the log thread.
 pub enum Order {
-    /// Batches come in the order of their numbers, from 1.
+    /// Save the next batch. Batches come in the order of their numbers, starting from 1.
     Append {
         bytes: Vec<u8>,
         summary: Vec<u8>,
     },
-    /// Marks the data directory before any later batch is written.
+    /// Mark the data directory as needing this format, before any later batch is written.
     Adopt(Format),
     Trim {
         before: BatchNumber,
@@ -35,12 +36,13 @@ struct LogThread {
     marker: Option<MarkerFile>,
     dir: Arc<DataDir>,
     unsaved_format: Option<Format>,
-    /// The core counts from 1 at every start, and the log counts on: this is the difference.
+    /// What to add to the core's batch numbers to get the log's. The core counts from 1 at every
+    /// start, while the log goes on counting.
     offset: u64,
-    /// The core bounds how much it has unsaved.
+    /// The queue is unbounded, because the core limits how much it has waiting for the disk.
     orders: Receiver<Order>,
     unsaved: Vec<Vec<u8>>,
-    /// The summaries of `unsaved`, end to end.
+    /// The summaries of the batches in `unsaved`, one after another.
     summary: Vec<u8>,
     trim: Option<BatchNumber>,
     mailbox: Mailbox,
@@ -49,7 +51,8 @@ struct LogThread {
     bytes_saved: metrics::Counter,
 }
 
-/// Syncs begin at least `sync_batch` apart. The thread ends once the sender is dropped.
+/// Starts the log thread, which ends once the returned sender is dropped. Its syncs begin at least
+/// `sync_batch` apart.
 pub fn spawn(
     wal: Wal,
     marker: Option<MarkerFile>,
@@ -57,7 +60,8 @@ pub fn spawn(
     sync_batch: Duration,
     mailbox: Mailbox,
 ) -> io::Result<(Sender<Order>, JoinHandle<()>)> {
-    // Unlike crossbeam's, this channel does not spin and yield before it sleeps.
+    // The standard channel is used because crossbeam's spins and yields before it sleeps, which
+    // wastes CPU here.
     let (sender, orders) = mpsc::channel();
     let log = LogThread {
         offset: wal.next_batch() - 1,
@@ -96,7 +100,8 @@ impl LogThread {
                 }
             }
             self.alarm.clear();
-            // Only now: the batches before a trim are what make the older ones needless.
+            // The trim waits until now, because it is the batches before it that make the older
+            // ones obsolete.
             if let Some(before) = self.trim.take()
                 && let Err(error) = self.wal.trim(before + self.offset)
             {
@@ -129,7 +134,8 @@ impl LogThread {
         self.summary.clear();
         let took = began.elapsed();
         let batch = self.wal.next_batch() - 1 - self.offset;
-        // The marker comes first: the core may promise whatever is in a batch that it hears of.
+        // The marker is stored first, because the core may make promises from a batch as soon as it
+        // hears that the batch is logged.
         self.marker = self.marker.take().and_then(|marker| marker.store(batch));
         self.mailbox.post(Message::Logged(batch));
         self.fsync_seconds.record(took);
@@ -137,7 +143,8 @@ impl LogThread {
         Ok(())
     }
 
-    /// `false` if the host is stopping.
+    /// Waits before the next attempt to save, taking orders meanwhile. Returns false if the host is
+    /// stopping.
     fn wait_to_retry(&mut self) -> bool {
         let until = Instant::now() + RETRY_AFTER;
         loop {

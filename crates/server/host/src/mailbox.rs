@@ -1,7 +1,8 @@
 //! How other threads reach the replica thread.
 //!
-//! The channel has no bound of its own, since a finished write must never wait to be told. Each
-//! sender has one: a letter answers a job or a sync, or is one of a limited number of calls.
+//! The channel is unbounded, because the report of a finished write must never wait. It still
+//! cannot grow without limit: each message answers a job or a sync, or is one of a limited number
+//! of calls.
 
 use crossbeam_channel::{Receiver, Sender};
 use ironfield_core_host::{BatchNumber, Call, Done, Recording, Refusal, Reply, SegmentId};
@@ -10,12 +11,13 @@ use ironfield_server_storage::Blob;
 use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+/// A message from another thread to the replica thread.
 pub enum Message {
     Logged(BatchNumber),
-    /// That trouble has begun (`true`) or ended.
+    /// This kind of disk error has begun (`true`) or ended.
     Disk(DiskError, bool),
     Damaged(SegmentId),
-    /// The host must stop.
+    /// A thread has met data that this build cannot read, so the host must stop.
     Unreadable(Unreadable),
     Done(Done),
     Call(Call, Caller),
@@ -31,16 +33,20 @@ pub enum DiskError {
     NearlyFull,
 }
 
+/// A request to build a replay file.
 pub struct Download {
     pub recording: Recording,
     pub caller: Caller<Blob>,
 }
 
+/// Where the answer to a call goes. It holds one of the limited slots for calls until it is
+/// dropped.
 pub struct Caller<T = Reply> {
     pub reply: oneshot::Sender<Result<T, Refusal>>,
     pub _slot: OwnedSemaphorePermit,
 }
 
+/// The sending end of the replica thread's channel.
 #[derive(Clone)]
 pub struct Mailbox {
     messages: Sender<Message>,
@@ -53,7 +59,8 @@ impl Mailbox {
         (Mailbox { messages, waker }, inbox)
     }
 
-    /// Once the replica thread has stopped, letters are dropped.
+    /// Sends a message and wakes the replica thread. Once that thread has stopped, messages are
+    /// dropped.
     pub fn post(&self, message: Message) {
         if self.messages.send(message).is_ok() {
             // Should this fail, the thread's own timer wakes it soon.
@@ -62,7 +69,8 @@ impl Mailbox {
     }
 }
 
-/// Tells the replica thread when one kind of trouble begins and ends, and not in between.
+/// Tells the replica thread when one kind of disk error begins and when it ends, but not each time
+/// that it recurs.
 pub struct Alarm {
     error: DiskError,
     raised: bool,

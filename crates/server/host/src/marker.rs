@@ -1,8 +1,9 @@
 //! The restart marker's file: which batch of the log this host synced last.
 //!
 //! The core uses the marker to prove that a disk is current after a restart. That holds only if the
-//! marker cannot be rolled back with the disk, so it is kept on a file system in memory, outside the
-//! data directory, and is valid for one boot only. A host that has no such place runs without it.
+//! marker cannot be rolled back with the disk, so it is kept on a file system in memory, outside
+//! the data directory, and is valid for one boot only. A host that has no such place runs without
+//! it.
 
 use ironfield_core_host::{BatchNumber, Marker};
 use ironfield_protocol::NodeId;
@@ -17,9 +18,11 @@ use std::time::Duration;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 
-/// A running host stores its marker every minute or two at least. One this old is deleted.
+/// A marker file this old is deleted. A running host stores its marker at least every minute or
+/// two.
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// The open marker file of a running host.
 pub struct MarkerFile {
     path: PathBuf,
     file: File,

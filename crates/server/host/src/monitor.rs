@@ -1,6 +1,6 @@
-//! Small chores that touch the disk and so cannot be the replica thread's: watching the free space,
-//! and keeping a copy of the roster, so that a restarted host still knows hosts that joined after
-//! its configuration was written.
+//! A thread for two small periodic tasks that touch the disk, and so cannot run on the replica
+//! thread. It watches the free space. It also saves a copy of the roster, so that a restarted host
+//! still knows the hosts that joined after its configuration was written.
 
 use crate::Tuning;
 use crate::mailbox::{Alarm, DiskError, Mailbox};
@@ -18,19 +18,21 @@ use std::time::Duration;
 const EVERY: Duration = Duration::from_millis(500);
 const ROSTER_FILE: &str = "roster";
 
+/// A handle to the monitor's thread.
 pub struct Monitor {
     running: Sender<()>,
     thread: JoinHandle<()>,
 }
 
 impl Monitor {
+    /// Tells the thread to stop, and returns it to be joined.
     pub fn stop(self) -> JoinHandle<()> {
         drop(self.running);
         self.thread
     }
 }
 
-/// Puts the saved hosts in `roster` before it returns.
+/// Adds the saved hosts to `roster`, and then starts the thread.
 pub fn spawn(
     dir: Arc<DataDir>,
     root: PathBuf,
@@ -76,13 +78,15 @@ fn free_bytes(root: &Path) -> Option<u64> {
 }
 
 fn encode(hosts: &[NodeInfo]) -> Vec<u8> {
-    // Any build may have to read it after a rollback, and the hosts in it repeat the rest.
+    // The oldest format is used, because any build may have to read this after a rollback. The
+    // hosts in the file will repeat whatever that format leaves out.
     let mut bytes = Format::FIRST.tagged(hosts);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
-/// A damaged copy is no loss: the hosts in it will call.
+/// Decodes the saved roster. A damaged file counts as empty, which is harmless, since the hosts in
+/// it will connect anyway.
 fn decode(bytes: &[u8]) -> io::Result<Vec<NodeInfo>> {
     let intact =
         bytes.split_last_chunk().filter(|(body, sum)| crc32fast::hash(body).to_le_bytes() == **sum);

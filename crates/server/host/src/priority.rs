@@ -3,10 +3,11 @@
 //! A turn wakes them five times on its way to being saved, and each wait behind another thread adds
 //! to every player's delay. Both steps are requests: a host works the same without them.
 
-/// Three times an ordinary thread's share of a contended core. It takes root or `LimitNICE`.
+/// The niceness to ask for, which gives three times an ordinary thread's share of a contended core.
+/// It needs root or systemd's `LimitNICE`.
 const NICENESS: i32 = -5;
 
-/// Applies to the calling thread.
+/// Raises the priority of the calling thread, as far as the process is allowed to.
 pub fn hasten() {
     ask_for_short_slices();
     if let Err(error) = rustix::process::nice(NICENESS) {
@@ -14,8 +15,8 @@ pub fn hasten() {
     }
 }
 
-/// Since Linux 6.12, a thread that wakes takes the core from one with a longer time slice. Anybody
-/// may ask for this, and older kernels ignore it.
+/// Asks for a short time slice. Since Linux 6.12, a thread that wakes takes the core from one with
+/// a longer slice. This needs no privilege, and older kernels ignore it.
 #[cfg(target_os = "linux")]
 fn ask_for_short_slices() {
     const SLICE_NS: u64 = 300_000;

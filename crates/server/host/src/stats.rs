@@ -1,4 +1,4 @@
-//! The core's statistics, as metrics and for the [`Handle`](crate::Handle).
+//! Publishing the core's statistics, as metrics and for the [`Handle`](crate::Handle).
 
 use ironfield_core_host::Stats;
 use std::sync::{Arc, Mutex};
@@ -22,6 +22,7 @@ const COUNTS: &[(&str, Read)] = named!("_total":
     matches_archived, frames_malformed,
 );
 
+/// The place where the replica thread puts the core's statistics for other threads to read.
 #[derive(Clone)]
 pub struct Board {
     latest: Arc<Mutex<Stats>>,

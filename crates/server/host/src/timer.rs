@@ -1,7 +1,8 @@
-//! Wakes the replica thread on time.
+//! A precise timer for the replica thread.
 //!
-//! A poll's own timeout is rounded up to a millisecond, a quarter of the slack that a turn's pace
-//! has, and is armed again at every wait. This one is exact, and is set only when its time changes.
+//! A poll's own timeout is rounded up to a millisecond, which is a quarter of the lateness that a
+//! group's schedule tolerates. It is also armed again at every wait. This timer is exact, and is
+//! set only when its time changes.
 
 use ironfield_protocol::Time;
 use ironfield_server_net::clock;
@@ -12,6 +13,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
+/// A `timerfd` that is registered with the replica thread's poll.
 pub struct Timer {
     fd: OwnedFd,
     set_for: Time,
@@ -25,7 +27,8 @@ impl Timer {
         Ok(Timer { fd, set_for: Time::ZERO })
     }
 
-    /// Sees to it that a poll with the timeout returned ends by `deadline`.
+    /// Sets the timer for `deadline`, and returns the timeout to poll with. That is `None` whenever
+    /// the timer will end the poll.
     pub fn timeout_for(&mut self, deadline: Time) -> Option<Duration> {
         let wait = clock::until(deadline);
         if wait.is_zero() {

@@ -15,10 +15,11 @@ pub enum Blob {
 }
 
 impl Blob {
-    /// A [`BlobWriter`] holds no more than this in memory.
+    /// The most bytes that a [`BlobWriter`] holds in memory.
     pub const MEMORY_BYTES_MAX: usize = 1 << 20;
 
-    /// The file may be replaced or deleted afterwards, but must not be written to.
+    /// Wraps an open file. Its name may be replaced or deleted afterwards, but the file must not be
+    /// written to.
     pub fn of_file(file: File) -> io::Result<Blob> {
         Ok(Blob::File { len: file.metadata()?.len(), file: Arc::new(file) })
     }
@@ -30,12 +31,14 @@ impl Blob {
         }
     }
 
-    /// Reads from the start, independently of other readers. Reading may block.
+    /// Returns a reader that starts at the beginning, independently of other readers. Reading may
+    /// block.
     pub fn reader(&self) -> BlobReader {
         BlobReader { blob: self.clone(), offset: 0 }
     }
 }
 
+/// Reads a [`Blob`] from its beginning.
 pub struct BlobReader {
     blob: Blob,
     offset: u64,
@@ -60,6 +63,7 @@ pub struct BlobWriter {
 }
 
 impl BlobWriter {
+    /// Makes a writer whose file, if it needs one, is in `folder`.
     pub fn new(folder: &Path) -> BlobWriter {
         BlobWriter { folder: folder.into(), buffer: Vec::new(), file: None }
     }

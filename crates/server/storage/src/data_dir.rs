@@ -1,4 +1,5 @@
-//! The data directory: one process at a time, and always the same host.
+//! A host's data directory. Only one process may use it at a time, and it always belongs to the
+//! same host.
 
 use crate::segment::Segments;
 use crate::wal::Recovery;
@@ -9,6 +10,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+/// The reason why a data directory cannot be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("the data directory {0} is in use by another process")]
@@ -21,7 +23,7 @@ pub enum OpenError {
     Io(PathBuf, io::Error),
 }
 
-/// Holds the directory's lock until it is dropped.
+/// An open data directory. It holds the directory's lock until it is dropped.
 pub struct DataDir {
     root: PathBuf,
     disk: Disk,
@@ -31,12 +33,12 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    /// Creates the directory if it is not there.
+    /// Opens and locks the directory for `host`, creating it if it is not there.
     pub fn open(root: &Path, host: NodeId, disk: Disk) -> Result<DataDir, OpenError> {
         DataDir::open_speaking(root, host, disk, Format::NEWEST)
     }
 
-    /// The same, for a host that speaks formats up to `newest`.
+    /// Like [`open`](Self::open), for a host that speaks only the formats up to `newest`.
     pub fn open_speaking(
         root: &Path,
         host: NodeId,
@@ -58,7 +60,7 @@ impl DataDir {
         for dir in [&root.join("wal"), &root.join("segments"), root] {
             disk.prepare_dir(dir).map_err(failed)?;
         }
-        // The directory's own name must outlive a power cut too.
+        // The parent is synced, so that the directory's own name survives a power cut too.
         File::open(root.join("..")).and_then(|parent| parent.sync_all()).ok();
         let segments = Segments::new(root.join("segments"), disk.clone());
         let dir = DataDir { root: root.to_owned(), disk, segments, format, _lock: lock };
@@ -71,12 +73,13 @@ impl DataDir {
         Ok(dir)
     }
 
-    /// The format that it required when it was opened, unless it was new or that was unknown.
+    /// The format that the directory required when it was opened. It is `None` if the directory was
+    /// new, or its format file was damaged.
     pub fn format(&self) -> Option<Format> {
         self.format
     }
 
-    /// From now on, only a build that speaks `format` may open this directory.
+    /// Marks the directory, so that only a build that speaks `format` may open it from now on.
     pub fn save_format(&self, format: Format) -> io::Result<()> {
         self.save(format_file::NAME, format_file::encode(format).as_bytes())
     }
@@ -95,6 +98,7 @@ impl DataDir {
         self.disk.replace(&self.root.join(name), bytes)
     }
 
+    /// Reads a file that [`save`](Self::save) wrote, or returns `None` if there is none.
     pub fn load(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         read_if_there(&self.root.join(name))
     }
@@ -107,12 +111,13 @@ pub(crate) fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
     }
 }
 
-/// The checksum keeps one flipped bit from turning a host away from its own directory.
+/// The content of the `identity` file. Its checksum keeps one flipped bit from locking a host out
+/// of its own directory.
 fn identity(host: NodeId) -> String {
     format!("host {host} {:08x}\n", crc32fast::hash(&host.0.to_le_bytes()))
 }
 
-/// `None` if the directory is new or its identity is damaged.
+/// The host that owns the directory, or `None` if the directory is new or its identity is damaged.
 fn owner(root: &Path) -> io::Result<Option<NodeId>> {
     let bytes = read_if_there(&root.join("identity"))?.unwrap_or_default();
     let text = String::from_utf8_lossy(&bytes);

@@ -1,7 +1,8 @@
-//! Every change to the disk goes through here, so that a test can slow it, fill it or cut its power.
+//! The layer through which every change to the disk goes, so that a test can slow the disk, fill it
+//! or cut its power.
 //!
-//! A power cut is acted out from a list of what has not been synced. Code that forgets a sync
-//! therefore really loses its bytes, as it would on hardware.
+//! A power cut is imitated by undoing a list of the changes that have not been synced. So code that
+//! forgets a sync really loses its bytes, as it would on hardware.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,7 +13,8 @@ use std::time::Duration;
 
 const SLOW_SYNC: Duration = Duration::from_millis(500);
 
-/// Reads a whole file. A page that the disk cannot read is left as zeros: it is damage like any other.
+/// Reads a whole file. A page that the disk cannot read is left as zeros, and then fails its
+/// checksum like any other damage.
 pub(crate) fn read_around_damage(file: &File) -> io::Result<Vec<u8>> {
     const PAGE: usize = 4096;
     let mut bytes = vec![0; file.metadata()?.len() as usize];
@@ -26,25 +28,27 @@ pub(crate) fn read_around_damage(file: &File) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// The faults that a disk is to act out just now.
+/// The faults that a disk should imitate at present.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Switches {
     pub slow: bool,
     pub full: bool,
 }
 
-/// The default is the plain disk, which keeps no lists.
+/// A way to change files. The default is the plain disk, which imitates no faults and keeps no
+/// lists.
 #[derive(Clone, Default)]
 pub struct Disk(Option<Arc<Injector>>);
 
+/// The state of a disk that imitates faults.
 struct Injector {
     switches: Box<dyn Fn() -> Switches + Send + Sync>,
     power_is_off: RwLock<bool>,
     unsynced: Mutex<Vec<Change>>,
 }
 
-/// Held while a change is made, so that the power never goes between making and listing it.
-/// It is shared: the log must not wait for a segment.
+/// A guard that is held while a change is made, so that the power is never cut between making the
+/// change and listing it. It is a shared lock, so that the log never waits for a segment.
 struct Powered<'a> {
     injector: &'a Injector,
     _power: RwLockReadGuard<'a, bool>,
@@ -56,10 +60,12 @@ impl Injector {
     }
 }
 
+/// A change that a power cut would undo.
 enum Change {
-    /// Until the file is synced.
+    /// A write, which stays on the list until its file is synced.
     Wrote { file: Arc<File>, offset: u64, old_bytes: Vec<u8>, old_len: u64 },
-    /// Until the directory is synced. `old` is what the name held before.
+    /// A new or renamed file, which stays on the list until its directory is synced. `old` is what
+    /// the name held before.
     Named { path: PathBuf, old: Option<Vec<u8>> },
 }
 
@@ -79,7 +85,8 @@ impl Disk {
         })))
     }
 
-    /// Undoes all that was not synced, and fails every later change. The plain disk ignores it.
+    /// Undoes every change that was not synced, and makes all later changes fail. It does nothing
+    /// on the plain disk.
     pub fn cut_power(&self) -> io::Result<()> {
         let Some(injector) = &self.0 else {
             return Ok(());
@@ -92,7 +99,8 @@ impl Disk {
         self.0.as_ref().map(|injector| (injector.switches)()).unwrap_or_default()
     }
 
-    /// `None` for the plain disk.
+    /// Keeps the power on until the guard is dropped, or fails if it is off. The plain disk needs
+    /// no guard.
     fn powered(&self) -> io::Result<Option<Powered<'_>>> {
         let Some(injector) = &self.0 else {
             return Ok(None);
@@ -147,7 +155,7 @@ impl Disk {
         fs::rename(from, to)
     }
 
-    /// A file that is already gone is no error.
+    /// Deletes a file. It is no error if the file is already gone.
     pub(crate) fn remove(&self, path: &Path) -> io::Result<()> {
         let _powered = self.powered()?;
         remove_if_there(path)
@@ -160,9 +168,10 @@ impl Disk {
         )
     }
 
-    /// Puts `bytes` at `path` durably. After a crash the path has all of them, or what it had.
+    /// Puts `bytes` at `path` atomically and durably. After a crash the file has either all of them
+    /// or its old content.
     pub(crate) fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        // A name of its own, since two threads may be saving the same file.
+        // The draft gets a random name, since two threads may be saving the same file.
         let draft = path.with_extension(format!("{:08x}.{DRAFT}", random()?));
         let written = self.open(&draft).and_then(|file| {
             file.write_at(bytes, 0)?;
@@ -186,7 +195,8 @@ impl Disk {
                 self.remove(&path)?;
             }
         }
-        // What a killed process left may be only in memory, and is about to be relied on.
+        // What a killed process wrote here may be only in the page cache, and is about to be relied
+        // on, so it is synced.
         File::open(dir)?.sync_all()
     }
 }

@@ -11,7 +11,8 @@ use std::{fs, io};
 
 pub(crate) const NAME: &str = "format";
 
-/// The checksum keeps one flipped bit from turning a host away from its own directory.
+/// The content of the file. Its checksum keeps one flipped bit from locking a host out of its own
+/// directory.
 pub(crate) fn encode(format: Format) -> String {
     format!("format {format} {:08x}\n", crc32fast::hash(&[format.0]))
 }

@@ -1,5 +1,5 @@
-//! What a host keeps on its disk. It knows nothing of consensus: it saves bytes, and says honestly
-//! which of them it has lost. Repair is the replica's business.
+//! A host's files. This crate knows nothing of consensus: it saves bytes, and reports exactly which
+//! of them it has lost. Repairing the loss is left to the host's core.
 //!
 //! ```text
 //! DATA/lock        held while a host runs

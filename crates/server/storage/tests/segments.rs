@@ -93,7 +93,7 @@ fn copies_that_are_damaged_in_different_places_make_a_sound_one() {
         copy
     };
     for round in 0..good.len() {
-        // The directory's length is bytes 8 to 11, and one of the copies must have it right.
+        // The index's length is in bytes 8 to 11, and one of the copies must have it right.
         let mut places: Vec<_> = (12..good.len()).filter(|&at| at != round).collect();
         random.shuffle(&mut places);
         places[0] = round;

@@ -30,7 +30,7 @@ struct Platter {
     directories: HashMap<Inode, Vec<(OsString, Inode, bool)>>,
     /// Open files keep their inode numbers from being used again.
     pinned: Vec<File>,
-    /// The next sync but this many fails, and saves nothing.
+    /// The number of syncs that will still succeed before one fails and saves nothing.
     fails_after: Option<u32>,
 }
 

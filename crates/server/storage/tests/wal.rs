@@ -30,7 +30,7 @@ fn batch(number: u64) -> Vec<u8> {
     number.to_le_bytes().repeat(20)
 }
 
-/// Files hold four frames each.
+/// Opens the log with files that hold four frames each.
 fn open_on(root: &Path, disk: Disk) -> (Wal, Read) {
     let mut read = Read::default();
     let dir = DataDir::open(root, NodeId(1), disk).unwrap();
@@ -123,7 +123,8 @@ fn a_damaged_frame_is_replaced_by_its_summary_wherever_it_is() {
         assert_eq!(open(root.path()).1, Read { summaries, ..rest });
         flip_frame(lost);
     }
-    // The second of two neighbours had the summary of the first.
+    // The second of two damaged neighbours held the summary of the first, so that summary is lost
+    // too.
     [2, 3].into_iter().for_each(flip_frame);
     let (summaries, rest) = (vec![(3..4, vec![3])], read([1, 4, 5, 6, 7], Some(2..3)));
     assert_eq!(open(root.path()).1, Read { summaries, ..rest });

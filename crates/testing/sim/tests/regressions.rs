@@ -167,7 +167,7 @@ fn a_leader_hands_over_though_its_turns_take_longer_to_save_than_a_period() {
 
 #[test]
 fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged() {
-    cov_mark::check!(recall_probes_for_more_damage);
+    cov_mark::check!(report_scan_probes_for_more_damage);
     sweep(3, 10, |cell, _| {
         (cell.config.compact_every, cell.upstream_delay) = (ms(700), ms(8));
         cell.matches = vec![MatchPlan { misbehaves_from: ms(20_000), ..duel(60) }];

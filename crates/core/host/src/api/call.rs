@@ -1,4 +1,4 @@
-//! What the HTTP API asks of a host. Every call is safe to repeat.
+//! The calls that the HTTP API makes on a host, and their answers. Every call is safe to repeat.
 //!
 //! Creating a match takes several calls; [`Creation`](crate::Creation) decides which.
 
@@ -11,68 +11,84 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// The driver's number for one call, which comes back with the reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
 
-/// The most framed turns in one `Preload`, unless it holds a single turn.
+/// The most bytes of framed turns in one `Preload`, unless it holds a single turn.
 pub const PRELOAD_BYTES_MAX: usize = 128 * 1024;
+/// The size limit of a match's label.
 pub const LABEL_BYTES_MAX: usize = 128;
 
 /// How far back [`GroupView::recent_elections`] looks.
 pub const RECENT_ELECTIONS: Duration = Duration::from_secs(30);
 
+/// A request from the HTTP API to a host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {
-    /// Which host of this cell should lead the next match? `Reply::Host`.
+    /// Asks which host of this cell should lead the next match. The answer is `Reply::Host`.
     Place,
-    /// An unused id in a group that this host leads. `Reply::Id`.
+    /// Asks for an unused match id in a group that this host leads. The answer is `Reply::Id`.
     Allocate,
-    /// Ties an idempotency key to `candidate`, unless it was tied in the last hour. `Reply::Id` is
-    /// the winner, of any cell. `request` tells a retry from another request under the same key.
+    /// Ties an idempotency key to the match id `candidate`, unless the key was tied to another in
+    /// the last hour. The answer is `Reply::Id` with the id that the key now has, which may be in
+    /// any cell. `request` tells a retry from a different request under the same key.
     Claim { key: Digest, request: Digest, candidate: MatchId },
-    /// The same in the key's home cell, which may instead answer `Reply::AskFirst` or
+    /// Like `Claim`, but made in the key's home cell, which may instead answer `Reply::AskFirst` or
     /// `Reply::UnlistedCells`. `asked` has the answers of the cells that it said to ask.
     ClaimAtHome { asking: KeyRequest, candidate: MatchId, asked: BTreeMap<CellId, OtherKeys> },
-    /// Does this cell have that key? `Reply::Id`, `Reply::NoKey` or `Reply::UnlistedCells`.
+    /// Asks whether this cell has an idempotency key. The answer is `Reply::Id`, `Reply::NoKey` or
+    /// `Reply::UnlistedCells`.
     FindKey(KeyRequest),
-    /// `Reply::Status`. With `recorded`, the match is `Loading` until its last `Preload`.
+    /// Creates a match, and answers `Reply::Status`. If `recorded` is set, the match is `Loading`
+    /// until its last `Preload`.
     Create { id: MatchId, spec: MatchSpec, label: String, recorded: bool },
-    /// The next framed turns of a recorded log; any that it has already are skipped. `Reply::Status`.
+    /// Appends the next framed turns of a recorded log to a loading match, skipping any that it has
+    /// already. The answer is `Reply::Status`.
     Preload { id: MatchId, turns: Bytes, last: bool },
-    /// `Reply::Status`.
+    /// Asks for a match's status. The answer is `Reply::Status`.
     Inspect(MatchId),
-    /// `Reply::Status`, once the last turn is saved.
+    /// Ends a match. The answer is `Reply::Status`, once the last turn is saved.
     End(MatchId),
-    /// `Reply::Recording`, for an ended match that the replicas still hold.
+    /// Asks where the turns of an ended match are, while its replicas still hold it. The answer is
+    /// `Reply::Recording`.
     Recording(MatchId),
-    /// Matches led from here whose id or label contains `search`, in order of id. `Reply::Matches`.
+    /// Lists the matches led by this host whose id or label contains `search`, in order of id. The
+    /// answer is `Reply::Matches`.
     List { after: Option<MatchId>, search: String, phase: Option<Phase>, limit: usize },
-    /// `Reply::Overview`.
+    /// Asks how this host sees its cell. The answer is `Reply::Overview`.
     Overview,
-    /// Hand over every leadership and take no new ones, or stop doing so. `Reply::Done` comes at
-    /// once; it is finished when `Stats::groups_led` is 0.
+    /// Starts (`true`) or stops draining: a draining host hands over every group that it leads, and
+    /// takes no new ones. `Reply::Done` comes at once; the drain is finished when
+    /// `Stats::groups_led` is 0.
     Drain(bool),
-    /// Replace that host's replicas now, or stop doing so. Tell every host. `Reply::Done`.
+    /// Starts or stops replacing that host's replicas, without waiting for its timeout. The caller
+    /// sends this to every host. The answer is `Reply::Done`.
     GiveUp { host: NodeId, given_up: bool },
-    /// Recover without hearing from that host, whose disk is gone for good. Turns that only it and
-    /// a damaged disk held are lost. Tell every host. `Reply::Done`.
-    AcceptLoss(NodeId),
-    /// The host is about to stop. If some group cannot do without it, it leaves a peer the proof
-    /// that its disk is current, and then takes part in nothing more. `Reply::Done`.
-    Goodbye,
-    /// Go on without the part of this group's data that is damaged on every disk. Tell every host.
+    /// Lets groups recover without hearing from that host, whose disk is gone for good. Turns that
+    /// only it and a damaged disk held are lost. The caller sends this to every host. The answer is
     /// `Reply::Done`.
+    AcceptLoss(NodeId),
+    /// Prepares this host for a clean stop. If some group cannot do without it, it leaves a peer
+    /// the proof that its disk is current, and then takes part in nothing more. The answer is
+    /// `Reply::Done`.
+    Goodbye,
+    /// Lets this group go on without the part of its data that is damaged on every disk. The caller
+    /// sends this to every host. The answer is `Reply::Done`.
     AcceptDamage(GroupId),
 }
 
+/// The answer to a [`Call`] that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Host(NodeId),
     Id(MatchId),
-    /// These cells may have the key from before this one became its home.
+    /// The caller must first ask these cells for the key. They may have it from before this cell
+    /// became its home.
     AskFirst(Vec<CellId>),
     NoKey(OtherKeys),
-    /// These cells are not in the caller's list. Unless they have retired, it is out of date.
+    /// These cells are missing from the caller's list. Unless they have retired, that list is out
+    /// of date.
     UnlistedCells(Vec<CellId>),
     Status(Box<MatchStatus>),
     Recording(Box<Recording>),
@@ -81,23 +97,28 @@ pub enum Reply {
     Done,
 }
 
+/// The reason why a [`Call`] failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// Ask that host; or, with no hint, ask again shortly. The call may have taken effect.
+    /// Another host leads the group. The caller should ask `hint`, or ask again shortly if there is
+    /// none. The call may have taken effect.
     #[error("this host does not lead that group")]
     NotLeader { hint: Option<NodeId> },
-    /// Ask again shortly.
+    /// The cell cannot do this at present. The caller should ask again shortly.
     #[error("the cell has too few working hosts")]
     Unavailable,
     #[error("there is no room for another match")]
     Full,
-    /// The group's leader says so, or every host has just said that it knows no such group.
+    /// The match does not exist. Either the group's leader says so, or every host has just said
+    /// that it knows no such group.
     #[error("there is no such match")]
     NoSuchMatch,
-    /// Said for two hours after the replicas let go of a match, and `NoSuchMatch` from then on.
+    /// The replicas have released the match to the archive. After two hours this becomes
+    /// `NoSuchMatch`.
     #[error("the match has gone to the archive")]
     Archived,
-    /// It lasts until a host returns with the missing piece, or until `AcceptDamage`.
+    /// The end of the group's log is on no disk. This lasts until a host returns with the missing
+    /// piece, or until `AcceptDamage`.
     #[error(
         "group {0} and its matches have stopped: the latest part of its log is damaged on every disk that saved it; see `ironfield admin health`"
     )]
@@ -117,12 +138,13 @@ pub enum Refusal {
     NoEffect(String),
 }
 
-/// Where an ended match's turns are: its block in each of `segments` on this host, then `tail`.
+/// Where the turns of an ended match are: first its block in each of `segments` on this host, then
+/// `tail`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recording {
     pub status: MatchStatus,
     pub segments: Vec<SegmentNumber>,
-    /// Framed turns.
+    /// The framed turns that follow the last of `segments`.
     pub tail: Bytes,
 }
 
@@ -138,11 +160,12 @@ pub struct Overview {
     pub segments_missing: u32,
 }
 
+/// One host, as another sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostView {
     pub id: NodeId,
     pub health: Health,
-    /// Its messages arrive, but it does not get those of the host that reports this.
+    /// Whether the host's messages arrive although it does not get those of the reporting host.
     pub deaf: bool,
     /// Whether its status messages are arriving. A host that was given up may still be heard.
     pub heard: bool,
@@ -151,19 +174,21 @@ pub struct HostView {
     pub groups_recovering: u32,
 }
 
+/// Whether a host can be given work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     Up,
     Draining,
-    /// Its disk is slow or full.
-    /// The API has always called this `ailing`, and operators' scripts may depend on that.
+    /// Its disk is slow or full, or its network is slow. The API has always called this `ailing`,
+    /// and operators' scripts may depend on that.
     #[serde(rename = "ailing")]
     Degraded,
     Silent,
     GivenUp,
 }
 
+/// One group, as one of its replicas sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupView {
     pub id: GroupId,
@@ -180,12 +205,14 @@ pub struct GroupView {
     pub recent_elections: u32,
     /// Whether it waits for a part of its log that is damaged on every disk.
     pub log_lost: bool,
-    /// Leading: the matches with turns in a lost segment, unless an operator has accepted that.
+    /// On a leader, the matches with turns in a lost segment whose loss no operator has accepted.
     pub turns_lost: Vec<MatchId>,
-    /// Recovering: the hosts that it must still hear from. Leading: replicas that are not keeping up.
+    /// On a recovering replica, the hosts that it must still hear from. On a leader, the replicas
+    /// that are not keeping up.
     pub waiting_for: Vec<NodeId>,
 }
 
+/// The part that a replica plays in its group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {

@@ -1,9 +1,9 @@
-//! The decisions in creating a match, so that a retry at any node gives the same match.
+//! The steps of creating a match, chosen so that a retry at any node gives the same match.
 //!
-//! The idempotency key is looked up first. If it is new, an id is allocated, which costs nothing if
-//! it is never used. The key is then tied to it (see `idempotency`), and whichever id won the key is
-//! created. This module does no I/O and reads no clock: the HTTP API and the simulator each carry
-//! out its [`Step`]s.
+//! The idempotency key is looked up first. If it is new, a match id is allocated, which costs
+//! nothing if it is never used. The key is then tied to that id (see `idempotency`), and the match
+//! is created under whichever id won the key. This module does no I/O and reads no clock: the HTTP
+//! API and the simulator each carry out its [`Step`]s.
 
 #[cfg(test)]
 mod tests;
@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// If this many cells are full, so is the cluster, near enough.
+/// How many cells are tried for a place. If so many are full, the whole cluster nearly is.
 const CELLS_TRIED_MAX: usize = 8;
 
-/// How long one cell has to find a place. A failover takes 2 s at most, and two may follow each other.
+/// How long one cell gets to find a place. A failover takes 2 s at most, and two may follow each
+/// other.
 const CELL_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// No further cell is tried once allocation has taken this long.
@@ -28,7 +29,8 @@ const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(16);
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// A host may have filled up since it last said how full it was, so a full cell is asked again.
+/// How often a cell that says that it is full is asked again. The host that it chose may have
+/// filled up since its last status, while others still have room.
 const RETRIES_WHEN_FULL: u32 = 2;
 
 /// The match that a caller wants.
@@ -47,12 +49,14 @@ pub struct NewMatch {
 /// Which host of a cell a call is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Recipient {
-    /// After the first attempt the driver should try different hosts, as one may be cut off.
+    /// Any host will do. After the first attempt the driver should try different hosts, since one
+    /// may be cut off.
     Any {
         attempt: u32,
     },
     Host(NodeId),
-    /// The driver follows `NotLeader` hints, and waits out a failover.
+    /// The leader of the group that the call is about. The driver follows `NotLeader` hints, and
+    /// waits out a failover.
     Leader,
 }
 
@@ -67,24 +71,27 @@ pub enum Step {
         to: Recipient,
         call: Call,
     },
-    /// Ask the registry afresh whether this cell is gone, and tell [`Creation::on_registry_answer`].
+    /// Ask the registry afresh whether this cell is gone, and tell
+    /// [`Creation::on_registry_answer`].
     ConfirmRetired(CellId),
     Created(Box<MatchStatus>),
     /// An earlier try created this match, and it has since gone to the archive.
     Archived(MatchId),
-    /// After `Unavailable` or `Full` the caller may try again with the same key.
+    /// The match was not created. After `Unavailable` or `Full` the caller may try again with the
+    /// same key.
     Refused(Refusal),
 }
 
-/// The question that is out.
+/// The call whose answer a [`Creation`] is waiting for.
 #[derive(Clone, Copy, Debug)]
 enum Awaiting {
-    /// A retry needs no new place, so it works in a full cell and founds no group.
+    /// Looking for a match that an earlier try made with this key. This comes first so that a retry
+    /// needs no new place: it works in a full cell, and founds no group.
     FindEarlierMatch,
     Place,
     Allocate(NodeId),
     ClaimAtHome(MatchId),
-    /// Whether `cell` has the key.
+    /// Asking whether `cell` has the key.
     FindKey {
         candidate: MatchId,
         cell: CellId,
@@ -93,13 +100,14 @@ enum Awaiting {
         candidate: MatchId,
         cell: CellId,
     },
-    /// The key is claimed in the match's own cell too, so that it outlives the retirement of its home.
-    /// `from` is the cell that named the match.
+    /// Claiming the key in the match's own cell too, so that the key survives if its home cell is
+    /// retired. `from` is the cell that tied the key to `id`.
     ClaimBesideMatch {
         id: MatchId,
         from: CellId,
     },
-    /// If `from` still answers, it did not retire before the second claim was there to be found.
+    /// Checking that `from` still answers. If it does, it cannot have retired before the claim
+    /// beside the match was there to be found.
     ConfirmClaim {
         id: MatchId,
         from: CellId,
@@ -110,10 +118,10 @@ enum Awaiting {
 /// One try at creating one match.
 pub struct Creation {
     wanted: NewMatch,
-    /// In order of preference. With a key, the first is its home.
+    /// The cells in order of preference. If there is a key, the first is its home.
     cells: Vec<CellId>,
     awaiting: Awaiting,
-    /// The index in `cells` of the cell that is asked for a place, and its attempts so far.
+    /// The index in `cells` of the cell that is being asked for a place.
     placing_in: usize,
     attempt: u32,
     began: Time,
@@ -125,7 +133,8 @@ pub struct Creation {
 }
 
 impl Creation {
-    /// `cells` are all that can take matches. There must be at least one.
+    /// Starts a try, and returns its first step. `cells` are all the cells that can take matches,
+    /// and there must be at least one.
     pub fn begin(
         wanted: NewMatch,
         mut cells: Vec<CellId>,
@@ -197,13 +206,15 @@ impl Creation {
 
             (Create(_), Ok(Reply::Status(status))) => Step::Created(status),
             (Create(id), Err(Refusal::Archived)) => Step::Archived(id),
-            // Its group went before it had a match, which must not look like a final 404.
+            // The group was disbanded before the match was created in it. A retry will work, so the
+            // caller must not get a final 404.
             (_, Err(Refusal::NoSuchMatch) | Ok(_)) => Step::Refused(Refusal::Unavailable),
             (_, Err(refusal)) => Step::Refused(refusal),
         }
     }
 
-    /// `is_retired` must be false if the registry did not answer.
+    /// Takes the answer to [`Step::ConfirmRetired`]. `is_retired` must be false if the registry did
+    /// not answer.
     pub fn on_registry_answer(&mut self, is_retired: bool) -> Step {
         match self.awaiting {
             Awaiting::ConfirmRetired { candidate, cell }
@@ -226,7 +237,7 @@ impl Creation {
         })
     }
 
-    /// The cell `from` says that the key is tied to `id`.
+    /// Goes on after the cell `from` has said that the key is tied to `id`.
     fn on_key_tied(&mut self, id: MatchId, from: CellId) -> Step {
         self.enter(if id.cell() == from {
             Awaiting::Create(id)
@@ -259,7 +270,7 @@ impl Creation {
         )
     }
 
-    /// Moves to `awaiting`, and returns its question.
+    /// Moves to the state `awaiting`, and returns the call to make in it.
     fn enter(&mut self, awaiting: Awaiting) -> Step {
         self.awaiting = awaiting;
         let ask = |cell, to, call| Step::Ask { after: Duration::ZERO, cell, to, call };

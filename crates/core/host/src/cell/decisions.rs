@@ -1,28 +1,29 @@
 //! The decisions that bind a whole cell: which hosts an operator has given up or declared lost, and
-//! which directory groups are gone.
+//! which key groups are gone.
 //!
 //! They cannot be kept in a Raft group, since they are needed when groups have no majority. Instead
-//! every host saves them in its log and sends them to its peers, and the copies merge: for each host
-//! the higher version wins. So they survive as long as any one disk or process that has them.
+//! every host saves them in its log and sends them to its peers, and the copies merge: for each
+//! host the higher version wins. So they survive as long as any one disk or process that has them.
 
 use ironfield_protocol::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What an operator has said about a host. Of two with the same version, the later one here wins,
-/// so that a conflict never ends in accepting a loss.
+/// What an operator has decided about a host. If two verdicts have the same version, the one
+/// declared later in this enum wins, so that a conflict never ends in accepting a loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Verdict {
-    /// Its disk is gone for good, so no group waits for it. It is given up too.
+    /// The host's disk is gone for good, so no group waits for it. It counts as given up too.
     Lost,
-    /// Its replicas are made elsewhere, and it gets no new ones.
+    /// The host's replicas are rebuilt elsewhere, and it gets no new ones.
     GivenUp,
     InService,
 }
 
+/// One host's copy of the cell's decisions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decisions {
-    /// Each verdict comes with its version.
+    /// The verdict on each host, with its version.
     hosts: BTreeMap<NodeId, (u64, Verdict)>,
     lost_key_groups: BTreeSet<GroupId>,
 }
@@ -32,13 +33,14 @@ impl Decisions {
         self.hosts.get(&host).map_or(Verdict::InService, |&(_, verdict)| verdict)
     }
 
+    /// Records a new verdict on `host`, which overrides every one that this host knows of.
     pub fn decide(&mut self, host: NodeId, verdict: Verdict) {
         let version = self.hosts.get(&host).map_or(0, |&(version, _)| version);
         self.hosts.insert(host, (version.saturating_add(1), verdict));
     }
 
-    /// A loss was accepted on the word that the host would never be heard again. Once it is heard it
-    /// may save turns again, so groups must wait for it like any other. It stays given up.
+    /// Withdraws an accepted loss when the host is heard again. The host may save turns again, so
+    /// groups must wait for it like any other. It stays given up.
     pub fn on_heard(&mut self, host: NodeId) {
         if self.verdict(host) == Verdict::Lost {
             self.decide(host, Verdict::GivenUp);
@@ -57,6 +59,7 @@ impl Decisions {
         self.lost_key_groups.contains(&key_group)
     }
 
+    /// Adds a peer's decisions to these, keeping the newer verdict on each host.
     pub fn merge(&mut self, other: Decisions) {
         for (host, theirs) in other.hosts {
             let ours = self.hosts.entry(host).or_insert(theirs);

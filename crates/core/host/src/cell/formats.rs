@@ -26,20 +26,20 @@ use std::time::Duration;
 /// connect, and for a build that fails at once to do so while it can still be rolled back.
 const ADOPT_AFTER: Duration = Duration::from_secs(3);
 
-/// What a host tells the others, with every status.
+/// The formats that a host supports, which it tells the others with every status.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Support {
-    /// The newest format that it speaks, and that every edge of the cell connected to it does.
+    /// The newest format that the host and all connected edges of its cell speak.
     speaks: Format,
-    /// The newest that its disk is known to have adopted.
+    /// The newest format that the host has adopted on its disk.
     adopted: Format,
 }
 
 pub struct Formats {
-    /// The newest that this host speaks.
+    /// The newest format that this host speaks.
     pub newest: Format,
     pub in_use: Format,
-    /// The newest that it has adopted, and the batch of the log that says so.
+    /// The newest format that this host has adopted, and the batch of the log that records it.
     adopting: (Format, BatchNumber),
     adopted: Format,
     peers: BTreeMap<NodeId, (Support, Time)>,
@@ -61,7 +61,7 @@ impl Formats {
         }
     }
 
-    /// Takes up where the disk says that this host had got to.
+    /// Restores the formats that this host had adopted and used before it restarted.
     pub fn resume(&mut self, restored: &Restored, wal: &mut Wal) {
         self.in_use = restored.in_use;
         if restored.adopted > self.required() {
@@ -83,7 +83,8 @@ impl Formats {
         self.peers.insert(from, (support, now));
     }
 
-    /// An edge of this cell holds the cell back for as long as it is connected.
+    /// Notes the format of an edge of this cell. The cell adopts no newer one while that edge is
+    /// connected.
     pub fn on_edge_opened(&mut self, edge: EdgeId, format: Format) {
         self.edges.insert(edge, format);
     }
@@ -92,7 +93,7 @@ impl Formats {
         self.edges.remove(&edge);
     }
 
-    /// Starts to use `format`, if it is newer. Some host must have heard that all have adopted it.
+    /// Starts to use `format`, if it is newer. The caller must know that every host has adopted it.
     pub fn advance_to(&mut self, format: Format, wal: &mut Wal) {
         if format > self.in_use {
             tracing::info!(%format, "the cell now uses a newer format");
@@ -106,7 +107,8 @@ impl Formats {
         self.adopting = (format, wal.adopt(format));
     }
 
-    /// Takes whichever step is due. `others` are all other hosts of the cell, alive or not.
+    /// Adopts or starts to use a newer format, if the time has come. `others` are all other hosts
+    /// of the cell, alive or not.
     pub fn review(&mut self, now: Time, others: impl Iterator<Item = NodeId>, wal: &mut Wal) {
         if self.in_use == self.newest && self.adopted == self.newest {
             return;
@@ -132,8 +134,9 @@ impl Formats {
         }
     }
 
-    /// What all hosts support. `None` if one is silent, since it may come back as an older build;
-    /// or if too few are known to be a cell, as when this host has yet to hear of the rest.
+    /// The formats that all hosts support. The result is `None` if a host is silent, since it may
+    /// come back as an older build. It is also `None` if this host knows too few others to make a
+    /// cell.
     fn shared_support(&self, now: Time, others: impl Iterator<Item = NodeId>) -> Option<Support> {
         let (mut shared, mut hosts) = (self.support(), 1);
         for host in others {

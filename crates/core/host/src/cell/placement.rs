@@ -1,4 +1,4 @@
-//! Where new matches and new replicas go.
+//! Choosing the hosts for new matches and new replicas.
 
 use crate::cell::{Cell, Peer};
 use crate::raft::members::{Members, REPLICAS};
@@ -11,18 +11,19 @@ fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
     cell.hosts().filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
 }
 
-/// Hosts with less of this lead new matches first. One that is still getting its own groups back
-/// would found one more group for the match.
+/// A sort key by which hosts are chosen to lead new matches, lowest first. A host that is still
+/// getting its own groups back comes late, because it would found a needless group for the match.
 fn reluctance(Peer { status, .. }: &Peer) -> (bool, bool) {
     (status.avoid_leading, status.awaits_a_group || status.groups_recovering > 0)
 }
 
+/// Whether some other host has room, and no reason to avoid leading a new match.
 pub fn has_another_eager_leader(cell: &Cell, now: Time) -> bool {
     with_room(cell, now).any(|(id, peer)| id != cell.me && reluctance(peer) == (false, false))
 }
 
-/// The less loaded of two hosts drawn at random. Always taking the least loaded would send every
-/// match to whichever host has just come back.
+/// Chooses the host to lead a new match: the less loaded of two drawn at random. Always taking the
+/// least loaded would send every match to whichever host has just come back.
 pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refusal> {
     let least = with_room(cell, now).map(|(_, peer)| reluctance(peer)).min();
     let willing = with_room(cell, now).filter(|(_, peer)| Some(reluctance(peer)) == least);
@@ -32,16 +33,18 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
         let full = cell.hosts().any(|(_, peer)| peer.status.full);
         return Err(if full { Refusal::Full } else { Refusal::Unavailable });
     };
-    // Until its next status says so itself.
+    // Count the new match at once. The host's next status will include it.
     if let Some(peer) = cell.get_mut(chosen) {
         peer.status.rooms_led = peer.status.rooms_led.saturating_add(1);
     }
     Ok(chosen)
 }
 
-/// Replicas for a group founded here. `siblings` are the other groups at home here: their
-/// successors are kept even, so that this host's load spreads over the cell when it dies.
-/// A majority of them are working hosts with room. So is the last, if there is any such host left.
+/// Chooses the replicas of a group that this host founds. A majority are working hosts with room,
+/// and so is the last if such a host is left.
+///
+/// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
+/// that this host's load spreads over the cell when it dies.
 pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
     let mut members = Members { voters: vec![cell.me], learners: Vec::new() };
     for place in 1..REPLICAS {
@@ -60,7 +63,8 @@ pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> 
     Some(members)
 }
 
-/// The best host to hold a replica beside those on `beside`.
+/// Chooses the best host for one more replica of a group that has replicas on `beside`. Among
+/// equally distant hosts, the one with the least `burden` wins.
 pub fn spare<K: Ord>(
     cell: &Cell,
     now: Time,
@@ -70,7 +74,8 @@ pub fn spare<K: Ord>(
 ) -> Option<NodeId> {
     with_room(cell, now)
         .filter_map(|(id, peer)| {
-            // The jitter keeps leaders that choose at the same moment from all choosing alike.
+            // The random factor keeps leaders that choose at the same moment from all choosing the
+            // same host.
             let load = (u64::from(peer.status.rooms_held) + 100) * rng.u64(100..150);
             Some(((closeness(cell, beside, &peer.member)?, burden(id), load), id))
         })
@@ -78,7 +83,8 @@ pub fn spare<K: Ord>(
         .map(|(_, id)| id)
 }
 
-/// Of the hosts that cannot take a replica now, the one that is likeliest to be able to later.
+/// Chooses, among the hosts that cannot take a replica now, the one that is likeliest to take one
+/// later.
 fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     let ranked = cell.hosts().filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
@@ -93,7 +99,8 @@ fn closeness(cell: &Cell, beside: &[NodeId], host: &Member) -> Option<(bool, boo
     let others = || beside.iter().filter_map(|&other| Some(&cell.get(other)?.member));
     let shares_machine = others().any(|other| other.machine == host.machine);
     let shares_zone = others().any(|other| other.zone == host.zone);
-    // A cell with fewer machines than replicas is someone's laptop, and has to share them.
+    // A cell with fewer machines than replicas is a development setup, where replicas have to share
+    // a machine.
     let machines = || cell.hosts().map(|(_, peer)| &peer.member.machine).collect::<BTreeSet<_>>();
     let is_allowed = !beside.contains(&host.id) && (!shares_machine || machines().len() < REPLICAS);
     is_allowed.then_some((shares_machine, shares_zone))

@@ -1,13 +1,15 @@
 //! The ids of the cell's disbanded groups.
 //!
 //! A host that was away, or was restored from an old disk, may still hold such a group with matches
-//! that have long since ended. Finding that nobody else has the group, it would take its own copy for
-//! the last one and play those matches on. So every host keeps every tombstone for ever, at six bytes
-//! each. Hosts compare a digest in their statuses, and send the whole set to any peer that differs.
+//! that have long since ended. Finding that nobody else has the group, it would take its own copy
+//! for the last one and play those matches on. So every host keeps every tombstone for ever, at six
+//! bytes each. Hosts compare a digest in their statuses, and send the whole set to any peer that
+//! differs.
 
 use ironfield_protocol::GroupId;
 use std::collections::BTreeSet;
 
+/// The set of disbanded groups, with a digest for comparing it with a peer's.
 #[derive(Default)]
 pub struct Tombstones {
     groups: BTreeSet<GroupId>,
@@ -15,7 +17,7 @@ pub struct Tombstones {
 }
 
 impl Tombstones {
-    /// Returns false if it was there already.
+    /// Adds a group, and returns whether it is new to the set.
     pub fn insert(&mut self, group: GroupId) -> bool {
         let is_new = self.groups.insert(group);
         if is_new {

@@ -1,4 +1,4 @@
-//! What a leader puts in its group's log.
+//! The commands that a leader puts in its group's log.
 
 use crate::group::idempotency::{KeyRequest, OtherKeys};
 use ironfield_protocol::format::{Needs, REHEARSAL};
@@ -11,9 +11,11 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Slot(pub u32);
 
+/// The content of one Raft entry. Every replica applies it to the group's state.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command<'a> {
-    /// One tick: for each room that had something to save, its slot and then its framed record.
+    /// The turns that closed at one moment. For each room that had something to save, it holds the
+    /// room's slot and then its framed record.
     Records(#[serde(with = "serde_bytes")] &'a [u8]),
     Create {
         id: MatchId,
@@ -27,18 +29,20 @@ pub enum Command<'a> {
         turns: &'a [u8],
         last: bool,
     },
-    /// The archive has this match.
+    /// Removes a match, now that the archive has it.
     Release(MatchId),
     Claim {
         key: Digest,
         request: Digest,
         candidate: MatchId,
     },
-    /// Every replica cuts its rooms' turns into a segment here, and takes a checkpoint.
+    /// Makes every replica move its rooms' turns into a segment, and take a checkpoint at this
+    /// entry.
     Compact {
         elapsed_s: u32,
     },
-    /// Nothing. Once it is saved, its leader knows that it still led when it was proposed.
+    /// Changes nothing. Once it is committed, the leader knows that it still led when it proposed
+    /// it.
     Barrier,
     /// Ends the group for good, unless it has a room by now.
     Disband,
@@ -47,13 +51,16 @@ pub enum Command<'a> {
         candidate: MatchId,
         asked: BTreeMap<CellId, OtherKeys>,
     },
-    /// It goes through the log because this cell must remember the asker from then on.
+    /// Looks for an idempotency key. This read goes through the log because the cell must remember
+    /// the asking cell from then on.
     FindKey(KeyRequest),
-    /// Counted in the state, and proposed only in a rehearsal of an upgrade.
+    /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
+    /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),
 }
 
-/// Appends what `write` appends as `slot`'s record, or nothing if it returns false.
+/// Appends `slot` and the record that `write` produces to the bytes of a `Records`. If `write`
+/// returns false, nothing is appended.
 pub fn put_record(records: &mut Vec<u8>, slot: Slot, write: impl FnOnce(&mut Vec<u8>) -> bool) {
     let (start, mut written) = (records.len(), false);
     frame::put_value(records, &slot);

@@ -1,35 +1,40 @@
-//! Where one room's turns are: the newest in memory, the rest in its group's segments.
+//! Where one room's turns are: the newest in memory, and the rest in its group's segments.
 
 use crate::{Block, SegmentNumber};
 use bytes::Bytes;
 use ironfield_protocol::{MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
-/// A checkpoint is taken just after a compaction, so it need only hold where the compacted turns are.
+/// All the saved turns of one room. A checkpoint is taken just after a compaction, so it stores
+/// only where the compacted turns are, and none of the turns in memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
-    /// Each segment with a block of this room, and that block's first turn: 1 KB an hour.
+    /// Each segment that has a block of this room, with that block's first turn. This grows by 1 KB
+    /// an hour.
     compacted: Vec<(SegmentNumber, TurnNumber)>,
     open_first: TurnNumber,
-    /// The size of all its turns.
+    /// The total size of the room's turns.
     bytes: u64,
-    /// The blocks of the last few of `compacted`, so that resuming players never wait for the disk.
+    /// The blocks of the last few entries of `compacted`. They stay in memory so that resuming
+    /// players never wait for the disk.
     #[serde(skip)]
     recent: Vec<Block>,
-    /// Framed turns from `open_first` on.
+    /// The framed turns since the last compaction. The first has the number `open_first`.
     #[serde(skip)]
     open: Vec<u8>,
     #[serde(skip)]
     open_count: u32,
 }
 
+/// Where [`History::find`] found a turn.
 pub enum Found<'a> {
-    /// Framed turns, from the one asked for to the end of its block.
+    /// In memory. These are framed turns, from the one asked for to the end of its block.
     Memory(&'a [u8]),
     Segment(SegmentNumber),
 }
 
 impl History {
+    /// The number of turns, which is also the number of the next one.
     pub fn len(&self) -> TurnNumber {
         self.open_first + self.open_count
     }
@@ -38,12 +43,15 @@ impl History {
         self.bytes
     }
 
+    /// Appends the next saved turn.
     pub fn push(&mut self, turn: &[u8]) {
         self.bytes = self.bytes.saturating_add(turn.len() as u64);
         frame::put_bytes(&mut self.open, turn);
         self.open_count += 1;
     }
 
+    /// Makes the turns since the last compaction, and `reports`, into the room's block of segment
+    /// `number`. Returns `None` if both are empty.
     pub fn compact(
         &mut self,
         number: SegmentNumber,
@@ -62,13 +70,14 @@ impl History {
         Some(block)
     }
 
-    /// Lets go of the blocks of segments below `number`, which are on disk.
+    /// Drops from memory the blocks of segments below `number`, which are on disk by now.
     pub fn cool(&mut self, number: SegmentNumber) {
         let stay =
             self.compacted.iter().rev().take_while(|compacted| compacted.0 >= number).count();
         self.recent.drain(..self.recent.len().saturating_sub(stay));
     }
 
+    /// The segments that have a block of this room, oldest first.
     pub fn segments(&self) -> impl Iterator<Item = SegmentNumber> + '_ {
         self.compacted.iter().map(|compacted| compacted.0)
     }
@@ -77,7 +86,8 @@ impl History {
         self.compacted.len() - self.recent.len()
     }
 
-    /// The position in `compacted` of the block with this turn, or its length if the turn is uncompacted.
+    /// The position in `compacted` of the block with this turn, or its length if the turn is
+    /// uncompacted.
     fn block_of(&self, turn: TurnNumber) -> usize {
         if turn >= self.open_first {
             return self.compacted.len();
@@ -85,6 +95,7 @@ impl History {
         self.compacted.partition_point(|compacted| compacted.1 <= turn).saturating_sub(1)
     }
 
+    /// Finds the turn with this number.
     pub fn find(&self, turn: TurnNumber) -> Found<'_> {
         let block = self.block_of(turn);
         match block.checked_sub(self.cold_blocks()).map(|warm| self.recent.get(warm)) {
@@ -94,19 +105,21 @@ impl History {
         }
     }
 
-    /// Every block from the one with this turn on: those on disk only, then those in memory.
+    /// Every compacted block from the one with this turn on. First come the numbers of the segments
+    /// that are only on disk, then the blocks that are still in memory.
     pub fn blocks_from(&self, turn: TurnNumber) -> (Vec<SegmentNumber>, &[Block]) {
         let (first, cold) = (self.block_of(turn), self.cold_blocks());
         let segments = self.segments().take(cold).skip(first).collect();
         (segments, &self.recent[first.saturating_sub(cold)..])
     }
 
+    /// The framed turns since the last compaction.
     pub fn uncompacted(&self) -> &[u8] {
         &self.open
     }
 }
 
-/// What is left of framed turns after the first `count`.
+/// Skips the first `count` of these framed turns, and returns the rest.
 pub fn skip(mut turns: &[u8], count: u32) -> &[u8] {
     for _ in 0..count {
         if !matches!(frame::take(&mut turns, usize::MAX), Ok(Some(_))) {
@@ -116,7 +129,8 @@ pub fn skip(mut turns: &[u8], count: u32) -> &[u8] {
     turns
 }
 
-/// The first whole frames of `turns` that come to `bytes` or just over.
+/// The shortest run of whole frames from the start of `turns` that has at least `bytes` bytes, or
+/// all of them.
 pub fn page(turns: &[u8], bytes: usize) -> &[u8] {
     let mut rest = turns;
     while turns.len() - rest.len() < bytes

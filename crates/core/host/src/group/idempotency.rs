@@ -1,10 +1,11 @@
-//! The idempotency keys that one cell remembers. They are part of the state of its directory group.
+//! The idempotency keys that one cell remembers. They are part of the state of its key group.
 //!
 //! A key's *home* is the cell that ranks first for it by rendezvous hashing. When the list of cells
-//! changes, some keys get a new home that has never seen them. So a home accepts a new key only once
-//! every other cell has said that it does not have it. Asking a cell also tells it of the asker, and
-//! from then on it refuses callers that do not list the asker. Once the keys that it accepted earlier have
-//! expired it says so, and the home stops asking. `journal/idempotency.md` has the alternatives.
+//! changes, some keys get a new home that has never seen them. So a home accepts a new key only
+//! once every other cell has said that it does not have it. Asking a cell also tells it of the
+//! asker, and from then on it refuses callers that do not list the asker. Once the keys that it
+//! accepted earlier have expired it says so, and the home stops asking. `journal/idempotency.md`
+//! has the alternatives.
 
 use crate::{Refusal, Reply};
 use ironfield_protocol::{CellId, Digest, MatchId};
@@ -14,13 +15,16 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A key is remembered for at least this long.
 pub const KEY_LIFE_S: u32 = 3600;
 
-/// A group's age advances only when it compactions, so a key may be this much older than it seems.
+/// How much older a key may be than it seems. A group's age advances only at compactions, so it
+/// lags behind the clock.
 const AGE_SLACK_S: u32 = 300;
 
-/// Keys that a cell remembers: an hour of matches in the largest cell, several times over.
+/// The most keys that a cell remembers. It is several times the matches that the largest cell
+/// starts in an hour.
 const KEYS_MAX: usize = 500_000;
 
-/// Sorting cells by this gives each key its own order, which survives changes to the list.
+/// A cell's rendezvous hash for a key. Sorting the cells by it gives each key its own order of
+/// cells, which stays the same when other cells are added or removed.
 pub fn rank(key: Digest, cell: CellId) -> [u8; 32] {
     Digest::of(&[&key.0[..], &cell.0.to_be_bytes()].concat()).0
 }
@@ -35,11 +39,11 @@ pub struct KeyRequest {
     pub home: CellId,
     /// Every cell that the caller knows.
     pub cells: BTreeSet<CellId>,
-    /// Cells that the registry has just confirmed to be no more.
+    /// The cells that the registry has just confirmed to be retired.
     pub retired: BTreeSet<CellId>,
 }
 
-/// What a cell that does not have a key says of other keys with the same home.
+/// Whether a cell that lacks the requested key has any other keys with the same home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OtherKeys {
     MayHaveSome,
@@ -54,15 +58,17 @@ struct Claim {
     made_s: u32,
 }
 
-/// Times are the directory group's age in seconds.
+/// A cell's idempotency keys. All times in it are the key group's age in seconds.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Keys {
     claims: BTreeMap<Digest, Claim>,
-    /// Every cell that a caller has named, with the time until which keys of that cell may be here.
+    /// Every cell that a caller has named, with the time until which keys whose home is that cell
+    /// may be here.
     cells: BTreeMap<CellId, u32>,
     /// The cells that have answered [`OtherKeys::HasNone`] about this cell's keys.
     cleared: BTreeSet<CellId>,
-    /// The time until which there may be keys that were claimed here whatever their home.
+    /// The time until which this cell may hold keys from [`Keys::claim`], whose home may be any
+    /// cell.
     guests_until_s: u32,
 }
 
@@ -71,7 +77,7 @@ impl Keys {
         self.claims.is_empty()
     }
 
-    /// Ties a key to `candidate` whatever its home is, unless it is tied already.
+    /// Ties a key to `candidate`, unless it is tied already. This cell need not be the key's home.
     pub fn claim(
         &mut self,
         key: Digest,
@@ -83,7 +89,8 @@ impl Keys {
         self.find(key, request).unwrap_or_else(|| self.insert(key, request, candidate, now_s))
     }
 
-    /// The same in the key's home. `asked` are the cells that have just said that they lack the key.
+    /// Ties a key to `candidate` in its home cell, once every other cell that might have the key
+    /// has denied it. `asked` are the cells that have just done so.
     pub fn claim_at_home(
         &mut self,
         asking: &KeyRequest,
@@ -114,7 +121,8 @@ impl Keys {
         Ok(Reply::NoKey(if now_s < until_s { OtherKeys::MayHaveSome } else { OtherKeys::HasNone }))
     }
 
-    /// `elapsed_s` is the step by which the age has just advanced.
+    /// Forgets the keys that have had their hour. `elapsed_s` is the step by which the group's age
+    /// has just advanced.
     pub fn expire(&mut self, now_s: u32, elapsed_s: u32) {
         self.claims.retain(|_, claim| now_s - claim.made_s <= KEY_LIFE_S + elapsed_s);
     }
@@ -163,7 +171,7 @@ impl Keys {
     }
 }
 
-/// The time by which every key that is here at `now_s` has had its hour.
+/// The time by which every key that is here at `now_s` will have expired.
 fn expiry(now_s: u32) -> u32 {
     now_s.saturating_add(KEY_LIFE_S + AGE_SLACK_S)
 }

@@ -1,8 +1,9 @@
-//! Saved turns for edges that do not hear the group's leader.
+//! Relaying saved turns from a follower to an edge that cannot hear the group's leader.
 //!
-//! Only a [`Group`](crate::group::Group) has relays, so a recovering replica gives nothing (P19), and
-//! they draw only on what it has applied, so every turn is saved (P1). A follower hears of that
-//! with the leader's next append or heartbeat: a relayed turn is up to 120 ms late.
+//! Only a [`Group`](crate::group::Group) relays, so a recovering replica sends nothing: P19 (stale
+//! nodes wait). It relays only what it has applied, so every turn is saved: P1 (saved before seen).
+//! A follower learns that a turn is saved from the leader's next append or heartbeat, so a relayed
+//! turn is up to 120 ms late.
 
 use crate::EdgeId;
 use crate::context::Context;
@@ -15,29 +16,33 @@ use ironfield_protocol::upstream::{FeedId, RELAY_LEASE, ToEdge};
 use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::collections::BTreeMap;
 
-/// One edge's wish for one room's turns.
+/// An edge's request to be relayed one room's turns, starting with the turn `from`.
 pub struct RelayRequest {
     pub edge: EdgeId,
     pub feed: FeedId,
     pub from: TurnNumber,
 }
 
+/// A request that is served until `until`, unless the edge renews it.
 struct Lease {
     request: RelayRequest,
     until: Time,
 }
 
+/// The relay requests that one replica is serving, by room.
 #[derive(Default)]
 pub struct Relays {
     leases: BTreeMap<Slot, Vec<Lease>>,
 }
 
 impl Relays {
-    /// Sends the turns that are here already, and notes the wish for those to come.
+    /// Grants or renews a request. A new one is sent the turns that are saved already, and then
+    /// each later turn as it is applied.
     pub fn grant(&mut self, request: RelayRequest, room: MatchId, state: &State, cx: &mut Context) {
         let Ok((slot, hosted)) = state.find(room) else { return };
         let (leases, until) = (self.leases.entry(slot).or_default(), cx.now + RELAY_LEASE);
-        // An edge has one feed for a room, so a wish with another id replaces the last.
+        // An edge has one feed for each room, so a request with another feed id replaces the last
+        // one.
         leases.retain(|old| old.request.edge != request.edge || old.request.feed == request.feed);
         if let Some(lease) = leases.iter_mut().find(|lease| lease.request.edge == request.edge) {
             lease.until = until;
@@ -51,11 +56,12 @@ impl Relays {
         }
     }
 
+    /// Sends a turn that has just been applied to every edge that asked for its room.
     pub fn publish(&self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
         let Some(leases) = self.leases.get(&slot) else { return };
         let Ok(number) = Turn::parse(turn.bytes()).map(|turn| turn.number()) else { return };
         for Lease { request, .. } in leases {
-            // A replica that is catching up has much to apply that the edge has had.
+            // A replica that is catching up applies old turns, which the edge already has.
             if number >= request.from && cx.feeds.is_open(request.edge) {
                 cx.out.edge(
                     request.edge,
@@ -65,11 +71,12 @@ impl Relays {
         }
     }
 
-    /// The room has gone, and another may take its slot.
+    /// Drops the requests for a room that has been released, since another room may take its slot.
     pub fn release(&mut self, slot: Slot) {
         self.leases.remove(&slot);
     }
 
+    /// Drops the requests that were not renewed in time.
     pub fn expire(&mut self, now: Time) {
         self.leases.retain(|_, leases| {
             leases.retain(|lease| now < lease.until);

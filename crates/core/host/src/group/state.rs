@@ -1,4 +1,5 @@
-//! What a group's log adds up to. Every replica applies the same commands and gets the same state.
+//! A group's replicated state machine. Every replica applies the same commands, and so has the same
+//! state.
 
 use crate::group::command::{self, Command, Slot};
 use crate::group::history::History;
@@ -13,11 +14,12 @@ use ironfield_protocol::{MatchId, MatchSpec, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A released match is remembered for longer than its key, so a late retry cannot create it again.
+/// How long the id of a released match is remembered. It outlasts the match's idempotency key, so
+/// that a late retry cannot create the match again.
 const RELEASED_LIFE_S: u32 = 2 * KEY_LIFE_S;
 
 /// A turn that a majority has saved. Only applying a committed entry makes one, and nothing else
-/// can be sent to an edge as a live turn (P1).
+/// can be sent to an edge as a live turn. So the types enforce P1 (saved before seen).
 pub struct SavedTurn<'a>(&'a [u8]);
 
 impl<'a> SavedTurn<'a> {
@@ -26,6 +28,7 @@ impl<'a> SavedTurn<'a> {
     }
 }
 
+/// One match in a group's state: its room, and the turns that it has had.
 #[derive(Serialize, Deserialize)]
 pub struct Hosted {
     pub id: MatchId,
@@ -35,10 +38,10 @@ pub struct Hosted {
     pub loading: bool,
 }
 
-/// What applying a command did, for those who must act on it.
+/// What applying a command did. The leader, the relays and compaction act on it.
 pub enum Outcome {
     Nothing,
-    /// Rooms got turns. Bit `n` is set if any of them has `n` turns a second.
+    /// Some rooms got turns. Bit `n` of `rates` is set if one of them runs at `n` turns a second.
     Closed {
         rates: u64,
     },
@@ -54,6 +57,7 @@ pub enum Outcome {
     },
 }
 
+/// The state of one group: its rooms, or the cell's idempotency keys if it is the key group.
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
     rooms: Vec<Option<Hosted>>,
@@ -61,7 +65,8 @@ pub struct State {
     released: BTreeMap<MatchId, u32>,
     keys: Keys,
     next_segment: SegmentNumber,
-    /// The group's age by its leaders' monotonic clocks, so that no wall clock decides anything.
+    /// The group's age, measured by its leaders' monotonic clocks so that no wall clock decides
+    /// anything.
     age_s: u32,
     disbanded: bool,
     /// How many `Rehearse` commands there have been.
@@ -70,10 +75,12 @@ pub struct State {
 }
 
 impl State {
+    /// The number of rooms, live or ended.
     pub fn len(&self) -> usize {
         self.slots.len()
     }
 
+    /// Whether the group holds nothing at all: no room, no id of a released match and no key.
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty() && self.released.is_empty() && self.keys.is_empty()
     }
@@ -86,6 +93,7 @@ impl State {
         self.rooms.get(slot.0 as usize)?.as_ref()
     }
 
+    /// Finds a match, or says whether it is archived or unknown.
     pub fn find(&self, id: MatchId) -> Result<(Slot, &Hosted), Refusal> {
         match self.slots.get(&id).and_then(|&slot| Some((slot, self.get(slot)?))) {
             Some(found) => Ok(found),
@@ -98,16 +106,18 @@ impl State {
         (0..).zip(&self.rooms).filter_map(|(slot, room)| Some((Slot(slot), room.as_ref()?)))
     }
 
+    /// The segments that any room has turns in, in order.
     pub fn segments(&self) -> Vec<SegmentNumber> {
         let all = self.rooms().flat_map(|(_, hosted)| hosted.history.segments());
         all.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Whether that segment was cut, and no room needs it any more.
+    /// Whether that segment was written, and no room needs it any more.
     pub fn is_done_with(&self, number: SegmentNumber) -> bool {
         number < self.next_segment && self.segments().binary_search(&number).is_err()
     }
 
+    /// Makes sure that the next segment's number is at least `number`.
     pub fn skip_to_segment(&mut self, number: SegmentNumber) {
         self.next_segment = self.next_segment.max(number);
     }
@@ -117,7 +127,8 @@ impl State {
         self.rooms.iter_mut().flatten().for_each(|hosted| hosted.history.cool(number));
     }
 
-    /// After an error the state is half changed, and must not be used.
+    /// Applies a committed command, and calls `saved` with each turn in it. After an error the
+    /// state is half changed, and must not be used.
     pub fn apply(
         &mut self,
         command: Command,
@@ -206,7 +217,8 @@ impl State {
 
     fn release(&mut self, id: MatchId) -> Outcome {
         let Some(slot) = self.slots.remove(&id) else { return Outcome::Nothing };
-        // A load that was given up never reached the archive, and may be tried again.
+        // A match whose loading was abandoned never reached the archive, so its id may be used
+        // again.
         if self.rooms[slot.0 as usize].take().is_some_and(|hosted| !hosted.loading) {
             self.released.insert(id, self.age_s);
         }

@@ -1,4 +1,4 @@
-//! Finding a place for each new match, in a group that is at home on this host.
+//! Finding a place for each new match, in a group whose home is this host.
 
 use super::Host;
 use super::replicas::Replica;
@@ -8,26 +8,30 @@ use ironfield_protocol::{GroupId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Founding a group takes a few syncs. If one takes this long, another is founded in its place.
+/// How long a new group gets to elect its leader before another is founded in its place. Founding
+/// normally takes a few syncs.
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Ended matches stay until they are archived, and a group's checkpoint holds all of its rooms. So
-/// that a dead archive cannot make one huge, a group holds this many times its live places at most.
+/// The most rooms, live or ended, that a group holds, as a multiple of `rooms_per_group`. Ended
+/// matches stay until they are archived, so without this a dead archive would make checkpoints
+/// huge.
 const HELD_PER_PLACE_MAX: usize = 3;
 
-/// A segment stays while any of its rooms does, so one match left open for days would keep the turns
-/// of all that came and went beside it. A group with four hours of segments takes no more matches.
+/// A group with this many segments, about four hours' worth, takes no more matches. A segment stays
+/// while any of its rooms does, so one match left open for days would keep the turns of all the
+/// others on disk.
 const SEGMENTS_PINNED_MAX: usize = 512;
 
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATIONS_MAX: usize = 4096;
 const FOUNDING_MAX: usize = 32;
 
+/// The `Allocate` calls that are waiting for a place.
 #[derive(Default)]
 pub struct Allocations {
-    /// Calls that wait for a group with a free place, and until when.
+    /// Each call, with the time at which it is refused.
     waiting: VecDeque<(CallId, Time)>,
-    /// The groups that are being founded for them, and since when.
+    /// The groups that are being founded for those calls, with the time at which each was begun.
     founding: Vec<(GroupId, Time)>,
 }
 
@@ -39,6 +43,8 @@ impl Host {
         self.allocations.waiting.push_back((call, self.cx.now + ALLOCATION_TIMEOUT));
     }
 
+    /// Answers the waiting `Allocate` calls in order, founding groups for them if none has a free
+    /// place.
     pub(super) fn allocate(&mut self) {
         while let Some(&(call, until)) = self.allocations.waiting.front() {
             let open = self.fullest_open_group();
@@ -60,13 +66,16 @@ impl Host {
         }
     }
 
+    /// Whether this host can take no more rooms, because of their number or because its disk is
+    /// failing.
     pub(super) fn is_full(&self) -> bool {
         let stats = &self.cx.stats;
         self.cx.wal.failing
             || (stats.rooms_led + stats.rooms_followed) as usize >= self.cx.config.rooms_max
     }
 
-    /// Groups for rooms that belong here. Others are only led here while their home host is away.
+    /// The groups of rooms whose home is this host. It leads other groups only while their home
+    /// host is away.
     pub(super) fn home_groups(&self) -> impl Iterator<Item = &Group> {
         self.replicas.active().filter(|group| {
             let consensus = &group.consensus;
@@ -74,19 +83,21 @@ impl Host {
         })
     }
 
-    /// Whether a group that belongs here has yet to come back, as after a restart. A match placed
-    /// here meanwhile would found a group that is not needed.
+    /// Whether a group whose home is this host is still led elsewhere, as after a restart. A match
+    /// placed here meanwhile would found a group that is not needed.
     pub(super) fn awaits_a_group(&self) -> bool {
         self.home_groups().any(|group| group.leader().is_none() && !group.is_being_founded())
     }
 
-    /// The host that placed the match here may not have known that this one is still coming back.
+    /// Whether this host is still getting its groups back, and another can take the match instead.
+    /// The host that placed the match here may not have known that yet.
     fn should_leave_founding_to_others(&self) -> bool {
         let is_returning = self.awaits_a_group() || self.cx.stats.groups_recovering > 0;
         is_returning && placement::has_another_eager_leader(&self.cx.cell, self.cx.now)
     }
 
-    /// Filling one group before the next keeps entries, and so wake-ups and syncs, few.
+    /// The fullest group that still has a free place. Filling one group before the next means fewer
+    /// entries, and so fewer wake-ups and syncs.
     fn fullest_open_group(&self) -> Option<GroupId> {
         let open = self.home_groups().filter_map(|group| {
             let leader = group.leader()?;
@@ -101,7 +112,8 @@ impl Host {
         open.max().map(|(_, group)| group)
     }
 
-    /// A full host that is not following the group does not close it, if a majority has room.
+    /// Whether the group's replicas can take one more room. A full host counts against it only
+    /// while it keeps up with the group, or if no majority has room.
     fn replicas_have_room(&self, group: &Group) -> bool {
         let (consensus, cell) = (&group.consensus, &self.cx.cell);
         let would_overflow = |host| cell.is_full(host) && consensus.keeps_up(host, self.cx.now);
@@ -110,7 +122,8 @@ impl Host {
             && with_room.count() >= consensus.members.majority()
     }
 
-    /// Returns false if no group is on its way, and none can be founded.
+    /// Founds as many groups as the waiting calls need. Returns false if none is being founded and
+    /// none can be.
     fn found_enough_groups(&mut self) -> bool {
         let mut founding = std::mem::take(&mut self.allocations.founding);
         founding.retain(|&(id, began)| {

@@ -1,4 +1,4 @@
-//! The API's calls on the host as a whole.
+//! The HTTP API's calls on a host. Those about one group are passed on to its leader.
 
 use super::Host;
 use crate::{Call, CallId, Refusal, Reply, cell::placement};
@@ -70,7 +70,8 @@ impl Host {
             return cx.out.reply(id, Err(Refusal::LogLost(group)));
         }
         let hint = cx.cell.last_leader(group);
-        // The group of an id being created exists, though word of it may still be on its way.
+        // Only these calls can name a group that never existed. An id that is being created came
+        // from a real group, although the news of that group may still be on its way.
         let may_be_bogus = matches!(call, Call::Inspect(_) | Call::End(_) | Call::Recording(_));
         if may_be_bogus && !is_held && hint.is_none() {
             if !cx.cell.is_connected(cx.now) {
@@ -91,7 +92,8 @@ impl Host {
     ) -> Vec<MatchStatus> {
         let led = self.replicas.active().filter(|group| group.leader().is_some());
         let rooms = led.flat_map(|group| group.state.rooms()).map(|(_, hosted)| hosted);
-        // Turns wait for this, and spelling out thousands of ids takes a millisecond.
+        // Formatting thousands of ids takes a millisecond, during which turns wait, so it is done
+        // only if the search could match one.
         let may_be_id = search.bytes().all(|byte| byte.is_ascii_hexdigit());
         let mut ids: Vec<_> = rooms
             .filter(|hosted| Some(hosted.id) > after)

@@ -1,4 +1,5 @@
-//! Telling the peers this host's incarnation and the cell's decisions, and saving what they tell it.
+//! Exchanging bulletins: a host tells its peers its incarnation and the cell's decisions, and saves
+//! what they tell it.
 
 use super::Host;
 use super::replicas::Replica;
@@ -8,7 +9,8 @@ use crate::{BatchNumber, CallId, Reply};
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
 
-/// A host whose disk takes longer answers the operator anyway. Its peers save the order too.
+/// How long the answer to an operator's order waits for the disk. After that the host answers
+/// anyway, since its peers save the order too.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An operator's order, which is answered once it is on disk.
@@ -34,7 +36,8 @@ impl Host {
         self.hear_incarnation(from, bulletin.incarnation);
     }
 
-    /// Returns false, and tells the peer, if it has run somewhere else since its marker was stored.
+    /// Records the incarnation that a peer says it is. Returns false, and tells the peer, if the
+    /// peer has run from another disk since that incarnation began.
     pub(super) fn hear_incarnation(&mut self, from: NodeId, incarnation: Incarnation) -> bool {
         let cx = &mut self.cx;
         cx.cell.decisions.on_heard(from);
@@ -47,7 +50,8 @@ impl Host {
         is_latest
     }
 
-    /// `peer` has heard of another incarnation of this host, which may have promised more.
+    /// Stops trusting this disk, because `peer` has heard of a later incarnation of this host,
+    /// which may have promised more than the disk holds.
     pub(super) fn on_superseded(&mut self, peer: NodeId, incarnation: Incarnation) {
         let cx = &mut self.cx;
         if incarnation != cx.wal.notes.host.incarnation {
@@ -67,7 +71,8 @@ impl Host {
                 others_rely_on_it = true;
             }
         }
-        // Peers accept any new incarnation, so it must not begin while a proof is still unchecked.
+        // Peers accept any new incarnation. So one must not begin while some group still relies on
+        // the old one, and has yet to have it checked by its own peers.
         if !others_rely_on_it {
             let mut note = cx.wal.notes.host.clone();
             note.incarnation = Incarnation { id: cx.rng.u64(..), inherited: false };
@@ -96,6 +101,7 @@ impl Host {
         batch
     }
 
+    /// Saves any changed decisions, and answers the orders that are now on disk.
     pub(super) fn tick_decisions(&mut self) {
         self.save_decisions();
         let cx = &mut self.cx;

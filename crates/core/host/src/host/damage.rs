@@ -6,7 +6,8 @@ use crate::{Refusal, Reply};
 use ironfield_protocol::GroupId;
 
 impl Host {
-    /// The order covers only what is known to be lost now, so it is no licence for a later loss.
+    /// Carries out `Call::AcceptDamage`. The order covers only what is known to be lost now, and
+    /// not any later loss.
     pub(super) fn accept_damage(&mut self, group: GroupId) -> Result<Reply, Refusal> {
         match self.replicas.wake(group) {
             Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {

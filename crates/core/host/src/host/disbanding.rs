@@ -1,7 +1,7 @@
 //! Dropping groups that have stayed empty, and making sure that they never come back.
 //!
-//! A leader proposes `Disband`. The first replica to apply it knows that the group is over for good,
-//! and tells the cell. Every host that hears of it drops its replica and keeps a tombstone.
+//! A leader proposes `Disband`. The first replica to apply it knows that the group is over for
+//! good, and tells the cell. Every host that hears of it drops its replica and keeps a tombstone.
 
 use super::Host;
 use crate::wire::PeerMessage;
@@ -20,12 +20,13 @@ impl Host {
         }
     }
 
+    /// Records that these groups are disbanded, and drops this host's replicas of them.
     pub(super) fn on_tombstones(&mut self, mut groups: Vec<GroupId>) {
         groups.retain(|&group| self.cx.cell.note_disbanded(group));
         if groups.is_empty() {
             return;
         }
-        // Written first, so that no disk lacks both the replica and its tombstone.
+        // The tombstone is written before the replica is dropped, so that no disk ever lacks both.
         self.cx.wal.add_tombstones(self.cx.now, groups.clone());
         for group in groups {
             if self.replicas.get(group).is_some() {
@@ -36,7 +37,8 @@ impl Host {
         }
     }
 
-    /// Sends every tombstone to each host whose set differs, as it does after it lost its disk.
+    /// Sends all the tombstones to each host whose set differs, as it does after that host has lost
+    /// its disk.
     pub(super) fn share_tombstones(&mut self) {
         let cx = &mut self.cx;
         let tombstones = cx.cell.tombstones();

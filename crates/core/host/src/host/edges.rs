@@ -1,4 +1,4 @@
-//! Messages from edges.
+//! Handling the connections and messages of edges.
 
 use super::Host;
 use super::replicas::Replica;
@@ -8,6 +8,7 @@ use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge, ToHost};
 
 impl Host {
+    /// Registers a new edge, and tells it which groups this host leads.
     pub(super) fn on_edge_opened(&mut self, edge: EdgeId, format: Format, foreign: bool) {
         self.cx.out.edge_formats.insert(edge, format);
         if !foreign {
@@ -19,6 +20,7 @@ impl Host {
         }
     }
 
+    /// Closes all the feeds of an edge whose connection has ended.
     pub(super) fn on_edge_closed(&mut self, edge: EdgeId) {
         for feed in self.cx.feeds.remove_edge(edge) {
             self.on_feed(edge, feed, ToHost::Close { feed });
@@ -27,6 +29,7 @@ impl Host {
         self.cx.formats.on_edge_closed(edge);
     }
 
+    /// Handles one frame from an edge. A malformed frame closes the connection.
     pub(super) fn on_edge(&mut self, edge: EdgeId, body: &[u8]) {
         let cx = &mut self.cx;
         match cx.out.edge_format(edge).decode(body) {
@@ -76,11 +79,13 @@ impl Host {
         }
     }
 
-    /// A feed that is not known has been closed, and the edge will hear of it.
+    /// Passes a message about a feed to the leader of its room. An unknown feed has been closed,
+    /// and the edge has been told or soon will be, so its messages are ignored.
     fn on_feed(&mut self, edge: EdgeId, feed: FeedId, message: ToHost) {
         let Some((group, slot)) = self.cx.feeds.find(edge, feed) else { return };
         if matches!(message, ToHost::Attach { .. }) {
-            // Its welcome waits for an entry, which should not wait for the next turn.
+            // The player's welcome waits for an entry to commit. Waking the group proposes one now,
+            // instead of with the next turn.
             self.replicas.wake(group);
         }
         if let Some(mut leading) = self.replicas.leading(group, &mut self.cx) {

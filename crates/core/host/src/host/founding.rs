@@ -1,7 +1,8 @@
 //! Founding a group, which takes two working hosts.
 //!
 //! A group always has three voters. If only two hosts can take it, the third voter is a host that
-//! cannot, and it is treated like any replica that is away: it catches up when it can, or is replaced.
+//! cannot, and it is treated like any replica that is away: it catches up when it can, or is
+//! replaced.
 //!
 //! A replica normally joins through `recovery`, which needs an answer from both of the others in
 //! case the joiner has forgotten a promise (P19, stale nodes wait). So the founder sends an
@@ -23,17 +24,21 @@ use std::time::Duration;
 /// A group that has had no leader for this long after its founding is abandoned.
 const LEADERLESS_FOR_MAX: Duration = Duration::from_secs(10);
 
-/// Founding takes fewer response times than this, which slow hosts get on top of any fixed time.
+/// The time that founding gets on top of any fixed timeout, counted in response times of the
+/// group's majority. It lets slow hosts finish.
 const FOUNDING_RESPONSES: u32 = 12;
 
+/// A founder's request that another host start a replica of the new group, without recovery.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Invitation {
     members: Members,
     key_group: bool,
-    /// A stamp of the receiver's that the founder had before it drew the group's id.
+    /// A timestamp from the receiver's clock, which the founder had been sent before it drew the
+    /// group's id.
     founded_after: Stamp,
 }
 
+/// What a host remembers about the groups that it has recently helped to found.
 #[derive(Default)]
 pub struct Founding {
     /// The groups that this host has lately founded or joined by invitation, and when.
@@ -43,7 +48,8 @@ pub struct Founding {
 }
 
 impl Host {
-    /// Returns `None` unless another host can take a replica, so no host founds anything alone.
+    /// Founds a group whose home is this host. Returns `None` unless another host can take a
+    /// replica, so no host founds anything alone.
     pub(super) fn found_group(&mut self, key_group: bool) -> Option<GroupId> {
         let mut rng = self.cx.rng.fork();
         let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
@@ -69,7 +75,8 @@ impl Host {
         cell.newest_stamp_of(host).filter(|_| is_able)
     }
 
-    /// If the invitation proves nothing, this host joins through `recovery` when it is asked to vote.
+    /// Starts a replica of a new group. If the invitation does not prove that there is nothing to
+    /// forget, it is ignored, and this host joins through `recovery` when it is asked to vote.
     pub(super) fn on_invitation(&mut self, id: GroupId, invitation: Invitation) {
         let Invitation { members, key_group, founded_after } = invitation;
         let founded_after = self.cx.cell.time_of(founded_after);
@@ -93,8 +100,8 @@ impl Host {
         self.founding.recent.push((id, self.cx.now));
     }
 
-    /// A founding that a restart cut short is given the same time as a new one. Otherwise its
-    /// replica could wait for ever for a third voter that was absent from the start.
+    /// Starts the founding timeout again for groups whose founding a restart cut short. Otherwise
+    /// such a replica could wait for ever for a third voter that was absent from the start.
     pub(super) fn watch_restored_foundings(&mut self) {
         let is_current = |id| self.cx.wal.notes.standing(id).current;
         let restored =
@@ -102,7 +109,8 @@ impl Host {
         self.founding.recent.extend(restored.map(|(id, _)| (id, self.cx.now)));
     }
 
-    /// Whether a founding that began at `began` has had `fixed` and what slow hosts need besides.
+    /// Whether a founding that began at `began` has taken longer than `fixed` plus the allowance
+    /// for slow hosts.
     pub(super) fn is_founding_overdue(&self, id: GroupId, began: Time, fixed: Duration) -> bool {
         let Some(log) = self.replicas.get(id).and_then(Replica::log) else { return true };
         let response_time = self.cx.cell.quorum_response_time(self.cx.now, &log.checkpoint.members);

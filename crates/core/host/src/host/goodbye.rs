@@ -4,8 +4,9 @@
 //! goodbye binds the replica to that peer, which would be a needless risk in a healthy group.
 //!
 //! The order matters. The host first stops taking part, then saves who its witnesses are, then asks
-//! them for receipts, and last saves those. So any disk that could pass as current at the next start
-//! knows whom it must ask, and a disk with a receipt holds everything that the host ever promised.
+//! them for receipts, and last saves those. So any disk that could pass as current at the next
+//! start knows whom it must ask, and a disk with a receipt holds everything that the host ever
+//! promised.
 
 use super::Host;
 use crate::raft::members::REPLICAS;
@@ -21,7 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The state of a host that has begun to say goodbye. It does nothing else until it is stopped.
 pub struct Departure {
-    /// `None` once it is answered.
+    /// The `Goodbye` call, or `None` once it is answered.
     call: Option<CallId>,
     deadline: Time,
     /// The witnesses that have yet to give a receipt, each with its groups.
@@ -38,6 +39,7 @@ impl Departure {
 }
 
 impl Host {
+    /// Begins the goodbye, or answers at once if no group needs one.
     pub(super) fn say_goodbye(&mut self, call: CallId) {
         let cx = &mut self.cx;
         let (mut awaited, mut batch) = (BTreeMap::<_, Vec<_>>::new(), 0);
@@ -103,7 +105,7 @@ impl Host {
         cx.wal.flush(cx.now, &mut cx.out);
     }
 
-    /// The witness's part.
+    /// Gives a receipt to a peer that is saying goodbye. This host is then its witness.
     pub(super) fn on_goodbye(&mut self, from: NodeId, run: u64) {
         let receipt = self.receipts.issue(from, run, &mut self.cx.rng);
         self.cx.out.peer(from, &PeerMessage::Receipt { run, receipt });

@@ -1,4 +1,4 @@
-//! The results of slow work.
+//! Handling the results of the jobs that ran on other threads.
 
 use super::Host;
 use super::replicas::Replica;
@@ -40,6 +40,8 @@ impl Host {
         }
     }
 
+    /// Marks a segment as damaged, and starts to fetch it from the group's other replicas if it is
+    /// still needed.
     pub(super) fn on_segment_damaged(&mut self, id: SegmentId) {
         self.cx.segments.on_damaged(id);
         if let Some(log) = self.replicas.get(id.group).and_then(Replica::log)
@@ -69,7 +71,7 @@ impl Host {
     }
 
     fn on_late_reports_judged(&mut self, token: u64, answer: Result<ScanResult, SegmentNumber>) {
-        let Some(Purpose::Recall { room, term }) = self.cx.pending.finish(token) else {
+        let Some(Purpose::LateReports { room, term }) = self.cx.pending.finish(token) else {
             return;
         };
         match answer {
@@ -83,7 +85,7 @@ impl Host {
                 self.on_segment_damaged(SegmentId { group: room.group(), number });
                 self.cx.segments.on_read(room, number, false);
                 if self.cx.segments.missing() > was_missing {
-                    cov_mark::hit!(recall_probes_for_more_damage);
+                    cov_mark::hit!(report_scan_probes_for_more_damage);
                     let unread = self.segments_after(room, number);
                     self.cx.pending.probe(room, &unread, &mut self.cx.out);
                 }
@@ -92,8 +94,9 @@ impl Host {
         }
     }
 
-    /// A room's segments on this disk that come after `number`. Those still in memory are included:
-    /// they may have left it by the time that the recall is repeated, and cost a second repair.
+    /// A room's segments on this disk that come after `number`. Those that are still in memory are
+    /// included: they may have left it by the time that the job is repeated, and would then need a
+    /// second repair.
     fn segments_after(&self, room: MatchId, number: SegmentNumber) -> Vec<SegmentNumber> {
         let Some(group) = self.replicas.get(room.group()).and_then(Replica::active) else {
             return Vec::new();
@@ -124,7 +127,8 @@ impl Host {
         });
     }
 
-    /// If the room is led from here, and in `term` where one is given.
+    /// Runs `tell` on the room's sequencer, if this host leads the room. If `term` is given, it
+    /// must still be the leader's term.
     fn tell_sequencer(
         &mut self,
         room: MatchId,

@@ -2,8 +2,8 @@
 //!
 //! "There is no such match" is final for a caller, so gossip is not enough to say it: the news of a
 //! group may be held up by one broken link. This host asks every other, after the call has arrived.
-//! It denies the match only if they all answer that they know nothing of its group. A silent host is
-//! never passed over, unless an operator has accepted its loss, since it may hold the only copy.
+//! It denies the match only if they all answer that they know nothing of its group. A silent host
+//! is never passed over, unless an operator has accepted its loss, since it may hold the only copy.
 
 use super::Host;
 use crate::raft::members::REPLICAS;
@@ -34,11 +34,13 @@ struct Lookup {
     hosts: BTreeSet<NodeId>,
 }
 
-/// The calls that wait for answers, by the nonce of their question. The driver bounds their number.
+/// The lookups that are waiting for answers, by their nonce. The driver limits their number by
+/// limiting calls.
 #[derive(Default)]
 pub struct Lookups(BTreeMap<u64, Lookup>);
 
 impl Host {
+    /// Asks every other host where `group` is, on behalf of `call`.
     pub(super) fn look_up(&mut self, group: GroupId, call: CallId) {
         let cx = &mut self.cx;
         let nonce = cx.rng.u64(..);
@@ -75,6 +77,7 @@ impl Host {
         }
     }
 
+    /// Answers the calls whose lookups have finished or timed out.
     pub(super) fn tick_lookups(&mut self) {
         let cx = &mut self.cx;
         self.lookups.0.retain(|_, lookup| {

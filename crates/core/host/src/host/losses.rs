@@ -10,15 +10,17 @@ use crate::recovery::lost_majority;
 use ironfield_protocol::{GroupId, Time};
 use std::time::Duration;
 
-/// A directory is lost once no host has held it for this long. Hosts report what they hold ten times
-/// a second, and one with an empty disk learns who its peers are within about a second.
+/// The key group counts as lost once no host has held it for this long. Hosts report what they hold
+/// ten times a second, and one with an empty disk learns who its peers are within about a second.
 const KEY_GROUP_LOST_AFTER: Duration = Duration::from_secs(5);
 
-/// The cell's directory, if no host reports a replica of it, and since when that has been so.
+/// The cell's key group, if no host reports a replica of it, and the time since when that has been
+/// so.
 pub type MissingKeyGroup = Option<(GroupId, Time)>;
 
 impl Host {
-    /// Sends back into recovery the replicas that can do nothing more with the voters they know.
+    /// Sends replicas back into recovery if they are stranded: their group has lost its majority
+    /// for good, or has gone on without them.
     pub(super) fn recover_stranded_replicas(&mut self) {
         let stranded = self.replicas.active().filter(|group| is_stranded(group, &self.cx.cell));
         let stranded: Vec<_> = stranded.map(|group| group.consensus.group).collect();
@@ -31,7 +33,7 @@ impl Host {
         }
     }
 
-    /// Lets the cell found a new directory when every replica of its old one is gone. That is so
+    /// Lets the cell found a new key group when every replica of its old one is gone. That is so
     /// when every host is either heard or accepted as lost, and none holds it. The idempotency keys
     /// are then lost already, and waiting would only stop new matches too.
     pub(super) fn replace_lost_key_group(&mut self) {

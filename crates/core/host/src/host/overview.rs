@@ -1,4 +1,4 @@
-//! This host's account of itself and its cell, from which the cell's health is judged.
+//! Describing this host and its cell, for the health report.
 
 use super::Host;
 use super::replicas::Replica;
@@ -11,8 +11,8 @@ use crate::{GroupView, Overview, Role, wire};
 use ironfield_protocol::GroupId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How many rooms are in the logs of the replicas that are recovering. Such a replica has applied
-/// nothing, so its rooms are counted from its log, once for each position that the log ends at.
+/// A cache of the number of rooms in each recovering replica. Such a replica has applied nothing,
+/// so its rooms are counted from its log, and counted again only when the log's end changes.
 #[derive(Default)]
 pub struct RoomCounts(BTreeMap<GroupId, (Position, u32)>);
 

@@ -1,4 +1,4 @@
-//! Messages from other hosts.
+//! Handling the messages of other hosts.
 
 use super::Host;
 use super::replicas::Replica;
@@ -13,6 +13,8 @@ use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{GroupId, NodeId};
 
 impl Host {
+    /// Decodes and handles one frame from another host. A frame in a format that is too new halts
+    /// this host.
     pub(super) fn on_peer(&mut self, from: NodeId, body: &[u8]) {
         let cx = &mut self.cx;
         match cx.formats.newest.read_tagged(body) {
@@ -23,7 +25,8 @@ impl Host {
             Err(why @ FormatError::TooNew { .. }) => {
                 cx.out.halt(why.in_reading(format_args!("what host {from} says")));
             }
-            // Any message may be lost, so this is safe: what matters is sent again.
+            // Dropping the frame is safe, because any message may be lost and all that matter are
+            // sent again.
             Err(why) => {
                 cx.stats.frames_malformed += 1;
                 if cx.stats.frames_malformed.is_power_of_two() {
@@ -45,7 +48,7 @@ impl Host {
             PeerMessage::Bulletin(bulletin) => self.on_bulletin(from, bulletin),
             PeerMessage::Superseded(incarnation) => self.on_superseded(from, incarnation),
             PeerMessage::Goodbye { run } => self.on_goodbye(from, run),
-            // It answers the goodbye of an earlier run.
+            // A receipt is wanted only during a goodbye, so this one answers an earlier run's.
             PeerMessage::Receipt { .. } => {}
             PeerMessage::Leads(groups) => {
                 groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
@@ -69,7 +72,8 @@ impl Host {
 
     fn on_group(&mut self, from: NodeId, id: GroupId, message: GroupMessage) {
         if self.cx.cell.tombstones().contains(id) {
-            // Never "I hold nothing", which would let the sender go on from its own old copy.
+            // The answer must not be "I hold nothing", which would let the sender go on from its
+            // own old copy.
             cov_mark::hit!(asked_about_a_disbanded_group);
             return self.cx.out.peer(from, &PeerMessage::Tombstones(vec![id]));
         }
@@ -84,13 +88,15 @@ impl Host {
             (GroupMessage::Raft(message), Some(Replica::Active(group))) => {
                 group.on_raft(from, message, cx)
             }
-            // This host is taken for a member, so its disk was wiped or the group is new to it.
+            // The sender takes this host for a member, so either its disk was wiped or it has just
+            // been added to the group.
             (GroupMessage::Raft(message), None) if message.expects_a_member() && has_room => {
                 self.start_recovery(id)
             }
             (GroupMessage::Query { nonce, member, incarnation }, _) => {
                 let holding = self.holding(id, from, incarnation);
-                // The asker must not act on an accepted loss that this host knows to be withdrawn.
+                // The bulletin goes first, so that the asker does not act on an accepted loss which
+                // this host knows to be withdrawn.
                 let bulletin = self.bulletin();
                 self.cx.out.peer(from, &bulletin);
                 let damaged = self.replicas.get(id).and_then(Replica::damage).map(|it| it.extent);
@@ -148,7 +154,8 @@ impl Host {
         }
     }
 
-    /// The answer to a survey by that incarnation of `peer`.
+    /// What this host holds of a group, as the answer to a recovery query by that incarnation of
+    /// `peer`.
     fn holding(&mut self, id: GroupId, peer: NodeId, incarnation: Incarnation) -> Option<Holding> {
         let is_latest = self.hear_incarnation(peer, incarnation);
         let receipt = self.receipts.claim(peer, incarnation);
@@ -185,12 +192,13 @@ impl Host {
         self.drop_replica(id);
     }
 
+    /// Drops this host's replica of a group, with its log and its segments.
     pub(super) fn drop_replica(&mut self, id: GroupId) {
         let cx = &mut self.cx;
         if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
             group.resign(cx);
         }
-        cx.transfer.remove(&id);
+        cx.transfers.remove(&id);
         cx.wal.forget(id);
         cx.segments.delete(id, &mut cx.out, |_| true);
     }
@@ -204,7 +212,8 @@ fn lack(replica: Option<&Replica>, number: SegmentNumber) -> Lack {
     }
 }
 
-/// This replica's log, for a peer that is starting over.
+/// This replica's log, for a peer that is recovering. If this replica leads, it forgets what the
+/// peer had acknowledged, since the peer may have lost it.
 fn log_for(replica: &mut Replica, peer: NodeId) -> Option<&Log> {
     if let Replica::Active(group) = replica {
         group.consensus.forget_progress(peer);

@@ -1,4 +1,5 @@
-//! What a host does by the clock: tell its cell how it is, and tidy its disk.
+//! A host's periodic tasks: telling the cell its status, founding the key group, and trimming its
+//! log.
 
 use super::Host;
 use super::replicas::Replica;
@@ -11,13 +12,15 @@ use std::time::Duration;
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
-/// How long the first host waits for the whole roster before a majority will do to found the cell.
+/// How long the first host waits for every known host to be up. After that, a majority is enough to
+/// found the key group.
 const FOUND_WITHOUT_ALL_AFTER: Duration = Duration::from_secs(3);
 
-/// Segments of a group that this host no longer knows are kept this long: if its log was damaged,
-/// the group will come back and want them.
+/// How long the segments of a group that this host no longer knows are kept. If the group's log was
+/// only damaged, the group will come back and need them.
 const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 
+/// When each periodic task is next due.
 pub struct PeriodicTasks {
     started: Time,
     has_run_before: bool,
@@ -127,16 +130,19 @@ impl Host {
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Formats(cx.formats.support()));
     }
 
+    /// This host's replicas of key groups. There can be several if two hosts each began to found
+    /// one.
     pub(super) fn key_groups(&self) -> impl Iterator<Item = (GroupId, &Log)> {
         let logs = self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
         logs.filter(|(_, log)| log.checkpoint.key_group)
     }
 
-    /// The cell's first group holds its idempotency keys. The lowest host that is up founds it.
+    /// Founds the key group, which holds the cell's idempotency keys, if there is none and this is
+    /// the lowest host that is up.
     fn found_key_group_if_first(&mut self) {
         let saved = self.key_groups().filter(|(_, log)| log.is_key_group()).map(|(id, _)| id).min();
         self.cx.cell.note_key_group(saved);
-        // One whose founding was cut short must not be finished once the cell uses another.
+        // A key group whose founding was cut short must not be finished once the cell uses another.
         let is_overtaken = |id| self.cx.cell.key_group.is_some_and(|used| used != id);
         let stillborn = self
             .key_groups()
@@ -187,14 +193,16 @@ impl Host {
 
     fn tidy_disk(&mut self) {
         let cx = &mut self.cx;
-        // A group that is idle or stuck takes no checkpoints, and would hold the shared log back.
+        // A group that is idle or stuck takes no checkpoints, so the shared log could never be
+        // trimmed past its last one. Its log is written out again instead.
         let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.compact_every).collect();
         for id in stale {
             if let Some(replica) = self.replicas.get(id) {
                 cx.wal.remains(cx.now, id, replica.log(), replica.damage());
             }
         }
-        // Once no replica anywhere is recovering, every group that counts on this host has called.
+        // Once no host is recovering any more, every group that counts on this host has contacted
+        // it. So it can no longer lack a group without knowing.
         if cx
             .cell
             .hosts()

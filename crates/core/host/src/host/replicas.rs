@@ -13,7 +13,8 @@ use std::time::Duration;
 
 const RECOVERY_EVERY: Duration = Duration::from_millis(50);
 
-/// A replica that is recovering has no Raft node, so it cannot vote, acknowledge or lead.
+/// This host's copy of one group. A replica that is recovering has no Raft node, so it cannot vote,
+/// acknowledge or lead.
 pub enum Replica {
     Recovering(Box<Recovery>),
     Active(Box<Group>),
@@ -24,16 +25,17 @@ struct Scheduled {
     wake: Time,
 }
 
+/// All of a host's replicas, with their timers.
 #[derive(Default)]
 pub struct Replicas {
     /// This hasher has no random seed, so the order of iteration repeats from run to run.
     all: FxHashMap<GroupId, Scheduled>,
     timers: BTreeSet<(Time, GroupId)>,
-    /// To be ticked in the next pass, whatever their timers say.
+    /// The replicas to tick next time, whatever their timers say.
     pub woken: BTreeSet<GroupId>,
-    /// Those that have applied their `Disband`, and are to be dropped.
+    /// The replicas that have applied their `Disband`, and are to be dropped.
     pub disbanded: Vec<GroupId>,
-    /// Recovering, and perhaps waiting their turn to borrow.
+    /// The replicas in recovery, some of which may be waiting their turn to copy a log.
     recovering: BTreeSet<GroupId>,
 }
 
@@ -45,7 +47,7 @@ impl Replica {
         }
     }
 
-    /// What its disk has lost, until that is made good.
+    /// What this replica's disk has lost of its log, until recovery has repaired it.
     pub fn damage(&self) -> Option<&Damage> {
         match self {
             Replica::Recovering(recovery) => recovery.repair().damage(),
@@ -87,14 +89,16 @@ impl Replicas {
         self.all.get(&id).map(|scheduled| &scheduled.replica)
     }
 
-    /// Whatever the caller does to it is followed up in the next pass.
+    /// Returns the replica, and has it ticked next time so that it acts on whatever the caller does
+    /// to it.
     pub fn wake(&mut self, id: GroupId) -> Option<&mut Replica> {
         let scheduled = self.all.get_mut(&id)?;
         self.woken.insert(id);
         Some(&mut scheduled.replica)
     }
 
-    /// For work that needs no follow-up, such as taking an input.
+    /// Returns the group's leader, if it is here, without waking it. Use this for work that needs
+    /// no tick, such as taking an input.
     pub fn leading<'a>(&'a mut self, id: GroupId, cx: &'a mut Context) -> Option<Leading<'a>> {
         match &mut self.all.get_mut(&id)?.replica {
             Replica::Active(group) => group.leading(cx),
@@ -115,6 +119,7 @@ impl Replicas {
         self.active().filter_map(|group| Some((group.consensus.group, group.leader()?.term)))
     }
 
+    /// Visits and wakes every active replica.
     pub fn each_active(&mut self, mut visit: impl FnMut(&mut Group)) {
         for (&id, scheduled) in &mut self.all {
             if let Replica::Active(group) = &mut scheduled.replica {
@@ -132,8 +137,9 @@ impl Replicas {
         }
     }
 
+    /// Ticks every replica that was woken or whose timer is due.
     pub fn tick(&mut self, cx: &mut Context) {
-        // Those whose time has come go first, longest overdue first.
+        // Replicas whose timers are due go first, starting with the longest overdue.
         let mut due: Vec<_> =
             self.timers.iter().take_while(|timer| timer.0 <= cx.now).map(|timer| timer.1).collect();
         let mut woken = std::mem::take(&mut self.woken);
@@ -159,7 +165,7 @@ impl Replicas {
                     if cx.wal.holds(id) {
                         cx.wal.forget(id);
                     }
-                    cx.transfer.remove(&id);
+                    cx.transfers.remove(&id);
                     return drop(self.remove(id));
                 }
             },
@@ -177,7 +183,8 @@ impl Replicas {
         }
     }
 
-    /// A borrow has finished, so the next in line need not wait for its timer.
+    /// Wakes the next replica that is waiting to copy a log, now that another's transfer has
+    /// finished.
     pub fn wake_next_transfer(&mut self) {
         let waiting = self.recovering.iter().find(|id| {
             matches!(self.get(**id), Some(Replica::Recovering(recovery)) if recovery.waits_for_transfer())

@@ -1,5 +1,5 @@
-//! The API's calls on a group. Each is answered only once an entry proposed after it is saved, so a
-//! leader that has been deposed and does not know it can answer none.
+//! The HTTP API's calls on a group. Each is answered only once an entry that was proposed after it
+//! is saved. So a leader that has been deposed, and does not know it yet, answers none.
 
 use super::Leading;
 use super::feeds::Feed;
@@ -13,26 +13,29 @@ use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A match takes a few turns to end, which at one turn a second is this long.
+/// How long a call may wait for its answer. Ending a match takes a few turns, which at one turn a
+/// second is several seconds.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 const WAITERS_MAX: usize = 16_384;
 
 /// How long an id holds its place in the group without being created.
 const RESERVATION: Duration = Duration::from_secs(5);
 
+/// What a call wants to know, once its entry is saved.
 enum Operation {
     Status(MatchId),
     Ended(MatchId),
     Recording(MatchId),
-    /// Applying its command gives the answer.
+    /// The call is about an idempotency key, and applying its command gives the answer.
     Key,
 }
 
+/// Who is waiting for an entry to be saved.
 enum Asker {
     Api(CallId, Operation),
-    /// It asked for a room that does not seem to exist.
+    /// An edge that asked for a room which does not seem to exist.
     Edge(Feed),
-    /// It is owed this message, if this replica turns out to be still the leader.
+    /// An edge that is owed this message, if this replica turns out to be still the leader.
     Owed(Feed, Box<ToEdge<'static>>),
 }
 
@@ -41,13 +44,14 @@ struct Waiter {
     until: Time,
 }
 
+/// The callers and edges that wait for proof that this replica still leads.
 #[derive(Default)]
 pub struct Waiters {
-    /// Those that will share the next `Barrier`.
+    /// Those with no entry of their own. They will all wait for the next `Barrier`.
     unconfirmed: Vec<Waiter>,
-    /// In order of the entry that each waits for.
+    /// Those that wait for an entry, in the order of its index.
     by_index: VecDeque<(u64, Waiter)>,
-    /// Those waiting for a match's last turn.
+    /// Those that wait for a match's last turn.
     ending: Vec<Waiter>,
 }
 
@@ -56,7 +60,7 @@ impl Waiter {
         match self.asker {
             Asker::Api(call, _) => cx.out.reply(call, Err(Refusal::NotLeader { hint })),
             Asker::Edge(feed) => close(feed, FeedCloseReason::NotLeader { hint }, cx),
-            // Its feed closes with the term.
+            // The feed is closed when the leader resigns, so the edge needs no other answer.
             Asker::Owed(..) => {}
         }
     }
@@ -81,6 +85,7 @@ impl Waiters {
 }
 
 impl Leading<'_> {
+    /// Gives out an unused match id in this group, and holds a place for it for a few seconds.
     pub fn allocate(&mut self) -> MatchId {
         let id = MatchId::new(self.cx.config.cell, self.consensus.group, self.cx.rng.u64(..));
         self.leader.reserved.insert(id, self.cx.now + RESERVATION);
@@ -142,7 +147,8 @@ impl Leading<'_> {
         Ok(())
     }
 
-    /// "No such match" is final for a client, so it too is said only by a confirmed leader.
+    /// Tells an edge that there is no such match, once this replica has confirmed that it still
+    /// leads. A client takes that answer as final.
     pub(super) fn deny_once_confirmed(&mut self, feed: Feed) {
         if self.leader.waiters.len() >= WAITERS_MAX {
             return close(feed, FeedCloseReason::Overloaded, self.cx);
@@ -151,7 +157,8 @@ impl Leading<'_> {
         self.leader.waiters.unconfirmed.push(waiter);
     }
 
-    /// A deposed leader would tell a restarted player to reuse input numbers that are long taken.
+    /// Sends `message` to an edge once this replica has confirmed that it still leads. A deposed
+    /// leader could tell a restarted player to use input numbers that are long taken.
     pub(super) fn tell_once_confirmed(&mut self, feed: Feed, slot: Slot, message: ToEdge<'static>) {
         if self.leader.waiters.len() >= WAITERS_MAX {
             // The edge opens the feed again shortly, and attaches its players again.
@@ -164,6 +171,8 @@ impl Leading<'_> {
         self.leader.waiters.unconfirmed.push(Waiter { asker, until });
     }
 
+    /// Proposes a `Barrier` for the waiters that need one, and refuses those that have waited too
+    /// long.
     pub(super) fn tick_calls(&mut self) {
         let (waiters, now) = (&mut self.leader.waiters, self.cx.now);
         if !waiters.unconfirmed.is_empty()
@@ -182,6 +191,7 @@ impl Leading<'_> {
             .for_each(|w| w.refuse(None, self.cx));
     }
 
+    /// Answers the waiters for the entry at `index`, which has just been applied.
     pub(super) fn answer_waiters(&mut self, index: u64, outcome: &Outcome) {
         for waiter in std::mem::take(&mut self.leader.waiters.ending) {
             self.answer(waiter, &Outcome::Nothing);
@@ -215,7 +225,7 @@ impl Leading<'_> {
         }
     }
 
-    /// `None` if it is too early to say.
+    /// The answer to `operation`, or `None` if the match has yet to end.
     fn reply_to(&self, operation: &Operation) -> Result<Option<Reply>, Refusal> {
         let find = |id| self.state.find(id).map(|(_, hosted)| hosted);
         let status = |hosted| Reply::Status(Box::new(self.status(hosted)));
@@ -237,6 +247,7 @@ impl Leading<'_> {
         }))
     }
 
+    /// A match's status, as the HTTP API reports it.
     pub fn status(&self, hosted: &Hosted) -> MatchStatus {
         MatchStatus {
             id: hosted.id,
@@ -249,6 +260,7 @@ impl Leading<'_> {
         }
     }
 
+    /// Where all of a match's turns are, for making its replay.
     pub(super) fn recording(&self, hosted: &Hosted) -> Box<Recording> {
         let (segments, warm) = hosted.history.blocks_from(0);
         let tail = warm.iter().map(|block| &block.turns[..]).chain([hosted.history.uncompacted()]);

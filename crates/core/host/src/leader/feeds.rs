@@ -1,4 +1,5 @@
-//! The leader's side of an upstream connection: which edges want each room, and which connection holds each seat.
+//! The leader's side of feeds. A feed is one edge's subscription to one room. This module tracks
+//! which edges want each room, and which client connection holds each seat.
 
 use super::{Leading, Led};
 use crate::EdgeId;
@@ -13,20 +14,21 @@ use ironfield_protocol::{GroupId, MatchId, Seat, TurnNumber, frame};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
-/// What one room can cost its leader: a copy of each turn for each of this many edges.
+/// The most feeds that one room may have. Each costs the leader a copy of every turn.
 pub const FEEDS_PER_ROOM_MAX: usize = 256;
 
-/// The most old turns that are pushed down a new feed, or put in one page.
+/// The most bytes of old turns that are sent when a feed opens, or in one page.
 pub const PAGE_BYTES: usize = 64 << 10;
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 
+/// The name of a feed: the edge's connection, and the id that the edge chose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Feed {
     pub edge: EdgeId,
     pub id: FeedId,
 }
 
-/// Every open upstream connection and feed of the host.
+/// All the edges that are connected to this host, and all their open feeds.
 #[derive(Default)]
 pub struct Feeds {
     edges: BTreeSet<EdgeId>,
@@ -46,33 +48,38 @@ impl Feeds {
         self.edges.insert(edge);
     }
 
-    /// Returns its feeds, which the caller must close.
+    /// Forgets an edge, and returns its feeds, which the caller must close.
     pub fn remove_edge(&mut self, edge: EdgeId) -> Vec<FeedId> {
         self.edges.remove(&edge);
         self.rooms.keys().filter(|feed| feed.edge == edge).map(|feed| feed.id).collect()
     }
 
+    /// The group and slot of the room that a feed is for, if the feed is open.
     pub fn find(&self, edge: EdgeId, id: FeedId) -> Option<(GroupId, Slot)> {
         self.rooms.get(&Feed { edge, id }).copied()
     }
 }
 
+/// The client connection that holds a seat, and the feed that it is behind.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Holder {
     feed: Feed,
     conn: u64,
 }
 
+/// Who holds one seat.
 #[derive(Clone, Copy, Default)]
 struct Place {
     holder: Option<Holder>,
-    /// Kept after its holder has gone, so that an older connection stays displaced.
+    /// The newest epoch that has held the seat. It is kept after its holder has gone, so that an
+    /// older connection stays displaced.
     epoch: Option<Epoch>,
 }
 
+/// The feeds of one room, and the holders of its seats.
 #[derive(Default)]
 pub struct Subscribers {
-    /// Each with a name by which the sequencer can refer to it.
+    /// Each feed, with a number by which the sequencer can refer to it.
     feeds: Vec<(Feed, u64)>,
     places: [Place; SEATS_MAX as usize],
 }
@@ -84,6 +91,7 @@ impl Subscribers {
         }
     }
 
+    /// Closes every feed, for the reason given.
     pub fn dismiss(self, why: FeedCloseReason, cx: &mut Context) {
         for (feed, _) in self.feeds {
             cx.feeds.rooms.remove(&feed);
@@ -109,16 +117,19 @@ impl Subscribers {
         }
     }
 
+    /// The feed through which this seat's player is connected.
     pub fn holder(&self, seat: Seat) -> Option<Feed> {
         Some(self.places.get(seat.index())?.holder?.feed)
     }
 
+    /// The feed that the sequencer knows by this number.
     pub fn named(&self, name: u64) -> Option<Feed> {
         self.feeds.iter().find(|(_, other)| *other == name).map(|(feed, _)| *feed)
     }
 }
 
 impl Leading<'_> {
+    /// Opens a feed, and sends it the turns from `from` on if they are few and still in memory.
     pub fn open_feed(
         &mut self,
         edge: EdgeId,
@@ -162,7 +173,7 @@ impl Leading<'_> {
         }
     }
 
-    /// A message about a feed that is open.
+    /// Handles an edge's message about a feed that is open.
     pub fn on_feed(&mut self, edge: EdgeId, id: FeedId, slot: Slot, message: ToHost) {
         let (feed, now) = (Feed { edge, id }, self.cx.now);
         let Some(hosted) = self.state.get(slot) else { return };
@@ -260,7 +271,8 @@ impl Leading<'_> {
         if loser == holder {
             self.cx.out.edge(feed.edge, &displaced);
         } else {
-            // A player that is moving gets its turns on the old connection until the new one works.
+            // The old connection is told only after the new one's welcome, so a player that is
+            // moving keeps getting turns meanwhile.
             cov_mark::hit!(displacement_waits_for_the_welcome);
             self.tell_once_confirmed(feed, slot, displaced);
         }
@@ -283,6 +295,7 @@ impl Leading<'_> {
     }
 }
 
+/// Sends an edge one page from the start of these framed turns.
 pub fn send_page(feed: Feed, from: TurnNumber, turns: &[u8], out: &mut crate::outbox::Outbox) {
     out.edge(
         feed.edge,
@@ -290,7 +303,7 @@ pub fn send_page(feed: Feed, from: TurnNumber, turns: &[u8], out: &mut crate::ou
     );
 }
 
-/// Every turn from `from` on, if they are all in memory and come to `bytes_max` at most.
+/// Every turn from `from` on, if they are all in memory and add up to at most `bytes_max`.
 pub fn turns_in_memory(
     history: &History,
     from: TurnNumber,

@@ -1,4 +1,5 @@
-//! A leader's slow chores: compaction, retiring ended matches, replacing replicas and disbanding.
+//! A leader's periodic work: compacting the log, retiring ended matches, replacing lost replicas
+//! and disbanding an empty group.
 
 use super::Leading;
 use crate::context::Context;
@@ -14,16 +15,17 @@ use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
-/// A group compactions early with this much in its log, which bounds its memory and its segments.
+/// A group compacts ahead of its timer once its log has this many bytes. That bounds its memory and
+/// the size of its segments.
 const COMPACT_BYTES: usize = 4 << 20;
 
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
 
-/// How far a room is from being let go.
+/// How far a room has come on its way to being released.
 #[derive(Clone, Copy)]
 pub enum Retirement {
-    /// When the last of its recorded log arrived.
+    /// Its recorded log is loading, and the latest part arrived at this time.
     Loading(Time),
     Live,
     Ended {
@@ -36,16 +38,17 @@ pub enum Retirement {
     Released,
 }
 
+/// The timers and state of a leader's periodic work.
 pub struct Maintenance {
     next_review: Time,
     last_compact: Time,
     next_compact: Time,
-    /// The index of a `Compact` that is not yet saved.
+    /// The index of the latest `Compact`. No other is proposed until it is committed.
     compaction: u64,
     pub unarchived: usize,
     /// When the group last had a room or an id given out, or else when this term began.
     last_used: Time,
-    /// A `Disband` has been proposed, so no more ids are given out.
+    /// Whether a `Disband` has been proposed. If so, no more ids are given out.
     disbanding: bool,
 }
 
@@ -54,7 +57,8 @@ impl Maintenance {
         Maintenance {
             next_review: cx.now,
             last_compact: cx.now,
-            // At a random phase, or a host's groups would all write their segments at once.
+            // The first compaction comes at a random time, or a host's groups would all write their
+            // segments at once.
             next_compact: cx.now + cx.config.compact_every * cx.rng.u32(100..1000) / 1000,
             compaction: 0,
             unarchived: 0,
@@ -83,7 +87,8 @@ impl Leading<'_> {
             self.disband_if_unused();
             self.review_rooms();
         } else if self.consensus.members.voters.len() <= REPLICAS {
-            // With four voters every survivor is needed for each turn, so that must not wait.
+            // With four voters, one of them lost, every survivor is needed for each turn. So that
+            // case does not wait for the next review, and all others do.
             return;
         }
         if let Some(change) = self.next_change() {
@@ -98,7 +103,8 @@ impl Leading<'_> {
         if !due || is_idle || self.consensus.committed() < maintenance.compaction {
             return;
         }
-        // Time spent idle must not age what has only just arrived.
+        // The group's age advances by two intervals at most. A long idle time must not expire keys
+        // that have only just arrived.
         let elapsed = (now - maintenance.last_compact).min(2 * self.cx.config.compact_every);
         if let Some(format) = Needs::met_by(Format::current()) {
             self.consensus.propose(&Command::Rehearse(format), now);
@@ -111,8 +117,8 @@ impl Leading<'_> {
         }
     }
 
-    /// An id that was given out may be tied to an idempotency key and created much later, so it
-    /// keeps the group alive for as long as a match that has gone does.
+    /// Proposes `Disband` once the group has been empty for long enough. Giving out an id counts as
+    /// use, because the id may be tied to an idempotency key and its match created much later.
     fn disband_if_unused(&mut self) {
         let (maintenance, now) = (&mut self.leader.maintenance, self.cx.now);
         if self.state.rooms().next().is_some() || !self.leader.reserved.is_empty() {
@@ -130,7 +136,8 @@ impl Leading<'_> {
         let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
         for (slot, hosted) in self.state.rooms() {
             if hosted.room.is_ended() {
-                // It closes no more turns, but a joiner may still be waiting for a snapshot.
+                // An ended room closes no more turns, but a joiner may still be waiting for its
+                // snapshot.
                 self.perform_room_effects(slot);
             } else {
                 if hosted.history.bytes() > self.cx.config.match_bytes_max {
@@ -154,7 +161,8 @@ impl Leading<'_> {
         leader.reserved.retain(|_, until| now < *until);
     }
 
-    /// Moves a room one step towards being let go, which it never is before the archive has it.
+    /// Moves a room one step towards being released. An ended match is never released before the
+    /// archive has it.
     fn retire(&mut self, slot: Slot, hosted: &Hosted) -> Option<Retirement> {
         let now = self.cx.now;
         let next = match self.leader.led(slot)?.retirement {
@@ -186,6 +194,7 @@ impl Leading<'_> {
         self.consensus.propose(&Command::Release(id), self.cx.now).map(|_| Retirement::Released)
     }
 
+    /// Notes that the archive has this match, so that it can be released after lingering.
     pub fn on_archived(&mut self, id: MatchId) {
         if let Some(led) = self.state.find(id).ok().and_then(|(slot, _)| self.leader.led(slot))
             && let Retirement::Ended { at, .. } = led.retirement
@@ -195,8 +204,9 @@ impl Leading<'_> {
         }
     }
 
-    /// A lost voter is replaced in three steps: add a learner, promote it, remove the voter. The
-    /// other order passes through two voters, and losing either then would stop the group for good.
+    /// The next change of members that the group needs, if any. A lost voter is replaced in three
+    /// steps: add a learner, promote it, remove the voter. The other order passes through two
+    /// voters, and losing either then would stop the group for good.
     fn next_change(&mut self) -> Option<Change> {
         let (members, cx) = (&self.consensus.members, &mut *self.cx);
         if self.consensus.is_changing_members() {
@@ -214,7 +224,8 @@ impl Leading<'_> {
         let short = members.voters.len() < REPLICAS;
         match members.learners.first().copied() {
             _ if members.voters.len() > REPLICAS => {
-                // If the lost one is back, whichever is least ready can go.
+                // If the lost voter is back, there is no longer an obvious one to remove, so one
+                // that lags is chosen.
                 let others = members.voters.iter().copied().filter(|&host| host != cx.me());
                 let laggard = others.max_by_key(|&host| !self.consensus.keeps_up(host, cx.now));
                 if members.voters.iter().filter(|&&host| cx.cell.is_silent(cx.now, host)).count()
@@ -241,8 +252,9 @@ impl Leading<'_> {
         }
     }
 
-    /// Whether a host that is no member may drop its copy: only once every member knows that it is
-    /// out, since until then a member recovering from an old disk may need its word.
+    /// Whether a host that is no longer a member may drop its copy. It may only once every member
+    /// knows that it is out, because until then a member that recovers from an old disk may need
+    /// its answer.
     pub fn may_dismiss(&self, host: NodeId) -> bool {
         let (consensus, members) = (&self.consensus, &self.consensus.members);
         let settled = members.voters.len() == REPLICAS && !consensus.is_changing_members();

@@ -1,4 +1,4 @@
-//! Jobs that leaders have given to other threads, and the budgets that bound them.
+//! The jobs that leaders have given to other threads, and the limits on their number.
 
 use super::feeds::{Feed, send_page};
 use crate::context::Context;
@@ -10,26 +10,28 @@ use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{MatchId, Seat, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Reads out at once. Spectators are turned away long before players are.
+/// No read is started for a spectator while this many jobs are unfinished. Players have the higher
+/// `READS_MAX`, so spectators are turned away first.
 const READS_FOR_SPECTATORS_MAX: usize = 128;
 const READS_MAX: usize = 1024;
 
-/// Feeds that may share one read.
+/// The most feeds that may wait for one read.
 const READERS_MAX: usize = 256;
 
 const ARCHIVING_MAX: usize = 16;
 
-/// What to do with a job's result. One that outlives its `term` is dropped.
+/// What a job was started for, and so what to do with its result. A result is dropped if the
+/// leader's `term` has ended.
 pub enum Purpose {
     Page {
         room: MatchId,
         number: SegmentNumber,
     },
-    Recall {
+    LateReports {
         room: MatchId,
         term: u64,
     },
-    /// Only to find out whether a segment is damaged.
+    /// The segment is read only to find out whether it is damaged.
     Probe {
         room: MatchId,
         number: SegmentNumber,
@@ -43,6 +45,7 @@ pub enum Purpose {
     },
 }
 
+/// All of a host's unfinished jobs for rooms.
 #[derive(Default)]
 pub struct Pending {
     next_token: u64,
@@ -54,7 +57,7 @@ pub struct Pending {
 impl Purpose {
     pub fn room(&self) -> MatchId {
         let (Purpose::Page { room, .. }
-        | Purpose::Recall { room, .. }
+        | Purpose::LateReports { room, .. }
         | Purpose::Probe { room, .. }
         | Purpose::Check { room, .. }) = self;
         *room
@@ -62,17 +65,20 @@ impl Purpose {
 }
 
 impl Pending {
+    /// Records a new job, and returns the token that its result will carry.
     pub fn begin(&mut self, purpose: Purpose) -> u64 {
         self.next_token += 1;
         self.purposes.insert(self.next_token, purpose);
         self.next_token
     }
 
+    /// Forgets a job that has finished, and returns what it was for.
     pub fn finish(&mut self, token: u64) -> Option<Purpose> {
         self.purposes.remove(&token)
     }
 
-    /// Reads each of these by itself. One long read would find their damage one repair at a time.
+    /// Reads a room's block from each of these segments, to find the damaged ones. Each gets its
+    /// own job, because one long read would stop at the first damage.
     pub fn probe(&mut self, room: MatchId, segments: &[SegmentNumber], out: &mut Outbox) {
         let urgency = Urgency::Player;
         for &number in segments {
@@ -86,16 +92,18 @@ impl Pending {
     pub fn is_judging_late_reports(&self, room: MatchId, in_term: u64) -> bool {
         self.purposes.values().any(|purpose| {
             purpose.room() == room
-                && matches!(purpose, Purpose::Recall { term, .. } if *term == in_term)
+                && matches!(purpose, Purpose::LateReports { term, .. } if *term == in_term)
         })
     }
 
+    /// Whether another read of this urgency may be started.
     pub fn has_room(&self, urgency: Urgency) -> bool {
         self.purposes.len()
             < if urgency == Urgency::Player { READS_MAX } else { READS_FOR_SPECTATORS_MAX }
     }
 
-    /// False if it is under way already, or must wait.
+    /// Notes that a match is being archived. Returns false if it already is, or if too many others
+    /// are.
     pub fn begin_archiving(&mut self, room: MatchId) -> bool {
         self.archiving.len() < ARCHIVING_MAX && self.archiving.insert(room)
     }
@@ -105,6 +113,8 @@ impl Pending {
     }
 }
 
+/// Sends a feed a page of turns from a segment, from the cache or after a read. If too many reads
+/// are waiting, the page is empty and the edge asks again.
 pub fn read_page(
     feed: Feed,
     room: MatchId,
@@ -128,7 +138,8 @@ pub fn read_page(
     }
 }
 
-/// Saved turns are the same under any leader, so this needs no check of the term.
+/// Sends their pages to the feeds that waited for this block. Saved turns are the same under any
+/// leader, so the term is not checked.
 pub fn page_read(room: MatchId, number: SegmentNumber, block: Option<Block>, cx: &mut Context) {
     for (feed, from) in cx.pending.readers.remove(&(room, number)).unwrap_or_default() {
         if cx.feeds.find(feed.edge, feed.id).is_some() {

@@ -1,4 +1,5 @@
-//! What a room's sequencer cannot do for itself: ask for uploads, check them, read old reports.
+//! Carrying out what a room's sequencer asks for: requesting snapshot uploads, checking them, and
+//! reading old hash reports.
 
 use super::pending::Purpose;
 use super::{Leading, Led};
@@ -10,10 +11,12 @@ use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
 use std::sync::Arc;
 
-/// The snapshots that may be on their way to one host at once: sixteen of the largest usual size.
+/// The most bytes of snapshots that may be on their way to one host at once. That is sixteen
+/// snapshots of the largest usual size.
 const UPLOADING_BYTES_MAX: u32 = 256 << 20;
 
-/// One this small is asked for regardless, so that slow uploads of large ones cannot hold it up.
+/// A snapshot this small is requested even when the host is at its limit, so that slow uploads of
+/// large ones cannot hold it up.
 const SMALL_SNAPSHOT_BYTES: u32 = 256 << 10;
 
 fn upload_len_max(uploading: u32) -> u32 {
@@ -53,14 +56,14 @@ impl Leading<'_> {
                             .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
                     }
                 }
-                RoomEffect::ScanReports(request) => self.recall(hosted, request),
+                RoomEffect::ScanReports(request) => self.judge_late_reports(hosted, request),
             }
         }
     }
 
-    /// Has late reports judged on another thread. If the disk is too busy, or the room's last job is
-    /// still out, this does nothing and the sequencer asks again.
-    fn recall(&mut self, hosted: &Hosted, request: Arc<ReportScan>) {
+    /// Has late reports judged on another thread. If the disk is too busy, or the room's last job
+    /// is still out, this does nothing and the sequencer asks again.
+    fn judge_late_reports(&mut self, hosted: &Hosted, request: Arc<ReportScan>) {
         let (room, term) = (hosted.id, self.leader.term);
         if !self.cx.pending.has_room(Urgency::Player)
             || self.cx.pending.is_judging_late_reports(room, term)
@@ -69,7 +72,7 @@ impl Leading<'_> {
         }
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
         let warm = warm.iter().map(|block| block.reports.clone()).collect();
-        let token = self.cx.pending.begin(Purpose::Recall { room, term });
+        let token = self.cx.pending.begin(Purpose::LateReports { room, term });
         self.cx.out.job(Job::JudgeLateReports {
             token,
             job: LateReportsJob { room, segments, warm, request },

@@ -1,9 +1,9 @@
 //! Spreads a host's groups over the period.
 //!
-//! A stall moves the grid of every overdue group to the same instant, and there they would stay: all
-//! their turns in one burst each period, the last of them late for good. So a group that has closed
-//! books a stretch of the next period, and gives way a little if that is already taken. No turn that
-//! is due is ever held back.
+//! A stall moves the grid of every overdue group to the same instant, and there they would stay:
+//! all their turns in one burst each period, the last of them late for good. So a group that has
+//! closed books a stretch of the next period, and gives way a little if that is already taken. No
+//! turn that is due is ever held back.
 
 use crate::leader::pace::Pace;
 use ironfield_protocol::Time;
@@ -21,8 +21,8 @@ const GIVES_ONE_IN: u32 = 25;
 
 #[derive(Default)]
 pub struct Stagger {
-    /// For each rate, when each stretch starts and ends. Grids of two rates cannot avoid each other,
-    /// and would lose time for ever in trying.
+    /// For each rate, when each stretch starts and ends. Grids of two rates cannot avoid each
+    /// other, and would lose time for ever in trying.
     booked: BTreeMap<u8, BTreeMap<Time, Time>>,
 }
 

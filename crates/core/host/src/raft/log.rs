@@ -8,32 +8,36 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-/// No real term or index comes near this. Raft adds to them unchecked, so higher ones are refused.
+/// The highest term or index that is accepted. No real one comes near it, and the `raft` crate adds
+/// to them without checking for overflow.
 pub const NUMBER_MAX: u64 = u64::MAX / 2;
 
-/// Where a log ends. The derived order is Raft's "more up to date".
+/// The term and index of an entry. Comparing the last positions of two logs tells which is more up
+/// to date, in Raft's sense.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
     pub term: u64,
     pub index: u64,
 }
 
-/// The terms between two *eras*. A group enters a new one when an operator accepts a loss, after
-/// which it may write other turns than those on the lost disk. Should that disk come back, its log
-/// must count as older than any since, and none of its segments may pass for a new one.
+/// The number of terms in an *era*. A group jumps to a new era when an operator accepts a loss,
+/// after which it may write other turns than those on the lost disk. Should that disk come back,
+/// its log must count as older than any since, and none of its segments may pass for a new one.
 pub const TERMS_PER_ERA: u64 = 1 << 20;
 
 impl Position {
     /// Where every group's log begins.
     pub const FOUNDING: Position = Position { term: 1, index: 1 };
 
-    /// The least number of a segment compacted here. An era has room for 15 years of them.
+    /// The lowest segment number in this position's era. An era has numbers for 15 years of
+    /// segments.
     pub fn first_segment_of_era(self) -> SegmentNumber {
         u8::try_from(self.term / TERMS_PER_ERA).map_or(0, |era| SegmentNumber::from(era) << 24)
     }
 }
 
-/// What Raft calls hard state.
+/// The part of a replica's Raft state that must be on disk before it answers: its term, its vote in
+/// that term, and its commit index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
     pub term: u64,
@@ -41,20 +45,23 @@ pub struct HardState {
     pub commit: u64,
 }
 
+/// One entry of a Raft log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub at: Position,
     pub body: Body,
 }
 
+/// What an entry holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
-    /// A tagged `Command`, or nothing for the entry with which a leader opens its term.
+    /// An encoded `Command` with its format tag. It is empty in the entry with which a leader opens
+    /// its term.
     Command(Bytes),
     Members(Change),
 }
 
-/// The group's state as of a `Compact`, when every turn so far is in a segment.
+/// The group's state just after a `Compact`, when every turn so far is in a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub at: Position,
@@ -63,11 +70,11 @@ pub struct Checkpoint {
     pub key_group: bool,
     /// The segments that its rooms have turns in, in order.
     pub segments: Vec<SegmentNumber>,
-    /// A tagged `State`, in the format of that `Compact`.
+    /// The encoded `State`, tagged with the format of that `Compact`.
     pub state: Bytes,
 }
 
-/// A whole log as one value, to be written to disk or lent to a peer.
+/// A whole log as one value, to be written to disk or copied to a peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Image {
     pub hard_state: HardState,
@@ -75,17 +82,19 @@ pub struct Image {
     pub entries: Vec<Entry>,
 }
 
+/// A replica's Raft log. The `raft` crate reads it through [`raft::Storage`].
 #[derive(Clone, Debug)]
 pub struct Log {
     pub hard_state: HardState,
     pub checkpoint: Checkpoint,
-    /// Just before `entries`. It trails the checkpoint, so a follower a little behind can be served.
+    /// The position just before `entries`. It trails the checkpoint, so that a follower that is a
+    /// little behind can still be sent entries.
     base: Position,
     entries: VecDeque<Entry>,
 }
 
 impl Log {
-    /// `None` if the image contradicts itself.
+    /// Makes a log from an image, or returns `None` if the image contradicts itself.
     pub fn from_image(image: Image) -> Option<Log> {
         let Image { hard_state, checkpoint, entries } = image;
         let voters = &checkpoint.members.voters;
@@ -104,14 +113,15 @@ impl Log {
         Image { hard_state: self.hard_state, checkpoint: self.checkpoint.clone(), entries }
     }
 
-    /// Whether this is the cell's directory, and a majority has saved it. Until then it may vanish
+    /// Whether this is the cell's key group, and a majority has saved it. Until then it may vanish
     /// with its founder, so nobody must be told of it.
     pub fn is_key_group(&self) -> bool {
         self.checkpoint.key_group && self.hard_state.commit > 1
     }
 
-    /// This log, but from the checkpoint of `older` if that one's entries reach ours. Applying them
-    /// cuts the segments in between afresh, of which the lender's damaged copy may be the only one.
+    /// Extends this log back to the checkpoint of `older`, if that log's entries lead to our
+    /// checkpoint. Applying those entries writes the segments in between again. That matters when
+    /// the only other copy of one is damaged.
     pub fn grafted_onto(mut self, older: &Log) -> Log {
         let joint = self.checkpoint.at;
         if joint.index > older.checkpoint.at.index
@@ -136,7 +146,7 @@ impl Log {
         self.entries.back().map_or(self.base, |entry| entry.at)
     }
 
-    /// Whether this log has that very entry, or begins just after it.
+    /// Whether this log has the entry at this position, or begins just after it.
     pub fn contains(&self, at: Position) -> bool {
         at == self.base || self.get(at.index).is_some_and(|entry| entry.at == at)
     }
@@ -150,11 +160,13 @@ impl Log {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
     }
 
+    /// The entries after this index.
     pub fn after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.entries.range(((index - self.base.index) as usize).min(self.entries.len())..)
     }
 
-    /// Replaces the log from the first of `entries` on. False, with no change, if they do not fit.
+    /// Replaces the log from the first of `entries` on. Returns false, and changes nothing, if they
+    /// do not fit.
     #[must_use]
     pub fn append(&mut self, hard_state: HardState, entries: Vec<Entry>) -> bool {
         if let Some(first) = entries.first().map(|entry| entry.at.index) {
@@ -184,7 +196,8 @@ impl Log {
         entries.filter(|entry| matches!(entry.body, Body::Members(_))).last().map(|it| it.at.index)
     }
 
-    /// Everyone who may be a member: changes not known to be committed only ever add to this.
+    /// Every host that may be a member. Additions count as soon as they are in the log, and
+    /// removals only once they are known to be committed.
     pub fn possible_members(&self) -> Members {
         let mut members = self.checkpoint.members.clone();
         for entry in self.after(self.checkpoint.at.index) {
@@ -199,7 +212,8 @@ impl Log {
 }
 
 impl Entry {
-    /// A change of members travels through Raft in the entry's context, in our own encoding.
+    /// Converts an entry of the `raft` crate. A change of members is carried in that entry's
+    /// context, in our own encoding.
     pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
         let body = match entry.entry_type {
             EntryType::EntryConfChange => {
@@ -272,7 +286,8 @@ impl raft::Storage for Log {
         Ok(self.last().index)
     }
 
-    /// A follower that is too far behind needs segments too, so it goes through `recovery` instead.
+    /// Never gives a snapshot. A follower that is too far behind needs segments too, so it goes
+    /// through `recovery` instead.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }

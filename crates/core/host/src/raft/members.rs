@@ -4,16 +4,19 @@ use ironfield_protocol::NodeId;
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
 use serde::{Deserialize, Serialize};
 
+/// The number of voters that a group normally has.
 pub const REPLICAS: usize = 3;
 
+/// The hosts that hold replicas of one group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
-    /// In order of succession: the first leads whenever it can.
+    /// The voters, in order of succession: the first leads whenever it can.
     pub voters: Vec<NodeId>,
-    /// A replacement that is still catching up.
+    /// The replacements that are still catching up, and have no vote yet.
     pub learners: Vec<NodeId>,
 }
 
+/// One step in changing a group's members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     AddLearner(NodeId),
@@ -30,6 +33,7 @@ impl Members {
         self.all().any(|member| member == host)
     }
 
+    /// The group's home: the host that leads it whenever it can.
     pub fn home(&self) -> Option<NodeId> {
         self.voters.first().copied()
     }

@@ -9,18 +9,19 @@ use crate::raft::log::{Entry, HardState, Image, Log, NUMBER_MAX, Position};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// How far a replica had come. It is stored apart from the entries, so that it outlives them.
+/// How far a replica's log had come. It is stored apart from the entries, so that it survives their
+/// loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     pub term: u64,
     pub last: Position,
     pub commit: u64,
-    /// Set if later batches were lost without a trace, so that it may have come further.
+    /// Set if later batches were lost without a trace, so that the log may have come further.
     pub open_ended: bool,
 }
 
 impl Extent {
-    /// That of a replica which cannot tell whether it ever held the group.
+    /// The extent of a replica that cannot tell whether it ever held the group.
     pub const UNKNOWN: Extent =
         Extent { term: 0, last: Position { term: 0, index: 0 }, commit: 0, open_ended: true };
 
@@ -66,9 +67,9 @@ impl Pieces {
         }
     }
 
-    /// The most up-to-date log that these pieces make with the checkpoint of one of `logs`, whose
-    /// entries must be among them. It starts from the oldest checkpoint that will do, because
-    /// applying the entries after it cuts their segments afresh.
+    /// Builds the most up-to-date log that these pieces make with the checkpoint of one of `logs`,
+    /// whose entries must be among the pieces. It starts from the oldest checkpoint that will do,
+    /// because applying the entries after it writes their segments again.
     pub fn assemble(&self, logs: &[Log]) -> Option<Log> {
         // For each position that can be reached from a checkpoint, the log with that checkpoint.
         let mut origins: BTreeMap<_, _> = logs.iter().map(|log| (log.checkpoint.at, log)).collect();

@@ -1,8 +1,8 @@
 //! Going on with a group after an operator has accepted the loss of most of its voters.
 //!
-//! Raft cannot change the members without a majority of the old ones. So the surviving replicas stop
-//! and recover, and the one with the best log writes the change into it by itself. The others wait
-//! until they can copy that log. This is what etcd calls forcing a new cluster.
+//! Raft cannot change the members without a majority of the old ones. So the surviving replicas
+//! stop and recover, and the one with the best log writes the change into it by itself. The others
+//! wait until they can copy that log. This is what etcd calls forcing a new cluster.
 
 use crate::cell::Cell;
 use crate::cell::placement;
@@ -10,7 +10,8 @@ use crate::context::Context;
 use crate::raft::log::{Body, Entry, HardState, Log, Position, TERMS_PER_ERA};
 use crate::raft::members::{Change, Members};
 
-/// With fewer voters, a turn would be delivered from a single disk, against P1 (saved before seen).
+/// The fewest voters that a group may be left with. With one, a turn would be delivered from a
+/// single disk, against P1 (saved before seen).
 const VOTERS_MIN: usize = 2;
 
 /// Whether the voters that are not lost are too few ever to elect a leader.
@@ -50,8 +51,8 @@ pub fn force(log: &mut Log, changes: Vec<Change>) {
     assert!(log.append(hard_state, entries), "the changes follow the log's last entry");
 }
 
-/// Whether the log was committed by [`force`], and no leader has committed anything since. Until one
-/// has, its last turns may be on one disk only, so they are not relayed and stay in the log.
+/// Whether the log was committed by [`force`], and no leader has committed anything since. Until
+/// one has, its last turns may be on one disk only, so they are not relayed and stay in the log.
 pub fn is_unconfirmed(log: &Log) -> bool {
     // No leader is ever elected in the first term of an era.
     log.get(log.hard_state.commit).is_some_and(|entry| entry.at.term.is_multiple_of(TERMS_PER_ERA))

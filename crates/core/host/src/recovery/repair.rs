@@ -1,11 +1,11 @@
 //! Recovery when disks have lost parts of a log: protocol-aware recovery (Alagappan et al.,
 //! FAST 2018). [journal/repair.md](../../../journal/repair.md) has the argument in full.
 //!
-//! A damaged replica answers a survey with the intact start of its log, and with the [`Extent`]
-//! that the log really had. If no intact log reaches that far, the recovering replica gathers what
-//! every disk has left and assembles the longest log that it can. What is still missing then is
-//! given up only if it cannot have been committed. Otherwise the group waits, for a host that has
-//! the piece or for an operator to accept the loss.
+//! A damaged replica answers a recovery query with the intact start of its log, and with the
+//! [`Extent`] that the log really had. If no intact log reaches that far, the recovering replica
+//! gathers what every disk has left and assembles the longest log that it can. What is still
+//! missing then is given up only if it cannot have been committed. Otherwise the group waits, for a
+//! host that has the piece or for an operator to accept the loss.
 
 use crate::context::Context;
 use crate::raft::log::{Image, Log, Position, TERMS_PER_ERA};
@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// As with a borrowed log, the first answer after a start is often lost, so the wait starts short.
+/// The first timeout for gathering pieces. It starts short because the first large message after a
+/// start is often lost, and then doubles.
 const GATHER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const GATHER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
@@ -34,7 +35,7 @@ pub struct Remains {
     pub damage: Option<Damage>,
 }
 
-/// The answers to a survey, once they are all in.
+/// The answers to a recovery query, once they are all in.
 pub struct Findings<'a> {
     pub group: GroupId,
     pub nonce: u64,
@@ -44,19 +45,22 @@ pub struct Findings<'a> {
     pub best: Option<(Position, &'a Members)>,
 }
 
+/// What recovery should do about the damage that its query found.
 pub enum Verdict {
     /// The best intact log has every entry that may have been committed.
     Proceed,
-    /// It may not have, and an operator has accepted that.
+    /// The best log may lack committed entries, and an operator has accepted that.
     ProceedAfterLoss,
     Wait,
-    /// The pieces make a better log than any disk had. It may have other members, who must be asked.
+    /// The pieces make a better log than any disk had. It may have other members, who must be
+    /// asked.
     Assembled(Box<Log>),
     QueryAgain {
         at: Time,
     },
 }
 
+/// The pieces that have been collected from the group's disks so far.
 struct Gathering {
     awaited: BTreeSet<NodeId>,
     until: Time,
@@ -82,7 +86,7 @@ impl Gathering {
         let mut log = self.pieces.assemble(&self.logs)?;
         for extent in &self.extents {
             log.hard_state.term = log.hard_state.term.max(extent.term);
-            // A commit index speaks only of the log that it was saved with.
+            // A commit index applies only to the log that it was saved with.
             if log.contains(extent.last) {
                 log.hard_state.commit =
                     log.hard_state.commit.max(extent.commit.min(extent.last.index));
@@ -92,11 +96,13 @@ impl Gathering {
     }
 }
 
+/// The part of a replica's recovery that deals with damaged logs.
 #[derive(Default)]
 pub struct Repair {
-    /// This replica's own. It is kept, on disk too, until the replica has a log that makes it good.
+    /// The damage to this replica's own log. It is kept, on disk too, until the replica has a log
+    /// that repairs it.
     damage: Option<Damage>,
-    /// From the damaged replicas among those that have answered the present survey.
+    /// The extents of the damaged replicas that have answered the present query.
     extents: BTreeMap<NodeId, Extent>,
     gathering: Option<Gathering>,
     timeout: Duration,
@@ -150,6 +156,8 @@ impl Repair {
         }
     }
 
+    /// Decides whether the best intact log is good enough, gathering pieces from the peers first if
+    /// it may not be.
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
         let best = findings.best.map(|(last, _)| last).unwrap_or_default();
         let damaged = self.damaged(findings, cx);
@@ -177,7 +185,8 @@ impl Repair {
         }
     }
 
-    /// The damaged replicas, this one included. Damage from before an accepted loss no longer counts.
+    /// The extents of all damaged replicas, including this one. Damage from before an accepted loss
+    /// no longer counts.
     fn damaged(&self, findings: &Findings, cx: &Context) -> BTreeMap<NodeId, Extent> {
         let theirs = findings.answers.values().flatten().map(|held| held.term);
         let term = theirs.chain(findings.own.map(|log| log.hard_state.term)).max().unwrap_or(0);
@@ -185,7 +194,8 @@ impl Repair {
         let doubt = cx.wal.doubt_about(findings.group).filter(|_| findings.own.is_none());
         let own = self.damage.as_ref().map(|damage| damage.extent).or(doubt);
         damaged.extend(own.map(|extent| (cx.me(), extent)));
-        // Nobody has forgotten a group that a running host has only just founded.
+        // If a running host has only just founded the group, no host can have held it and forgotten
+        // it.
         let is_founder = |held: &Holding| held.trusted && held.last == Position::FOUNDING;
         if findings.answers.values().flatten().any(is_founder) {
             damaged.retain(|_, extent| *extent != Extent::UNKNOWN);
@@ -194,7 +204,8 @@ impl Repair {
         damaged
     }
 
-    /// `None` once every replica's remains are in, and they make no log that goes beyond `best`.
+    /// Collects every replica's remains and tries to assemble them. Returns `None` once they are
+    /// all in and make no log that goes beyond `best`.
     fn gather(
         &mut self,
         findings: &Findings,
@@ -212,7 +223,7 @@ impl Repair {
         if !is_complete && cx.now < gathering.until {
             return Some(Verdict::Wait);
         }
-        cx.transfer.remove(&findings.group);
+        cx.transfers.remove(&findings.group);
         if !is_complete {
             return Some(Verdict::QueryAgain { at: cx.now });
         }
@@ -220,7 +231,8 @@ impl Repair {
         let log = gathering.assemble().filter(|log| log.last() > best)?;
         cov_mark::hit!(log_assembled_from_pieces);
         tracing::info!(group = %findings.group, from = ?best, to = ?log.last(), "repaired the log from the pieces on several disks");
-        // Having a log now does not make it any surer of what it once held.
+        // The replica keeps its damage: an assembled log does not tell it any more about what it
+        // once held.
         let own = damaged.get(&cx.me()).map(|&extent| Damage { extent, ..Damage::default() });
         self.damage = self.damage.take().or(own);
         if let (Some(damage), Some(replaced)) = (&mut self.damage, findings.own) {
@@ -236,7 +248,7 @@ impl Repair {
         for &host in &awaited {
             cx.out.group(host, findings.group, GroupMessage::Gather { nonce: findings.nonce });
         }
-        cx.transfer.insert(findings.group);
+        cx.transfers.insert(findings.group);
         self.timeout = (2 * self.timeout).clamp(GATHER_TIMEOUT_MIN, GATHER_TIMEOUT_MAX);
         let (logs, pieces, extents) = Default::default();
         let mut gathering =
@@ -248,13 +260,13 @@ impl Repair {
 
 /// Whether an entry beyond the best intact log was committed, or may have been.
 ///
-/// A replica with nothing at all and no sign of damage is taken at its word, as a rolled-back one has to be: it cannot be
-/// told from one that has yet to join. If it did hold more, the commit index of a damaged one shows it.
+/// A replica that holds nothing and shows no damage is believed, because it cannot be told from one
+/// that has yet to join. If it did hold more, the commit index of a damaged replica shows that.
 fn may_lack_a_committed_entry(
     best: Option<(Position, &Members)>,
     damaged: &BTreeMap<NodeId, Extent>,
 ) -> bool {
-    // With no checkpoint on any disk, all but the group's founding is lost.
+    // If no disk has a checkpoint, everything but the group's founding is lost.
     let last = best.map_or(Position::FOUNDING, |(last, _)| last);
     let is_member = |host, extent: &Extent| {
         best.map_or(*extent != Extent::UNKNOWN, |(_, members)| members.contains(host))
@@ -266,8 +278,9 @@ fn may_lack_a_committed_entry(
     damaged.values().any(was_committed) || holders.count() >= COPIES_TO_COMMIT
 }
 
-/// Whether the only copy of a log may lack a committed entry. A group that has committed anything had
-/// a second copy, so here the replicas with nothing cannot be taken at their word: one has lost it.
+/// Whether the only copy of a log may lack a committed entry. A group that has committed anything
+/// had a second copy. So here the replicas that hold nothing cannot be believed: one of them has
+/// lost it.
 fn is_last_copy_short(only: &Extent, intact_to: Position) -> bool {
     let is_short = only.commit > Position::FOUNDING.index && only.may_exceed(intact_to);
     if is_short {
@@ -288,7 +301,8 @@ mod tests {
         Extent { term: last.term, last, commit, open_ended: false }
     }
 
-    /// With hosts 1 to 3 as the members, and a best log that ends at index 10 of term 2.
+    /// Whether recovery must wait, given this damage. Hosts 1 to 3 are the members, and the best
+    /// log ends at index 10 of term 2.
     fn must_wait(damaged: &[(u32, Extent)]) -> bool {
         let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() };
         let damaged = damaged.iter().map(|&(host, extent)| (NodeId(host), extent)).collect();

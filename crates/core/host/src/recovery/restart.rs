@@ -26,7 +26,7 @@ use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// What is known about one replica's log on this disk. The default is that nothing is.
+/// What is known about whether one replica's log on this disk is current. By default nothing is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     /// The replica has been through recovery, and the marker has matched at every start since.
@@ -44,10 +44,10 @@ pub struct Goodbye {
 }
 
 impl Standing {
-    /// That of a replica that takes part in its group.
+    /// The standing of a replica that takes part in its group.
     pub const CURRENT: Standing = Standing { current: true, goodbye: None };
 
-    /// Whether `log` is proven current, given the answers to its replica's survey so far.
+    /// Whether `log` is proven current, given the answers to its replica's recovery query so far.
     pub fn proves(self, log: &Log, answers: &BTreeMap<NodeId, Option<Holding>>) -> bool {
         let Some(Goodbye { witness, receipt }) = self.goodbye else { return self.current };
         // The witness must be asked even if the marker matches. Asking uses up the receipt, with

@@ -8,6 +8,7 @@ struct Cached<V> {
     used: u64,
 }
 
+/// A least-recently-used cache whose values each count as a given number of bytes.
 pub struct Cache<K, V> {
     entries: BTreeMap<K, Cached<V>>,
     by_use: BTreeMap<u64, K>,
@@ -33,7 +34,8 @@ impl<K: Ord + Copy, V> Cache<K, V> {
         Some(&cached.value)
     }
 
-    /// Returns the keys that had to go. The newcomer stays, even if it is over the budget alone.
+    /// Adds a value, and returns the keys that were evicted for it. The new value stays, even if it
+    /// is over the budget by itself.
     pub fn insert(&mut self, key: K, value: V, bytes: usize) -> Vec<K> {
         self.remove(key);
         let mut evicted = Vec::new();

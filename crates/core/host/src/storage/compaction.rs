@@ -1,5 +1,7 @@
-//! From a `Compact` to a shorter log. Each step waits until the one before is on disk: the segment is
-//! written; then the checkpoint that names it; then older segments and entries are let go.
+//! Compaction: the steps from a committed `Compact` to a shorter log.
+//!
+//! First the segment is written, then the checkpoint that names it, and last the older segments and
+//! entries are dropped. Each step waits until the one before is on disk.
 
 use crate::context::Context;
 use crate::group::state::State;
@@ -10,15 +12,18 @@ use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Compacted turns and entries stay in memory this long, for resuming players and slow followers.
+/// How long compacted turns and entries stay in memory, for resuming players and slow followers.
 const WARM_FOR: Duration = Duration::from_secs(5);
 
-/// They go sooner if the group holds more than this, as it does while a recorded log is loaded.
+/// Compacted turns are dropped from memory early if a group holds more than this, as it does while
+/// a recorded log is loaded.
 const WARM_BYTES_MAX: usize = 24 << 20;
 
-/// Segments waiting for the disk. With this many, the replica stops applying entries.
+/// The most segments of one group that may wait for the disk. With this many, the replica stops
+/// applying entries.
 const WRITING_MAX: usize = 8;
 
+/// A compaction whose segment is being written.
 struct Writing {
     number: SegmentNumber,
     bytes: usize,
@@ -26,16 +31,19 @@ struct Writing {
     checkpoint: Checkpoint,
 }
 
+/// A compaction that is on disk or nearly so, and whose turns and entries are still in memory.
 struct Cooling {
     number: SegmentNumber,
     bytes: usize,
     index: u64,
     batch: BatchNumber,
     at: Time,
-    /// The segments that its checkpoint names. No later one names an older segment that it does not.
+    /// The segments that its checkpoint names. Any other segment up to `number` can be deleted,
+    /// since no later checkpoint names it either.
     needed: Vec<SegmentNumber>,
 }
 
+/// One replica's unfinished compactions, oldest first.
 #[derive(Default)]
 pub struct Compaction {
     writing: VecDeque<Writing>,
@@ -47,6 +55,7 @@ impl Compaction {
         self.writing.len() >= WRITING_MAX
     }
 
+    /// Takes a checkpoint at `at`, and starts to write the segment with these blocks.
     pub fn begin(
         &mut self,
         at: Position,
@@ -76,6 +85,7 @@ impl Compaction {
         self.writing.iter_mut().for_each(|writing| writing.written |= writing.number == number);
     }
 
+    /// Logs the checkpoints whose segments are written, and drops what they have made obsolete.
     pub fn tick(&mut self, consensus: &mut Consensus, state: &mut State, cx: &mut Context) {
         while let Some(Writing { number, bytes, checkpoint, .. }) =
             self.writing.pop_front_if(|w| w.written)

@@ -1,4 +1,5 @@
-//! The job of judging late hash reports, which every driver runs in the same way.
+//! The job of judging hash reports that arrived late, against older reports that are on disk. The
+//! server and the simulator run the same code for it.
 
 use crate::SegmentNumber;
 use bytes::Bytes;
@@ -6,6 +7,7 @@ use ironfield_core_room::{ReportScan, ScanResult};
 use ironfield_protocol::MatchId;
 use std::sync::Arc;
 
+/// One room's late reports, and where to find the older ones to compare them with.
 #[derive(Debug)]
 pub struct LateReportsJob {
     pub room: MatchId,
@@ -16,8 +18,9 @@ pub struct LateReportsJob {
 }
 
 impl LateReportsJob {
-    /// `read` gives the room's reports in one segment, or `None` if that segment is damaged or
-    /// missing, which the error then names. Only one segment's reports are held at a time.
+    /// Judges the reports. `read` gives the room's reports in one segment, or `None` if that
+    /// segment is damaged or missing, which the error then names. Only one segment's reports are in
+    /// memory at a time.
     pub fn run<Reports: Into<Bytes>>(
         self,
         mut read: impl FnMut(SegmentNumber) -> Option<Reports>,

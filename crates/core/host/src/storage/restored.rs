@@ -1,4 +1,4 @@
-//! What a host makes of its write-ahead log at a start.
+//! Reading the write-ahead log back at a start.
 //!
 //! None of it is trusted until `recovery` has asked the peers. The work here is to keep every entry
 //! that survived, even behind a hole, and to know for each group how much is missing.
@@ -13,10 +13,10 @@ use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::{GroupId, frame};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// One group's records so far.
+/// What has been read of one group so far.
 #[derive(Default)]
 pub(crate) struct Found {
-    /// As far as its records fit together.
+    /// The group's log, as far as its records fit together.
     log: Option<Log>,
     rest: Damage,
 }
@@ -46,7 +46,8 @@ impl Found {
     }
 }
 
-/// What a host finds on its disk.
+/// What a host finds on its disk at a start. The driver fills it in and passes it to
+/// [`Host::new`](crate::Host::new).
 #[derive(Default)]
 pub struct Restored {
     pub(crate) groups: BTreeMap<GroupId, Found>,
@@ -60,12 +61,12 @@ pub struct Restored {
     /// The newest format that this host had adopted, and the newest that it had used.
     pub(crate) adopted: Format,
     pub(crate) in_use: Format,
-    /// Why the first record that could not be read was not.
+    /// The error for the first record that this build could not read, if any.
     unreadable: Option<FormatError>,
 }
 
 impl Restored {
-    /// The next intact batch, oldest first.
+    /// Adds the next intact batch. Batches must come oldest first.
     pub fn batch(&mut self, bytes: &[u8]) {
         self.has_run_before = true;
         for record in frame::each(bytes) {
@@ -82,12 +83,12 @@ impl Restored {
         }
     }
 
-    /// The data directory says that this format had been adopted.
+    /// Notes that the data directory is marked as needing this format.
     pub fn adopted(&mut self, format: Format) {
         self.adopted = self.adopted.max(format);
     }
 
-    /// Whether a host that speaks formats up to `newest` can read all of this.
+    /// Checks that a host which speaks formats up to `newest` can read all of this.
     pub(crate) fn check(&self, newest: Format) -> Result<(), Unreadable> {
         let readable = self.unreadable.map_or(newest.can_read(self.adopted), Err);
         readable.map_err(|why| why.in_reading("the write-ahead log"))?;
@@ -96,30 +97,31 @@ impl Restored {
         logs.try_for_each(|(id, log)| read_checkpoint(id, &log.checkpoint, newest).map(drop))
     }
 
-    /// The next batch is lost, and this was its summary.
+    /// Adds the summary of the next batch, whose own bytes are lost.
     pub fn summary(&mut self, bytes: &[u8]) {
         self.notes.gap();
         self.batch(bytes);
     }
 
-    /// Something that was saved between the last batch and the next is lost, with its summary.
+    /// Notes that some batches are lost at this point, together with their summaries.
     pub fn gap(&mut self) {
         self.groups.values_mut().for_each(|found| found.rest.extent.open_ended = true);
         self.may_lack_groups = true;
         self.notes.gap();
     }
 
-    /// The marker that an earlier run on this machine left, if the driver has found one.
+    /// Adds the marker that an earlier run on this machine left, if the driver has found one.
     pub fn marker(&mut self, marker: Option<Marker>) {
         self.notes.marker = marker;
     }
 
-    /// The notes that the new run begins with, among them which logs are proven current.
+    /// Takes the notes that the new run begins with. They say which logs are proven current.
     pub(crate) fn take_notes(&mut self, run: u64) -> Notes {
         let is_whole = |group| self.groups.get(&group).is_some_and(Found::is_whole);
         std::mem::take(&mut self.notes).conclude(run, is_whole)
     }
 
+    /// Notes that this segment's file is on the disk.
     pub fn segment(&mut self, id: SegmentId) {
         self.segments.insert(id);
     }

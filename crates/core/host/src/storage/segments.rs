@@ -14,32 +14,37 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// Repair's budget: segments being fetched, and being read for peers, at once.
+/// The most segments that this host fetches at once. `EXPORTS_MAX` is the most that it reads for
+/// its peers at once.
 const FETCHES_MAX: usize = 16;
 const EXPORTS_MAX: usize = 128;
 
-/// As with a lent log, the first answer after a start is often lost. The wait doubles each round.
+/// The first timeout for fetching a segment. It starts short because the first large message after
+/// a start is often lost, and doubles in each round.
 const FETCH_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const FETCH_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// Two rounds let the pieces of any copy reach any other. A lost segment is looked for less often.
+/// The number of fruitless rounds of asking after which a segment counts as lost. Two rounds let
+/// the pieces of any copy reach any other. A lost segment is still looked for, but less often.
 const ROUNDS_UNTIL_LOST: u32 = 3;
 const RETRY_LOST_AFTER: Duration = Duration::from_secs(10);
 
+/// A segment that this host needs and does not have whole.
 #[derive(Default)]
 struct Missing {
     holders: Vec<NodeId>,
     /// Those of `holders` that have not yet been asked in this round.
     untried: Vec<NodeId>,
-    /// Those that have not said that they lack it. One of them may have the only copy, or the only
-    /// entries to cut it from, and would throw those away if the group went on without it.
+    /// The holders that have not said that they lack it. One of them may have the only copy, or the
+    /// only entries to rebuild it from, and would throw those away if the group went on without it.
     may_have: Vec<NodeId>,
     retry_at: Option<Time>,
     timeout: Duration,
-    /// The rounds in a row after which no running host had a whole copy, or could cut one.
+    /// The number of rounds in a row after which no running host had a whole copy, or could rebuild
+    /// one.
     rounds_in_vain: u32,
-    /// The rooms whose blocks have been tried since the last round, and those that were unreadable.
+    /// The rooms whose blocks this host has tried to read since the last round.
     probed: BTreeSet<MatchId>,
     unreadable: BTreeSet<MatchId>,
     loss_accepted: bool,
@@ -50,8 +55,8 @@ impl Missing {
         self.rounds_in_vain >= ROUNDS_UNTIL_LOST
     }
 
-    /// Whether a host that may have the segment can be asked. If this host hears nobody, it is
-    /// likelier to be cut off than the last one running, so the others' silence proves nothing.
+    /// Whether a host that may have the segment can still be asked. If this host hears nobody, it
+    /// is more likely cut off than the last one running, so the others' silence proves nothing.
     fn has_hope(&self, now: Time, cell: &Cell) -> bool {
         let may_run = |host| cell.may_be_alive(now, host) || !cell.is_connected(now);
         self.may_have.iter().any(|&host| host != cell.me && may_run(host))
@@ -67,7 +72,7 @@ impl Missing {
     }
 }
 
-/// Set for a room that has turns in a segment which no running host can read.
+/// The state of a room that has turns in a segment which no running host can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Loss {
     /// An operator has said to go on without those turns.
@@ -78,9 +83,9 @@ pub enum Loss {
 /// Why a host cannot send a segment.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Lack {
-    /// Its rooms have all gone to the archive.
+    /// The segment was deleted, because its rooms have all gone to the archive.
     Obsolete,
-    /// It may yet find it, or cut it from its log.
+    /// The host may yet get the segment, or write it from its log.
     NotYet,
     Missing,
 }
@@ -90,9 +95,11 @@ enum Fetch {
     Installing,
 }
 
+/// The segment files of this host, and the search for those that it lacks.
 pub struct Segments {
     present: BTreeSet<SegmentId>,
-    /// On disk but of no use. They are remembered so that they are deleted like any other.
+    /// The files that are on disk but damaged. They are remembered so that they are deleted like
+    /// any other.
     damaged: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
     fetches: BTreeMap<SegmentId, Fetch>,
@@ -130,7 +137,8 @@ impl Segments {
         }
     }
 
-    /// Sees to it that these segments of a group are here, fetching from `holders` any that are not.
+    /// Makes sure that these segments of a group are here, by fetching any that are not from
+    /// `holders`.
     pub fn require(&mut self, group: GroupId, numbers: &[SegmentNumber], holders: &[NodeId]) {
         for id in numbers.iter().map(|&number| SegmentId { group, number }) {
             if !self.present.contains(&id) {
@@ -161,8 +169,8 @@ impl Segments {
         }
     }
 
-    /// Those of a room's segments that are lost, and that it has not tried to read since they were
-    /// last looked for. The caller is to try them.
+    /// The lost segments of a room that this host has not tried to read since it last looked for
+    /// them. The caller must try them, since the room's own block may be intact.
     pub fn take_unprobed(&mut self, room: MatchId, history: &History) -> Vec<SegmentNumber> {
         let missing = self.missing.range_mut(all_of(room.group()));
         let lost = missing.filter(|(id, it)| {
@@ -171,13 +179,16 @@ impl Segments {
         lost.filter_map(|(id, missing)| missing.probed.insert(room).then_some(id.number)).collect()
     }
 
+    /// Whether this room has turns that no running host can read, and whether an operator has
+    /// accepted that.
     pub fn loss(&self, room: MatchId) -> Option<Loss> {
         let missing = self.missing.range(all_of(room.group())).map(|(_, missing)| missing);
         let lost = missing.filter(|it| it.is_lost() && it.unreadable.contains(&room));
         lost.map(|it| if it.loss_accepted { Loss::Accepted } else { Loss::Unresolved }).max()
     }
 
-    /// False if the group has no lost segment whose loss was not accepted already.
+    /// Accepts the loss of the group's lost segments. Returns false if there was none left to
+    /// accept.
     pub fn accept_loss(&mut self, group: GroupId) -> bool {
         let mut changed = false;
         for (_, missing) in self.missing.range_mut(all_of(group)).filter(|(_, it)| it.is_lost()) {
@@ -199,11 +210,12 @@ impl Segments {
         }
         for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
             self.fetches.remove(&id);
-            // It may be on its way to the disk.
+            // A peer's copy of it may be on its way to the disk, so it is deleted too.
             out.job(Job::DeleteSegment(id));
         }
     }
 
+    /// Times out old fetches, and asks the next holder for each segment that is still missing.
     pub fn tick(&mut self, now: Time, cell: &Cell, out: &mut Outbox) {
         self.fetches.retain(|_, fetch| match *fetch {
             Fetch::Asked { until, .. } if now >= until => {
@@ -241,7 +253,8 @@ impl Segments {
         }
     }
 
-    /// `lack` says why the segment is not here, if this host is not looking for it too.
+    /// Answers a peer that asks for a segment. `lack` says why the segment is not here, unless this
+    /// host is looking for it too.
     pub fn on_wanted(
         &mut self,
         id: SegmentId,
@@ -260,6 +273,7 @@ impl Segments {
         }
     }
 
+    /// Sends a peer the file that was read for it.
     pub fn on_exported(
         &mut self,
         id: SegmentId,
@@ -276,6 +290,7 @@ impl Segments {
         out.peer(to, &answer);
     }
 
+    /// Notes that the peer `from` cannot send this segment.
     pub fn on_lacking(&mut self, id: SegmentId, from: NodeId, lack: Lack) {
         let Some(missing) = self.missing.get_mut(&id) else { return };
         match lack {
@@ -288,6 +303,7 @@ impl Segments {
         }
     }
 
+    /// Has a peer's copy of a missing segment installed.
     pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
         if !self.missing.contains_key(&id)
             || matches!(self.fetches.get(&id), Some(Fetch::Installing))
@@ -299,7 +315,8 @@ impl Segments {
     }
 
     pub fn on_installed(&mut self, id: SegmentId, ok: bool) {
-        // If it is no longer wanted, its deletion was queued behind this.
+        // A segment that is no longer wanted does not count as stored, because its deletion was
+        // queued behind this job.
         if self.fetches.remove(&id).is_some() && ok {
             self.on_stored(id);
         }

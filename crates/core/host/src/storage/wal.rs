@@ -4,8 +4,8 @@
 //! the log, and the time to restart, stay bounded.
 //!
 //! A host must know what it has lost if part of the log is damaged, so each group's [`Extent`] is
-//! also stored apart from its entries, in two ways. Each batch has a summary, which the store keeps
-//! in another place. Against damage that takes both, an `Inventory` follows within a second.
+//! also stored apart from its entries, in two ways. Each batch has a summary, which the driver
+//! keeps in another place. Against damage that takes both, an `Inventory` follows within a second.
 
 use crate::outbox::Outbox;
 use crate::raft::log::{Entry, HardState, Image, Log, Position};
@@ -19,28 +19,32 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// With this much waiting for the disk, a follower ignores new entries: a second at 64 MB/s.
+/// The most bytes that may wait for the disk before a follower ignores new entries. That is one
+/// second at 64 MB/s.
 const UNLOGGED_BYTES_MAX: usize = 64 << 20;
 
+/// One record in a batch of the write-ahead log.
 #[derive(Serialize, Deserialize)]
 pub enum Record<'a> {
     Base(GroupId, Box<Image>),
-    /// These entries follow the one at that position.
+    /// A group's new hard state, and entries that follow the one at that position.
     Append(GroupId, HardState, Position, Cow<'a, [Entry]>),
     Forget(GroupId),
     Note(Note),
-    /// Opens every batch: the format that a build must speak to start on this disk. Trimming
-    /// keeps the newest batches, so this is never lost.
+    /// The format that a build must speak to start on this disk. It is the first record of every
+    /// batch, so trimming never loses it.
     Adopted(Format),
-    /// Follows the `Base` of a log that is not yet repaired, or stands alone if there is none.
+    /// What is known of a log's damaged part, until it is repaired. It follows the log's `Base`, if
+    /// there is one.
     Damaged(GroupId, Cow<'a, Damage>),
-    /// In a summary, this stands for a record that took the group this far.
+    /// How far a group had come. In a summary, it stands for the record that took the group this
+    /// far.
     Reached(GroupId, Extent),
-    /// Every group of this host.
+    /// The extent of every group of this host.
     Inventory(BTreeMap<GroupId, Extent>),
     /// These groups have been disbanded, besides those in earlier records.
     Tombstones(Vec<GroupId>),
-    /// Follows an `Inventory` that may lack some groups, because all of their records were lost.
+    /// The `Inventory` before this may lack some groups, because all of their records were lost.
     MayLackGroups,
 }
 
@@ -48,6 +52,7 @@ fn put_record(out: &mut Vec<u8>, record: &Record) {
     frame::put_with(out, |out| Format::current().put_tagged(out, record));
 }
 
+/// A batch that the driver has been given and has not yet synced.
 struct Unlogged {
     batch: BatchNumber,
     since: Time,
@@ -55,6 +60,8 @@ struct Unlogged {
     groups: Vec<GroupId>,
 }
 
+/// The core's side of the write-ahead log. It gathers records into batches, and tracks which
+/// batches are on disk.
 #[derive(Default)]
 pub struct Wal {
     open: Vec<u8>,
@@ -70,14 +77,14 @@ pub struct Wal {
     bases: BTreeMap<GroupId, (BatchNumber, Time)>,
     /// The oldest batch that is needed for its tombstones, and when it was written.
     tombstones: Option<(BatchNumber, Time)>,
-    /// Trim before the first batch, once the second is logged.
+    /// A planned trim: the batches before the first number can go once the second is logged.
     trim: Option<(BatchNumber, BatchNumber)>,
     pub failing: bool,
     pub notes: Notes,
     adopted: Format,
-    /// What the driver has been told of `adopted`.
+    /// The newest adopted format that the driver has been told of.
     announced: Format,
-    /// When the last sync ended, and how long it and the one before took.
+    /// When the last sync ended. `last_syncs` is how long it and the one before took.
     last_synced: Time,
     last_syncs: [Duration; 2],
 }
@@ -97,6 +104,8 @@ impl Wal {
         put_record(&mut self.open, record);
     }
 
+    /// Writes a group's whole log, which makes its earlier records obsolete. Returns the batch that
+    /// it is in.
     pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
         let record = Record::Base(group, Box::new(log.image()));
         let batch = self.write(group, &record, Some(Extent::of(log)));
@@ -106,7 +115,8 @@ impl Wal {
         batch
     }
 
-    /// Writes all that is left of a log, in one batch, so that trimming destroys no piece of it.
+    /// Writes all that is left of a log, intact or not, in one batch, so that trimming destroys no
+    /// piece of it.
     pub fn remains(
         &mut self,
         now: Time,
@@ -143,22 +153,24 @@ impl Wal {
         )
     }
 
+    /// Whether the log has any record of this group.
     pub fn holds(&self, group: GroupId) -> bool {
         self.extents.contains_key(&group)
     }
 
-    /// Says whether damage may have taken every record of some group.
+    /// Sets whether damage may have destroyed every record of some group.
     pub fn set_may_lack_groups(&mut self, may_lack_groups: bool) {
         self.changed_since_inventory |= self.may_lack_groups != may_lack_groups;
         self.may_lack_groups = may_lack_groups;
     }
 
-    /// What this host must say of a group that it has no record of, if it may once have had some.
+    /// The extent to report for a group that this host has no record of, if damage may have
+    /// destroyed its records.
     pub fn doubt_about(&self, group: GroupId) -> Option<Extent> {
         (self.may_lack_groups && !self.holds(group)).then_some(Extent::UNKNOWN)
     }
 
-    /// Lists every group's extent, unless none has changed since the last list.
+    /// Writes every group's extent, unless none has changed since the last time.
     pub fn take_inventory(&mut self) {
         if std::mem::take(&mut self.changed_since_inventory) {
             self.put(&Record::Inventory(self.extents.clone()));
@@ -169,6 +181,7 @@ impl Wal {
         }
     }
 
+    /// Writes that this host no longer holds the group.
     pub fn forget(&mut self, group: GroupId) {
         self.write(group, &Record::Forget(group), None);
         self.bases.remove(&group);
@@ -180,7 +193,7 @@ impl Wal {
         self.note(Note::Standing(group, standing))
     }
 
-    /// Returns the batch that the note is in, unless it is the same as the last one.
+    /// Writes the host's note if it has changed, and then returns the batch that it is in.
     pub fn set_host_note(&mut self, note: HostNote) -> Option<BatchNumber> {
         (note != self.notes.host).then(|| {
             self.notes.host = note.clone();
@@ -204,11 +217,13 @@ impl Wal {
         self.add_tombstones(now, all);
     }
 
+    /// Whether the log must be kept from before `time` only for its tombstones.
     pub fn has_tombstones_before(&self, time: Time) -> bool {
         self.tombstones.is_some_and(|(batch, at)| at < time && self.is_logged(batch))
     }
 
-    /// `extent` is the group's once this record is saved, or `None` if the group is then gone.
+    /// Writes a record about a group, and its summary. `extent` is the group's once the record is
+    /// saved, or `None` if the group is then gone.
     fn write(&mut self, group: GroupId, record: &Record, extent: Option<Extent>) -> BatchNumber {
         self.put(record);
         match extent {
@@ -226,6 +241,7 @@ impl Wal {
         self.issued + 1
     }
 
+    /// Gives the driver the records since the last call, as one batch.
     pub fn flush(&mut self, now: Time, out: &mut Outbox) {
         if std::mem::replace(&mut self.announced, self.adopted) < self.adopted {
             out.push(Effect::Adopt(self.adopted));
@@ -245,7 +261,8 @@ impl Wal {
         }
     }
 
-    /// Adds to `waiting` the groups that had something in those batches.
+    /// Notes that the batches up to `batch` are on disk, and adds the groups that had records in
+    /// them to `waiting`.
     pub fn on_logged(&mut self, now: Time, batch: BatchNumber, waiting: &mut impl Extend<GroupId>) {
         let took = self.stalled_for(now).min(now - self.last_synced);
         (self.last_synced, self.last_syncs) = (now, [took, self.last_syncs[0]]);
@@ -260,6 +277,7 @@ impl Wal {
         batch <= self.logged
     }
 
+    /// How long the oldest unsynced batch has been waiting.
     pub fn stalled_for(&self, now: Time) -> Duration {
         self.unlogged.front().map_or(Duration::ZERO, |oldest| now - oldest.since)
     }
@@ -269,18 +287,21 @@ impl Wal {
         self.last_syncs[0].min(self.last_syncs[1]).max(self.stalled_for(now))
     }
 
+    /// Whether so much is waiting for the disk that no more should be accepted.
     pub fn is_backed_up(&self) -> bool {
         self.unlogged_bytes > UNLOGGED_BYTES_MAX
     }
 
-    /// The groups whose last `Base` is from before `time`, and so holds the whole log back.
-    /// One that is still waiting for the disk is left out: another would only queue behind it.
+    /// The groups whose last `Base` is from before `time`, and so keeps the log from being trimmed.
+    /// A `Base` that is still waiting for the disk is left out, since another would only queue
+    /// behind it.
     pub fn bases_before(&self, time: Time) -> impl Iterator<Item = GroupId> + '_ {
         let is_stale = move |&(batch, at): &(BatchNumber, Time)| at < time && self.is_logged(batch);
         self.bases.iter().filter(move |(_, base)| is_stale(base)).map(|(&group, _)| group)
     }
 
-    /// Lets go of what every group has replaced, once those replacements are themselves on disk.
+    /// Plans to trim the log up to the oldest `Base` that is still needed, once all that has been
+    /// written so far is on disk.
     pub fn plan_trim(&mut self) {
         let newest = self.issued + u64::from(!self.open.is_empty());
         let oldest = self.bases.values().chain(&self.tombstones).map(|base| base.0).min();
@@ -290,7 +311,7 @@ impl Wal {
     }
 }
 
-/// An entry or a checkpoint that a batch holds. Every replica of the group gives it the same name.
+/// The name of an entry or a checkpoint in a batch. It is the same on every replica of the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stored {
     pub group: GroupId,
@@ -299,7 +320,8 @@ pub struct Stored {
     pub term: u64,
 }
 
-/// What is in a batch, for a test that means to damage several disks and leave one copy of each thing.
+/// Lists what a batch holds. Tests use it to damage several disks and still leave one copy of
+/// everything.
 pub fn contents(batch: &[u8]) -> Vec<Stored> {
     let mut all = Vec::new();
     for (_, record) in frame::each(batch).flatten().flat_map(|it| Format::REHEARSAL.read_tagged(it))

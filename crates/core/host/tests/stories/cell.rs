@@ -1,4 +1,5 @@
-//! A few host cores on a perfect network and perfect disks, with one edge. Each story breaks one thing.
+//! A test cell: a few host cores on a perfect network and perfect disks, with one edge. Each story
+//! breaks one thing in it.
 
 use ironfield_core_host::*;
 use ironfield_protocol::format::Format;
@@ -10,7 +11,7 @@ use std::time::Duration;
 const STEP: Duration = Duration::from_millis(1);
 const EDGE: EdgeId = EdgeId(1);
 
-/// Over twenty minutes of empty turns.
+/// The size at which these hosts end a match. It is over twenty minutes of empty turns.
 pub const MATCH_BYTES_MAX: usize = 150_000;
 
 pub const DISBAND_AFTER_MS: u32 = 100_000;
@@ -27,7 +28,7 @@ pub struct Cell {
     pub now: Time,
     pub disks: BTreeMap<NodeId, Disk>,
     pub cut_off: BTreeSet<NodeId>,
-    /// These hosts are standbys from their next start.
+    /// These hosts avoid leading from their next start.
     pub avoid_leading: BTreeSet<NodeId>,
     /// What is sent to these hosts waits in `held` until it is released.
     pub stalled: BTreeSet<NodeId>,
@@ -42,7 +43,8 @@ pub struct Cell {
     /// For each seat that was taken, whether it had input numbers left.
     pub attached: Vec<bool>,
     hosts: BTreeMap<NodeId, Host>,
-    /// Stands in for a segment file's bytes, which only the store understands.
+    /// The segments that hosts have exported. An index into this stands for a file's bytes, which
+    /// only the storage crate understands.
     exported: Vec<Vec<Block>>,
     replies: VecDeque<Result<Reply, Refusal>>,
     watched: Option<MatchId>,
@@ -130,7 +132,8 @@ impl Cell {
         (id, status.replicas.try_into().unwrap())
     }
 
-    /// For a story in which the match is meant to go on with other turns than the edge has seen.
+    /// Stops checking turns, for a story in which the match is meant to go on with other turns than
+    /// the edge has seen.
     pub fn stop_watching(&mut self) {
         self.watched = None;
     }
@@ -165,7 +168,8 @@ impl Cell {
         }
     }
 
-    /// Asks from one turn back, so that each new leader is checked against the last.
+    /// Opens the edge's feed at `leader`. It asks from one turn back, so that each new leader is
+    /// checked against the last.
     fn open(&mut self, leader: NodeId) {
         let (Some(room), mut body) = (self.watched, Vec::new()) else { return };
         self.feeds += 1;

@@ -4,7 +4,8 @@ use crate::cell::Cell;
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::{MatchId, NodeId};
 
-/// A match that has just been compacted and has then had a second's more turns, with its hosts stopped.
+/// A match that has just been compacted and has then had a second's more turns, with its hosts
+/// stopped.
 fn stopped_match() -> (Cell, MatchId, [NodeId; 3]) {
     let mut cell = Cell::new(3);
     let (id, hosts) = cell.play();

@@ -1,4 +1,4 @@
-//! An operator's decisions outlast restarts, and a cell outlasts its directory.
+//! An operator's decisions outlast restarts, and a cell outlasts its key group.
 //!
 //! These hosts keep no restart marker, so every start here is like one after a power cut.
 
@@ -109,7 +109,7 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     let claim = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };
     assert_eq!(cell.call(hosts[0], claim), Ok(Reply::Id(candidate)));
 
-    // The host that was taken for lost drops the old directory, and does not revive it.
+    // The host that was taken for lost drops the old key group, and does not revive it.
     cell.start(a);
     cell.run_ms(3000);
     assert!(overview(&mut cell, a).groups.iter().all(|group| group.id != old.id));

@@ -165,7 +165,8 @@ fn a_nearly_full_disk_still_has_its_log_trimmed() {
     let (_, [_, follower, _]) = cell.play();
     cell.give(follower, Input::DiskFailing(true));
     cell.run_ms(60_000);
-    // Ten a second, and the idle directory's checkpoint is renewed every six.
+    // The match writes ten batches a second, and the log is trimmed up to the idle key group's
+    // checkpoint, which is renewed every six seconds.
     assert!(cell.disks[&follower].batches.len() < 150, "{}", cell.disks[&follower].batches.len());
 }
 

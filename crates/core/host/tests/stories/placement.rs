@@ -88,7 +88,7 @@ fn a_group_whose_second_host_never_joined_is_given_up_by_both() {
     cell.run_ms(30_000);
     assert_eq!(cell.stats(NodeId(2)).groups_recovering, 0);
     let held = [1, 2].map(|host| cell.stats(NodeId(host)));
-    // The directory, and the group that was founded in its place.
+    // The key group, and the group that was founded in its place.
     assert!(held.iter().all(|stats| stats.groups_led + stats.groups_followed == 2), "{held:?}");
 }
 

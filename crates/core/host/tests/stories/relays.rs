@@ -101,7 +101,7 @@ fn a_lease_does_not_pass_to_the_next_room_in_its_slot() {
     assert_eq!(cell.relayed, []);
 }
 
-/// It soon has as many turns as the ended match that it follows.
+/// Starts a match with a high turn rate, which soon has as many turns as the ended match `after`.
 fn start_fast_match(cell: &mut Cell, leader: NodeId, after: MatchId) {
     let Ok(Reply::Id(id)) = cell.call(leader, Call::Allocate) else { panic!("no id") };
     assert_eq!(id.group(), after.group());

@@ -1,36 +1,41 @@
-//! What a class of jobs may take: a share of the processor, and a rate of bytes.
+//! Limits on what a class of jobs may use: a share of the processor, and a rate of bytes.
 
 use std::io;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-/// A class that has been idle may spend this much of its rate at once.
+/// A class that has been idle may use this much time's worth of its rate at once.
 const BURST: Duration = Duration::from_millis(250);
 
+/// A kind of background work, with its thread's name and limits.
 #[derive(Clone, Copy)]
 pub struct Class {
     pub name: &'static str,
-    /// When a core is contended, each step of this gives a fifth less of it.
+    /// The thread's niceness. On a contended core, each step up gives it a fifth less time.
     pub nice: i32,
-    /// Bytes stand for disk, decompression and bandwidth alike. `None` for no limit.
+    /// The rate of bytes, or `None` for no limit. Bytes stand for the cost of disk, decompression
+    /// and bandwidth alike.
     pub bytes_per_second: Option<u64>,
 }
 
+/// A rate limiter for the bytes of one class.
 pub struct Budget {
     bytes_per_second: Option<u64>,
-    /// When all that has been spent will have been earned.
+    /// The time at which the rate will have paid for all the bytes spent so far.
     paid_at: Instant,
 }
 
 impl Class {
-    /// The same thread with no limits, to measure what they are worth.
+    /// Removes this class's limits unless `budgets` is set. That is only for measuring what they
+    /// are worth.
     pub fn unless_off(self, budgets: bool) -> Class {
         if budgets { self } else { Class { nice: 0, bytes_per_second: None, ..self } }
     }
 
+    /// Starts the thread of this class.
     pub fn spawn(self, work: impl FnOnce(Budget) + Send + 'static) -> io::Result<JoinHandle<()>> {
         thread::Builder::new().name(self.name.into()).spawn(move || {
-            // On Linux this is the calling thread's own.
+            // On Linux this changes the priority of the calling thread only.
             if let Err(error) = rustix::process::nice(self.nice) {
                 tracing::warn!(thread = self.name, %error, "cannot lower a thread's priority");
             }
@@ -40,7 +45,7 @@ impl Class {
 }
 
 impl Budget {
-    /// Sleeps for as long as it takes to afford `bytes`.
+    /// Sleeps until the rate allows `bytes` more.
     pub fn spend(&mut self, bytes: usize) {
         thread::sleep(self.charge(Instant::now(), bytes));
     }

@@ -34,23 +34,27 @@ const fn class(name: &'static str, nice: i32, mib_per_second: Option<u64>) -> Cl
 }
 
 const PLAYERS: Class = class("read-players", 3, None);
-/// Uncompacted turns fill memory and the log for as long as this falls behind.
+/// Writing segments has no limit on its rate, because uncompacted turns fill memory and the log
+/// while it is behind.
 const WRITER: Class = class("write-segments", 5, None);
-/// Any seat can cause this work, so it holds up no other. It has no rate, since flags have a deadline.
+/// Judging late hash reports has its own thread, because any player can cause that work. It has no
+/// limit on its rate, because divergences must be flagged by a deadline.
 const LATE_REPORTS: Class = class("late-reports", 6, None);
-/// An hour's match is about 2 MB, so some thirty joins from the seed each second.
+/// Reading for spectators. An hour's match is about 2 MB, so this rate lets some thirty of them
+/// start from the first turn each second.
 const SPECTATORS: Class = class("read-spectators", 8, Some(64));
-/// Its own class, so that no flood of downloads keeps ended matches on the replicas.
+/// Archiving is a class apart from downloads, so that a flood of downloads cannot keep ended
+/// matches on the replicas.
 const ARCHIVE: Class = class("archive", 10, Some(32));
 const DOWNLOADS: Class = class("downloads", 12, Some(32));
-/// A quarter of a gigabit link.
+/// Reading segments for peers takes at most a quarter of a gigabit link.
 const REPAIR: Class = class("repair", 10, Some(32));
 const SCRUB: Class = class("scrub", 19, Some(16));
 
 type Task = Box<dyn FnOnce(&mut Reader) + Send>;
 
-/// The queues have no bounds of their own: the core bounds its jobs, and the handle its downloads.
-/// The threads end when this is dropped.
+/// The queues of the job threads, which end when this is dropped. The queues are unbounded, because
+/// the core limits its jobs and the handle limits downloads.
 pub struct Jobs {
     players: Sender<Task>,
     late_reports: Sender<Task>,
@@ -65,7 +69,8 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    /// Also gives the thread that writes, which must end before the directory is let go.
+    /// Starts the job threads. Also returns the thread that writes segments, which must end before
+    /// the data directory is unlocked.
     pub fn start(
         segments: &Segments,
         scratch: &Path,
@@ -93,6 +98,7 @@ impl Jobs {
         Ok((jobs, thread))
     }
 
+    /// Queues a job of the core's on the thread of its class.
     pub fn submit(&self, job: Job) {
         match job {
             Job::WriteSegment { id, blocks } => self.change(Change::Write(id, blocks)),
@@ -132,6 +138,7 @@ impl Jobs {
         }
     }
 
+    /// Queues the building of a replay for a caller.
     pub fn download(&self, Download { recording, caller }: Download) {
         run(&self.downloads, move |reader| {
             let Caller { reply, _slot } = caller;
@@ -169,11 +176,13 @@ fn answer(queue: &Sender<Task>, task: impl FnOnce(&mut Reader) -> Done + Send + 
     });
 }
 
-/// The core does not depend on the store, so each has its own name for a segment.
+/// Converts the core's name for a segment into the storage crate's. The core does not depend on
+/// that crate, so each has its own type.
 fn on_disk(SegmentId { group, number }: SegmentId) -> segment::SegmentId {
     segment::SegmentId { group, number }
 }
 
+/// Converts the storage crate's name for a segment into the core's.
 pub fn in_core(segment::SegmentId { group, number }: segment::SegmentId) -> SegmentId {
     SegmentId { group, number }
 }

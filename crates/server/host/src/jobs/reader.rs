@@ -11,13 +11,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
-/// A process that is short of descriptors for a moment has no damaged segment.
+/// How often a read is tried after an I/O error. A process that is out of descriptors for a moment
+/// must not take the segment for damaged.
 const OPEN_TRIES: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// Opening a file and reading its directory cost about as much as this many bytes of turns.
+/// Opening a file and reading its index cost about as much as reading this many bytes of turns.
 const READ_OVERHEAD: usize = 4096;
 
+/// The state of one reading thread, which each of its tasks is given.
 pub struct Reader {
     segments: Segments,
     pub budget: Budget,
@@ -26,6 +28,7 @@ pub struct Reader {
     pub mailbox: Mailbox,
 }
 
+/// Starts a reading thread, and returns its queue.
 pub fn spawn(
     class: Class,
     segments: Segments,
@@ -41,9 +44,12 @@ pub fn spawn(
 }
 
 impl Reader {
-    /// Tries again after an error that says nothing of the file, and stops the host at one that
-    /// says that this build cannot read it.
-    fn patiently<T>(&self, read: impl Fn() -> Result<T, SegmentError>) -> Result<T, SegmentError> {
+    /// Runs `read`, and tries again after an I/O error, which says nothing about the file. If this
+    /// build cannot read the file's format, it stops the host.
+    fn with_retries<T>(
+        &self,
+        read: impl Fn() -> Result<T, SegmentError>,
+    ) -> Result<T, SegmentError> {
         let mut outcome = read();
         for _ in 1..OPEN_TRIES {
             if let Err(SegmentError::Io(_)) = outcome {
@@ -66,16 +72,19 @@ impl Reader {
         numbers.iter().filter_map(|&number| self.block(room, number).transpose()).collect()
     }
 
+    /// The room's block in one segment, if it has one. The error names the segment if it cannot be
+    /// read.
     pub fn block(
         &mut self,
         room: MatchId,
         number: SegmentNumber,
     ) -> Result<Option<Block>, SegmentNumber> {
         let id = SegmentId { group: room.group(), number };
-        let block = self.patiently(|| self.segments.read(on_disk(id), room)).map_err(|error| {
-            tracing::warn!(group = %id.group, number, %error, "cannot read a segment");
-            number
-        })?;
+        let block =
+            self.with_retries(|| self.segments.read(on_disk(id), room)).map_err(|error| {
+                tracing::warn!(group = %id.group, number, %error, "cannot read a segment");
+                number
+            })?;
         Ok(block.map(|segment::Block { room, first, count, turns, reports }| {
             self.budget.spend(READ_OVERHEAD + turns.len() + reports.len());
             Block { room, first, count, turns: turns.into(), reports: reports.into() }
@@ -85,14 +94,16 @@ impl Reader {
     /// The room's hash reports in one segment, or `None` if they cannot be read.
     pub fn reports(&mut self, room: MatchId, number: SegmentNumber) -> Option<Vec<u8>> {
         let id = SegmentId { group: room.group(), number };
-        let reports = self.patiently(|| self.segments.read_reports(on_disk(id), room)).inspect_err(
-            |error| tracing::warn!(group = %id.group, number, %error, "cannot read a segment"),
-        );
+        let reports =
+            self.with_retries(|| self.segments.read_reports(on_disk(id), room)).inspect_err(
+                |error| tracing::warn!(group = %id.group, number, %error, "cannot read a segment"),
+            );
         reports.ok()
     }
 
+    /// Reads a segment's whole file for a peer, even if it is damaged.
     pub fn export(&mut self, id: SegmentId) -> Option<SegmentFile> {
-        let bytes = self.patiently(|| self.segments.read_remains(on_disk(id))).ok()?;
+        let bytes = self.with_retries(|| self.segments.read_remains(on_disk(id))).ok()?;
         self.budget.spend(READ_OVERHEAD + bytes.len());
         Some(SegmentFile { is_damaged: segment::verify(on_disk(id), &bytes).is_err(), bytes })
     }

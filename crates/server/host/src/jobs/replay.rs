@@ -21,7 +21,8 @@ enum Failure {
 }
 
 impl Reader {
-    /// The match's replay file, only if it is whole: chained from the seed to the last turn.
+    /// Builds the match's replay file. Returns `None` unless every turn is there, and the hash
+    /// chain holds from the seed to the last turn.
     pub fn replay(&mut self, recording: &Recording) -> Option<Blob> {
         let room = recording.status.id;
         match self.body(recording).and_then(|body| Ok(self.pack(&body)?)) {

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-/// The first pass is at once: a host that has just started is the likeliest to have been hurt.
+/// The pause between two passes. The first pass starts at once, since a host that has just started
+/// is the likeliest to have damaged files.
 const REST: Duration = Duration::from_secs(600);
 
 /// A pass that could not read everything is tried again this soon.
@@ -27,7 +28,7 @@ impl Scrubbed {
     }
 }
 
-/// The thread ends once the sender is dropped.
+/// Starts the scrubbing thread, which ends once the returned sender is dropped.
 pub fn spawn(
     class: Class,
     segments: Segments,

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
+/// A change to one segment's file.
 pub enum Change {
     Write(SegmentId, Vec<Block>),
     Install(SegmentId, Vec<u8>),
@@ -28,6 +29,7 @@ struct Writer {
     alarm: Alarm,
 }
 
+/// Starts the thread, and returns its queue.
 pub fn spawn(
     class: Class,
     segments: Segments,
@@ -58,12 +60,13 @@ impl Writer {
         }
     }
 
-    /// Whether all of them were made.
+    /// Makes as many of the waiting changes as it can, and returns whether all were made.
     fn work_through(&mut self, waiting: &mut Vec<Change>) -> bool {
         let mut stuck = FxHashSet::default();
         waiting.retain(|change| {
             let (Change::Write(id, _) | Change::Install(id, _) | Change::Delete(id)) = *change;
-            // One failed write speaks for the rest, which would each be compressed in vain.
+            // After one change has failed, later writes are not tried. They would fail too, after
+            // being compressed for nothing.
             let hopeless = !stuck.is_empty() && matches!(change, Change::Write(..));
             let waits = hopeless
                 || stuck.contains(&id)
@@ -79,7 +82,7 @@ impl Writer {
     fn make(&self, change: &Change) -> io::Result<()> {
         match *change {
             Change::Write(id, ref blocks) => {
-                self.segments.write(on_disk(id), blocks.iter().map(borrow))?;
+                self.segments.write(on_disk(id), blocks.iter().map(as_stored))?;
                 self.mailbox.post(Message::Done(Done::SegmentWritten(id)));
             }
             Change::Install(id, ref file) => {
@@ -100,7 +103,7 @@ impl Writer {
     }
 }
 
-fn borrow(block: &Block) -> segment::Block<&[u8]> {
+fn as_stored(block: &Block) -> segment::Block<&[u8]> {
     segment::Block {
         room: block.room,
         first: block.first,

@@ -1,4 +1,4 @@
-//! A segment's bytes.
+//! The layout of a segment file.
 //!
 //! ```text
 //! "IFSEG001" | index length u32 | index checksum u32 | index | parts
@@ -17,15 +17,18 @@ use std::ops::Range;
 const MAGIC: &[u8; 8] = b"IFSEG001";
 pub const HEADER: usize = 16;
 
-/// Every replica compresses every turn, so speed counts for more than size.
+/// The level of zstd compression. Every replica compresses every turn, so speed counts for more
+/// than size.
 const LEVEL: i32 = 1;
 
+/// The table of contents at the start of a segment file.
 #[derive(Serialize, Deserialize)]
 pub struct Index {
     id: SegmentId,
     pub entries: Vec<Entry>,
 }
 
+/// Where one room's block is in the file.
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
     pub room: MatchId,
@@ -35,15 +38,17 @@ pub struct Entry {
     pub reports: Part,
 }
 
+/// Where one compressed run of bytes is, with its checksum.
 #[derive(Serialize, Deserialize)]
 pub struct Part {
-    /// From the end of the index.
+    /// The offset from the end of the index.
     offset: u64,
     packed_len: u32,
     len: u32,
     checksum: u32,
 }
 
+/// Encodes a whole segment file.
 pub fn encode<'a>(
     id: SegmentId,
     blocks: impl IntoIterator<Item = Block<&'a [u8]>>,
@@ -88,7 +93,8 @@ pub fn index_range(header: &[u8]) -> Result<Range<u64>, SegmentError> {
     Ok(HEADER as u64..HEADER as u64 + u64::from(word(header, 8)?))
 }
 
-/// Where the index ends by the header's length field, however damaged the rest of it is.
+/// Where the index ends according to the header's length field, even if the rest of the header is
+/// damaged.
 pub fn claimed_index_end(header: &[u8]) -> u64 {
     HEADER as u64 + u64::from(word(header, 8).unwrap_or(0))
 }
@@ -98,15 +104,17 @@ fn slice(file: &[u8], range: Range<u64>) -> Result<&[u8], SegmentError> {
 }
 
 impl Index {
-    /// The index at the start of `file`, and where it ends.
+    /// Decodes the index at the start of `file`, and returns it with the offset of its end.
     pub fn of_file(id: SegmentId, file: &[u8]) -> Result<(Index, u64), SegmentError> {
         let range = index_range(file)?;
         let end = range.end;
         Ok((Index::decode(id, file, slice(file, range)?)?, end))
     }
 
+    /// Checks the index in `bytes` against the checksum in `header`, and decodes it.
     pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Index, SegmentError> {
-        // A header of zeros has the right checksum for an empty index.
+        // An empty index is refused, because a header that was overwritten with zeros has the right
+        // checksum for one.
         if bytes.is_empty() || word(header, 12)? != crc32fast::hash(bytes) {
             return Err(SegmentError::Damaged);
         }
@@ -119,7 +127,7 @@ impl Index {
 }
 
 impl Part {
-    /// Where it lies in a file whose index ends at `base`.
+    /// Where this part lies in a file whose index ends at `base`.
     pub fn range(&self, base: u64) -> Range<u64> {
         let start = base.saturating_add(self.offset);
         start..start.saturating_add(self.packed_len.into())
@@ -129,6 +137,7 @@ impl Part {
         (crc32fast::hash(packed) == self.checksum).then_some(()).ok_or(SegmentError::Damaged)
     }
 
+    /// Checks and decompresses this part's bytes.
     pub fn unpack(&self, packed: &[u8]) -> Result<Vec<u8>, SegmentError> {
         self.check(packed)?;
         let mut bytes = Vec::new();

@@ -1,18 +1,18 @@
 //! Makes one sound segment out of two copies that are damaged in different places.
 //!
 //! Every replica cuts a segment from the same entries, so its copies are the same bytes. Where two
-//! copies differ, at least one is wrong, and the checksum of the piece around that place tells which.
-//! The pieces are the index and each room's turns and reports.
+//! copies differ, at least one is wrong, and the checksum of the piece around that place tells
+//! which. The pieces are the index and each room's turns and reports.
 
 use super::SegmentId;
 use super::format::{self, Index};
 use std::ops::Range;
 
-/// The places within one piece that are chosen independently. Every combination is tried, so a wrong
-/// one passes a 32-bit checksum in at most one repair of 16 million.
+/// The most places within one piece that are each taken from either copy. Every combination is
+/// tried, so a wrong one passes a 32-bit checksum in at most one repair of 16 million.
 const PLACES_MAX: usize = 8;
 
-/// `own`, with every damaged piece that `other` can make good made good.
+/// Returns `own`, with every damaged piece repaired that the bytes of `other` can repair.
 pub fn mend(id: SegmentId, own: &[u8], other: &[u8]) -> Vec<u8> {
     let len = own.len().max(other.len());
     let (mut file, mut other) = (own.to_vec(), other.to_vec());
@@ -32,7 +32,8 @@ pub fn mend(id: SegmentId, own: &[u8], other: &[u8]) -> Vec<u8> {
     file
 }
 
-/// Changes `file` only if that makes the piece in `range` sound.
+/// Tries to repair the piece in `range` with bytes from `other`. `file` changes only if that makes
+/// the piece sound.
 fn mend_piece(file: &mut [u8], other: &[u8], range: Range<u64>, is_sound: impl Fn(&[u8]) -> bool) {
     let range = range.start as usize..range.end as usize;
     let (Some(own), Some(other)) = (file.get_mut(range.clone()), other.get(range)) else { return };

@@ -1,6 +1,8 @@
-//! Compacted turns: one immutable file for each group and compaction, with a block for each room.
+//! Segments, the files that hold compacted turns. Each compaction of a group writes one immutable
+//! file, with a block for each room.
 //!
-//! A file for each room would cost a host thousands of syncs at every compaction; this costs two a group.
+//! A file for each room would cost a host thousands of syncs at every compaction. This way costs
+//! two syncs for each group.
 
 mod format;
 mod mend;
@@ -19,6 +21,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+/// The name of a segment: its group, and its position among that group's segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
     pub group: GroupId,
@@ -31,26 +34,29 @@ pub struct Block<Bytes = Vec<u8>> {
     pub room: MatchId,
     pub first: TurnNumber,
     pub count: u32,
-    /// Framed.
+    /// The framed turns, one after another.
     pub turns: Bytes,
     pub reports: Bytes,
 }
 
+/// The reason why a segment cannot be read.
 #[derive(Debug, thiserror::Error)]
 pub enum SegmentError {
     #[error("the segment is missing")]
     Missing,
     #[error("the segment is damaged")]
     Damaged,
-    /// It passes its checksum, so it is not damaged, and must not be replaced.
+    /// The file is in a format that this build cannot read. It passes its checksum, so it is not
+    /// damaged and must not be replaced.
     #[error(transparent)]
     Unreadable(Unreadable),
-    /// Says nothing about the file: the process may only be out of descriptors or space.
+    /// An I/O error, which says nothing about the file: the process may only be out of descriptors
+    /// or space.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
-/// The index of segments. Any number of threads may use it at once.
+/// The folder of segment files. Any number of threads may use it at once.
 #[derive(Clone)]
 pub struct Segments {
     dir: PathBuf,
@@ -75,7 +81,7 @@ impl Segments {
         self.disk.replace(&self.path(id), &format::encode(id, blocks)?)
     }
 
-    /// `None` if the segment is sound and has no block for `room`.
+    /// Reads a room's block. Returns `None` if the segment is sound and has no block for `room`.
     pub fn read(&self, id: SegmentId, room: MatchId) -> Result<Option<Block>, SegmentError> {
         let file = self.open(id)?;
         let Some((entry, base)) = file.find(id, room)? else { return Ok(None) };
@@ -84,28 +90,28 @@ impl Segments {
         Ok(Some(Block { room, first, count, turns: unpack(turns)?, reports: unpack(reports)? }))
     }
 
-    /// Only the reports of a room's block, which may be far smaller than its turns. They are empty
-    /// if the segment has no block for `room`.
+    /// Reads only the hash reports of a room's block, which may be far smaller than its turns. They
+    /// are empty if the segment has no block for `room`.
     pub fn read_reports(&self, id: SegmentId, room: MatchId) -> Result<Vec<u8>, SegmentError> {
         let file = self.open(id)?;
         let Some((entry, base)) = file.find(id, room)? else { return Ok(Vec::new()) };
         entry.reports.unpack(&file.read(entry.reports.range(base))?)
     }
 
-    /// The file as it is, damaged or not, for a peer to [`install`](Self::install).
+    /// Reads the file as it is, damaged or not, for a peer to [`install`](Self::install).
     pub fn read_remains(&self, id: SegmentId) -> Result<Vec<u8>, SegmentError> {
         Ok(read_around_damage(&self.open(id)?.file)?)
     }
 
-    /// The whole file, verified.
+    /// Reads the whole file and verifies it.
     pub fn read_raw(&self, id: SegmentId) -> Result<Vec<u8>, SegmentError> {
         let file = self.open(id)?;
         let bytes = file.read(0..file.len)?;
         verify(id, &bytes).map(|()| bytes)
     }
 
-    /// Saves a peer's copy, if it is sound and is that segment. A damaged copy only lends its sound
-    /// pieces to the file that is here, and the result is an error unless that makes it whole.
+    /// Saves a peer's copy of a segment, if it is sound. From a damaged copy only the sound pieces
+    /// are used, to mend the local file, and the result is an error unless that makes it whole.
     pub fn install(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
         if verify(id, file).is_ok() {
             return Ok(self.disk.replace(&self.path(id), file)?);
@@ -123,7 +129,7 @@ impl Segments {
         self.read_raw(id).map(|bytes| bytes.len())
     }
 
-    /// In order. It does not look inside the files.
+    /// Lists the segments in order, without looking inside their files.
     pub fn list(&self) -> io::Result<Vec<SegmentId>> {
         let parse = |name: &str| {
             let (group, number) = name.strip_suffix(".seg")?.split_once('-')?;
@@ -137,7 +143,8 @@ impl Segments {
         Ok(ids)
     }
 
-    /// Not durable: after a power cut the file may be back, to be deleted again.
+    /// Deletes a segment. The deletion is not synced, so after a power cut the file may be back,
+    /// and is then deleted again.
     pub fn delete(&self, id: SegmentId) -> io::Result<()> {
         self.disk.remove(&self.path(id))
     }

@@ -1,4 +1,5 @@
-//! The log's directory: its files, oldest first, and the floor that it was last trimmed to.
+//! The files in the log's directory. Besides the log itself they are the *floor*, the batch that
+//! the log was last trimmed to, and the *ceiling*, a batch that it is known to have reached.
 
 use super::FIRST_BATCH;
 use crate::Disk;
@@ -6,12 +7,14 @@ use crate::data_dir::read_if_there;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-/// `<serial>-<first batch>-<salt>.wal`. There is no header to be damaged, and one rename gives a
-/// recycled file its place in the log and voids all that it held.
+/// The name of a log file: `<serial>-<first batch>-<salt>.wal`. Keeping these in the name means
+/// that there is no header to be damaged. It also means that one rename gives a recycled file its
+/// place in the log, and invalidates all that it held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileName {
     pub serial: u64,
-    /// Every batch below this was saved before the file was begun.
+    /// The number of the file's first batch. Every earlier batch was saved before the file was
+    /// begun.
     pub first: u64,
     pub salt: u32,
 }
@@ -31,6 +34,7 @@ impl FileName {
     }
 }
 
+/// Lists the log's files, oldest first.
 pub fn list(dir: &Path) -> io::Result<Vec<FileName>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(dir)? {
@@ -45,18 +49,19 @@ fn encode_number(number: u64) -> Vec<u8> {
     [&number[..], &crc32fast::hash(&number).to_le_bytes()].concat()
 }
 
-/// The floor is how a lost first file is told from a trimmed one.
+/// Saves the floor, by which a reader tells a lost first file from one that was trimmed.
 pub fn save_floor(disk: &Disk, dir: &Path, floor: u64) -> io::Result<()> {
     disk.replace(&dir.join("floor"), &encode_number(floor))
 }
 
-/// A damaged floor reads as none, which at worst reports trimmed batches as lost.
+/// Reads the floor. A damaged one counts as none, which at worst reports trimmed batches as lost.
 pub fn load_floor(dir: &Path) -> io::Result<u64> {
     load_number(&dir.join("floor"))
 }
 
-/// The ceiling is how a lost last file is told from one that was never begun. Every batch below it
-/// was saved. It is not synced: an old ceiling is still true, and a damaged one reads as none.
+/// Saves the ceiling, by which a reader tells a lost last file from one that was never begun. Every
+/// batch below it was saved. It is not synced, because an old ceiling is still true, and a damaged
+/// one counts as none.
 pub fn save_ceiling(disk: &Disk, dir: &Path, ceiling: u64) -> io::Result<()> {
     disk.open(&dir.join("ceiling"))?.write_at(&encode_number(ceiling), 0)
 }

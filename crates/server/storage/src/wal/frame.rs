@@ -1,4 +1,4 @@
-//! What one sync writes.
+//! The layout of a frame, which is what one sync writes.
 //!
 //! ```text
 //! header checksum u32 | body checksum u32 | first batch u64 | body length u64 | body | zeros
@@ -12,24 +12,25 @@
 use ironfield_protocol::frame::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
-/// Frames start on a page, so that a torn write cannot touch a page that is already saved, and so
-/// that a reader knows where to look for the next frame after damage.
+/// The alignment of frames. Each starts on a new page, so that a torn write cannot touch a page
+/// that is already saved, and so that a reader knows where to look for the next frame after damage.
 pub const PAGE: usize = 4096;
 
 const HEADER: usize = 24;
 
-/// What the writer said of the batches from `first` up to the frame that carries this.
+/// The writer's summary of the previous frame's batches, of which the first has the number `first`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Summary<'a> {
     pub first: u64,
     pub bytes: &'a [u8],
 }
 
+/// A frame that has passed its checksums.
 pub struct Frame<'a> {
     pub first: u64,
     pub previous: Option<Summary<'a>>,
     pub batches: Vec<&'a [u8]>,
-    /// With its padding.
+    /// The frame's length in the file, including its padding.
     pub len: usize,
 }
 
@@ -39,7 +40,7 @@ fn checksum(salt: u32, bytes: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-/// Replaces the contents of `out`.
+/// Encodes a frame into `out`, replacing its contents.
 pub fn encode(
     out: &mut Vec<u8>,
     salt: u32,
@@ -62,8 +63,9 @@ pub fn encode(
     out.resize(out.len().next_multiple_of(PAGE), 0);
 }
 
-/// The frame at the start of `bytes`, if there is an intact one. One that passes its checksums and
-/// still cannot be read is an error: it is not damage, and must not be repaired away.
+/// Decodes the frame at the start of `bytes`, if there is an intact one. A frame that passes its
+/// checksums and still cannot be read is an error: it is not damaged, and must not be discarded as
+/// if it were.
 pub fn decode(bytes: &[u8], salt: u32) -> Result<Option<Frame<'_>>, Malformed> {
     let Some((first, body)) = intact(bytes, salt) else { return Ok(None) };
     let mut parts = frame::each(body);

@@ -5,9 +5,9 @@
 //! apart: a torn frame's numbers are used again, while damage leaves a hole in them.
 //!
 //! Each frame carries the writer's summary of the frame before it, so that the reader can say what
-//! a damaged frame held. The newest frame has no successor, so a *receipt* is written behind it once
-//! it is synced: an empty frame, which the next one overwrites. The *ceiling* file does the same for
-//! a newest file that goes missing. Neither is synced, so they cost no waiting.
+//! a damaged frame held. The newest frame has no successor, so a *receipt* is written behind it
+//! once it is synced: an empty frame, which the next one overwrites. The *ceiling* file does the
+//! same for a newest file that goes missing. Neither is synced, so they cost no waiting.
 //!
 //! If the newest frames are lost together with these, that looks like a torn tail, just as a
 //! rolled-back disk looks healthy. No log can see that; replicas guard against it by catching up

@@ -1,4 +1,4 @@
-//! Reading the log at start.
+//! Reading the log when a host starts.
 
 use super::files::{self, FileName};
 use super::{Wal, frame};
@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+/// What the reader found at one point of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found<'a> {
     Batch {
@@ -38,7 +39,8 @@ impl Recovery {
         Ok(Recovery { dir, disk, files, next })
     }
 
-    /// Hands over every batch in order, and then the log to write on. A torn tail is left out.
+    /// Passes everything in the log to `visit`, in order, and returns the log ready for writing. A
+    /// torn last frame is left out.
     pub fn replay(mut self, mut visit: impl FnMut(Found<'_>)) -> io::Result<Wal> {
         for name in self.files.clone() {
             self.skip_to(name.first, &mut visit);
@@ -66,7 +68,8 @@ impl Recovery {
                 }
                 self.skip_to(frame.first, &mut visit);
                 for (bytes, number) in frame.batches.into_iter().zip(frame.first..) {
-                    // A lower number is below the floor, or the second copy of a retried write.
+                    // A lower number is skipped. It is either below the floor, or the second copy
+                    // of a retried write.
                     if number == self.next {
                         visit(Found::Batch { number, bytes });
                         self.next += 1;
@@ -89,7 +92,8 @@ impl Recovery {
 
 fn read(path: &Path) -> io::Result<Vec<u8>> {
     let file = File::open(path)?;
-    // A killed process may have left its last frame only in memory. Once read it counts as saved.
+    // A killed process may have left its last frame only in the page cache. It counts as saved once
+    // it is read, so it is synced first.
     file.sync_data()?;
     read_around_damage(&file)
 }

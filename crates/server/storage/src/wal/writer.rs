@@ -10,23 +10,29 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
 
-/// About ten seconds of a busy host. Smaller files free space sooner; each costs a directory sync.
+/// The size at which a new file is begun: about ten seconds of a busy host's log. Smaller files
+/// would free space sooner, but each costs a sync of the directory.
 const FILE_BYTES: u64 = 8 << 20;
 
-/// Trims come about every 30 s, and this much lasts from one to the next at 4 MB a second.
+/// The most trimmed files that are kept for reuse. Trims come about every 30 s, and this many files
+/// last that long at 4 MB a second.
 const SPARES_MAX: usize = 16;
 
-/// A file that must grow is padded with zeros, a quarter of its length and at most this, so that the
-/// next twenty syncs or so are as cheap as those of a recycled file.
+/// The most zeros with which a growing file is padded; normally it gets a quarter of its length.
+/// The next twenty syncs or so then change no file size, and are as cheap as those of a recycled
+/// file.
 const PADDING_MAX: u64 = 256 << 10;
 
+/// The write-ahead log, open for writing.
 pub struct Wal {
     dir: PathBuf,
     disk: Disk,
-    /// Oldest first. The first `spares` of them are wholly below the floor.
+    /// The log's files, oldest first. The first `spares` of them are wholly below the floor, and
+    /// can be reused.
     files: VecDeque<FileName>,
     spares: usize,
-    /// `None` at start and after a failure: nothing is ever written behind a doubtful frame.
+    /// The file that is being written. It is `None` at the start and after a failure, so that
+    /// nothing is ever written behind a frame that may be torn.
     tail: Option<Tail>,
     next: u64,
     /// The summary of the newest frame, with the number of that frame's first batch.
@@ -35,6 +41,7 @@ pub struct Wal {
     buffer: Vec<u8>,
 }
 
+/// The newest file, and how much of it is used.
 struct Tail {
     file: DiskFile,
     salt: u32,
@@ -58,7 +65,7 @@ impl Wal {
         }
     }
 
-    /// Begins a new file whenever one has reached this size.
+    /// Sets the size at which a new file is begun.
     pub fn with_file_bytes(self, file_bytes: u64) -> Wal {
         Wal { file_bytes, ..self }
     }
@@ -68,7 +75,8 @@ impl Wal {
         self.next
     }
 
-    /// Like [`append_with_summary`](Self::append_with_summary), but damage to these is a plain gap.
+    /// Like [`append_with_summary`](Self::append_with_summary), but without a summary, so damage to
+    /// these batches is reported as a gap.
     pub fn append(&mut self, batches: &[impl AsRef<[u8]>]) -> io::Result<()> {
         self.append_with_summary(batches, None)
     }
@@ -98,7 +106,8 @@ impl Wal {
         let is_new_file = std::mem::replace(&mut tail.len, end) == 0;
         self.summary = summary.map(|summary| (self.next, summary.to_vec()));
         self.next += batches.len() as u64;
-        // The batches are saved whatever becomes of the receipt.
+        // The batches are saved even if the receipt cannot be written. The next frame then goes to
+        // a new file.
         self.tail = self.write_receipt(&tail, is_new_file).is_ok().then_some(tail);
         Ok(())
     }
@@ -108,7 +117,8 @@ impl Wal {
         frame::encode(&mut self.buffer, salt, self.next, previous, batches);
     }
 
-    /// Leaves evidence that the newest frame was whole, so that damage to it is not taken for a tear.
+    /// Writes the receipt: evidence that the newest frame was whole, so that later damage to it is
+    /// not taken for a torn write.
     fn write_receipt(&mut self, tail: &Tail, is_new_file: bool) -> io::Result<()> {
         self.encode(tail.salt, &[] as &[&[u8]]);
         tail.file.write_at(&self.buffer, tail.len)?;
@@ -124,7 +134,8 @@ impl Wal {
         let name = FileName { serial, first: self.next, salt: disk::random()? };
         let path = name.path(&self.dir);
         if let Some(last) = last.filter(|last| last.first == self.next) {
-            // Nothing in it is saved. Using it again keeps a long failure from piling up files.
+            // Nothing in the last file was saved. Using it again keeps a long failure from piling
+            // up files.
             self.disk.rename(&last.path(&self.dir), &path).or_else(unless_missing)?;
             self.files.pop_back();
         } else if self.spares > 0 {
@@ -138,7 +149,8 @@ impl Wal {
         Ok(Tail { size: file.size()?, file, salt: name.salt, len: 0 })
     }
 
-    /// Lets go of the batches below `before`. It works by whole files, so some may still be read.
+    /// Discards the batches below `before`. Only whole files are discarded, so some of those
+    /// batches may still be read at the next start.
     pub fn trim(&mut self, before: u64) -> io::Result<()> {
         let before = before.min(self.next);
         let successors = self.files.iter().skip(1);

@@ -1,4 +1,5 @@
-//! Several cells, each reduced to its keys and its matches, while cells are added and retired.
+//! Tests of creation across several cells, each reduced to its keys and matches, while cells are
+//! added and retired.
 
 use super::*;
 use crate::group::idempotency::Keys;

@@ -93,7 +93,8 @@ fn an_intact_record_that_cannot_be_read_is_not_taken_for_damage() {
     assert_eq!(start_on(&batch).halted(), Some(&unreadable));
 }
 
-/// Has a new host hear `support` from these others for ten seconds, with a disk that `syncs` or not.
+/// Has a new host hear `support` from these others for ten seconds, with a disk that `syncs` or
+/// not.
 fn after_hearing(others: &[u32], support: Support, syncs: bool) -> Formats {
     let (mut formats, mut cx) = (Formats::new(NEW), context());
     for now in (0..100).map(|step| Time::ZERO + Duration::from_millis(100) * step) {

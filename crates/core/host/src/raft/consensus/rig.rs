@@ -55,7 +55,7 @@ pub fn context(me: u32) -> Context {
 pub struct Rig {
     pub consensus: Consensus,
     pub cx: Context,
-    /// While it is, nothing more is saved.
+    /// While this is set, nothing more is saved.
     pub disk_is_stalled: bool,
     pub jobs: Vec<Job>,
     /// The hosts that it has asked whether it is still a member.
@@ -65,7 +65,7 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// Host `me`, with entries of these terms from index 2 on.
+    /// Makes host `me` a follower, with entries of these terms from index 2 on.
     pub fn follower(me: u32, terms: &[u64]) -> Rig {
         let mut cx = context(me);
         let consensus = Consensus::new(GROUP, log(Position::FOUNDING, terms), &mut cx);
@@ -75,7 +75,8 @@ impl Rig {
         rig
     }
 
-    /// Host 1, just elected in term 2. Both followers have saved its first entry, at index 2.
+    /// Makes host 1 the leader, just elected in term 2. Both followers have saved its first entry,
+    /// at index 2.
     pub fn leader() -> Rig {
         let mut rig = Rig::follower(1, &[]);
         rig.consensus.campaign(&mut rig.cx);

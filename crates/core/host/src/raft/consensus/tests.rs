@@ -326,7 +326,8 @@ fn a_copied_log_is_grafted_only_onto_entries_that_lead_to_its_checkpoint() {
     let grafted = copied.clone().grafted_onto(&log(at(1, 1), &[2, 3, 3, 3, 3]));
     assert_eq!((grafted.base(), grafted.image().entries), (at(1, 1), entries(2, &[2, 3, 3, 3])));
 
-    // These end too early, and reach the checkpoint's index in another term.
+    // The first of these logs ends too early. The second reaches the checkpoint's index, but in
+    // another term.
     for own in [&[2, 3][..], &[2, 2, 2]] {
         assert_eq!(copied.clone().grafted_onto(&log(at(1, 1), own)).image(), copied.image());
     }

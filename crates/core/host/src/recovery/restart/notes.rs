@@ -1,4 +1,5 @@
-//! What a host notes in its write-ahead log for its next start, and what that start makes of it.
+//! The notes that a host writes in its write-ahead log for its next start, and what that start
+//! concludes from them.
 
 use super::{Incarnation, Incarnations, Standing};
 use crate::BatchNumber;
@@ -19,13 +20,16 @@ pub struct Marker {
     pub batch: BatchNumber,
 }
 
+/// One note in the write-ahead log.
 #[derive(Serialize, Deserialize)]
 pub enum Note {
-    /// Ends every batch, and names it.
+    /// The name of a batch. It is the last record of every batch.
     Stamp(Marker),
-    /// Follows each `Base` of that group, and is written again when it changes.
+    /// A replica's standing. It follows each `Base` of that group, and is written again when it
+    /// changes.
     Standing(GroupId, Standing),
-    /// Follows every `Base`, so that no trim removes the last one, and is written when it changes.
+    /// The host's own note. It follows every `Base`, so that no trim removes the last copy, and is
+    /// written again when it changes.
     Host(HostNote),
 }
 
@@ -85,14 +89,16 @@ impl FoundNotes {
         }
     }
 
-    /// Something is missing from the log here, so nothing before this point proves anything.
+    /// Notes that something is missing from the log here, so that nothing before this point proves
+    /// anything.
     pub fn gap(&mut self) {
         self.standings.clear();
         self.reached.clear();
         self.last_stamp = None;
     }
 
-    /// The notes that the run `run` begins with. `is_whole` picks the groups with an unbroken log.
+    /// Compares the log with the marker, and returns the notes that the run `run` begins with.
+    /// `is_whole` tells which groups have an unbroken log.
     pub fn conclude(mut self, run: u64, is_whole: impl Fn(GroupId) -> bool) -> Notes {
         // The disk may hold more than the marker names, if the process died between a sync and
         // storing the marker. Nothing was promised from those batches, so they do not matter.
@@ -107,8 +113,8 @@ impl FoundNotes {
             }
         }
         self.standings.retain(|&group, _| is_whole(group));
-        // This is written back to the disk. Otherwise an old disk would pass at its second start,
-        // when the marker matches it again.
+        // The result is written back to the disk. Otherwise an old disk would pass at its second
+        // start, when the marker matches it again.
         self.standings.values_mut().for_each(|standing| standing.current &= matches);
         let id = if matches { self.host.incarnation.id } else { run };
         self.host.incarnation = Incarnation { id, inherited: matches };

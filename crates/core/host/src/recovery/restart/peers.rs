@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 
 /// A series of runs of one host, each of which found the marker of the run before.
 ///
-/// A marker knows only about the runs that could reach it. If the host has meanwhile run from a copy
-/// of its disk, on another machine or under another path, then the old disk still matches the old
-/// marker. The copy had no marker, though, so it began a new incarnation, which its peers heard of.
+/// A marker knows only about the runs that could reach it. If the host has meanwhile run from a
+/// copy of its disk, on another machine or under another path, then the old disk still matches the
+/// old marker. The copy had no marker, though, so it began a new incarnation, which its peers heard
+/// of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation {
-    /// Drawn at random.
+    /// A random number that names the incarnation.
     pub id: u64,
     /// Whether it began in an earlier run than this one.
     pub inherited: bool,
@@ -38,6 +39,7 @@ impl Incarnations {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt(u64);
 
+/// A receipt that this host has given to a peer.
 struct Issued {
     receipt: Receipt,
     /// The run that said goodbye.
@@ -51,10 +53,11 @@ struct Issued {
 pub struct Receipts(BTreeMap<NodeId, Issued>);
 
 impl Receipts {
-    /// The receipt for a goodbye from that run of `peer`, which may be repeating itself.
+    /// Gives a receipt for a goodbye from that run of `peer`. A repeated goodbye gets the same
+    /// receipt.
     ///
-    /// The witness draws it, and not the host that stops. A goodbye that is delayed until after
-    /// the next start then gets a receipt that is on no disk.
+    /// The witness draws the number, and not the host that stops. A goodbye that is delayed until
+    /// after the next start then gets a receipt that is on no disk.
     pub fn issue(&mut self, peer: NodeId, run: u64, rng: &mut Rng) -> Receipt {
         match self.0.get(&peer) {
             Some(issued) if issued.run == run => issued.receipt,

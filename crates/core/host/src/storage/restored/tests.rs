@@ -1,4 +1,4 @@
-//! What is made of a write-ahead log that has lost batches, alone and together with other disks.
+//! Tests of reading a write-ahead log that has lost batches, alone and together with other disks.
 
 use super::*;
 use crate::Effect;
@@ -33,7 +33,7 @@ fn log_from(start: Position) -> Log {
 struct Disk {
     wal: Wal,
     log: Log,
-    /// Each with its summary.
+    /// Each batch, with its summary.
     batches: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
@@ -66,7 +66,8 @@ impl Disk {
         }
     }
 
-    /// As in the store, a lost batch's summary is lost too if the next batch is.
+    /// Restores the log without these batches. As on a real disk, a lost batch's summary is lost
+    /// too if the next batch is.
     fn without(&self, lost: &[usize]) -> Restored {
         let mut restored = Restored::default();
         for (number, (bytes, summary)) in self.batches.iter().enumerate() {
