@@ -1,0 +1,121 @@
+# The journal
+
+The journal records why Ironfield is built as it is. Each entry covers one decision: the problem, the options
+with their measurements, the choice, and the wrong guesses on the way.
+
+An entry describes the code as it was when the entry was written, and is not rewritten afterwards. For how
+things work today, read [docs/architecture.md](../docs/architecture.md). Older entries use
+[older words](#older-words), and cite the [promises](../docs/guarantees.md) by number alone.
+
+## Replication and failover
+
+| Entry | The decision |
+|---|---|
+| [groups](groups.md) | Groups are founded on demand, and a match's id names its group. |
+| [batching](batching.md) | How many rooms share a group, and how long the log waits before a sync. |
+| [failover](failover.md) | Elections use our own timers and a fixed order of succession. |
+| [slowness](slowness.md) | Timeouts follow measured delays, so that slowness causes no election loop. |
+| [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
+| [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
+
+## Disks, restarts and upgrades
+
+| Entry | The decision |
+|---|---|
+| [write-ahead-log](write-ahead-log.md) | One checksummed frame for each sync, so that a lost write is noticed. |
+| [recovery](recovery.md) | A restarted replica asks its peers before it trusts its disk. |
+| [safe-restart](safe-restart.md) | A proof kept in memory lets a host restart beside a dead one. |
+| [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
+| [formats](formats.md) | One format number versions all that servers store and send. |
+| [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
+| [archive-repair](archive-repair.md) | Archive folders compare their contents and repair each other. |
+| [streaming-replays](streaming-replays.md) | Replays move through temporary files, in bounded memory. |
+
+## The edge and its clients
+
+| Entry | The decision |
+|---|---|
+| [edge](edge.md) | A client is a cursor into shared turns, and has no queue of its own. |
+| [burst](burst.md) | What happens when 20,000 clients reconnect at once. |
+| [overload](overload.md) | What an edge thread does when it has too much work. |
+| [second-path](second-path.md) | A follower relays turns when the path from the leader stalls. |
+| [one-client](one-client.md) | Three ways in which one client could harm others, and their cures. |
+| [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
+| [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
+| [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
+| [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
+| [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
+| [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |
+
+## Matches and the API
+
+| Entry | The decision |
+|---|---|
+| [divergence](divergence.md) | Hash reports are stored with the turns, so a late one can be judged. |
+| [snapshots](snapshots.md) | A snapshot is uploaded only when a joiner needs it. |
+| [control-plane](control-plane.md) | Any node answers any request, and waits out a failover. |
+| [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |
+| [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
+
+## Performance
+
+| Entry | The decision |
+|---|---|
+| [baseline](baseline.md) | The first measured version, with which later ones are compared. |
+| [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
+| [small-machines](small-machines.md) | Tuning for one-core machines. |
+| [build](build.md) | One quick build for trying Ironfield, and one for production. |
+
+## Testing
+
+| Entry | The decision |
+|---|---|
+| [simulator](simulator.md) | How the simulator works, and the bugs that its seeds found. |
+| [tests-that-can-fail](tests-that-can-fail.md) | Coverage marks, planted bugs and mutants keep the tests honest. |
+| [fuzzing](fuzzing.md) | Fuzz targets corrupt real traffic instead of sending random bytes. |
+| [league](league.md) | How the load tester measures, and checks the promises. |
+| [reference-game](reference-game.md) | The demo game is cheap to run, yet exposes any wrong byte. |
+| [audit](audit.md) | What an independent client and checker found under faults. |
+| [first-day](first-day.md) | What tripped up a newcomer who followed the documents. |
+
+## Older words
+
+The project once had a vocabulary of its own, which older entries and commit messages still use. The
+[glossary](../docs/glossary.md) defines today's words.
+
+| Older word | Today |
+|---|---|
+| ailing, sick | degraded; in the simulator, having a lasting fault |
+| ballot | hard state; in a room, a snapshot vote |
+| book, witness (in the simulator) | match model, client checker |
+| borrow, lend | copy a log from a peer (state transfer) |
+| calm, storm | faults one at a time, overlapping faults |
+| directory (of a cell) | key group |
+| doorway, lobby | admission gate |
+| duty | request (in the SDK), effect (in a room) |
+| evening | a run of the load tester |
+| farewell | close reason |
+| filing, recall | a stored hash report, and scanning for those |
+| hitch | stall |
+| lane, budget, pairs | the scheduler's classes and deadlines, which replaced them |
+| the league | the load tester |
+| patience | timeout |
+| question | RPC |
+| referee, steward | sequencer, lifecycle |
+| reference game | demo game |
+| seal | compaction |
+| spacer | staggering the groups' ticks |
+| standby (of a host) | `--avoid-leading` |
+| stranger, unticketed | unauthenticated connection |
+| survey | recovery query |
+| trunk | upstream connection (edge to host), peer connection (host to host) |
+
+The crates had other names too.
+
+| Older crate | Today, under `crates/` |
+|---|---|
+| `room`, `replica`, `edge`, `archiver` | `core/room`, `core/host`, `core/edge`, `core/archive` |
+| `host`, `gateway`, `store`, `registry` | `server/host`, `server/edge`, `server/storage`, `server/membership` |
+| `datagram`, `tls` and `trust` | `transport/udp`, `transport/tls` |
+| `client`, `client-c` | `sdk/rust`, `sdk/c` |
+| `league`, `game` | `testing/loadtest`, `testing/demo-game` |
