@@ -253,6 +253,9 @@ pub fn read_checkpoint(
     checkpoint: &Checkpoint,
     newest: Format,
 ) -> Result<State, Unreadable> {
-    let read = newest.read_tagged(&checkpoint.state).map(|(_, state)| state);
+    let read = newest.read_tagged(&checkpoint.state).and_then(|(format, state): (_, State)| {
+        let is_readable = state.rooms().all(|(_, hosted)| hosted.room.has_readable_reports());
+        if is_readable { Ok(state) } else { Err(FormatError::Mismatch(format)) }
+    });
     read.map_err(|why| why.in_reading(format_args!("the checkpoint of group {group}")))
 }

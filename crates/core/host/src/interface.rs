@@ -225,7 +225,7 @@ pub enum Done {
     },
     LateReportsJudged {
         token: u64,
-        answer: Result<ironfield_core_room::ScanResult, SegmentNumber>,
+        answer: Result<ironfield_core_room::ScanResult, crate::LateReportsError>,
     },
     /// The file to send to the peer `to`, or `None` if it is missing.
     SegmentExported {

@@ -33,6 +33,6 @@ pub use group::idempotency::{KeyRequest, OtherKeys};
 pub use host::Host;
 pub use interface::*;
 pub use recovery::restart::Marker;
-pub use storage::late_reports_job::LateReportsJob;
+pub use storage::late_reports_job::{LateReportsError, LateReportsJob};
 pub use storage::restored::Restored;
 pub use storage::wal::{Stored, contents};

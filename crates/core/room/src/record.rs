@@ -9,8 +9,8 @@
 use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber, frame};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// A fact that the replicas must keep and that clients must not see.
@@ -51,10 +51,20 @@ impl ReportEntry {
     }
 }
 
-/// The values that were written to `bytes` one after another.
-/// They were read once already, when their record was applied, so all are of a format of this build.
-pub(crate) fn values<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
-    std::iter::from_fn(move || Format::REHEARSAL.scope(|| frame::take_value(&mut bytes).ok()))
+/// The entries that were written to `bytes` one after another. It ends after the first error.
+pub(crate) fn report_entries(
+    mut bytes: &[u8],
+) -> impl Iterator<Item = Result<ReportEntry, Malformed>> {
+    std::iter::from_fn(move || {
+        if bytes.is_empty() {
+            return None;
+        }
+        let entry = Format::REHEARSAL.scope(|| frame::take_value(&mut bytes));
+        if entry.is_err() {
+            bytes = &[];
+        }
+        Some(entry)
+    })
 }
 
 #[test]

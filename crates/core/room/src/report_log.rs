@@ -63,7 +63,27 @@ impl ReportLog {
         self.older.begun
     }
 
+    /// Whether every entry can be decoded. Ask this of a log that was loaded, before using it.
+    pub fn is_readable(&self) -> bool {
+        let parts = [&self.uncompacted, &self.older.entries, &self.newer.entries];
+        parts.into_iter().all(|part| record::report_entries(part).all(|entry| entry.is_ok()))
+    }
+
     pub fn recent(&self) -> impl Iterator<Item = ReportEntry> {
-        record::values(&self.older.entries).chain(record::values(&self.newer.entries))
+        let batches = [&self.older, &self.newer].into_iter();
+        let entries = batches.flat_map(|batch| record::report_entries(&batch.entries));
+        entries.map(|entry| entry.expect("a batch is written here, or checked when it is loaded"))
+    }
+}
+
+#[test]
+fn entries_that_cannot_be_read_are_noticed_wherever_they_are() {
+    let parts: [fn(&mut ReportLog) -> &mut Vec<u8>; 3] =
+        [|log| &mut log.uncompacted, |log| &mut log.older.entries, |log| &mut log.newer.entries];
+    for part in parts {
+        let mut log = ReportLog::default();
+        assert!(log.is_readable());
+        part(&mut log).push(99);
+        assert!(!log.is_readable());
     }
 }

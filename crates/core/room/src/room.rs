@@ -160,6 +160,11 @@ impl Room {
         std::mem::take(&mut self.report_log.uncompacted)
     }
 
+    /// A checkpoint holds the hash reports as plain bytes, so decoding it does not check them.
+    pub fn has_readable_reports(&self) -> bool {
+        self.report_log.is_readable()
+    }
+
     /// The hash reports that [`Room::take_reports`] would return.
     pub fn uncompacted_reports(&self) -> &[u8] {
         &self.report_log.uncompacted

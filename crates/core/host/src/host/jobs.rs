@@ -3,8 +3,9 @@
 use super::Host;
 use super::replicas::Replica;
 use crate::leader::{self, Purpose};
-use crate::{Block, Done, SegmentId, SegmentNumber};
+use crate::{Block, Done, LateReportsError, SegmentId, SegmentNumber};
 use ironfield_core_room::{ScanResult, Sequencer};
+use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{MatchId, Time};
 
 impl Host {
@@ -70,7 +71,7 @@ impl Host {
         }
     }
 
-    fn on_late_reports_judged(&mut self, token: u64, answer: Result<ScanResult, SegmentNumber>) {
+    fn on_late_reports_judged(&mut self, token: u64, answer: Result<ScanResult, LateReportsError>) {
         let Some(Purpose::LateReports { room, term }) = self.cx.pending.finish(token) else {
             return;
         };
@@ -80,7 +81,11 @@ impl Host {
                     sequencer.scan_finished(now, answer)
                 });
             }
-            Err(number) => {
+            Err(LateReportsError::Unreadable) => {
+                let why = FormatError::Mismatch(self.format());
+                self.cx.out.halt(why.in_reading(format_args!("the hash reports of match {room}")));
+            }
+            Err(LateReportsError::Damaged(number)) => {
                 let was_missing = self.cx.segments.missing();
                 self.on_segment_damaged(SegmentId { group: room.group(), number });
                 self.cx.segments.on_read(room, number, false);

@@ -17,6 +17,15 @@ pub struct LateReportsJob {
     pub(crate) request: Arc<ReportScan>,
 }
 
+/// Why late reports could not be compared.
+#[derive(Debug)]
+pub enum LateReportsError {
+    /// This segment is damaged or missing, and must be repaired first.
+    Damaged(SegmentNumber),
+    /// The reports passed their checksum and still cannot be decoded, which stops the host.
+    Unreadable,
+}
+
 impl LateReportsJob {
     /// Judges the reports. `read` gives the room's reports in one segment, or `None` if that
     /// segment is damaged or missing, which the error then names. Only one segment's reports are in
@@ -24,14 +33,15 @@ impl LateReportsJob {
     pub fn run<Reports: Into<Bytes>>(
         self,
         mut read: impl FnMut(SegmentNumber) -> Option<Reports>,
-    ) -> Result<ScanResult, SegmentNumber> {
-        let mut unreadable = None;
+    ) -> Result<ScanResult, LateReportsError> {
+        let mut damaged = None;
         let cold = self.segments.iter().map_while(|&number| {
             let reports = read(number);
-            unreadable = reports.is_none().then_some(number);
+            damaged = reports.is_none().then_some(number);
             reports.map(Into::into)
         });
         let answer = self.request.run(cold.chain(self.warm));
-        unreadable.map_or(Ok(answer), Err)
+        let answer = answer.map_err(|_| LateReportsError::Unreadable)?;
+        damaged.map_or(Ok(answer), |number| Err(LateReportsError::Damaged(number)))
     }
 }

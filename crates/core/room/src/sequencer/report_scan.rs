@@ -6,7 +6,8 @@
 //! of its result does not depend on the match's age.
 
 use super::turn_reports::{self, ReportsByTurn, Turns};
-use crate::record::{self, ReportEntry};
+use crate::record;
+use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{Seat, TurnNumber};
 use std::collections::BTreeSet;
 
@@ -88,8 +89,11 @@ impl ReportScan {
     /// Runs the scan. `compacted` is what [`Room::take_reports`](crate::Room::take_reports) has
     /// returned, in order. It must begin with the compaction that took [`Self::first_turn`], and
     /// reach at least to the time of this request.
-    pub fn run(&self, compacted: impl IntoIterator<Item = impl AsRef<[u8]>>) -> ScanResult {
-        let mut reports = self.read_reports(compacted);
+    pub fn run(
+        &self,
+        compacted: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<ScanResult, Malformed> {
+        let mut reports = self.read_reports(compacted)?;
         let (mut owed, mut uncompared) = (BTreeSet::new(), Spans::default());
         // Newest first, so that a seat that lies about the whole past holds up no fresher flag.
         for span in self.uncompared.iter().rev() {
@@ -100,23 +104,28 @@ impl ReportScan {
             }
         }
         reports.retain(|turn, _| owed.contains(turn) || self.is_read_ahead(*turn));
-        ScanResult { serial: self.serial, owed, reports, uncompared }
+        Ok(ScanResult { serial: self.serial, owed, reports, uncompared })
     }
 
-    fn read_reports(&self, compacted: impl IntoIterator<Item = impl AsRef<[u8]>>) -> ReportsByTurn {
+    fn read_reports(
+        &self,
+        compacted: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<ReportsByTurn, Malformed> {
         let (near, mut reports) = (self.uncompared.with_neighbours(), ReportsByTurn::new());
         let mut read = |entries: &[u8]| {
-            for entry in record::values::<ReportEntry>(entries) {
+            for entry in record::report_entries(entries) {
+                let entry = entry?;
                 let turn = entry.turn();
                 if near.get((turn / SPAN_TURNS) as usize) == Some(&true) || self.is_read_ahead(turn)
                 {
                     reports.entry(turn).or_default().add(entry);
                 }
             }
+            Ok(())
         };
-        compacted.into_iter().for_each(|entries| read(entries.as_ref()));
-        read(&self.uncompacted);
-        reports
+        compacted.into_iter().try_for_each(|entries| read(entries.as_ref()))?;
+        read(&self.uncompacted)?;
+        Ok(reports)
     }
 
     fn is_read_ahead(&self, turn: TurnNumber) -> bool {

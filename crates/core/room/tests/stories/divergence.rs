@@ -252,3 +252,14 @@ fn more_old_lies_than_one_scan_takes_are_all_flagged() {
     table.run(40);
     assert_eq!(table.flagged().len(), 1950);
 }
+
+/// The reports behind such bytes would never be compared, against P17 (divergence flagged).
+#[test]
+fn stored_reports_that_cannot_be_read_are_not_passed_over() {
+    let mut table = all_but_the_last_report(3);
+    table.run_through(6000);
+    table.disk_answers = false;
+    table.report(2, 1000, WRONG);
+    table.run(1);
+    assert!(table.unanswered.unwrap().run([[99]]).is_err());
+}

@@ -157,7 +157,7 @@ impl Table {
     pub fn answer(&mut self, request: &ReportScan) {
         self.scans += 1;
         let compacted = self.compacted.iter().filter(|(turns, _)| *turns > request.first_turn());
-        let answer = request.run(compacted.map(|(_, reports)| reports));
+        let answer = request.run(compacted.map(|(_, reports)| reports)).unwrap();
         self.answer_size_max = self.answer_size_max.max(format!("{answer:?}").len());
         self.sequencer.scan_finished(self.now, answer);
     }
