@@ -21,6 +21,8 @@ pub struct Disk {
     /// Each batch with its number in the current run, or 0 if it is from an earlier one.
     pub batches: Vec<(BatchNumber, Vec<u8>)>,
     pub segments: BTreeMap<SegmentId, Vec<Block>>,
+    /// Whether the next start finds that batches before these were lost without a trace.
+    pub has_gap: bool,
 }
 
 #[derive(Default)]
@@ -62,6 +64,9 @@ impl Cell {
 
     pub fn start(&mut self, id: NodeId) {
         let (disk, mut restored) = (self.disks.get_mut(&id).unwrap(), Restored::default());
+        if std::mem::take(&mut disk.has_gap) {
+            restored.gap();
+        }
         for (number, bytes) in &mut disk.batches {
             restored.batch(bytes);
             *number = 0;

@@ -1,6 +1,6 @@
 //! Every host stops, and comes back without some of its log.
 
-use crate::cell::Cell;
+use crate::cell::{Cell, Disk};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::{MatchId, NodeId};
 
@@ -83,5 +83,35 @@ fn an_accepted_loss_lets_the_group_go_on_in_a_new_era_and_is_accepted_only_once(
     for host in hosts {
         assert_eq!(cell.stats(host).groups_recovering, 0);
         assert!(matches!(cell.call(host, accept.clone()), Err(Refusal::NoEffect(_))));
+    }
+}
+
+#[test]
+fn two_hosts_that_lost_their_whole_logs_do_not_follow_a_lagging_third_in_any_era() {
+    for has_had_a_loss in [false, true] {
+        let mut cell = Cell::new(3);
+        let (id, hosts @ [a, b, c]) = cell.play();
+        if has_had_a_loss {
+            cell.stop(c);
+            cell.run_ms(1000);
+            cell.call(a, Call::AcceptLoss(c)).unwrap();
+            cell.start(b);
+            cell.run_ms(3000);
+            cell.start(c);
+            cell.run_ms(3000);
+        }
+        cell.cut_off.insert(c);
+        cell.run_ms(3000);
+        for host in [a, b] {
+            cell.disks.insert(host, Disk { has_gap: true, ..Disk::default() });
+        }
+        cell.cut_off.clear();
+        cell.stop_watching();
+        start_all(&mut cell, hosts, 5000);
+        assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::LogLost(id.group())));
+
+        assert_eq!(cell.call(c, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+        cell.run_ms(7000);
+        assert!(hosts.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok()));
     }
 }
