@@ -92,18 +92,21 @@ fn a_group_does_not_go_on_without_the_only_replica_that_can_cut_a_segment_again(
 #[test]
 fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
     cov_mark::check!(commit_learned_from_a_recovering_peer);
-    sweep(3, 60, |cell, step| {
-        cell.config.compact_every = ms(700);
-        let at = 6000 + 25 * step;
-        let mut faults = vec![fault(at, Fault::BitRot, LEADER, 0); 4];
-        faults.push(fault(2000, Fault::IsolateFromServers, OTHER_FOLLOWER, at - 2000));
-        // The leader's log is then the longest, so the other follower copies it.
-        faults.push(fault(at - 100, Fault::IsolateFromServers, FOLLOWER, 3500));
-        // A killed leader's kernel would still deliver the news of the commit when the link heals.
-        faults.push(fault(at, Fault::PowerLoss, LEADER, 100));
-        faults.push(fault(at, Fault::Kill, OTHER_FOLLOWER, 100));
-        (cell.faults, cell.heal_at) = (faults, ms(12_000));
-    });
+    // Only a power loss reaches that branch, since a killed leader's kernel still delivers the news
+    // of the commit when the link heals. A kill must keep the promises too.
+    for stop in [Fault::PowerLoss, Fault::Kill] {
+        sweep(3, 60, |cell, step| {
+            cell.config.compact_every = ms(700);
+            let at = 6000 + 25 * step;
+            let mut faults = vec![fault(at, Fault::BitRot, LEADER, 0); 4];
+            faults.push(fault(2000, Fault::IsolateFromServers, OTHER_FOLLOWER, at - 2000));
+            // The leader's log is then the longest, so the other follower copies it.
+            faults.push(fault(at - 100, Fault::IsolateFromServers, FOLLOWER, 3500));
+            faults.push(fault(at, stop, LEADER, 100));
+            faults.push(fault(at, Fault::Kill, OTHER_FOLLOWER, 100));
+            (cell.faults, cell.heal_at) = (faults, ms(12_000));
+        });
+    }
 }
 
 #[test]
