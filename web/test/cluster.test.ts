@@ -30,7 +30,9 @@ test("players live through a frozen leader, and a latecomer joins from their sna
   await played(30);
   const { leader } = await hosts[0]!.api.match(id);
   const { api } = hosts.find((host) => host.id !== leader)!;
-  assert.ok(players.some(({ client }) => client.edge === leader));
+  const edges = players.map(({ client }) => client.edge);
+  const first = passes[0]!.edges[0]!.node;
+  assert.ok(edges.includes(leader), `${leader} leads, passes begin ${first}, players use ${edges}`);
   hosts.find((host) => host.id === leader)!.process.kill("SIGSTOP");
   await played(100);
   clearInterval(orders);
