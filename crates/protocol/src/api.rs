@@ -3,22 +3,10 @@
 use crate::format::Format;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, Seat, StateHash, TurnNumber};
-use crate::{EdgeAddress, MatchSpec, NodeInfo};
+use crate::{MatchSpec, NodeInfo};
 use serde::{Deserialize, Serialize};
 
-/// Everything that a game client needs in order to join a match. The matchmaker hands it to the
-/// client unchanged.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass {
-    /// The match that the pass is for.
-    pub match_id: MatchId,
-    /// The player's seat, or `None` for a spectator.
-    pub seat: Option<Seat>,
-    /// The secret that the client shows to an edge.
-    pub ticket: String,
-    /// The edges to try, best first. Any of them can serve the match.
-    pub edges: Vec<EdgeAddress>,
-}
+pub use crate::Pass;
 
 /// A match as the API shows it: the answer to `GET /v1/matches/{id}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

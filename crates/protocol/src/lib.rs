@@ -2,31 +2,45 @@
 //!
 //! Messages are [postcard](https://postcard.jamesmunns.com/wire-format) values in length-prefixed
 //! frames, so **the order of fields and variants is the wire format**: append, never reorder.
-//! What servers store and say to each other is versioned: see [`mod@format`].
 //! `docs/protocol.md` spells out the client's half byte by byte.
+//!
+//! The feature `internal` adds the formats that only servers use, so that they stay out of a game's
+//! view. Those are versioned, as the module `format` explains.
 
 #![forbid(unsafe_code)]
+#![cfg_attr(not(feature = "internal"), deny(missing_docs))]
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-pub mod api;
 pub mod client;
-mod edge_order;
-pub mod format;
 pub mod frame;
 mod ids;
 pub mod limits;
 mod node;
+mod pass;
 pub mod replay;
 mod spec;
-pub mod ticket;
 mod time;
 pub mod turn;
+
+#[cfg(feature = "internal")]
+pub mod api;
+#[cfg(feature = "internal")]
+mod edge_order;
+#[cfg(feature = "internal")]
+pub mod format;
+#[cfg(feature = "internal")]
+pub mod ticket;
+#[cfg(feature = "internal")]
 pub mod upstream;
 
+#[cfg(feature = "internal")]
 pub use edge_order::EdgeOrder;
 pub use ids::{CellId, Digest, GroupId, Link, MatchId, NodeId, Seat, SeatSet, StateHash};
-pub use node::{EdgeAddress, NodeInfo};
+pub use node::EdgeAddress;
+#[cfg(feature = "internal")]
+pub use node::NodeInfo;
+pub use pass::Pass;
 pub use spec::{MatchSpec, SpecError};
 pub use time::Time;
 

@@ -1,15 +1,16 @@
 //! How to reach a node.
 
-use crate::{CellId, NodeId};
+use crate::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The addresses of a host or a gateway, and the machine and zone that it would fail with.
+#[cfg(feature = "internal")]
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     /// The node's id.
     pub id: NodeId,
     /// The cell that the node belongs to.
-    pub cell: CellId,
+    pub cell: crate::CellId,
     /// The node's machine. No two replicas of a group share one.
     pub machine: String,
     /// The node's zone, or empty. No two replicas of a group share one if there are enough zones.

@@ -51,9 +51,13 @@ const FAILURES: Record<CloseReason | "broken_chain" | "no_edges", string> = {
 export class Failure extends Error {
   override name = "Failure";
 
-  /** `why` is a code for programs, and `message` is a sentence for people. */
-  constructor(readonly why: keyof typeof FAILURES) {
+  /** The reason as a code for programs. `message` has it as a sentence for people. */
+  readonly why: keyof typeof FAILURES;
+
+  /** Creates the error, with the message that belongs to `why`. */
+  constructor(why: keyof typeof FAILURES) {
     super(FAILURES[why]);
+    this.why = why;
   }
 }
 
@@ -69,8 +73,12 @@ const SEND_ERRORS = {
 export class SendError extends Error {
   override name = "SendError";
 
-  /** `why` is a code for programs, and `message` is a sentence for people. */
-  constructor(readonly why: keyof typeof SEND_ERRORS) {
+  /** The reason as a code for programs. `message` has it as a sentence for people. */
+  readonly why: keyof typeof SEND_ERRORS;
+
+  /** Creates the error, with the message that belongs to `why`. */
+  constructor(why: keyof typeof SEND_ERRORS) {
     super(SEND_ERRORS[why]);
+    this.why = why;
   }
 }

@@ -7,8 +7,9 @@
 //!
 //! It is what the archive keeps, what a download returns, and what a match is resumed from.
 //! `docs/replay.md` describes it for a reader in another language. A [`Replay`] is held in memory;
-//! servers use [`stream`] instead.
+//! servers use `stream` instead.
 
+#[cfg(feature = "internal")]
 pub mod stream;
 
 use crate::frame::{self, Malformed};

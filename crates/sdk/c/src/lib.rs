@@ -12,8 +12,8 @@ mod request;
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
 pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
 
+use ironfield_client::protocol::Pass;
 use ironfield_client::{Client, Config, Notice, Options, Request, Transport, Trust};
-use ironfield_protocol::api::Pass;
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char};
 use std::mem::MaybeUninit;

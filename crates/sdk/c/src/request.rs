@@ -1,8 +1,8 @@
 //! Requests and turns as flat structs, which every engine's bindings can read.
 
 use ironfield_client::Request;
-use ironfield_protocol::turn::{Event, Item};
-use ironfield_protocol::{Seat, SeatSet};
+use ironfield_client::protocol::turn::{Event, Item};
+use ironfield_client::protocol::{Seat, SeatSet};
 
 /// The kinds of thing that a game must do to stay in sync.
 #[repr(C)]

@@ -1,6 +1,6 @@
 //! The game of `docs/guide.md`: a tug of war. Give it a pass to play, or a replay's path to check.
 
-use ironfield_client::protocol::api::Pass;
+use ironfield_client::protocol::Pass;
 use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_client::protocol::turn::Turn;
 use ironfield_client::protocol::{MatchSpec, StateHash};

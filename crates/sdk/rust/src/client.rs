@@ -1,10 +1,11 @@
 //! A session with its own sockets and clock: all that a game needs.
 
 use crate::{
-    Config, Dialer, Notice, Request, SavedState, SendError, Session, Sockets, Transport, Trust,
+    Config, Dialer, Notice, Request, SavedState, SendError, Session, Sockets, Stats, Transport,
+    Trust,
 };
-use ironfield_protocol::api::Pass;
-use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
+use ironfield_protocol::Pass;
+use ironfield_protocol::{InputSeq, MatchSpec, Seat, StateHash, Time, TurnNumber};
 use mio::{Events, Poll, Token};
 use std::io;
 use std::time::{Duration, Instant};
@@ -136,7 +137,27 @@ impl Client {
         self.session.final_hash()
     }
 
-    /// For the match's settings, the seat, and figures.
+    /// The match's settings, or `None` until the match has been joined.
+    pub fn spec(&self) -> Option<&MatchSpec> {
+        self.session.spec()
+    }
+
+    /// This client's seat, or `None` for a spectator.
+    pub fn seat(&self) -> Option<Seat> {
+        self.session.seat()
+    }
+
+    /// How many turns the game has played, which is also the number of the next turn to play.
+    pub fn played_turns(&self) -> TurnNumber {
+        self.session.played_turns()
+    }
+
+    /// Returns the current measurements of the connection and the queues.
+    pub fn stats(&self) -> Stats {
+        self.session.stats()
+    }
+
+    /// The underlying session, which has a few more details, such as the current edge.
     pub fn session(&self) -> &Session {
         &self.session
     }

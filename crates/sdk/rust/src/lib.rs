@@ -19,6 +19,7 @@ mod notice;
 mod outbox;
 mod outlet;
 mod playback;
+pub mod protocol;
 mod request;
 mod route;
 mod session;
@@ -29,7 +30,6 @@ mod vault;
 
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
-pub use ironfield_protocol as protocol;
 pub use ironfield_transport_tls::trust::Trust;
 pub use notice::{Failure, Notice, SendError, Stats, Trace};
 pub use outlet::{ConnId, Effect};

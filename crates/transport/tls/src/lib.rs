@@ -4,6 +4,7 @@
 //! to each call, so that it can count or withhold the raw bytes.
 
 #![forbid(unsafe_code)]
+#![deny(missing_docs)]
 
 mod provider;
 pub mod trust;

@@ -13,6 +13,7 @@ use rustls::crypto::ring::kx_group::X25519;
 use rustls::crypto::ring::{cipher_suite, default_provider, kx_group};
 use std::sync::{Arc, LazyLock};
 
+/// The cipher suites and key exchanges that every TLS connection uses.
 pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     // A server picks P-384 wherever it is in the list, and that takes milliseconds: too long when
     // thousands reconnect. Every TLS client has one of these two.

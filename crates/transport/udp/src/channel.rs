@@ -29,9 +29,12 @@ const DUPLICATES_FROM: Duration = Duration::from_millis(10);
 /// The first few packets carry the hello and its answer, with no stream of turns to repair them.
 const HURRIED_PACKETS: u32 = 2;
 
+/// Which end of a connection a channel is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
+    /// The end that dialled.
     Client,
+    /// The end that accepted.
     Server,
 }
 
@@ -48,6 +51,7 @@ impl Side {
     }
 }
 
+/// One end of the reliable byte stream, below the encryption.
 pub struct Channel {
     side: Side,
     sender: Sender,
@@ -67,6 +71,7 @@ pub struct Channel {
 }
 
 impl Channel {
+    /// Creates a channel, with `round_trip` as its first estimate of the round-trip time.
     pub fn new(now: Time, side: Side, round_trip: Duration) -> Channel {
         let other = if side == Side::Client { Side::Server } else { Side::Client };
         Channel {
@@ -85,10 +90,12 @@ impl Channel {
         }
     }
 
+    /// Why the connection is over, or `None` while it is open.
     pub fn closed(&self) -> Option<Closed> {
         self.closed
     }
 
+    /// Ends the connection at once, unless it has already ended.
     pub fn fail(&mut self, why: Closed) {
         self.closed.get_or_insert(why);
     }
@@ -103,6 +110,7 @@ impl Channel {
         self.linger_until = now;
     }
 
+    /// Queues as much of `bytes` as there is room for, and returns how much that was.
     pub fn write(&mut self, bytes: &[u8]) -> usize {
         self.sender.write(bytes)
     }
@@ -112,14 +120,17 @@ impl Channel {
         self.sender.has_more()
     }
 
+    /// How many more bytes `write` would take.
     pub fn room(&self) -> usize {
         self.sender.room()
     }
 
+    /// The bytes that have arrived in order and have not been consumed.
     pub fn readable(&self) -> &[u8] {
         self.receiver.readable()
     }
 
+    /// Discards the first `len` readable bytes.
     pub fn consume(&mut self, len: usize) {
         self.receiver.consume(len);
         if self.receiver.has_new_room() {
@@ -127,10 +138,12 @@ impl Channel {
         }
     }
 
+    /// The smoothed round-trip time.
     pub fn round_trip(&self) -> Duration {
         self.sender.round_trip.smoothed
     }
 
+    /// Notes that an end has a new address, so that packets in flight have probably been lost.
     pub fn moved(&mut self, same_network: bool) {
         self.sender.start_over(same_network);
         self.ack_at = Time::ZERO;
@@ -153,6 +166,7 @@ impl Channel {
         true
     }
 
+    /// Handles the segment and the data that were in authenticated packet `number`.
     pub fn receive(&mut self, now: Time, number: u32, segment: &Segment, data: &[u8]) {
         if self.closed.is_none()
             && let Err(why) = self.try_receive(now, number, segment, data)

@@ -73,6 +73,7 @@ impl Client {
             || self.is_connected()
     }
 
+    /// Why the connection is over, or `None` while it is open or being made.
     pub fn closed(&self) -> Option<Closed> {
         match &self.stage {
             Stage::Calling(_) => None,
@@ -81,6 +82,7 @@ impl Client {
         }
     }
 
+    /// The smoothed round-trip time, or `None` unless the connection has been made.
     pub fn round_trip(&self) -> Option<Duration> {
         if let Stage::Open(open) = &self.stage { Some(open.channel.round_trip()) } else { None }
     }
@@ -100,6 +102,7 @@ impl Client {
         if let Stage::Open(open) = &self.stage { open.channel.readable() } else { &[] }
     }
 
+    /// Discards the first `len` readable bytes.
     pub fn consume(&mut self, len: usize) {
         if let Stage::Open(open) = &mut self.stage {
             open.channel.consume(len);
@@ -170,6 +173,7 @@ impl Client {
         }
     }
 
+    /// When [`transmit`](Self::transmit) should next be called.
     pub fn deadline(&self) -> Time {
         match &self.stage {
             Stage::Calling(calling) => calling.init_at.min(calling.give_up_at),

@@ -8,6 +8,7 @@
 //! source, which changes the bytes of a packet but never its size or its timing.
 
 #![forbid(unsafe_code)]
+#![deny(missing_docs)]
 
 mod channel;
 mod cipher;
@@ -26,12 +27,16 @@ pub use wire::{LANE_OFFSET, PACKET_MAX, ROUTED_KIND};
 /// Why a connection is over. Bytes that had arrived in order can still be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Closed {
+    /// One end closed the connection on purpose.
     #[error("the connection was closed")]
     Finished,
+    /// The server no longer knows the connection, for example because it has restarted.
     #[error("the server no longer knows this connection")]
     Reset,
+    /// The other end was silent for too long.
     #[error("the other end was silent for too long")]
     TimedOut,
+    /// The other end broke the protocol.
     #[error("the other end broke the datagram protocol")]
     Violation,
 }

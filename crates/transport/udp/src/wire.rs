@@ -7,6 +7,7 @@ pub const PACKET_MAX: usize = 1199;
 
 /// A packet that starts with this byte belongs to the lane whose number is at [`LANE_OFFSET`].
 pub const ROUTED_KIND: u8 = UP;
+/// The position in a routed packet of the byte that holds its lane.
 pub const LANE_OFFSET: usize = 1;
 
 // A later version of the protocol takes new kinds.
@@ -113,9 +114,11 @@ pub fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
 /// What is sealed in an `Up` or a `Down`, as postcard. A segment's data fills the rest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
+    /// An acknowledgement, and a piece of the stream.
     Segment(Segment),
     /// To a client's new address, which must echo it before anything else is sent there.
     Challenge([u8; 8]),
+    /// A client's echo of a `Challenge`.
     Response([u8; 8]),
 }
 
@@ -148,6 +151,7 @@ pub struct Ack {
 }
 
 impl Body {
+    /// Decodes a decrypted packet into its body and the data that follows it.
     pub fn parse(plain: &[u8]) -> Option<(Body, &[u8])> {
         postcard::take_from_bytes(plain).ok()
     }

@@ -16,7 +16,7 @@ use crate::route::Route;
 use crate::upload::Uploads;
 use crate::vault::Vault;
 use crate::{Failure, Notice, Stats, Trace};
-use ironfield_protocol::api::Pass;
+use ironfield_protocol::Pass;
 use ironfield_protocol::client::{ClientMessage, Start};
 use ironfield_protocol::{Link, MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;

@@ -18,8 +18,11 @@ use std::sync::{Arc, LazyLock};
 /// Every node's certificate bears this name. No public authority may certify one in `.invalid`.
 pub const NODE_NAME: &str = "node.ironfield.invalid";
 
+/// The label of the block in `trust.pem` that holds the cluster's public key for UDP.
 pub const DATAGRAM_KEY_TAG: &str = "IRONFIELD DATAGRAM KEY";
 
+/// The certificate authorities that a client trusts, and the cluster's public key for UDP. The
+/// default is the public authorities that browsers trust, with no UDP key.
 #[derive(Clone, Debug)]
 pub struct Trust {
     tls: Arc<ClientConfig>,
@@ -27,17 +30,19 @@ pub struct Trust {
 }
 
 impl Trust {
+    /// Reads a cluster's `trust.pem` from a file.
     pub fn load(path: &Path) -> io::Result<Trust> {
         let trust = std::fs::read(path).and_then(Trust::from_pem);
         trust.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     }
 
-    /// Reads a cluster's `trust.pem`. Any bundle of authorities will do for TLS alone.
+    /// Parses the contents of a cluster's `trust.pem`. For TLS alone, any bundle of certificate
+    /// authorities will do.
     pub fn from_pem(pem: impl AsRef<[u8]>) -> io::Result<Trust> {
         Trust::from_pem_with_clock(pem.as_ref(), Arc::new(DefaultTimeProvider))
     }
 
-    /// `clock` decides whether a certificate has expired.
+    /// Like [`Trust::from_pem`], but `clock` decides whether a certificate has expired.
     pub fn from_pem_with_clock(pem: &[u8], clock: Arc<dyn TimeProvider>) -> io::Result<Trust> {
         let (mut roots, mut datagram_key) = (RootCertStore::empty(), None);
         for block in pem::parse_many(pem).map_err(invalid)? {
@@ -52,6 +57,7 @@ impl Trust {
         Ok(Trust { tls: tls_config(roots, clock)?, datagram_key })
     }
 
+    /// The rustls configuration that verifies servers against these authorities.
     pub fn tls(&self) -> Arc<ClientConfig> {
         self.tls.clone()
     }

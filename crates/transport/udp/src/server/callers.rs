@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 /// A socket that waits until it is given to [`Server::answer`] or [`Server::ignore`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {
+    /// The address that the handshake came from.
     pub address: SocketAddr,
     /// Whether it has echoed a cookie. If not, its address may be forged.
     pub is_verified: bool,

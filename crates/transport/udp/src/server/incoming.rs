@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 const REPLIES_MAX: usize = 4096;
 
 impl Server {
+    /// Handles one datagram. Anything that is not a valid packet is ignored.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         match Packet::parse(datagram) {
             Some(Packet::Up { id, number, sealed }) => self.sealed(now, from, id, number, sealed),

@@ -22,6 +22,7 @@ use tokens::Tokens;
 
 pub use callers::Caller;
 
+/// The keys and limits of a [`Server`].
 pub struct ServerConfig {
     /// The private keys that clients may address. There must be one.
     pub secrets: Vec<[u8; 32]>,
@@ -30,7 +31,9 @@ pub struct ServerConfig {
     /// Servers that share a port are its lanes, from 0. Each must be given the packets that carry
     /// its number: see [`ROUTED_KIND`](crate::ROUTED_KIND).
     pub lane: u8,
+    /// How many servers share the port.
     pub lanes: u8,
+    /// The most connections that this server holds at once.
     pub connections_max: usize,
 }
 
@@ -38,6 +41,7 @@ pub struct ServerConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Handle(pub usize);
 
+/// Something that has happened to one of a server's connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     /// Also means `Ready`.
@@ -84,6 +88,7 @@ pub struct Server {
 }
 
 impl Server {
+    /// Creates a server that has no connections yet.
     pub fn new(config: ServerConfig) -> std::io::Result<Server> {
         let secret = config.secrets.first().ok_or(std::io::Error::other("no datagram key"))?;
         Ok(Server {
@@ -109,6 +114,7 @@ impl Server {
         (self.hints, self.config.secrets) = (hints(&secrets), secrets);
     }
 
+    /// How many connections the server holds.
     pub fn connections(&self) -> usize {
         self.connections.len()
     }
@@ -127,6 +133,7 @@ impl Server {
         }
     }
 
+    /// Takes the oldest event that has not been handled.
     pub fn next_event(&mut self) -> Option<Event> {
         loop {
             let slot = self.events.pop_front()?;
@@ -144,6 +151,7 @@ impl Server {
         self.connections[handle.0].channel.readable()
     }
 
+    /// Discards the first `len` readable bytes of a connection.
     pub fn consume(&mut self, handle: Handle, len: usize) {
         self.connections[handle.0].channel.consume(len);
         self.stir(handle.0);
@@ -158,10 +166,12 @@ impl Server {
         taken
     }
 
+    /// Why a connection is over, or `None` while it is open.
     pub fn closed(&self, handle: Handle) -> Option<Closed> {
         self.connections[handle.0].channel.closed()
     }
 
+    /// The current address of a connection's client.
     pub fn address(&self, handle: Handle) -> SocketAddr {
         self.connections[handle.0].address
     }

@@ -1,0 +1,16 @@
+use crate::{EdgeAddress, MatchId, Seat};
+use serde::{Deserialize, Serialize};
+
+/// Everything that a game client needs in order to join a match. The matchmaker hands it to the
+/// client unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// The match that the pass is for.
+    pub match_id: MatchId,
+    /// The player's seat, or `None` for a spectator.
+    pub seat: Option<Seat>,
+    /// The secret that the client shows to an edge.
+    pub ticket: String,
+    /// The edges to try, best first. Any of them can serve the match.
+    pub edges: Vec<EdgeAddress>,
+}

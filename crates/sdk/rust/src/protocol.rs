@@ -1,0 +1,26 @@
+//! The types of Ironfield's protocol that a game meets.
+//!
+//! To speak the protocol yourself, depend on the crate `ironfield-protocol`, which has the messages.
+
+pub use ironfield_protocol::client::{CloseReason, Refusal};
+pub use ironfield_protocol::{
+    EdgeAddress, InputSeq, Link, MatchId, MatchSpec, NodeId, Pass, Seat, SeatSet, StateHash, Time,
+    TurnNumber,
+};
+
+/// Turns, and the inputs and events in them.
+pub mod turn {
+    pub use ironfield_protocol::turn::{Divergence, EndReason, Event, Input, Item, Turn};
+}
+
+/// Replay files, which hold a match's settings and all of its turns.
+pub mod replay {
+    pub use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay, ReplayError};
+}
+
+/// The limits that a game must keep to.
+pub mod limits {
+    pub use ironfield_protocol::limits::{
+        INPUT_BYTES_MAX, SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX,
+    };
+}
