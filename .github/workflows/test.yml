@@ -38,6 +38,17 @@ jobs:
       - uses: Swatinem/rust-cache@v2
       - run: scripts/check-dist
 
+  packaged-sdks:
+    runs-on: ubuntu-latest
+    container: rust:1.95-bookworm
+    timeout-minutes: 60
+    steps:
+      - uses: actions/checkout@v4
+      - uses: Swatinem/rust-cache@v2
+      - run: apt-get update && apt-get install -y --no-install-recommends jq mono-mcs npm
+      - run: scripts/check-guide
+      - run: cargo test -p ironfield --test clients bevy -- --ignored
+
   dependencies:
     runs-on: ubuntu-latest
     steps:
