@@ -9,8 +9,8 @@ pub const VERSION: u8 = 1;
 /// A message from a client to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage<'a> {
-    /// The first message of a connection. A player's `Hello` displaces any earlier connection of
-    /// its seat.
+    /// The first message of a connection, or the one that makes a standby an ordinary connection.
+    /// A player's `Hello` displaces any earlier connection of its seat.
     Hello {
         /// The client's protocol version: [`VERSION`].
         version: u8,
@@ -25,6 +25,21 @@ pub enum ClientMessage<'a> {
     Ping {
         /// Any number. The `Pong` returns it.
         token: u32,
+    },
+    /// The first message of a second, idle connection, which takes no seat. The answer is `Alive`.
+    Standby {
+        /// The client's protocol version: [`VERSION`].
+        version: u8,
+        /// The ticket from the client's pass.
+        ticket: &'a str,
+    },
+    /// Asks a player's standby for some turns, each as soon as it is saved. For a second afterwards,
+    /// the standby also forwards copies of the player's inputs.
+    Fetch {
+        /// The first turn that is wanted.
+        from: TurnNumber,
+        /// The first turn that is not.
+        until: TurnNumber,
     },
 }
 

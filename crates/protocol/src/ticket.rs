@@ -19,7 +19,7 @@ pub struct Ticket {
 }
 
 /// What a ticket allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grant {
     /// Playing in this seat.
     Seat(Seat),

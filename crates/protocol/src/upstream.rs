@@ -10,6 +10,7 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
+use crate::format::Needs;
 use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -79,6 +80,21 @@ pub enum ToHost<'a> {
     /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
     /// not at all.
     CheckGroup { group: GroupId },
+    /// A copy of an input from a standby, whose feed does not hold the seat. It is ignored unless it
+    /// is the very next input that the room expects of that seat.
+    Forward {
+        /// This message came with format 2.
+        needs: Needs<2>,
+        /// The feed of the player's room.
+        feed: FeedId,
+        /// The player's seat.
+        seat: Seat,
+        /// The input's number.
+        seq: InputSeq,
+        /// The input's bytes.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
 /// A message from a host to an edge.

@@ -1,16 +1,19 @@
 //! One client connection: who it is, and how far it has got.
 
-use crate::ConnId;
+use crate::capacity::Claim;
 use crate::feed::FeedKey;
 use crate::meter::{Meter, Rates};
 use crate::scheduler::{Class, Scheduler, Work};
+use crate::standby::Standby;
 use crate::unsaved::Unsaved;
+use crate::{Carrier, ConnId};
 use ironfield_protocol::client::{ServerMessage, Start};
 use ironfield_protocol::upstream::{Epoch, Urgency};
 use ironfield_protocol::{Seat, Time, TurnNumber, frame};
 
 pub struct Conn {
     pub stage: Stage,
+    pub has_socket: bool,
     /// The start of a frame that has not all come yet.
     pub partial: Vec<u8>,
     /// Framed messages other than turns and snapshots, to go out first.
@@ -28,6 +31,7 @@ pub enum Stage {
         since: Time,
     },
     Admitted(Guest),
+    Standby(Standby),
     /// Its notices end in `Bye`.
     Dismissed,
     /// It has been sent `Bye`. Closing a socket that is still being sent to resets it, and the client
@@ -39,8 +43,8 @@ pub enum Stage {
 
 /// A client with a valid ticket.
 pub struct Guest {
-    /// Never used twice, unlike a `ConnId`: the host knows the connection by this.
-    pub serial: u64,
+    /// The host knows the connection by this claim's serial number, since a `ConnId` is used again.
+    pub claim: Claim,
     pub feed: FeedKey,
     pub since: Time,
     pub role: Role,
@@ -77,8 +81,9 @@ pub enum Cursor {
 }
 
 impl Conn {
-    pub fn new(now: Time) -> Conn {
+    pub fn new(now: Time, carrier: Carrier) -> Conn {
         Conn {
+            has_socket: carrier == Carrier::Socket,
             stage: Stage::Unauthenticated { since: now },
             partial: Vec::new(),
             notices: Vec::new(),
@@ -103,7 +108,9 @@ impl Conn {
 
     pub fn rates(&self) -> Rates {
         match self.stage {
-            Stage::Admitted(Guest { role: Role::Player(_), .. }) => Rates::PLAYER,
+            Stage::Admitted(Guest { role: Role::Player(_), .. }) | Stage::Standby(_) => {
+                Rates::PLAYER
+            }
             _ => Rates::OTHER,
         }
     }
@@ -154,17 +161,18 @@ impl Role {
 
 pub struct Conns {
     by_id: Vec<Option<Conn>>,
-    len: usize,
+    sockets: usize,
 }
 
 impl Conns {
     /// Room that is not used takes no memory, and growing would hold turns up just as a crowd arrives.
     pub fn with_room_for(count: usize) -> Conns {
-        Conns { by_id: Vec::with_capacity(count), len: 0 }
+        Conns { by_id: Vec::with_capacity(count), sockets: 0 }
     }
 
-    pub fn len(&self) -> usize {
-        self.len
+    /// How many of them have a socket of their own.
+    pub fn sockets(&self) -> usize {
+        self.sockets
     }
 
     /// One more than the highest id that has been used.
@@ -184,15 +192,25 @@ impl Conns {
         self.get_mut(id)?.guest()
     }
 
+    pub fn standby(&mut self, id: ConnId) -> Option<&mut Standby> {
+        match &mut self.get_mut(id)?.stage {
+            Stage::Standby(standby) => Some(standby),
+            _ => None,
+        }
+    }
+
     pub fn insert(&mut self, id: ConnId, conn: Conn) {
         if self.by_id.len() <= id.0 {
             self.by_id.resize_with(id.0 + 1, || None);
         }
+        self.sockets += usize::from(conn.has_socket);
         assert!(self.by_id[id.0].replace(conn).is_none(), "the driver accepted {id:?} twice");
-        self.len += 1;
     }
 
     pub fn remove(&mut self, id: ConnId) -> Option<Conn> {
-        self.by_id.get_mut(id.0)?.take().inspect(|_| self.len -= 1)
+        self.by_id
+            .get_mut(id.0)?
+            .take()
+            .inspect(|conn| self.sockets -= usize::from(conn.has_socket))
     }
 }

@@ -90,6 +90,8 @@ pub struct Feed {
     pub lateness: Duration,
 
     pub players: [Option<ConnId>; SEATS],
+    /// Standbys that have lately asked for turns.
+    pub standbys: [Option<ConnId>; SEATS],
     pub views: FxHashMap<u64, ConnId>,
     /// Clients that can go no further until the host answers.
     pub waiters: BTreeSet<ConnId>,
@@ -117,6 +119,7 @@ impl Feed {
             running: false,
             lateness: Duration::ZERO,
             players: [None; SEATS],
+            standbys: [None; SEATS],
             views: FxHashMap::default(),
             waiters: BTreeSet::new(),
             searches: Searches::default(),
@@ -132,7 +135,7 @@ impl Feed {
     }
 
     pub fn has_players(&self) -> bool {
-        self.players.iter().any(Option::is_some)
+        self.players.iter().chain(&self.standbys).any(Option::is_some)
     }
 
     pub fn has_clients(&self) -> bool {

@@ -1,5 +1,6 @@
 //! What an edge does with a client's bytes, from its first to its last.
 
+use crate::capacity::{Claim, Kind, Verdict};
 use crate::conn::{Cursor, Guest, Player, Role, Stage};
 use crate::feed::{Feed, FeedKey, Supply};
 use crate::meter::Meter;
@@ -21,9 +22,6 @@ const HELLO_FRAME_MAX: usize = 512;
 
 const FIRST_ALIVE_AFTER: Duration = Duration::from_millis(40);
 
-/// Spectators stop at this share of `clients_max`, which leaves room for players who fail over.
-const SPECTATORS_STOP_AT_PERCENT: usize = 85;
-
 /// Each costs an upstream connection to every one of its hosts.
 const FOREIGN_CELLS_MAX: usize = 16;
 
@@ -32,7 +30,7 @@ const FOREIGN_CELLS_MAX: usize = 16;
 const RESUME_MARGIN_TURNS: u32 = 8;
 
 /// Why a client is sent away, and a line for the person who reads its log.
-type Dismissal = (CloseReason, &'static str);
+pub type Dismissal = (CloseReason, &'static str);
 
 impl Edge {
     /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
@@ -53,7 +51,7 @@ impl Edge {
         while let Some(conn) = self.conns.get_mut(id) {
             let frame_max = match conn.stage {
                 Stage::Unauthenticated { .. } => HELLO_FRAME_MAX,
-                Stage::Admitted(_) => CLIENT_FRAME_MAX,
+                Stage::Admitted(_) | Stage::Standby(_) => CLIENT_FRAME_MAX,
                 Stage::Dismissed | Stage::Lingering { .. } => return,
             };
             let outcome = match frame::take(&mut stream, frame_max) {
@@ -83,19 +81,34 @@ impl Edge {
     fn on_frame(&mut self, now: Time, id: ConnId, body: &[u8]) -> Result<(), Dismissal> {
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.meter.charge_message(now, conn.rates());
-        let message = frame::decode(body);
-        let Stage::Admitted(guest) = &mut conn.stage else {
-            return match (message, body) {
-                (Ok(ClientMessage::Hello { version: VERSION, ticket, start }), _) => {
-                    self.on_hello(now, id, ticket, start)
-                }
+        match (frame::decode(body), &mut conn.stage) {
+            (Ok(ClientMessage::Hello { .. }), Stage::Admitted(_)) => {
+                Err((CloseReason::Malformed, "a second Hello"))
+            }
+            (Ok(ClientMessage::Hello { version: VERSION, ticket, start }), _) => {
+                self.on_hello(now, id, ticket, start)
+            }
+            (
+                Ok(ClientMessage::Standby { version: VERSION, ticket }),
+                Stage::Unauthenticated { .. },
+            ) => self.on_standby(now, id, ticket),
+            (_, Stage::Unauthenticated { .. }) => match body {
                 // Whatever else another version changes, its `Hello` starts with these two bytes.
-                (_, [0, version, ..]) if *version != VERSION => Err((CloseReason::BadVersion, "")),
-                _ => Err((CloseReason::Malformed, "the first message must be Hello")),
-            };
-        };
-        match (message, guest.role.player()) {
-            (Ok(ClientMessage::Act(action)), Some(player)) => {
+                [0, version, ..] if *version != VERSION => Err((CloseReason::BadVersion, "")),
+                _ => Err((CloseReason::Malformed, "the first message must be Hello or Standby")),
+            },
+            (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
+            (Ok(ClientMessage::Ping { token }), _) => {
+                let class = conn.guest().map_or(Class::Spectator, |guest| guest.role.write_class());
+                self.scheduler.push(class, Work::Write(id), now);
+                conn.notify(&ServerMessage::Pong { token });
+                Ok(())
+            }
+            (Ok(message), Stage::Standby(_)) => self.on_standby_message(now, id, message),
+            (
+                Ok(ClientMessage::Act(action)),
+                Stage::Admitted(Guest { role: Role::Player(player), .. }),
+            ) => {
                 if matches!(action, Action::Upload { .. }) && player.upload_bytes >= body.len() {
                     player.upload_bytes -= body.len();
                     conn.meter.refund_bytes(body.len());
@@ -103,14 +116,8 @@ impl Edge {
                 self.on_action(now, id, action);
                 Ok(())
             }
-            (Ok(ClientMessage::Ping { token }), _) => {
-                self.scheduler.push(guest.role.write_class(), Work::Write(id), now);
-                conn.notify(&ServerMessage::Pong { token });
-                Ok(())
-            }
-            (Ok(ClientMessage::Act(_)), None) => Err((CloseReason::Malformed, "only players act")),
-            (Ok(ClientMessage::Hello { .. }), _) => Err((CloseReason::Malformed, "a second Hello")),
-            (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
+            (Ok(ClientMessage::Act(_)), _) => Err((CloseReason::Malformed, "only players act")),
+            (Ok(_), _) => Err((CloseReason::Malformed, "only a standby sends that message")),
         }
     }
 
@@ -143,38 +150,34 @@ impl Edge {
         ticket: &str,
         start: Start,
     ) -> Result<(), Dismissal> {
-        let ticket = self.keys.verify(ticket, self.unix_s).map_err(|why| (why, ""))?;
-        self.gate.authenticated(id);
-        self.make_room(now, ticket)?;
-        self.gate.leave(now, id, &mut self.scheduler);
+        let arrived = match self.conns.get(id).map(|conn| &conn.stage) {
+            Some(&Stage::Unauthenticated { since }) => since,
+            _ => now,
+        };
+        let ticket = self.authenticate(now, id, ticket)?;
+        self.displace_holder(now, ticket)?;
+        let kind =
+            if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };
+        let claim = self.claim_place(now, id, kind)?;
         self.drop_refused_feed(now, ticket.match_id);
         let is_new_feed = self.feeds.of_room(ticket.match_id).is_none();
-        let key = self.feed_for(now, ticket, start);
+        let key = self.feed_for(now, ticket.match_id, start);
         let feed = &mut self.feeds[key];
-        let serial = self.next_serial;
-        self.next_serial += 1;
         let role = match ticket.grant {
             Grant::Seat(seat) => {
-                self.players += 1;
                 feed.players[seat.index()] = Some(id);
                 let unsaved = Unsaved::default();
                 Role::Player(Box::new(Player { seat, epoch: None, upload_bytes: 0, unsaved }))
             }
             Grant::View { serial: view } => {
-                self.spectators.insert(serial, id);
                 feed.views.insert(view, id);
                 Role::Spectator { view, batching_since: None }
             }
         };
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        let Stage::Unauthenticated { since: arrived } = conn.stage else {
-            unreachable!("only the first message may be a Hello")
-        };
         let (cursor, catching_up_since) = (Cursor::Welcome(start), Some(arrived));
-        let guest = Guest { serial, feed: key, since: now, role, cursor, catching_up_since };
+        let guest = Guest { claim, feed: key, since: now, role, cursor, catching_up_since };
         conn.stage = Stage::Admitted(guest);
-        // A player may send a burst at once, whatever its handshakes cost.
-        conn.meter = Meter::default();
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);
         match (ticket.grant, feed.supply) {
@@ -189,15 +192,23 @@ impl Edge {
         Ok(())
     }
 
-    /// Decides whether the ticket's bearer may come in, and sends away whoever must go for it.
-    fn make_room(&mut self, now: Time, ticket: Ticket) -> Result<(), Dismissal> {
+    /// Checks a ticket, and that this edge can serve its match.
+    pub(crate) fn authenticate(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        ticket: &str,
+    ) -> Result<Ticket, Dismissal> {
+        let ticket = self.keys.verify(ticket, self.unix_s).map_err(|why| (why, ""))?;
+        self.gate.authenticated(id);
         if matches!(ticket.grant, Grant::Seat(seat) if seat.0 >= SEATS_MAX) {
             return Err((CloseReason::BadTicket, "no match has that seat"));
         }
-        if self.draining {
-            return Err((CloseReason::Unreachable, "this edge is about to stop"));
-        }
-        self.reach(now, ticket.match_id)?;
+        self.check_can_serve(now, ticket.match_id).map(|()| ticket)
+    }
+
+    /// Sends away the connection that is using the same ticket at this edge, if there is one.
+    fn displace_holder(&mut self, now: Time, ticket: Ticket) -> Result<(), Dismissal> {
         let feed = self.feeds.of_room(ticket.match_id).map(|key| &self.feeds[key]);
         // Asking the host afresh would take the end of the match from those who are still watching.
         if let Some(Feed { supply: Supply::Refused(why), ended: true, .. }) = feed
@@ -211,26 +222,51 @@ impl Edge {
         });
         if let Some(holder) = holder {
             self.dismiss(now, holder, CloseReason::Displaced, "");
-            return Ok(());
         }
-        let clients = self.players + self.spectators.len();
-        let spectators_stop_at = self.settings.clients_max * SPECTATORS_STOP_AT_PERCENT / 100;
-        match ticket.grant {
-            Grant::View { .. } if clients >= spectators_stop_at || self.short_of_memory => {
-                Err((CloseReason::Overloaded, "this edge has room left only for players"))
-            }
-            Grant::Seat(_) if clients >= self.settings.clients_max => {
-                let newest = self.spectators.last_key_value().map(|(_, &conn)| conn);
-                let shed =
-                    newest.ok_or((CloseReason::Overloaded, "this edge is full of players"))?;
-                self.dismiss(now, shed, CloseReason::Overloaded, "a player needed this place");
-                Ok(())
-            }
-            Grant::Seat(_) | Grant::View { .. } => Ok(()),
-        }
+        Ok(())
     }
 
-    fn reach(&mut self, now: Time, room: MatchId) -> Result<(), Dismissal> {
+    /// Exchanges the place that a connection holds for one of another kind, and sends away whoever
+    /// must make way for it. The caller gives the connection its new stage.
+    pub(crate) fn claim_place(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        kind: Kind,
+    ) -> Result<Claim, Dismissal> {
+        self.release(now, id);
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        // A player may send a burst at once, whatever its handshakes cost.
+        conn.meter = Meter::default();
+        let claim = Claim { kind, has_socket: conn.has_socket, serial: self.next_serial };
+        self.next_serial += 1;
+        let is_short_of_memory = self.short_of_memory && kind != Kind::Player;
+        match if is_short_of_memory { Verdict::Refuse } else { self.capacity.judge(claim) } {
+            Verdict::Admit => {}
+            Verdict::Replace(victim) => {
+                self.dismiss(
+                    now,
+                    victim,
+                    CloseReason::Overloaded,
+                    "another client needed this place",
+                );
+            }
+            Verdict::Refuse if kind == Kind::Player => {
+                return Err((CloseReason::Overloaded, "this edge is full of players"));
+            }
+            Verdict::Refuse => {
+                return Err((CloseReason::Overloaded, "this edge has room left only for players"));
+            }
+        }
+        self.capacity.insert(claim, id);
+        Ok(claim)
+    }
+
+    /// Checks that this edge can reach the match's cell, and keeps it connected to that cell.
+    pub(crate) fn check_can_serve(&mut self, now: Time, room: MatchId) -> Result<(), Dismissal> {
+        if self.draining {
+            return Err((CloseReason::Unreachable, "this edge is about to stop"));
+        }
         let cell = room.cell();
         if cell == self.settings.cell {
             let detail = "this edge is cut off from its cell";
@@ -244,13 +280,14 @@ impl Edge {
         Ok(())
     }
 
-    fn feed_for(&mut self, now: Time, ticket: Ticket, start: Start) -> FeedKey {
-        self.feeds.of_room(ticket.match_id).unwrap_or_else(|| {
+    /// Finds the room's feed, or makes one that the caller must open.
+    pub(crate) fn feed_for(&mut self, now: Time, room: MatchId, start: Start) -> FeedKey {
+        self.feeds.of_room(room).unwrap_or_else(|| {
             let first_wanted = match start {
                 Start::Turn(turn) => Some(turn.saturating_sub(RESUME_MARGIN_TURNS)),
                 Start::Snapshot { .. } => None,
             };
-            self.feeds.insert(Feed::new(now, ticket.match_id, first_wanted))
+            self.feeds.insert(Feed::new(now, room, first_wanted))
         })
     }
 
@@ -262,6 +299,7 @@ impl Edge {
         let Supply::Refused(why) = feed.supply else { return };
         let guests: Vec<_> =
             feed.players.iter().flatten().chain(feed.views.values()).copied().collect();
+        feed.standbys.into_iter().flatten().for_each(|standby| self.leave_feed(standby));
         for guest in guests {
             self.dismiss(now, guest, why, "the match's leader refused this edge");
         }
@@ -284,25 +322,26 @@ impl Edge {
 
     /// Gives up whatever place the connection holds.
     pub(crate) fn release(&mut self, now: Time, id: ConnId) {
+        self.release_standby(id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         let guest = match std::mem::replace(&mut conn.stage, Stage::Dismissed) {
             Stage::Admitted(guest) => guest,
             Stage::Unauthenticated { .. } => return self.gate.leave(now, id, &mut self.scheduler),
+            Stage::Standby(_) => return,
             closing @ (Stage::Dismissed | Stage::Lingering { .. }) => return conn.stage = closing,
         };
         let feed = &mut self.feeds[guest.feed];
         feed.waiters.remove(&id);
+        self.capacity.remove(guest.claim);
         match guest.role {
             Role::Player(player) => {
-                self.players -= 1;
                 feed.players[player.seat.index()] = None;
                 if let Some(route) = feed.route() {
-                    let (seat, conn) = (player.seat, guest.serial);
+                    let (seat, conn) = (player.seat, guest.claim.serial);
                     self.upstream(route).send(&ToHost::Detach { feed: route.id, seat, conn });
                 }
             }
             Role::Spectator { view, .. } => {
-                self.spectators.remove(&guest.serial);
                 feed.views.remove(&view);
             }
         }

@@ -179,7 +179,7 @@ impl Edge {
     pub(crate) fn pass_on_newest_turn(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
         let since = now - feed.lateness;
-        for conn in feed.players.into_iter().flatten() {
+        for conn in feed.players.into_iter().chain(feed.standbys).flatten() {
             self.scheduler.push(Class::Turn, Work::Write(conn), since);
         }
         // A crowd is left to the sweep, which spreads it out in time.
@@ -230,7 +230,7 @@ impl Edge {
     /// The player in `seat`, if it is still the connection that the host means.
     fn seated(&mut self, key: FeedKey, seat: Seat, serial: u64) -> Option<(ConnId, &mut Guest)> {
         let id = self.feeds[key].player(seat)?;
-        Some((id, self.conns.guest(id).filter(|guest| guest.serial == serial)?))
+        Some((id, self.conns.guest(id).filter(|guest| guest.claim.serial == serial)?))
     }
 
     fn wake_waiters(&mut self, now: Time, key: FeedKey) {

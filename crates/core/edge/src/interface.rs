@@ -19,6 +19,15 @@ pub struct Source {
     pub is_verified: bool,
 }
 
+/// What a connection's bytes travel on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carrier {
+    /// A socket of its own, which takes one of the process's descriptors.
+    Socket,
+    /// The thread's UDP socket.
+    Datagrams,
+}
+
 /// One piece of work for the driver, from [`Edge::next_task`](crate::Edge::next_task).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Task {
@@ -67,10 +76,12 @@ pub enum UpstreamEffect {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub cell: CellId,
-    /// Connections of every kind, including those that are opening or closing.
-    pub connections_max: usize,
-    /// Players and spectators together.
+    /// Players, spectators and standbys together.
     pub clients_max: usize,
+    /// Those of them that have a socket of their own.
+    pub socket_clients_max: usize,
+    /// Sockets of every kind, including those that are opening or closing.
+    pub sockets_max: usize,
     /// Connections that have shown no ticket yet.
     pub unauthenticated_max: usize,
     /// The least time between two writes of players' actions to one upstream connection.
@@ -85,7 +96,8 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             cell: CellId(0),
-            connections_max: 20_000,
+            sockets_max: 20_000,
+            socket_clients_max: 16_384,
             clients_max: 16_384,
             unauthenticated_max: 4096,
             upstream_batch: Duration::from_millis(7),
@@ -100,6 +112,7 @@ impl Default for Settings {
 pub struct Stats {
     pub players: usize,
     pub spectators: usize,
+    pub standbys: usize,
     pub unauthenticated: usize,
     pub feeds: usize,
     pub upstreams: usize,
@@ -119,6 +132,10 @@ pub struct Stats {
     pub relays_sought: u64,
     /// Turns that came from a follower before they came from the leader.
     pub turns_relayed: u64,
+    /// Times that a player asked its standby here for turns that were late elsewhere.
+    pub standby_fetches: u64,
+    /// Turns sent in answer to those.
+    pub standby_turns: u64,
     pub inputs_taken: u64,
     pub inputs_refused: u64,
     pub pages_received: u64,

@@ -15,6 +15,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod asks;
+mod capacity;
 mod conn;
 mod disbanded;
 mod feed;
@@ -30,16 +31,17 @@ mod scheduler;
 mod searches;
 mod second_path;
 mod snapshots;
+mod standby;
 mod tasks;
 mod to_client;
 mod unsaved;
 mod upkeep;
 mod upstream;
 
-pub use interface::{ConnId, Job, Settings, Source, Stats, Task, UpstreamEffect, refusal};
+pub use interface::{Carrier, ConnId, Job, Settings, Source, Stats, Task, UpstreamEffect, refusal};
 
-use ironfield_protocol::ticket::TicketKeys;
-use ironfield_protocol::{CellId, GroupId, NodeId, Time};
+use ironfield_protocol::ticket::{Grant, TicketKeys};
+use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Edge {
@@ -54,9 +56,9 @@ pub struct Edge {
     reading: Option<(ConnId, Time)>,
     /// Connections that have been sent `Bye` and have not closed yet, oldest first.
     lingering: BTreeSet<(Time, ConnId)>,
-    /// Spectators, by the order in which they came. The newest is the first to be shed.
-    spectators: BTreeMap<u64, ConnId>,
-    players: usize,
+    capacity: capacity::Capacity,
+    /// A ticket is good for one standby at a time.
+    standbys: BTreeMap<(MatchId, Grant), ConnId>,
     next_serial: u64,
 
     feeds: feed::Feeds,
@@ -84,13 +86,13 @@ impl Edge {
         Edge {
             keys,
             unix_s: 0,
-            conns: conn::Conns::with_room_for(settings.connections_max),
+            conns: conn::Conns::with_room_for(settings.clients_max),
             scheduler: scheduler::Scheduler::new(settings.budgets),
             gate: gate::Gate::default(),
             reading: None,
             lingering: BTreeSet::new(),
-            spectators: BTreeMap::new(),
-            players: 0,
+            capacity: capacity::Capacity::new(&settings),
+            standbys: BTreeMap::new(),
             next_serial: 0,
             feeds: feed::Feeds::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
@@ -131,8 +133,9 @@ impl Edge {
 
     pub fn stats(&self) -> Stats {
         Stats {
-            players: self.players,
-            spectators: self.spectators.len(),
+            players: self.capacity.all.players,
+            spectators: self.capacity.all.spectators.len(),
+            standbys: self.standbys.len(),
             unauthenticated: self.gate.len(),
             feeds: self.feeds.len(),
             upstreams: self.upstreams.len(),

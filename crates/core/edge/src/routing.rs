@@ -98,7 +98,7 @@ impl Edge {
         let route = self.feeds.route(key, host);
         let feed = &self.feeds[key];
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
-        let players = feed.players;
+        let (players, standbys) = (feed.players, feed.standbys);
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
         self.upstream(route).send_now(&ToHost::Open {
             feed: route.id,
@@ -108,6 +108,7 @@ impl Edge {
         });
         self.counts.feeds_opened += 1;
         players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
+        standbys.into_iter().flatten().for_each(|conn| self.forward_again(now, conn));
     }
 
     /// Asks for a player's seat, and sends all that it has not seen saved.
@@ -117,7 +118,12 @@ impl Edge {
         let (Some(player), Some(route)) = (guest.role.player(), feed.route()) else { return };
         let upstream = self.upstreams.get_mut(&route.host).expect("a route ends with its trunk");
         let (seat, epoch) = (player.seat, player.epoch);
-        upstream.send_now(&ToHost::Attach { feed: route.id, seat, conn: guest.serial, epoch });
+        upstream.send_now(&ToHost::Attach {
+            feed: route.id,
+            seat,
+            conn: guest.claim.serial,
+            epoch,
+        });
         player.unsaved.resend(now, feed.seen(seat), |action| {
             upstream.send(&ToHost::Act { feed: route.id, seat, action });
         });

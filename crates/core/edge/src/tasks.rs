@@ -3,7 +3,7 @@
 
 use crate::conn::{Conn, Stage};
 use crate::scheduler::{Class, Work};
-use crate::{ConnId, Edge, Job, Source, Task};
+use crate::{Carrier, ConnId, Edge, Job, Source, Task};
 use ironfield_protocol::Time;
 
 /// A client that leaves this many bytes of answers unread is not listened to until it reads them.
@@ -15,14 +15,21 @@ impl Edge {
     /// If there is no room, it returns a connection that the edge has forgotten, which may be this
     /// one. The driver sends it [`refusal`](crate::refusal) if it can, and closes it at once.
     #[must_use]
-    pub fn accept(&mut self, arrived: Time, conn: ConnId, source: Source) -> Option<ConnId> {
-        self.conns.insert(conn, Conn::new(arrived));
-        let is_out_of_sockets = self.conns.len() > self.settings.connections_max;
+    pub fn accept(
+        &mut self,
+        arrived: Time,
+        conn: ConnId,
+        source: Source,
+        carrier: Carrier,
+    ) -> Option<ConnId> {
+        self.conns.insert(conn, Conn::new(arrived, carrier));
         let victim = if !self.gate.enter(arrived, conn, source) {
             conn
-        } else if is_out_of_sockets && let Some(&(_, lingering)) = self.lingering.first() {
-            lingering
-        } else if is_out_of_sockets || self.gate.len() > self.settings.unauthenticated_max {
+        } else if self.conns.sockets() > self.settings.sockets_max {
+            let has_socket = |&id: &ConnId| self.conns.get(id).is_some_and(|it| it.has_socket);
+            let lingering = self.lingering.first().map(|&(_, id)| id);
+            lingering.into_iter().chain(self.gate.victim()).find(has_socket).unwrap_or(conn)
+        } else if self.gate.len() > self.settings.unauthenticated_max {
             self.gate.victim()?
         } else {
             return None;
@@ -69,6 +76,7 @@ impl Edge {
                 return self.gate.queue_read(now, id, &mut self.scheduler);
             }
             Stage::Admitted(guest) => guest.role.read_class(),
+            Stage::Standby(_) => Class::Input,
             Stage::Dismissed | Stage::Lingering { .. } => Class::Replay,
         };
         self.scheduler.push(class, Work::Read(id), now);

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 
 /// Where one write stops growing. The bulk size is also the most that a driver holds for a client
 /// whose socket is full, give or take a message.
-const PROMPT_WRITE_BYTES: usize = 2048;
+pub const PROMPT_WRITE_BYTES: usize = 2048;
 const BULK_WRITE_BYTES: usize = 48 * 1024;
 
 /// Why a write ends where it does.
@@ -44,8 +44,10 @@ impl Edge {
 
     pub fn unblocked(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        if let (Some(_), Some(guest)) = (conn.blocked_since.take(), conn.guest()) {
-            guest.queue_catch_up(now, id, &mut self.scheduler);
+        match (conn.blocked_since.take(), conn.guest()) {
+            (Some(_), Some(guest)) => guest.queue_catch_up(now, id, &mut self.scheduler),
+            (Some(_), None) => self.scheduler.push(Class::Resume, Work::Write(id), now),
+            (None, _) => {}
         }
     }
 
@@ -89,6 +91,7 @@ impl Edge {
     ) -> Option<Task> {
         out.clear();
         self.fill(now, id, class, out);
+        self.fill_standby(now, id, out);
         let conn = self.conns.get_mut(id)?;
         let is_last = matches!(conn.stage, Stage::Dismissed);
         if is_last {

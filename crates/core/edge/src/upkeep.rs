@@ -123,6 +123,10 @@ impl Edge {
         let Some(conn) = self.conns.get(id) else { return Ok(()) };
         let guest = match &conn.stage {
             Stage::Admitted(guest) => guest,
+            Stage::Standby(_) if now - conn.heard_at >= PLAYER_SILENT_FOR_MAX => {
+                return Err((CloseReason::TimedOut, "a standby must send something every 5 s"));
+            }
+            Stage::Standby(_) => return self.visit_standby(now, id),
             Stage::Unauthenticated { since } if now - *since >= UNAUTHENTICATED_FOR_MAX => {
                 return Err((CloseReason::TimedOut, "no Hello came"));
             }

@@ -117,6 +117,20 @@ impl Sequencer {
         }
     }
 
+    /// Takes a copy of an input that came through the player's standby, and not from the connection
+    /// that holds the seat. It counts only if it directly follows the seat's last input, so it can
+    /// neither skip an input nor take a number that a newly started client was told to use.
+    pub fn hedged_input(&mut self, seat: Seat, seq: InputSeq, payload: &[u8]) {
+        let state = &self.record.state;
+        if state.playing.contains(seat)
+            && self.inputs.is_next(seat, seq, payload)
+            && self.lifecycle.admits_input(seat, state)
+        {
+            cov_mark::hit!(hedged_input_taken);
+            self.inputs.offer(seat, seq, payload);
+        }
+    }
+
     /// Takes a player's action. An action that the seat has no right to is ignored: the edge has
     /// already told the client why.
     pub fn act(&mut self, now: Time, seat: Seat, action: Action) {

@@ -14,6 +14,7 @@
 mod client;
 mod determinism;
 mod download;
+mod hedge;
 mod jitter;
 mod notice;
 mod outbox;
@@ -25,6 +26,7 @@ mod route;
 mod session;
 #[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it drives the session")]
 mod socket;
+mod standby;
 mod upload;
 mod vault;
 

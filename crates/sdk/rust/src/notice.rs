@@ -79,6 +79,9 @@ pub struct Stats {
     pub round_trip: Duration,
     /// How far the time between turns strays from the period, on average.
     pub jitter: Duration,
+    /// Whether a second connection is ready to take over.
+    pub has_standby: bool,
+    /// Moves to a standby are counted too.
     pub reconnects: u32,
     pub turns_waiting: usize,
     pub inputs_waiting: usize,

@@ -5,7 +5,7 @@
 
 use crate::outlet::{ConnId, Outlet};
 use crate::{Notice, SendError, Trace};
-use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
+use ironfield_protocol::client::{Action, ClientMessage, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
@@ -30,6 +30,8 @@ struct Pending {
     payload: Box<[u8]>,
     /// The copy on this connection was refused.
     refused: bool,
+    /// When it was last sent, unless the standby has been sent a copy too.
+    unhedged_since: Option<Time>,
 }
 
 pub(crate) enum Report {
@@ -100,7 +102,12 @@ impl Outbox {
         let seq = self.next_seq;
         self.next_seq = seq.checked_add(1).ok_or(SendError::Over)?;
         self.input_bytes += payload.len();
-        self.inputs.push_back(Pending { seq, payload: payload.into(), refused: false });
+        self.inputs.push_back(Pending {
+            seq,
+            payload: payload.into(),
+            refused: false,
+            unhedged_since: None,
+        });
         Ok(seq)
     }
 
@@ -206,6 +213,24 @@ impl Outbox {
         }
     }
 
+    /// When the oldest input that only the first connection has was sent.
+    pub fn oldest_unhedged_sent_at(&self) -> Option<Time> {
+        self.inputs.iter().find_map(|input| input.unhedged_since)
+    }
+
+    /// Sends the standby a copy of each input that only the first connection has.
+    pub fn hedge_inputs(&mut self, now: Time, standby: ConnId, out: &mut Outlet) {
+        for Pending { seq, payload, unhedged_since, .. } in &mut self.inputs {
+            if unhedged_since.take().is_some() {
+                out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
+                out.send_on_standby(
+                    standby,
+                    ClientMessage::Act(Action::Input { seq: *seq, payload }),
+                );
+            }
+        }
+    }
+
     /// Only the newest can go again: any other would come after a later one.
     fn take_back_refused(&mut self) {
         self.retry_at = Time::NEVER;
@@ -217,14 +242,15 @@ impl Outbox {
 
     fn flush_inputs(&mut self, now: Time, conn: ConnId, out: &mut Outlet) -> bool {
         let before = self.inputs_sent;
-        while let Some(Pending { seq, payload, refused }) = self.inputs.get_mut(self.inputs_sent)
+        while let Some(Pending { seq, payload, refused, unhedged_since }) =
+            self.inputs.get_mut(self.inputs_sent)
             && self.retry_at == Time::NEVER
             && self.inputs_sent < WINDOW_INPUTS
             && self.bytes_sent + payload.len() <= WINDOW_BYTES
         {
             out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
             out.act(now, conn, Action::Input { seq: *seq, payload });
-            *refused = false;
+            (*refused, *unhedged_since) = (false, Some(now));
             self.inputs_sent += 1;
             self.bytes_sent += payload.len();
         }

@@ -36,7 +36,9 @@ pub enum Effect {
 pub(crate) struct Outlet {
     pub effects: VecDeque<Effect>,
     pub notices: VecDeque<Notice>,
+    /// When anything was last sent, other than on a standby.
     pub last_sent: Time,
+    conns_dialed: u64,
     tracing: bool,
     traces: VecDeque<(Time, Trace)>,
     /// How many traces come before a snapshot's whose hash the game has yet to give.
@@ -48,9 +50,24 @@ impl Outlet {
         Outlet { tracing, ..Outlet::default() }
     }
 
-    /// Messages that are made together leave in one write.
+    pub fn dial(&mut self, edge: EdgeAddress) -> ConnId {
+        self.conns_dialed += 1;
+        let conn = ConnId(self.conns_dialed);
+        self.effects.push_back(Effect::Dial { conn, edge });
+        conn
+    }
+
     pub fn write(&mut self, now: Time, conn: ConnId, write: impl FnOnce(&mut Vec<u8>)) {
         self.last_sent = now;
+        self.append(conn, write);
+    }
+
+    pub fn send_on_standby(&mut self, conn: ConnId, message: ClientMessage) {
+        self.append(conn, |bytes| frame::put(bytes, &message));
+    }
+
+    /// Messages that are made together leave in one write.
+    fn append(&mut self, conn: ConnId, write: impl FnOnce(&mut Vec<u8>)) {
         match self.effects.back_mut() {
             Some(Effect::Send { conn: last, bytes }) if *last == conn => write(bytes),
             _ => {

@@ -5,6 +5,7 @@
 //! welcomed: a false alarm then costs no turn.
 
 use crate::outlet::{ConnId, Effect, Outlet};
+use crate::standby;
 use crate::{Notice, Trace};
 use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
@@ -30,7 +31,7 @@ const INHERITANCE: Duration = ms(30_000);
 /// No connection outlives an outage this long, so no `Hello` is on its way for longer.
 const STRAY_LIFE: Duration = ms(600_000);
 const STRAYS_MAX: u8 = 8;
-const EDGES_MAX: usize = 16;
+pub(crate) const EDGES_MAX: usize = 16;
 const SLACK_MIN: Duration = ms(50);
 const SLACK_PART_MAX: Duration = ms(300);
 
@@ -55,13 +56,14 @@ pub(crate) struct Conn {
     round_trip: Option<Duration>,
     /// Its edge has said `Move`.
     leaving: bool,
+    /// It was the standby, so turns that were fetched there may come before its `Welcome`.
+    pub was_standby: bool,
 }
 
 pub(crate) struct Route {
     edges: Vec<Candidate>,
     next_edge: usize,
     next_dial: Time,
-    next_id: u64,
     /// The connection that was welcomed last.
     current: Option<Conn>,
     /// At most one for each edge.
@@ -84,7 +86,6 @@ impl Route {
             edges: Vec::new(),
             next_edge: 0,
             next_dial: now,
-            next_id: 0,
             current: None,
             attempts: Vec::new(),
             strays: 0,
@@ -159,8 +160,11 @@ impl Route {
         let Some(conn) = self.conn(id) else { return };
         conn.heard = now;
         if is_attempt {
-            let waited = now - conn.dialed;
-            self.measured(id, waited);
+            // What comes on a former standby may have been asked for before its `Hello`.
+            if !conn.was_standby {
+                let waited = now - conn.dialed;
+                self.measured(id, waited);
+            }
             self.answered(now, id);
         }
     }
@@ -244,6 +248,9 @@ impl Route {
         } else {
             self.attempts.retain(|conn| conn.id != id);
             self.strays = STRAYS_MAX.min(self.strays + 1);
+            if self.current.is_none() {
+                self.interrupt(out);
+            }
         }
         if self.attempts.is_empty() {
             self.next_dial = now;
@@ -264,7 +271,7 @@ impl Route {
     }
 
     fn interrupt(&mut self, out: &mut Outlet) {
-        if !std::mem::replace(&mut self.interrupted, true) {
+        if !self.is_promoting() && !std::mem::replace(&mut self.interrupted, true) {
             out.notify(Notice::Interrupted);
         }
     }
@@ -298,8 +305,11 @@ impl Route {
         let free = self.edges.iter().filter(|edge| self.is_free(edge));
         let edge_at = free.map(|edge| edge.not_before).min().unwrap_or(Time::NEVER);
         let dial_at = self.wanted_at().max(self.next_dial).max(edge_at);
-        let silent_at =
-            self.current.iter().filter(|_| !self.interrupted).map(|conn| self.due(conn));
+        let silent_at = self
+            .current
+            .iter()
+            .filter(|_| !self.interrupted && !self.is_promoting())
+            .map(|conn| self.due(conn));
         self.attempts.iter().map(|conn| conn.expires).chain(silent_at).fold(dial_at, Time::min)
     }
 
@@ -322,37 +332,82 @@ impl Route {
         let mut rotation = (0..count).map(|step| (self.next_edge + step) % count);
         let ready = |&at: &usize| now >= self.edges[at].not_before && self.is_free(&self.edges[at]);
         if let Some(at) = rotation.find(ready) {
-            self.dial(now, at, start, out);
-            let hello = ClientMessage::Hello { version: VERSION, ticket, start };
-            out.send(now, ConnId(self.next_id), hello);
+            self.dial(now, at, ticket, start, out);
         }
     }
 
-    fn dial(&mut self, now: Time, at: usize, start: Start, out: &mut Outlet) {
+    /// Whether the connection has closed, gone silent or been asked to move.
+    pub fn wants_another(&self, now: Time) -> bool {
+        now >= self.wanted_at()
+    }
+
+    /// Whether no move to another edge is under way.
+    pub fn is_free_to_move(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    /// Sends `Hello` on the standby. It is then an attempt like any other, but needs no handshake.
+    pub fn promote(
+        &mut self,
+        now: Time,
+        standby: standby::Connection,
+        ticket: &str,
+        start: Start,
+        out: &mut Outlet,
+    ) {
+        let standby::Connection { id, node, partial, round_trip, .. } = standby;
+        let attempt = Conn::new(now, id, node, start);
+        self.begin(now, Conn { partial, round_trip, was_standby: true, ..attempt }, ticket, out);
+    }
+
+    /// A game is not told of an interruption while its standby is taking over.
+    fn is_promoting(&self) -> bool {
+        self.attempts.iter().any(|conn| conn.was_standby)
+    }
+
+    fn dial(&mut self, now: Time, at: usize, ticket: &str, start: Start, out: &mut Outlet) {
         let edge = self.edges[at].address.clone();
         if self.current.as_ref().is_some_and(|conn| conn.leaving && conn.node == edge.node) {
             cov_mark::hit!(edge_that_said_move_dialled_again);
         }
-        self.next_id += 1;
+        let (node, id) = (edge.node, out.dial(edge));
+        let mut attempt = Conn::new(now, id, node, start);
         // Once an edge has failed often, some attempts wait longer, in case the path is just slow.
-        let patient = self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0;
-        let conn = Conn {
-            id: ConnId(self.next_id),
-            node: edge.node,
+        if self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0 {
+            attempt.expires = now + ANSWER_PATIENCE;
+        }
+        self.next_edge = at + 1;
+        self.begin(now, attempt, ticket, out);
+    }
+
+    fn begin(&mut self, now: Time, attempt: Conn, ticket: &str, out: &mut Outlet) {
+        out.trace(now, || Trace::Dialed { node: attempt.node });
+        out.send(
+            now,
+            attempt.id,
+            ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
+        );
+        self.attempts.push(attempt);
+        if now >= std::mem::replace(&mut self.strays_until, now + STRAY_LIFE) {
+            self.strays = 0;
+        }
+        self.next_dial = now + STAGGER;
+    }
+}
+
+impl Conn {
+    fn new(now: Time, id: ConnId, node: NodeId, start: Start) -> Conn {
+        Conn {
+            id,
+            node,
             start,
             partial: Vec::new(),
             dialed: now,
             heard: now,
-            expires: now + if patient { ANSWER_PATIENCE } else { CONNECT_PATIENCE },
+            expires: now + CONNECT_PATIENCE,
             round_trip: None,
             leaving: false,
-        };
-        out.trace(now, || Trace::Dialed { node: conn.node });
-        out.effects.push_back(Effect::Dial { conn: conn.id, edge });
-        self.attempts.push(conn);
-        if now >= std::mem::replace(&mut self.strays_until, now + STRAY_LIFE) {
-            self.strays = 0;
+            was_standby: false,
         }
-        (self.next_edge, self.next_dial) = (at + 1, now + STAGGER);
     }
 }

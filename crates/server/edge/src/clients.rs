@@ -55,7 +55,7 @@ impl Clients {
         Clients {
             registry,
             // Growing the table would hold turns up just as a crowd arrives.
-            slots: Slab::with_capacity(share.edge.connections_max + 1),
+            slots: Slab::with_capacity(share.edge.clients_max),
             unsent_bytes: 0,
             unsent_bytes_max: share.unsent_bytes_max,
             scratch: Scratch::new(udp),
@@ -108,8 +108,14 @@ impl Clients {
 
     /// Hands a new connection to the edge, and closes whichever the edge has no room for.
     fn add(&mut self, arrived: Time, slot: Slot, source: Source, edge: &mut Edge) -> ConnId {
+        let carrier = match &slot {
+            Slot::Open(Client { wire: Wire { carrier: Carrier::Stream(_), .. }, .. }) => {
+                ironfield_core_edge::Carrier::Socket
+            }
+            _ => ironfield_core_edge::Carrier::Datagrams,
+        };
         let id = ConnId(self.slots.insert(slot));
-        if let Some(victim) = edge.accept(arrived, id, source) {
+        if let Some(victim) = edge.accept(arrived, id, source, carrier) {
             if let Slot::Open(client @ Client { is_dismissed: false, .. }) =
                 &mut self.slots[victim.0]
             {

@@ -24,7 +24,7 @@ pub struct Tuning {
     pub tick: Duration,
     /// The least time between two writes of inputs to one upstream connection.
     pub upstream_batch: Duration,
-    /// Client sockets in all. The process's limit on descriptors may lower it.
+    /// Client connections in all. The process's limit on descriptors may allow fewer over TCP.
     pub connections_max: usize,
     /// For all threads together: caches of old turns and snapshots, and bytes for full sockets.
     pub memory_bytes: usize,
@@ -54,13 +54,16 @@ pub struct Share {
 impl Config {
     pub(crate) fn share(&self) -> Share {
         let for_clients = Descriptors::shares().clients;
-        let sockets_max = for_clients.min(self.tuning.connections_max).div_ceil(self.threads);
+        let connections_max = self.tuning.connections_max.div_ceil(self.threads);
+        let sockets_max = for_clients.div_ceil(self.threads).min(connections_max);
+        // The rest are for those who have yet to say who they are, or are being turned away.
+        let less_reserve = |max: usize| max - max.div_ceil(32);
         let memory_bytes = self.tuning.memory_bytes / self.threads;
         let edge = Settings {
             cell: self.roster.me().cell,
-            connections_max: sockets_max,
-            // The rest are for those who have yet to say who they are, or are being turned away.
-            clients_max: sockets_max - sockets_max.div_ceil(32),
+            clients_max: less_reserve(connections_max),
+            socket_clients_max: less_reserve(sockets_max),
+            sockets_max,
             upstream_batch: self.tuning.upstream_batch,
             page_cache_bytes: (memory_bytes / 8).min(Settings::default().page_cache_bytes),
             snapshot_cache_bytes: memory_bytes * 3 / 8,

@@ -61,8 +61,8 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     }
     let share = config.share();
     let listeners = listeners::bind(&mut config.listen, config.threads)?;
-    // The surplus is for connections that the edge has closed, and that still have bytes to deliver.
-    let connections_max = share.edge.connections_max + share.edge.connections_max / 32;
+    // The surplus is for connections that have yet to show a ticket, or are closing.
+    let connections_max = share.edge.clients_max + share.edge.unauthenticated_max;
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,

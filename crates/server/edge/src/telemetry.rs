@@ -24,10 +24,10 @@ macro_rules! figures {
 }
 
 figures! {
-    gauges: players, spectators, unauthenticated, feeds, upstreams, cache_bytes;
+    gauges: players, spectators, standbys, unauthenticated, feeds, upstreams, cache_bytes;
     counters: turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
         feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed,
-        turns_overdue, evicted, reads_throttled;
+        turns_overdue, evicted, reads_throttled, standby_fetches, standby_turns;
 }
 
 pub fn publish(before: Stats, after: Stats, longest_pass: Duration) {

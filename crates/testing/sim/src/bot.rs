@@ -59,7 +59,8 @@ pub struct Bot {
 fn join(pass: &Pass, world: &mut World) -> Session {
     let rng = &mut world.events.rng;
     let (seed, jitter_buffer, from_seed) = (rng.u64(..), rng.bool(), rng.u32(..5) == 0);
-    let config = Config { seed, jitter_buffer, from_seed, trace: true };
+    let config =
+        Config { seed, jitter_buffer, from_seed, standby: world.scenario.standbys, trace: true };
     Session::new(world.events.now, pass.clone(), config)
 }
 
@@ -89,6 +90,10 @@ impl Bot {
                 + plan.misbehaves_from.as_secs() as u32 * u32::from(plan.spec.turn_hz) / 2,
             pass,
         }
+    }
+
+    pub fn is_away_from_first_edge(&self) -> bool {
+        self.session.edge().is_some_and(|edge| edge != self.pass.edges[0].node)
     }
 
     pub fn on_packet(&mut self, socket: Socket, packet: Packet, world: &mut World) {

@@ -5,7 +5,7 @@ use crate::host::frames;
 use crate::machine::{Process, ProcessEvent, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
-use ironfield_core_edge::{ConnId, Edge, Settings, Source, Task, UpstreamEffect};
+use ironfield_core_edge::{Carrier, ConnId, Edge, Settings, Source, Task, UpstreamEffect};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, EdgeAddress, Time};
 use slab::Slab;
@@ -205,9 +205,12 @@ impl EdgeDriver {
         let client = Client { socket, unread: Vec::new(), has_shaken_hands: false };
         let conn = ConnId(self.clients.insert(client));
         self.conns.extend(socket.map(|socket| (socket, conn)));
-        if let Some(victim) =
-            self.core.accept(self.now, conn, Source { ip: ip.into(), is_verified: true })
-        {
+        if let Some(victim) = self.core.accept(
+            self.now,
+            conn,
+            Source { ip: ip.into(), is_verified: true },
+            Carrier::Socket,
+        ) {
             self.close(victim, world);
         }
         conn

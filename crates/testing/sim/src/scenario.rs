@@ -101,6 +101,8 @@ pub struct Scenario {
     pub upstream_delay: Duration,
     pub sync_time: Duration,
     pub load: Load,
+    /// Whether clients keep standby connections.
+    pub standbys: bool,
     pub matches: Vec<MatchPlan>,
     pub faults: Vec<Planned>,
     /// Whatever is still broken is mended now, unless it was planned to last for ever.
@@ -162,6 +164,7 @@ impl Scenario {
             },
             upstream_delay: Duration::from_micros(pick(rng, &[100, 500, 2000, 8000])),
             sync_time: Duration::from_micros(pick(rng, &[200, 2000, 15_000])),
+            standbys: !seed.is_multiple_of(3),
             load: Load { costs: Costs::REAL, ..Load::default() },
             matches: (0..crowd + rng.usize(1..=3))
                 .map(|at| MatchPlan::draw(at, heal_at, rng))

@@ -162,7 +162,14 @@ impl<'a> Sim<'a> {
             Event::Periodic => self.run_periodic_tasks(),
             Event::Fault(planned) => self.inject(planned),
             Event::Undo(undo) => self.undo(undo),
-            Event::Heal => self.machines.iter_mut().for_each(|machine| machine.start(world)),
+            Event::Heal => {
+                let away = self.bots.iter().filter(|bot| bot.is_away_from_first_edge()).count();
+                world
+                    .oracle
+                    .tally
+                    .add("clients away from their first edge at the end", away as u64);
+                self.machines.iter_mut().for_each(|machine| machine.start(world));
+            }
         }
     }
 

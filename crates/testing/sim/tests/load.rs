@@ -44,12 +44,12 @@ fn play(scenario: &Scenario) -> Tally {
 /// besides. The oracle holds those who move to P8 (failover), and the others to P10 and P12.
 #[test]
 fn a_crowd_reconnects_to_full_edges_in_time_and_delays_nobody_else() {
-    for seed in 0..2 {
-        let mut scenario = busy_cell(seed);
+    for (seed, standbys) in [(0, false), (1, false), (2, true)] {
+        let mut scenario = Scenario { standbys, ..busy_cell(seed) };
         scenario.load.costs.handshake = ms(7);
         scenario.faults = vec![fault(7000, Fault::PowerLoss, Target::Machine(GATEWAYS[0]), 4000)];
         let tally = play(&scenario);
-        assert!(tally.get("ms late at most, in a failover") > 400);
+        assert!(standbys || tally.get("ms late at most, in a failover") > 400);
         assert!(tally.get("turns overdue at an edge") > 0, "the edges were never short of time");
     }
 }

@@ -106,7 +106,7 @@ fn a_client_whose_reads_are_dear_gets_a_fiftieth_of_the_thread() {
 
 #[test]
 fn a_client_that_does_not_close_after_its_bye_is_closed_in_time_or_when_its_socket_is_needed() {
-    let mut rig = Rig::with(Settings { connections_max: 3, ..Settings::default() });
+    let mut rig = Rig::with(Settings { sockets_max: 3, ..Settings::default() });
     let displaced = [rig.player(0, 0), rig.player(0, 0)];
     rig.player(0, 0);
     rig.wait_ms(100);

@@ -8,4 +8,5 @@ mod load;
 mod rig;
 mod second_path;
 mod spectators;
+mod standby;
 mod streams;

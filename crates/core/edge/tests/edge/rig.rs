@@ -38,7 +38,9 @@ pub struct Host {
 
 impl Host {
     pub fn received(&self) -> Vec<ToHost<'_>> {
-        frame::each(&self.received).map(|body| frame::decode(body.unwrap()).unwrap()).collect()
+        frame::each(&self.received)
+            .map(|body| Format::NEWEST.decode(body.unwrap()).unwrap())
+            .collect()
     }
 
     pub fn actions(&self) -> Vec<Action<'_>> {
@@ -109,6 +111,8 @@ pub struct Rig {
     pub hosts: [Host; 2],
     pub clients: Vec<Client>,
     pub log: Vec<Vec<u8>>,
+    /// What the next clients connect over.
+    pub carrier: Carrier,
     leader: usize,
     term: u64,
 }
@@ -134,6 +138,7 @@ impl Rig {
             hosts: Default::default(),
             clients: Vec::new(),
             log: Vec::new(),
+            carrier: Carrier::Socket,
             leader: 0,
             term: 0,
         };
@@ -163,7 +168,7 @@ impl Rig {
         let client = self.clients.len();
         self.clients.push(Client::default());
         let source = Source { ip, is_verified: true };
-        if let Some(victim) = self.edge.accept(self.now, ConnId(client), source) {
+        if let Some(victim) = self.edge.accept(self.now, ConnId(client), source, self.carrier) {
             self.clients[victim.0].received.extend(refusal());
             self.clients[victim.0].is_closed = true;
         }
@@ -253,7 +258,7 @@ impl Rig {
                 for body in frame::each(&out).filter(|_| effect == UpstreamEffect::Send) {
                     if !self.hosts[host].silent {
                         frame::put_bytes(&mut self.hosts[host].received, body.unwrap());
-                        self.answer(host, frame::decode(body.unwrap()).unwrap());
+                        self.answer(host, Format::NEWEST.decode(body.unwrap()).unwrap());
                     }
                 }
             }
@@ -307,7 +312,7 @@ impl Rig {
                 ToEdge::SnapshotPart { feed, turn, offset, bytes: &bytes }
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
-            ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
+            ToHost::Forward { .. } | ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
         };
         self.host_says(host, &answer);
     }

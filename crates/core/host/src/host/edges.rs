@@ -54,6 +54,7 @@ impl Host {
             }
             Ok(
                 message @ (ToHost::Act { feed, .. }
+                | ToHost::Forward { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Attach { feed, .. }
                 | ToHost::Detach { feed, .. }

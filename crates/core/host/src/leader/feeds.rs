@@ -188,6 +188,9 @@ impl Leading<'_> {
                     return;
                 }
             }
+            ToHost::Forward { seat, seq, payload, .. } => {
+                return sequencer.hedged_input(seat, seq, payload);
+            }
             ToHost::Attach { seat, conn, epoch, .. } if seat.0 < hosted.room.spec().seats => {
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
             }
@@ -266,16 +269,11 @@ impl Leading<'_> {
         if let Some(welcome) = welcome {
             self.tell_once_confirmed(holder.feed, slot, welcome);
         }
-        let Some(loser @ Holder { feed, conn }) = loser else { return };
-        let displaced = ToEdge::Displaced { feed: feed.id, seat, conn };
-        if loser == holder {
-            self.cx.out.edge(feed.edge, &displaced);
-        } else {
-            // The old connection is told only after the new one's welcome, so a player that is
-            // moving keeps getting turns meanwhile.
-            cov_mark::hit!(displacement_waits_for_the_welcome);
-            self.tell_once_confirmed(feed, slot, displaced);
-        }
+        let Some(Holder { feed, conn }) = loser else { return };
+        // The old connection is told only after the new one's welcome, so a player that is moving
+        // keeps getting turns meanwhile. After a change of leader, either may be the first to attach.
+        cov_mark::hit!(displacement_waits_for_the_welcome);
+        self.tell_once_confirmed(feed, slot, ToEdge::Displaced { feed: feed.id, seat, conn });
     }
 
     fn fetch(

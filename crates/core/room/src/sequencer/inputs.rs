@@ -89,6 +89,15 @@ impl Inputs {
         queue.first_seq
     }
 
+    /// Whether this input directly follows the seat's last, and fits in one window with those that
+    /// wait. The second window is kept for the connection that holds the seat.
+    pub fn is_next(&self, seat: Seat, seq: InputSeq, payload: &[u8]) -> bool {
+        let queue = &self.queues[seat.index()];
+        queue.newest.and_then(|newest| newest.checked_add(1)) == Some(seq)
+            && queue.inputs.len() < WINDOW_INPUTS
+            && queue.payloads.len() + payload.len() <= WINDOW_BYTES
+    }
+
     /// Queues an input, unless it is too large, a repeat, or does not fit.
     pub fn offer(&mut self, seat: Seat, seq: InputSeq, payload: &[u8]) {
         let queue = &mut self.queues[seat.index()];

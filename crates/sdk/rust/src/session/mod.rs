@@ -4,15 +4,18 @@
 //! call. This file is the side that faces the network; `receive` reads what an edge says, and `play`
 //! faces the game.
 
+mod failover;
 mod play;
 mod receive;
 
 use crate::download::Download;
+use crate::hedge::Hedge;
 use crate::jitter::Jitter;
 use crate::outbox::Outbox;
 use crate::outlet::{ConnId, Effect, Outlet};
 use crate::playback::Playback;
 use crate::route::Route;
+use crate::standby::Standby;
 use crate::upload::Uploads;
 use crate::vault::Vault;
 use crate::{Failure, Notice, Stats, Trace};
@@ -33,13 +36,16 @@ pub struct Config {
     pub jitter_buffer: bool,
     /// Play the whole log, and ask for no snapshot.
     pub from_seed: bool,
+    /// Keep a second, idle connection to another machine, so that a failover goes unnoticed. Without
+    /// it a failover takes about a second, and the client never returns to its first edge.
+    pub standby: bool,
     /// Keep a record for `next_trace`.
     pub trace: bool,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        Config { seed: 0, jitter_buffer: true, from_seed: false, trace: false }
+        Config { seed: 0, jitter_buffer: true, from_seed: false, standby: true, trace: false }
     }
 }
 
@@ -76,6 +82,8 @@ pub struct Session {
     /// Connections in a row that sent a turn which does not follow.
     chain_breaks: u8,
     route: Route,
+    standby: Standby,
+    hedge: Hedge,
     outbox: Outbox,
     playback: Playback,
     jitter: Jitter,
@@ -108,6 +116,8 @@ impl Session {
             welcomes: 0,
             rejections: 0,
             chain_breaks: 0,
+            standby: Standby::new(&pass.edges, pass.seat.is_some(), seed),
+            hedge: Hedge::default(),
             route: Route::new(now, pass.edges, seed),
             outbox: Outbox::new(),
             playback: Playback::default(),
@@ -149,8 +159,18 @@ impl Session {
 
     /// The connection has ended, or could not be made.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
-        self.route.drop_conn(now, conn, &mut self.out);
+        self.drop_conn(now, conn);
         self.tick(now);
+    }
+
+    fn drop_conn(&mut self, now: Time, conn: ConnId) {
+        self.route.drop_conn(now, conn, &mut self.out);
+        self.standby.drop_connection(now, conn, &mut self.out);
+    }
+
+    fn close_all(&mut self) {
+        self.route.close_all(&mut self.out);
+        self.standby.close_all(&mut self.out);
     }
 
     /// Whether to read from the network. While the game is far behind, turns wait at the server.
@@ -176,6 +196,7 @@ impl Session {
                 Position::Undecided { start, .. } => start,
                 Position::Flowing { next, .. } => Start::Turn(next),
             };
+            self.tick_standby(now);
             self.route.tick(now, &self.ticket, start, &mut self.out);
         }
         self.flush(now);
@@ -185,7 +206,11 @@ impl Session {
         if self.stage != Stage::Receiving {
             return Time::NEVER;
         }
-        let route = if self.wants_bytes() { self.route.deadline() } else { Time::NEVER };
+        let route = if self.wants_bytes() {
+            self.route.deadline().min(self.standby_deadline())
+        } else {
+            Time::NEVER
+        };
         let ping = self.player_conn().map_or(Time::NEVER, |_| self.out.last_sent + PING_AFTER);
         let outbox = self.acting_conn().map_or(Time::NEVER, |_| self.outbox.deadline());
         route.min(ping).min(outbox)
@@ -201,10 +226,11 @@ impl Session {
     }
 
     fn flush(&mut self, now: Time) {
-        let Some(conn) = self.player_conn() else { return };
-        if self.acting_conn().is_some() {
+        if let Some(conn) = self.acting_conn() {
             self.outbox.flush(now, conn, &mut self.out);
         }
+        self.hedge_inputs(now);
+        let Some(conn) = self.player_conn() else { return };
         self.uploads.flush(now, conn, &self.vault, &mut self.out);
         if now >= self.out.last_sent + PING_AFTER {
             self.out.send(now, conn, ClientMessage::Ping { token: IDLE_TOKEN });
@@ -213,13 +239,14 @@ impl Session {
 
     fn fail(&mut self, failure: Failure) {
         self.stage = Stage::Failed;
-        self.route.close_all(&mut self.out);
+        self.close_all();
         self.out.notify(Notice::Failed(failure));
     }
 
     /// Takes a fresh pass for the same seat or view. A session that has failed tries again.
     pub fn renew(&mut self, now: Time, pass: Pass) {
         self.ticket = pass.ticket;
+        self.standby.learn(&pass.edges);
         self.route.prefer(pass.edges);
         if self.stage == Stage::Failed {
             (self.stage, self.chain_breaks) = (Stage::Receiving, 0);
@@ -229,7 +256,7 @@ impl Session {
 
     /// Hangs up and connects afresh, as when the device has changed networks.
     pub fn reconnect(&mut self, now: Time) {
-        self.route.close_all(&mut self.out);
+        self.close_all();
         self.tick(now);
     }
 
@@ -291,6 +318,7 @@ impl Session {
         Stats {
             round_trip: self.route.round_trip(),
             jitter: self.jitter.mean,
+            has_standby: self.standby.ready().is_some(),
             reconnects: self.welcomes.saturating_sub(1),
             turns_waiting: self.playback.turns_waiting(),
             inputs_waiting: self.outbox.inputs_waiting(),

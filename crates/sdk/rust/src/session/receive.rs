@@ -16,7 +16,7 @@ use std::time::Duration;
 const CHAIN_BREAKS_MAX: u8 = 4;
 
 /// The edge has broken the protocol, so this connection is of no more use.
-struct Breach;
+pub(super) struct Breach;
 
 impl From<Malformed> for Breach {
     fn from(_: Malformed) -> Breach {
@@ -28,8 +28,7 @@ impl Session {
     /// Takes bytes from a connection, cut anywhere.
     pub fn received(&mut self, now: Time, conn: ConnId, bytes: &[u8]) {
         self.route.heard(now, conn);
-        let Some(open) = self.route.conn(conn) else { return };
-        let mut joined = std::mem::take(&mut open.partial);
+        let Some(mut joined) = self.partial(conn).map(std::mem::take) else { return };
         let mut rest = bytes;
         if !joined.is_empty() {
             joined.extend_from_slice(bytes);
@@ -37,16 +36,22 @@ impl Session {
         }
         let (outcome, left) = (self.read_frames(now, conn, &mut rest), rest.len());
         if outcome.is_err() || self.playback.is_overfull() {
-            self.route.drop_conn(now, conn, &mut self.out);
-        } else if let Some(open) = self.route.conn(conn) {
-            open.partial = if left == joined.len() { joined } else { rest.to_vec() };
+            self.drop_conn(now, conn);
+        } else if let Some(partial) = self.partial(conn) {
+            *partial = if left == joined.len() { joined } else { rest.to_vec() };
         }
         // Not a `tick`: other connections may have bytes waiting, which would prove them alive.
         self.flush(now);
     }
 
+    /// The beginning of a connection's unfinished frame, unless the connection has been closed.
+    fn partial(&mut self, conn: ConnId) -> Option<&mut Vec<u8>> {
+        let standby = self.standby.connection(conn).map(|standby| &mut standby.partial);
+        standby.or(self.route.conn(conn).map(|conn| &mut conn.partial))
+    }
+
     fn read_frames(&mut self, now: Time, conn: ConnId, rest: &mut &[u8]) -> Result<(), Breach> {
-        while self.route.conn(conn).is_some()
+        while self.partial(conn).is_some()
             && let Some(body) = frame::take(rest, SERVER_FRAME_MAX)?
         {
             self.read_message(now, conn, frame::decode(body)?)?;
@@ -60,9 +65,14 @@ impl Session {
         conn: ConnId,
         message: ServerMessage,
     ) -> Result<(), Breach> {
+        let Some(was_standby) = self.route.conn(conn).map(|conn| conn.was_standby) else {
+            return self.read_standby_message(now, conn, message);
+        };
         let welcomed = self.route.is_current(conn);
         match message {
-            ServerMessage::Turn(bytes) if welcomed => self.read_turn(now, &Turn::parse(bytes)?)?,
+            ServerMessage::Turn(bytes) if welcomed || was_standby => {
+                self.read_turn(now, conn, &Turn::parse(bytes)?)?
+            }
             ServerMessage::Welcome(welcome) if !welcomed => {
                 self.read_welcome(now, conn, welcome)?
             }
@@ -76,7 +86,10 @@ impl Session {
                 self.uploads.answered(now, self.route.round_trip(), self.jitter.mean);
             }
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
-            ServerMessage::Move { edges } => self.route.moved(now, conn, edges, &mut self.out),
+            ServerMessage::Move { edges } => {
+                self.standby.learn(&edges);
+                self.route.moved(now, conn, edges, &mut self.out);
+            }
             ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => self.complete(),
             ServerMessage::Bye { why, .. } => {
                 if self.route.dismissed(now, conn, why, &mut self.out) {
@@ -102,6 +115,9 @@ impl Session {
             return Err(Breach);
         }
         self.route.adopt(conn, Duration::from_millis(silence_ms.into()), &mut self.out);
+        if self.config.standby {
+            self.standby.welcomed(now, node, &mut self.out);
+        }
         self.out.trace(now, || Trace::Welcomed { node, head });
         self.out.notify(Notice::Connected { node, again: self.welcomes > 0 });
         if self.welcomes == 0 {
@@ -162,7 +178,21 @@ impl Session {
         Ok(())
     }
 
-    fn read_turn(&mut self, now: Time, turn: &Turn) -> Result<(), Breach> {
+    /// Takes a turn from any connection. The first copy to arrive is the one that counts.
+    pub(super) fn read_turn(&mut self, now: Time, conn: ConnId, turn: &Turn) -> Result<(), Breach> {
+        self.extend_chain(now, turn)?;
+        // Only the connection that carries the reports can show that it leads to the room.
+        if let Some(spec) = &self.spec
+            && self.route.is_current(conn)
+            && turn.number() >= self.head
+        {
+            self.outbox.turn_arrived(now, spec.period());
+            self.hedge.primary_delivered(now, spec.period());
+        }
+        Ok(())
+    }
+
+    fn extend_chain(&mut self, now: Time, turn: &Turn) -> Result<(), Breach> {
         if matches!(self.position, Position::Undecided { .. }) && turn.number() == 0 {
             self.begin_from_seed();
         }
@@ -206,7 +236,7 @@ impl Session {
             let even = self.jitter.release(now, spec.period());
             release = if self.config.jitter_buffer { even } else { now };
             self.route.progressed(self.jitter.mean);
-            self.outbox.turn_arrived(now, spec.period());
+            self.hedge.new_turn(now, spec.period(), self.jitter.mean);
         }
         self.playback.push(turn, has_events, release);
         if last {
@@ -216,6 +246,9 @@ impl Session {
 
     /// Returns whether this event makes its turn the client's last.
     fn note_event(&mut self, event: &Event, live: bool) -> bool {
+        if let Event::Paused | Event::Resumed = event {
+            self.hedge.set_paused(*event == Event::Paused);
+        }
         match (event, self.outbox.wishes.pause) {
             // Sent again after a failover, a wish that was granted would be a new one.
             (Event::Paused, Some(true)) | (Event::Resumed, Some(false)) if live => {
@@ -229,7 +262,7 @@ impl Session {
 
     pub(super) fn complete(&mut self) {
         self.stage = Stage::Complete;
-        self.route.close_all(&mut self.out);
+        self.close_all();
         self.outbox.abandon(&mut self.out);
     }
 }

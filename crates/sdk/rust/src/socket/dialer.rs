@@ -56,17 +56,13 @@ impl fmt::Display for Target {
 }
 
 /// What one session's connections have in common.
+#[derive(Default)]
 pub(super) struct Caller {
-    token: Token,
     /// Made for its first TLS connection.
     trust: Option<Trust>,
 }
 
 impl Caller {
-    pub fn new(token: Token) -> Caller {
-        Caller { token, trust: None }
-    }
-
     fn trust(&mut self, shared: &Trust) -> &Trust {
         self.trust.get_or_insert_with(|| shared.for_one_client())
     }
@@ -125,20 +121,17 @@ impl Dialer {
         &mut self,
         now: Time,
         target: &mut Target,
+        token: Token,
         caller: &mut Caller,
     ) -> io::Result<Option<Box<dyn Stream>>> {
         target.address = self.resolver.resolve(now, &target.host)?;
         let Some(address) = target.address else { return Ok(None) };
         if let Some(udp) = &target.udp {
-            return self.open_udp(now, SocketAddr::new(address, target.port), udp, caller);
+            return self.open_udp(now, SocketAddr::new(address, target.port), udp, token, caller);
         }
         let connecting = tcp_connect(SocketAddr::new(address, target.port), self.loopback_source);
         let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
-        self.registry.register(
-            &mut socket,
-            caller.token,
-            Interest::READABLE | Interest::WRITABLE,
-        )?;
+        self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let tcp = Tcp::new(socket);
         let stream: Box<dyn Stream> = if target.tls {
             Box::new(Tls::new(tcp, &target.host, caller.trust(&self.trust))?)
@@ -156,9 +149,9 @@ impl Dialer {
         now: Time,
         address: SocketAddr,
         target: &UdpTarget,
+        token: Token,
         caller: &mut Caller,
     ) -> io::Result<Option<Box<dyn Stream>>> {
-        let token = caller.token;
         let endpoint = |address| Endpoint {
             registry: self.registry.clone(),
             token,

@@ -27,6 +27,7 @@ const RESOLVER_POLL: Duration = Duration::from_millis(5);
 
 struct Socket {
     conn: ConnId,
+    token: Token,
     target: Target,
     /// `None` until its name has been resolved.
     stream: Option<Box<dyn Stream>>,
@@ -36,36 +37,35 @@ struct Socket {
     unsent: Vec<u8>,
 }
 
-/// One session's sockets: one as a rule, and a few during a failover.
+/// One session's sockets: a connection and its standby as a rule, and a few more during a failover.
 pub struct Sockets {
     caller: Caller,
+    first_token: usize,
     open: Vec<Socket>,
     last_driven: Time,
     last_error: Option<io::Error>,
 }
 
 impl Sockets {
-    /// All of them are registered with `token`.
-    pub fn new(token: Token) -> Sockets {
+    /// How many of a poll's tokens one session takes. With a token for each socket, a turn on one
+    /// costs no system call on the others.
+    pub const TOKENS: usize = 4;
+
+    /// The sockets are registered with the [`TOKENS`](Self::TOKENS) tokens from `first_token` on.
+    pub fn new(first_token: Token) -> Sockets {
         Sockets {
-            caller: Caller::new(token),
+            caller: Caller::default(),
+            first_token: first_token.0,
             open: Vec::new(),
             last_driven: Time::ZERO,
             last_error: None,
         }
     }
 
-    /// Notes an event that has this token. `drive` acts on it.
+    /// Notes an event that has one of its tokens. `drive` acts on it.
     pub fn on_event(&mut self, event: &Event) {
-        self.wake(event.is_read_closed() || event.is_error());
-    }
-
-    fn wake(&mut self, ending: bool) {
-        for socket in &mut self.open {
-            socket.awake = true;
-            if let Some(stream) = &mut socket.stream {
-                stream.wake(ending);
-            }
+        for socket in self.open.iter_mut().filter(|socket| socket.token == event.token()) {
+            socket.wake(event.is_read_closed() || event.is_error());
         }
     }
 
@@ -75,7 +75,7 @@ impl Sockets {
         self.last_driven = now;
         // A busy owner may not have got to this socket's event. Moving would make it busier still.
         if session.hears_nothing(now) {
-            self.wake(false);
+            self.open.iter_mut().for_each(|socket| socket.wake(false));
         }
         self.each(now, session, dialer, |socket, session, dialer, caller| {
             socket.connect(now, caller, session, dialer)?;
@@ -165,10 +165,15 @@ impl Sockets {
         dialer: &mut Dialer,
     ) -> io::Result<()> {
         let mut target = dialer.target(edge)?;
-        let stream = dialer.open(now, &mut target, &mut self.caller)?;
+        // Sockets may share a token, which only wakes them needlessly.
+        let mut tokens = (self.first_token..).take(Sockets::TOKENS).map(Token);
+        let unused = tokens.find(|&token| self.open.iter().all(|socket| socket.token != token));
+        let token = unused.unwrap_or(Token(self.first_token));
+        let stream = dialer.open(now, &mut target, token, &mut self.caller)?;
         self.open.reserve_exact(1);
         self.open.push(Socket {
             conn,
+            token,
             target,
             stream,
             connected: false,
@@ -180,6 +185,13 @@ impl Sockets {
 }
 
 impl Socket {
+    fn wake(&mut self, ending: bool) {
+        self.awake = true;
+        if let Some(stream) = &mut self.stream {
+            stream.wake(ending);
+        }
+    }
+
     fn connect(
         &mut self,
         now: Time,
@@ -188,7 +200,7 @@ impl Socket {
         dialer: &mut Dialer,
     ) -> io::Result<()> {
         let Some(stream) = &mut self.stream else {
-            self.stream = dialer.open(now, &mut self.target, caller)?;
+            self.stream = dialer.open(now, &mut self.target, self.token, caller)?;
             return Ok(());
         };
         stream.advance(now)?;

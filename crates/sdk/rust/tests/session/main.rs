@@ -4,4 +4,5 @@ mod failover;
 mod inputs;
 mod rig;
 mod snapshots;
+mod standby;
 mod turns;

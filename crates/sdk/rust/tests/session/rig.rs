@@ -79,7 +79,11 @@ pub fn pass(seat: Option<Seat>) -> Pass {
 
 impl Rig {
     pub fn new(seat: Option<Seat>) -> Rig {
-        let config = Config { jitter_buffer: false, trace: true, ..Config::default() };
+        Rig::with(seat, false)
+    }
+
+    pub fn with(seat: Option<Seat>, standby: bool) -> Rig {
+        let config = Config { jitter_buffer: false, standby, trace: true, ..Config::default() };
         let mut rig = Rig {
             session: Session::new(Time::ZERO, pass(seat), config),
             now: Time::ZERO,

@@ -35,6 +35,11 @@ const COUNTERS: &[Description] = &[
         "Connections without a ticket that were closed to make room for others",
     ),
     (
+        "ironfield_edge_standby_fetches_total",
+        "Times that a player asked its standby here for a turn that was late elsewhere",
+    ),
+    ("ironfield_edge_standby_turns_total", "Turns sent to standbys"),
+    (
         "ironfield_edge_reads_throttled_total",
         "Times that a connection was left unread because it had sent too much",
     ),
@@ -127,6 +132,7 @@ const GAUGES: &[Description] = &[
     ("process_resident_memory_bytes", "Resident memory"),
     ("ironfield_edge_players", "Players connected here"),
     ("ironfield_edge_spectators", "Spectators connected here"),
+    ("ironfield_edge_standbys", "Players' idle second connections here"),
     ("ironfield_edge_unauthenticated", "Connections that have not shown a ticket yet"),
     (
         "ironfield_edge_feeds",

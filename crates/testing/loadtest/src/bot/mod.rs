@@ -68,6 +68,7 @@ impl Bot {
             // Latency is measured until the bot holds a turn, not until a game would display it.
             jitter_buffer: false,
             from_seed: seat.is_some() && incarnation == 0,
+            standby: context.plan.workload.cluster.standby,
             trace: recorder.is_some(),
         };
         Bot {

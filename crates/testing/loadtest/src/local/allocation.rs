@@ -7,9 +7,9 @@
 
 use crate::cluster::Cores;
 
-/// The most bots in one worker. A process may be limited to 20,000 descriptors, and during a
-/// failover a bot dials more than one edge.
-const BOTS_PER_WORKER_MAX: usize = 8000;
+/// The most bots in one worker. A process may be limited to 20,000 descriptors, and a bot has a
+/// connection, a standby, and sometimes a third that it is dialling.
+const BOTS_PER_WORKER_MAX: usize = 6000;
 /// The bots in one worker when there are cores to spare. They use less than half a core.
 const BOTS_PER_WORKER: usize = 3000;
 /// A machine with fewer cores is never divided, because half of it would be too little for several
@@ -64,6 +64,6 @@ mod tests {
     fn any_other_run_shares_them() {
         assert_eq!(allocation(15_000, 0..32), CoreAllocation { workers: 5, cores: None });
         assert_eq!(allocation(15_000, 0..8), CoreAllocation { workers: 4, cores: None });
-        assert_eq!(allocation(200_000, 0..32), CoreAllocation { workers: 25, cores: None });
+        assert_eq!(allocation(200_000, 0..32), CoreAllocation { workers: 34, cores: None });
     }
 }

@@ -130,7 +130,8 @@ impl<'a> BotThread<'a> {
     }
 
     fn admit(&mut self, bot_spec: BotSpec) {
-        let bot = Bot::new(bot_spec, Token(self.bots.vacant_key()), self.context);
+        let bot =
+            Bot::new(bot_spec, Token(self.bots.vacant_key() * sdk::Sockets::TOKENS), self.context);
         let key = self.bots.insert(PolledBot { bot, in_backlog: false });
         self.deadlines.resize(self.deadlines.len().max(key + 1), Time::NEVER);
         self.wake(key);
@@ -155,10 +156,10 @@ impl<'a> BotThread<'a> {
         }
         let events: Vec<_> = events.iter().collect();
         for events in events.chunks(prefetch::BATCH) {
-            let keys = events.iter().map(|event| event.token().0);
+            let keys = events.iter().map(|event| event.token().0 / sdk::Sockets::TOKENS);
             self.fetch(keys.clone());
             for event in events {
-                if let Some(polled) = self.bots.get_mut(event.token().0) {
+                if let Some(polled) = self.bots.get_mut(event.token().0 / sdk::Sockets::TOKENS) {
                     polled.bot.sockets.on_event(event);
                 }
             }

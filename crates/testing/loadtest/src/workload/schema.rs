@@ -28,6 +28,8 @@ pub struct Shape {
     pub sidecars: usize,
     pub threads: usize,
     pub transport: Transport,
+    /// Whether players keep a standby connection, as the SDKs do by default.
+    pub standby: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,7 +189,14 @@ impl Default for Workload {
 
 impl Default for Shape {
     fn default() -> Shape {
-        Shape { hosts: 5, gateways: 0, sidecars: 0, threads: 4, transport: Transport::Tcp }
+        Shape {
+            hosts: 5,
+            gateways: 0,
+            sidecars: 0,
+            threads: 4,
+            transport: Transport::Tcp,
+            standby: true,
+        }
     }
 }
 

@@ -57,6 +57,7 @@ pub fn small_cell(hosts: usize, seed: u64) -> Scenario {
         config: Config::new(NodeId(1), CellId(0), 0),
         upstream_delay: ms(1),
         sync_time: ms(2),
+        standbys: false,
         load: Default::default(),
         matches: vec![duel(10)],
         faults: Vec::new(),

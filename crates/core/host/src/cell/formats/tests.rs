@@ -58,7 +58,7 @@ fn a_committed_entry_that_cannot_be_read_stops_the_host() {
     let compact = wire::encode(&Command::Compact { elapsed_s: 1 });
     for (command, why) in [
         (vec![OLD.0, 99], FormatError::Mismatch(OLD)),
-        (wire::encode(&Command::Records(&[0, 5, 0])), FormatError::Mismatch(OLD)),
+        (OLD.tagged(&Command::Records(&[0, 5, 0])), FormatError::Mismatch(OLD)),
         (NEW.tagged(&Command::Barrier), FormatError::TooNew { found: NEW, newest: OLD }),
     ] {
         let (mut cx, state) = (context(), wire::encode(&State::default()));

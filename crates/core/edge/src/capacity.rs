@@ -1,0 +1,108 @@
+//! Counts an edge's clients, and decides who must make way when it is full.
+//!
+//! A player gets in ahead of a spectator, and a spectator ahead of a standby. There are two limits:
+//! one on all clients, and a lower one on those that use a socket of their own, since a process has
+//! only so many descriptors. UDP clients share one socket, and count only against the first.
+
+use crate::{ConnId, Settings};
+use std::collections::BTreeMap;
+
+/// Spectators and standbys stop at this share of a limit, which leaves room for players who fail over.
+const NON_PLAYERS_STOP_AT_PERCENT: usize = 85;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Player,
+    Spectator,
+    Standby,
+}
+
+/// What one client counts as.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub kind: Kind,
+    pub has_socket: bool,
+    /// Orders clients by arrival, and is never used twice.
+    pub serial: u64,
+}
+
+pub enum Verdict {
+    Admit,
+    /// The client may come in once this one has been sent away.
+    Replace(ConnId),
+    Refuse,
+}
+
+#[derive(Default)]
+pub struct Pool {
+    max: usize,
+    pub players: usize,
+    pub spectators: BTreeMap<u64, ConnId>,
+    pub standbys: BTreeMap<u64, ConnId>,
+}
+
+impl Pool {
+    fn judge(&self, kind: Kind) -> Verdict {
+        // The newest has the least to lose.
+        let newest = |clients: &BTreeMap<u64, ConnId>| clients.values().next_back().copied();
+        let share = self.max * NON_PLAYERS_STOP_AT_PERCENT / 100;
+        let watching = self.players + self.spectators.len();
+        let all = watching + self.standbys.len();
+        let victim = match kind {
+            Kind::Standby if all >= share => None,
+            Kind::Spectator if watching >= share => None,
+            Kind::Spectator | Kind::Player if all >= self.max => {
+                newest(&self.standbys).or(newest(&self.spectators))
+            }
+            _ => return Verdict::Admit,
+        };
+        victim.map_or(Verdict::Refuse, Verdict::Replace)
+    }
+}
+
+pub struct Capacity {
+    pub all: Pool,
+    with_sockets: Pool,
+}
+
+impl Capacity {
+    pub fn new(settings: &Settings) -> Capacity {
+        Capacity {
+            all: Pool { max: settings.clients_max, ..Pool::default() },
+            with_sockets: Pool { max: settings.socket_clients_max, ..Pool::default() },
+        }
+    }
+
+    pub fn judge(&self, Claim { kind, has_socket, .. }: Claim) -> Verdict {
+        let by_sockets = if has_socket { self.with_sockets.judge(kind) } else { Verdict::Admit };
+        match (by_sockets, self.all.judge(kind)) {
+            (Verdict::Admit, verdict) | (_, verdict @ Verdict::Refuse) => verdict,
+            // A client with a socket frees a place under both limits.
+            (verdict, _) => verdict,
+        }
+    }
+
+    pub fn insert(&mut self, claim: Claim, conn: ConnId) {
+        for pool in self.pools_of(claim) {
+            match claim.kind {
+                Kind::Player => pool.players += 1,
+                Kind::Spectator => _ = pool.spectators.insert(claim.serial, conn),
+                Kind::Standby => _ = pool.standbys.insert(claim.serial, conn),
+            }
+        }
+    }
+
+    pub fn remove(&mut self, claim: Claim) {
+        for pool in self.pools_of(claim) {
+            match claim.kind {
+                Kind::Player => pool.players -= 1,
+                Kind::Spectator => _ = pool.spectators.remove(&claim.serial),
+                Kind::Standby => _ = pool.standbys.remove(&claim.serial),
+            }
+        }
+    }
+
+    fn pools_of(&mut self, claim: Claim) -> impl Iterator<Item = &mut Pool> {
+        std::iter::once(&mut self.all).chain(claim.has_socket.then_some(&mut self.with_sockets))
+    }
+}

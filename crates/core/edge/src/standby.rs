@@ -1,0 +1,186 @@
+//! A standby is a player's second connection, kept idle at an edge on another machine.
+//!
+//! An idle standby costs the edge its memory and costs the hosts nothing. When a turn is late on its
+//! first connection, the player sends `Fetch` here. The edge then joins the room's feed for a short
+//! while, sends the turns that were asked for as they come, and forwards the player's inputs. None
+//! of that touches the seat, so a false alarm does no harm. If the first connection stays silent,
+//! the player sends `Hello` here and the standby becomes an ordinary connection, with no handshake.
+
+use crate::capacity::{Claim, Kind};
+use crate::conn::Stage;
+use crate::feed::{FeedKey, Supply};
+use crate::from_client::Dismissal;
+use crate::scheduler::{Class, Work};
+use crate::to_client::PROMPT_WRITE_BYTES;
+use crate::unsaved::Unsaved;
+use crate::{ConnId, Edge};
+use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{MatchId, Seat, Time, TurnNumber};
+use std::time::Duration;
+
+/// How long a standby stays on its room's feed after its last `Fetch`. By then the player has its
+/// turns again, or has moved.
+const ACTIVE_FOR: Duration = Duration::from_secs(1);
+
+pub struct Standby {
+    pub claim: Claim,
+    room: MatchId,
+    grant: Grant,
+    /// The first turn that has not been sent. It never falls, so asking twice costs nothing.
+    next: TurnNumber,
+    active: Option<Box<Active>>,
+}
+
+/// What a standby has only while it is on its room's feed.
+struct Active {
+    feed: FeedKey,
+    seat: Seat,
+    /// The first turn that has not been asked for.
+    until: TurnNumber,
+    asked_at: Time,
+    /// Inputs, to be forwarded again if the leader changes.
+    unsaved: Unsaved,
+}
+
+impl Edge {
+    /// Takes a connection whose first message was `Standby`.
+    pub(crate) fn on_standby(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        ticket: &str,
+    ) -> Result<(), Dismissal> {
+        let Ticket { match_id: room, grant, .. } = self.authenticate(now, id, ticket)?;
+        if let Some(&older) = self.standbys.get(&(room, grant)) {
+            self.dismiss(now, older, CloseReason::Displaced, "");
+        }
+        let claim = self.claim_place(now, id, Kind::Standby)?;
+        self.standbys.insert((room, grant), id);
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        conn.stage = Stage::Standby(Standby { claim, room, grant, next: 0, active: None });
+        conn.notify(&ServerMessage::Alive);
+        self.scheduler.push(Class::Spectator, Work::Write(id), now);
+        Ok(())
+    }
+
+    /// Takes a standby's message, other than `Hello` and `Ping`.
+    pub(crate) fn on_standby_message(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        message: ClientMessage,
+    ) -> Result<(), Dismissal> {
+        let standby = self.conns.standby(id).expect("its bytes are being read");
+        match (message, standby.grant) {
+            (ClientMessage::Fetch { from, until }, Grant::Seat(seat)) => {
+                self.on_fetch(now, id, seat, from, until);
+            }
+            (ClientMessage::Act(input @ Action::Input { .. }), Grant::Seat(_)) => {
+                // The first connection has a copy too, so this one is dropped and never refused.
+                let Some(active) = &mut standby.active else { return Ok(()) };
+                let (key, seat) = (active.feed, active.seat);
+                if active.unsaved.take(now, self.feeds[key].seen(seat), input) == Ok(true) {
+                    self.forward(key, seat, input);
+                }
+            }
+            _ => return Err((CloseReason::Malformed, "a standby cannot send that message")),
+        }
+        Ok(())
+    }
+
+    fn on_fetch(&mut self, now: Time, id: ConnId, seat: Seat, from: TurnNumber, until: TurnNumber) {
+        self.counts.standby_fetches += 1;
+        self.scheduler.push(Class::Turn, Work::Write(id), now);
+        let standby = self.conns.standby(id).expect("its bytes are being read");
+        standby.next = standby.next.max(from);
+        if let Some(active) = &mut standby.active {
+            (active.until, active.asked_at) = (until, now);
+            return;
+        }
+        let room = standby.room;
+        let is_new_feed = self.feeds.of_room(room).is_none();
+        let feed = self.feed_for(now, room, Start::Turn(from));
+        self.feeds[feed].standbys[seat.index()] = Some(id);
+        let active = Active { feed, seat, until, asked_at: now, unsaved: Unsaved::default() };
+        self.conns.standby(id).expect("it was one just now").active = Some(Box::new(active));
+        if is_new_feed {
+            self.open_feed(now, feed);
+        }
+    }
+
+    /// A host that speaks only the first format takes no inputs but from the seat's holder. Those
+    /// then wait until the player moves.
+    fn forward(&mut self, key: FeedKey, seat: Seat, action: Action) {
+        let (Some(route), Action::Input { seq, payload }) = (self.feeds[key].route(), action)
+        else {
+            return;
+        };
+        let upstream = self.upstream(route);
+        if let Some(needs) = Needs::met_by(upstream.format) {
+            upstream.send(&ToHost::Forward { needs, feed: route.id, seat, seq, payload });
+        }
+    }
+
+    /// Forwards a standby's unsaved inputs again, to a leader at which its feed has just been opened.
+    pub(crate) fn forward_again(&mut self, now: Time, id: ConnId) {
+        let Some(mut active) = self.conns.standby(id).and_then(|it| it.active.take()) else {
+            return;
+        };
+        let Active { feed, seat, unsaved, .. } = &mut *active;
+        unsaved
+            .resend(now, self.feeds[*feed].seen(*seat), |input| self.forward(*feed, *seat, input));
+        self.conns.standby(id).expect("it was one just now").active = Some(active);
+    }
+
+    /// Appends a standby's notices, and those of the turns that it asked for which are here. Turns
+    /// that have left the ring are not fetched: a player that far behind has moved by now.
+    pub(crate) fn fill_standby(&mut self, now: Time, id: ConnId, out: &mut Vec<u8>) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        let (Stage::Standby(standby), None) = (&mut conn.stage, conn.blocked_since) else { return };
+        out.extend(std::mem::take(&mut conn.notices));
+        let Some(active) = &standby.active else { return };
+        let ring = &self.feeds[active.feed].ring;
+        let until = active.until.min(ring.next());
+        if (ring.first()..until).contains(&standby.next) {
+            let after = ring.copy(standby.next, until, out, PROMPT_WRITE_BYTES);
+            self.counts.standby_turns += u64::from(after - standby.next);
+            standby.next = after;
+            if after < until {
+                self.scheduler.push(Class::Turn, Work::Write(id), now);
+            }
+        }
+    }
+
+    /// The sweep's visit to a standby.
+    pub(crate) fn visit_standby(&mut self, now: Time, id: ConnId) -> Result<(), Dismissal> {
+        let Some(standby) = self.conns.standby(id) else { return Ok(()) };
+        let room = standby.room;
+        if let Some(active) = &standby.active {
+            let is_refused = matches!(self.feeds[active.feed].supply, Supply::Refused(_));
+            if is_refused || now - active.asked_at >= ACTIVE_FOR {
+                self.leave_feed(id);
+            }
+        }
+        // A standby that would be of no use is closed, so that its player finds a better one.
+        self.check_can_serve(now, room)
+    }
+
+    /// Makes a standby idle again.
+    pub(crate) fn leave_feed(&mut self, id: ConnId) {
+        if let Some(active) = self.conns.standby(id).and_then(|standby| standby.active.take()) {
+            self.feeds[active.feed].standbys[active.seat.index()] = None;
+        }
+    }
+
+    /// Gives up whatever place a standby holds. The caller changes its stage.
+    pub(crate) fn release_standby(&mut self, id: ConnId) {
+        self.leave_feed(id);
+        if let Some(standby) = self.conns.standby(id) {
+            self.standbys.remove(&(standby.room, standby.grant));
+            self.capacity.remove(standby.claim);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+use crate::rig::*;
+
+fn standby(rig: &mut Rig, grant: Grant) -> usize {
+    let ticket = keys().sign(&Ticket { match_id: room(), grant, expires_unix_s: 1000 });
+    let client = rig.connect();
+    rig.says(client, &ClientMessage::Standby { version: VERSION, ticket: &ticket });
+    rig.wait_ms(5);
+    client
+}
+
+fn seat(seat: u8) -> Grant {
+    Grant::Seat(Seat(seat))
+}
+
+fn is_about_a_room(message: &ToHost) -> bool {
+    !matches!(message, ToHost::Ping)
+}
+
+#[test]
+fn an_idle_standby_is_sent_nothing_and_costs_the_hosts_nothing() {
+    let mut rig = Rig::new();
+    let client = standby(&mut rig, seat(0));
+    rig.play(30);
+    assert_eq!(rig.clients[client].messages(), [ServerMessage::Alive]);
+    assert_eq!(rig.hosts[0].count(is_about_a_room), 0);
+}
+
+#[test]
+fn a_fetch_gets_only_the_turns_that_it_asks_for_and_each_of_them_once() {
+    let mut rig = Rig::new();
+    let client = standby(&mut rig, seat(0));
+    for _ in 0..3 {
+        rig.says(client, &ClientMessage::Fetch { from: 0, until: 2 });
+        rig.wait_ms(5);
+        rig.play(2);
+    }
+    assert_eq!(rig.clients[client].turns(), [0, 1]);
+    assert_eq!(rig.hosts[0].count(|it| matches!(it, ToHost::Attach { .. })), 0);
+    rig.play(25);
+    assert_eq!(rig.edge.stats().feeds, 0);
+}
+
+#[test]
+fn a_standbys_inputs_are_forwarded_again_to_the_next_leader() {
+    let mut rig = Rig::new();
+    let client = standby(&mut rig, seat(0));
+    rig.says(client, &ClientMessage::Fetch { from: 0, until: 1 });
+    rig.acts(client, input(7));
+    rig.wait_ms(20);
+    rig.elect(1);
+    rig.wait_ms(20);
+    for host in &rig.hosts {
+        assert_eq!(host.count(|it| matches!(it, ToHost::Forward { seq: 7, .. })), 1);
+        assert_eq!(host.actions(), []);
+    }
+}
+
+#[test]
+fn hello_makes_a_standby_an_ordinary_connection() {
+    let mut rig = Rig::new();
+    let client = standby(&mut rig, seat(0));
+    rig.says(client, &ClientMessage::Fetch { from: 0, until: 1 });
+    let ticket = keys().sign(&Ticket { match_id: room(), grant: seat(0), expires_unix_s: 1000 });
+    rig.says(
+        client,
+        &ClientMessage::Hello { version: VERSION, ticket: &ticket, start: Start::Turn(0) },
+    );
+    rig.wait_ms(5);
+    rig.play(3);
+    assert_eq!(rig.clients[client].turns(), [0, 1, 2]);
+    assert_eq!((rig.edge.stats().players, rig.edge.stats().standbys), (1, 0));
+}
+
+#[test]
+fn a_spectators_standby_cannot_fetch_its_way_past_the_delay() {
+    let mut rig = Rig::new();
+    let client = standby(&mut rig, Grant::View { serial: 1 });
+    rig.says(client, &ClientMessage::Fetch { from: 0, until: 9 });
+    rig.play(2);
+    assert_eq!(
+        (rig.clients[client].turns(), rig.clients[client].bye()),
+        (vec![], Some(CloseReason::Malformed))
+    );
+}
+
+#[test]
+fn a_ticket_is_good_for_one_standby_at_a_time() {
+    let mut rig = Rig::new();
+    let clients = [standby(&mut rig, seat(0)), standby(&mut rig, seat(0))];
+    assert_eq!(clients.map(|it| rig.clients[it].bye()), [Some(CloseReason::Displaced), None]);
+}
+
+#[test]
+fn a_standby_at_an_edge_that_is_cut_off_or_draining_is_closed() {
+    let cut_off = |rig: &mut Rig| rig.hosts.iter_mut().for_each(|host| host.cut_off = true);
+    let drain = |rig: &mut Rig| rig.edge.drain(rig.now, Vec::new());
+    for fail in [cut_off, drain] {
+        let mut rig = Rig::new();
+        let client = standby(&mut rig, seat(0));
+        fail(&mut rig);
+        rig.wait_ms(300);
+        assert_eq!(rig.clients[client].bye(), Some(CloseReason::Unreachable));
+    }
+}
+
+#[test]
+fn standbys_make_way_for_spectators_and_both_for_players() {
+    let mut rig = Rig::with(Settings { clients_max: 4, ..Settings::default() });
+    let standbys = [0, 1, 2, 3].map(|at| standby(&mut rig, seat(at)));
+    let is_in = |rig: &mut Rig, clients: &[usize]| {
+        rig.wait_ms(50);
+        clients.iter().filter(|&&it| rig.clients[it].bye().is_none()).count()
+    };
+    assert_eq!(is_in(&mut rig, &standbys), 3);
+    let viewers = [(); 2].map(|()| rig.spectator(Start::Turn(0)));
+    assert_eq!((is_in(&mut rig, &standbys), is_in(&mut rig, &viewers)), (2, 2));
+    let players = [4, 5, 6].map(|at| rig.player(at, 0));
+    let counts = [&standbys[..], &viewers, &players].map(|clients| is_in(&mut rig, clients));
+    assert_eq!(counts, [0, 1, 3]);
+}
+
+#[test]
+fn udp_clients_are_not_limited_by_descriptors() {
+    let mut rig =
+        Rig::with(Settings { socket_clients_max: 2, sockets_max: 3, ..Settings::default() });
+    let over_tcp = [0, 1, 2].map(|at| rig.player(at, 0));
+    rig.carrier = Carrier::Datagrams;
+    let over_udp = [3, 4, 5, 6, 7].map(|at| rig.player(at, 0));
+    rig.wait_ms(50);
+    assert_eq!(
+        over_tcp.map(|it| rig.clients[it].bye()),
+        [None, None, Some(CloseReason::Overloaded)]
+    );
+    assert_eq!(over_udp.map(|it| rig.clients[it].bye()), [None; 5]);
+}

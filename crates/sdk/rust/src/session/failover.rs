@@ -1,0 +1,67 @@
+//! The part of a session that uses its standby: hedging while a turn is late, and moving there.
+
+use super::receive::Breach;
+use super::{Position, Session};
+use crate::outlet::ConnId;
+use ironfield_protocol::Time;
+use ironfield_protocol::client::{ClientMessage, ServerMessage, Start};
+use ironfield_protocol::turn::Turn;
+
+impl Session {
+    pub(super) fn tick_standby(&mut self, now: Time) {
+        let Position::Flowing { next, .. } = self.position else { return };
+        if self.route.is_free_to_move()
+            && (self.route.wants_another(now) || self.standby.is_time_to_return_home(now))
+            && let Some(standby) = self.standby.take(now, &mut self.out)
+        {
+            self.route.promote(now, standby, &self.ticket, Start::Turn(next), &mut self.out);
+        }
+        if self.route.is_free_to_move() {
+            self.standby.tick(now, &self.ticket, &mut self.out);
+        }
+        if now >= self.hedge_deadline()
+            && let (Some(conn), Some(spec)) = (self.standby.ready(), &self.spec)
+        {
+            let until = next.saturating_add(self.hedge.fetch(now, spec.period()));
+            self.out.send_on_standby(conn, ClientMessage::Fetch { from: next, until });
+        }
+    }
+
+    pub(super) fn standby_deadline(&self) -> Time {
+        let is_kept =
+            matches!(self.position, Position::Flowing { .. }) && self.route.is_free_to_move();
+        self.hedge_deadline().min(if is_kept { self.standby.deadline() } else { Time::NEVER })
+    }
+
+    fn hedge_deadline(&self) -> Time {
+        let (Some(_), Some(_), Some(spec)) = (self.seat, self.standby.ready(), &self.spec) else {
+            return Time::NEVER;
+        };
+        let sent_at = self.outbox.oldest_unhedged_sent_at().unwrap_or(Time::NEVER);
+        self.hedge.deadline(sent_at + self.route.round_trip() + spec.period())
+    }
+
+    /// Sends the standby a copy of each input that is on its way, if a hedge is under way.
+    pub(super) fn hedge_inputs(&mut self, now: Time) {
+        if let Some(conn) = self.standby.ready().filter(|_| self.hedge.is_active(now)) {
+            self.outbox.hedge_inputs(now, conn, &mut self.out);
+        }
+    }
+
+    pub(super) fn read_standby_message(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        message: ServerMessage,
+    ) -> Result<(), Breach> {
+        match message {
+            ServerMessage::Turn(bytes) => return self.read_turn(now, conn, &Turn::parse(bytes)?),
+            ServerMessage::Alive | ServerMessage::Pong { .. } => {
+                self.standby.answered(now, conn, &mut self.out);
+            }
+            // A `Bye` here is never final: the edge may be full, or too old to know of standbys.
+            _ => self.standby.drop_connection(now, conn, &mut self.out),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,239 @@
+//! Keeps a second, idle connection to an edge on another machine.
+//!
+//! Nearly all of a cold failover is waiting and handshakes. A standby has done its handshakes in
+//! advance, so it can carry turns one round trip after they are missed. This module only keeps the
+//! connection up. `hedge` decides when to use it, and `route` when to move to it.
+//!
+//! It also spreads clients out again after a failure. The first edge of the pass is the client's
+//! home. A client that is elsewhere puts its standby there once it can, and then moves back.
+
+use crate::outlet::{ConnId, Effect, Outlet};
+use ironfield_protocol::client::{ClientMessage, VERSION};
+use ironfield_protocol::{EdgeAddress, NodeId, Time};
+use std::ops::Range;
+use std::time::Duration;
+
+/// How long after a `Welcome` a standby is dialled. After a failure tens of thousands of clients
+/// need new ones, and their handshakes should neither come together nor hold up anybody's return.
+const FIRST_DIAL_MS: Range<u64> = 1000..5000;
+
+/// The wait after a failed dial doubles from the first to the second, so a client notices within
+/// 16 s that an edge is back.
+const RETRY_MIN: Duration = Duration::from_millis(500);
+const RETRY_MAX: Duration = Duration::from_secs(16);
+
+/// How long an edge has to accept a standby, or to answer its `Ping`.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An edge closes a standby that is silent for three times this.
+const PING_EVERY: Duration = Duration::from_secs(5);
+
+/// How long a standby at home must have worked before the client moves there.
+const RETURN_HOME_MS: Range<u64> = 5000..20_000;
+
+/// The least time between two returns, in case home accepts standbys but cannot serve the match.
+const RETURN_HOME_AGAIN: Duration = Duration::from_secs(30);
+
+/// One standby connection, whether or not its edge has accepted it yet.
+pub(crate) struct Connection {
+    pub id: ConnId,
+    pub node: NodeId,
+    /// The beginning of a frame whose end has not arrived.
+    pub partial: Vec<u8>,
+    /// The quickest answer so far.
+    pub round_trip: Option<Duration>,
+    pinged_at: Time,
+    awaits_answer: bool,
+}
+
+impl Connection {
+    fn deadline(&self) -> Time {
+        self.pinged_at + if self.awaits_answer { ANSWER_TIMEOUT } else { PING_EVERY }
+    }
+}
+
+struct Candidate {
+    address: EdgeAddress,
+    not_before: Time,
+}
+
+pub(crate) struct Standby {
+    /// In the order of the pass, in which neighbours are on different machines.
+    edges: Vec<Candidate>,
+    /// The edge that holds the seat, while a standby is wanted beside it.
+    primary: Option<NodeId>,
+    /// A spectator keeps a standby only in order to return home.
+    is_player: bool,
+    ready: Option<Connection>,
+    /// It replaces `ready` if it is accepted.
+    attempt: Option<Connection>,
+    next_dial: Time,
+    retry: Duration,
+    return_home_at: Time,
+    returned_home_at: Option<Time>,
+    rng: fastrand::Rng,
+}
+
+impl Standby {
+    pub fn new(edges: &[EdgeAddress], is_player: bool, seed: u64) -> Standby {
+        let mut standby = Standby {
+            edges: Vec::new(),
+            primary: None,
+            is_player,
+            ready: None,
+            attempt: None,
+            next_dial: Time::NEVER,
+            retry: RETRY_MIN,
+            return_home_at: Time::NEVER,
+            returned_home_at: None,
+            rng: fastrand::Rng::with_seed(!seed),
+        };
+        standby.learn(edges);
+        standby
+    }
+
+    /// Takes note of edges' addresses. One that was not known before comes last.
+    pub fn learn(&mut self, edges: &[EdgeAddress]) {
+        for address in edges.iter().cloned() {
+            match self.edges.iter().position(|known| known.address.node == address.node) {
+                Some(at) => self.edges[at].address = address,
+                None if self.edges.len() < crate::route::EDGES_MAX => {
+                    self.edges.push(Candidate { address, not_before: Time::ZERO });
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// The client has been welcomed at `node`, so a standby should be kept somewhere else.
+    pub fn welcomed(&mut self, now: Time, node: NodeId, out: &mut Outlet) {
+        if self.connections().any(|connection| connection.node == node) {
+            self.close_all(out);
+        }
+        self.primary = Some(node);
+        self.next_dial = now + self.some_ms(FIRST_DIAL_MS);
+    }
+
+    pub fn ready(&self) -> Option<ConnId> {
+        self.ready.as_ref().map(|connection| connection.id)
+    }
+
+    pub fn connection(&mut self, id: ConnId) -> Option<&mut Connection> {
+        self.ready.iter_mut().chain(&mut self.attempt).find(|connection| connection.id == id)
+    }
+
+    /// Hands the standby over, for the client to move to it.
+    pub fn take(&mut self, now: Time, out: &mut Outlet) -> Option<Connection> {
+        let connection = self.ready.take()?;
+        if self.is_home(connection.node) {
+            cov_mark::hit!(client_returns_home);
+            self.returned_home_at = Some(now);
+        }
+        self.close_all(out);
+        self.next_dial = now + self.some_ms(FIRST_DIAL_MS);
+        Some(connection)
+    }
+
+    /// Whether the client should move to its standby although its connection works.
+    pub fn is_time_to_return_home(&self, now: Time) -> bool {
+        now >= self.return_home_at
+    }
+
+    /// The edge has sent `Alive` or `Pong`.
+    pub fn answered(&mut self, now: Time, id: ConnId, out: &mut Outlet) {
+        let Some(connection) = self.connection(id).filter(|it| it.awaits_answer) else { return };
+        let sample = now - connection.pinged_at;
+        connection.round_trip = Some(connection.round_trip.map_or(sample, |best| best.min(sample)));
+        connection.awaits_answer = false;
+        let Some(accepted) = self.attempt.take_if(|attempt| attempt.id == id) else { return };
+        self.return_home_at = Time::NEVER;
+        if self.is_home(accepted.node) {
+            let earliest = self.returned_home_at.map_or(now, |at| at + RETURN_HOME_AGAIN);
+            self.return_home_at = earliest.max(now) + self.some_ms(RETURN_HOME_MS);
+        }
+        if let Some(replaced) = self.ready.replace(accepted) {
+            out.effects.push_back(Effect::Close { conn: replaced.id });
+        }
+    }
+
+    /// Gives up a connection that has closed, been refused or gone silent.
+    pub fn drop_connection(&mut self, now: Time, id: ConnId, out: &mut Outlet) {
+        let Some(&mut Connection { node, .. }) = self.connection(id) else { return };
+        out.effects.push_back(Effect::Close { conn: id });
+        self.attempt.take_if(|attempt| attempt.id == id);
+        if self.ready.take_if(|ready| ready.id == id).is_some() {
+            (self.return_home_at, self.retry) = (Time::NEVER, RETRY_MIN);
+        }
+        self.next_dial = now + self.retry * self.rng.u32(50..=100) / 100;
+        self.retry = RETRY_MAX.min(2 * self.retry);
+        if let Some(edge) = self.edges.iter_mut().find(|edge| edge.address.node == node) {
+            // The next dial goes to another edge, if there is one.
+            edge.not_before = now + RETRY_MAX / 2;
+        }
+    }
+
+    /// Closes every connection, and dials none until the next `Welcome`.
+    pub fn close_all(&mut self, out: &mut Outlet) {
+        for connection in self.ready.take().into_iter().chain(self.attempt.take()) {
+            out.effects.push_back(Effect::Close { conn: connection.id });
+        }
+        (self.next_dial, self.return_home_at, self.retry) = (Time::NEVER, Time::NEVER, RETRY_MIN);
+    }
+
+    pub fn deadline(&self) -> Time {
+        let dial_at = self.better_edges().map(|edge| edge.not_before.max(self.next_dial)).min();
+        let deadlines = self.connections().map(Connection::deadline).chain(dial_at);
+        deadlines.fold(self.return_home_at, Time::min)
+    }
+
+    pub fn tick(&mut self, now: Time, ticket: &str, out: &mut Outlet) {
+        let is_silent = |it: &&Connection| it.awaits_answer && now >= it.deadline();
+        while let Some(id) = { self.connections().find(is_silent).map(|silent| silent.id) } {
+            self.drop_connection(now, id, out);
+        }
+        if let Some(ready) = self.ready.as_mut().filter(|ready| now >= ready.deadline()) {
+            (ready.pinged_at, ready.awaits_answer) = (now, true);
+            out.send_on_standby(ready.id, ClientMessage::Ping { token: 0 });
+        }
+        if now >= self.next_dial
+            && let Some(edge) = { self.better_edges().find(|edge| now >= edge.not_before) }
+        {
+            let (node, id) = (edge.address.node, out.dial(edge.address.clone()));
+            out.send_on_standby(id, ClientMessage::Standby { version: VERSION, ticket });
+            let (partial, round_trip) = (Vec::new(), None);
+            self.attempt = Some(Connection {
+                id,
+                node,
+                partial,
+                round_trip,
+                pinged_at: now,
+                awaits_answer: true,
+            });
+        }
+    }
+
+    /// The edges that are worth dialling now, best first: home, and then those that follow the
+    /// primary in the pass. The list stops short of the standby that there is.
+    fn better_edges(&self) -> impl Iterator<Item = &Candidate> {
+        let primary = self.primary.filter(|_| self.attempt.is_none());
+        let at = self.edges.iter().position(|edge| Some(edge.address.node) == primary);
+        let home = at.filter(|&at| at > 0).map(|_| 0);
+        let others =
+            at.filter(|_| self.is_player).map(|at| (at + 1..self.edges.len()).chain(1..at));
+        let ready = self.ready.as_ref().map(|ready| ready.node);
+        let edges = home.into_iter().chain(others.into_iter().flatten()).map(|at| &self.edges[at]);
+        edges.take_while(move |edge| Some(edge.address.node) != ready)
+    }
+
+    fn connections(&self) -> impl Iterator<Item = &Connection> {
+        self.ready.iter().chain(&self.attempt)
+    }
+
+    fn is_home(&self, node: NodeId) -> bool {
+        self.edges.first().is_some_and(|home| home.address.node == node)
+    }
+
+    fn some_ms(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_millis(self.rng.u64(range))
+    }
+}

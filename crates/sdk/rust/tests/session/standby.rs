@@ -1,0 +1,144 @@
+use crate::rig::*;
+use ironfield_client::Notice;
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{NodeId, Seat};
+
+const PRIMARY: usize = 0;
+const STANDBY: usize = 1;
+
+/// Plays on `primary` until another connection is dialled, and returns that connection's node.
+fn next_dial(rig: &mut Rig, primary: usize) -> u32 {
+    let before = rig.conns.len();
+    for _ in 0..600 {
+        rig.live(primary, 1);
+        if rig.conns.len() > before {
+            return rig.conns[before].node;
+        }
+    }
+    panic!("nothing was dialled in a minute");
+}
+
+/// A player at edge 1 whose standby at edge 2 has been accepted.
+fn with_standby() -> Rig {
+    let mut rig = Rig::with(Some(SEAT), true);
+    rig.welcome(PRIMARY);
+    assert_eq!(next_dial(&mut rig, PRIMARY), 2);
+    assert!(matches!(rig.conns[STANDBY].messages()[..], [ClientMessage::Standby { .. }]));
+    rig.say(STANDBY, ServerMessage::Alive);
+    rig.notices.clear();
+    rig
+}
+
+/// The turns that each `Fetch` has asked for, counted from `first`.
+fn fetches(rig: &Rig, first: usize) -> Vec<(usize, usize)> {
+    let range = |message| match message {
+        ClientMessage::Fetch { from, until } => {
+            Some((from as usize - first, until as usize - first))
+        }
+        _ => None,
+    };
+    rig.conns[STANDBY].messages().into_iter().filter_map(range).collect()
+}
+
+#[test]
+fn a_false_alarm_costs_one_message_and_keeps_the_seat() {
+    let mut rig = with_standby();
+    rig.live(PRIMARY, 10);
+    let late = rig.close(&[], &[]);
+    rig.wait(140);
+    rig.deliver(PRIMARY, late);
+    rig.deliver(STANDBY, late);
+    rig.live(PRIMARY, 10);
+    assert_eq!(fetches(&rig, late), [(0, 1)]);
+    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
+    assert_eq!((rig.session.edge(), &rig.notices[..]), (Some(NodeId(1)), &[][..]));
+}
+
+#[test]
+fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interruption() {
+    let mut rig = with_standby();
+    let (first, seq) = (rig.log.len(), rig.send(b"move"));
+    rig.wait(40);
+    for _ in 0..3 {
+        rig.turn(STANDBY, &[], &[]);
+    }
+    assert_eq!(fetches(&rig, first), [(0, 1), (1, 5), (2, 6), (3, 7)]);
+    assert_eq!(rig.conns[STANDBY].input_seqs(), [seq]);
+
+    rig.turn(STANDBY, &[(seq, b"move")], &[]);
+    rig.live(STANDBY, 2);
+    let is_hello =
+        |it: &ClientMessage| matches!(it, ClientMessage::Hello { start: Start::Turn(_), .. });
+    assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
+    rig.welcome(STANDBY);
+    assert_eq!(
+        rig.notices,
+        [Notice::InputSaved { seq }, Notice::Connected { node: NodeId(2), again: true }]
+    );
+    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
+    assert_eq!((rig.conns.len(), rig.conns[PRIMARY].open), (2, false));
+}
+
+#[test]
+fn an_unanswered_fetch_is_repeated_a_few_times() {
+    let mut rig = with_standby();
+    let first = rig.log.len();
+    for _ in 0..15 {
+        rig.wait(100);
+        rig.say(PRIMARY, ServerMessage::Alive);
+    }
+    assert_eq!(fetches(&rig, first), [(0, 1), (0, 4), (0, 4), (0, 4)]);
+}
+
+#[test]
+fn an_input_that_no_turn_brings_goes_to_the_standby_too() {
+    let mut rig = with_standby();
+    let prompt = rig.send(b"move");
+    rig.turn(PRIMARY, &[(prompt, b"move")], &[]);
+    let stuck = rig.send(b"stop");
+    rig.live(PRIMARY, 3);
+    assert_eq!(rig.conns[STANDBY].input_seqs(), [stuck]);
+}
+
+#[test]
+fn no_turn_is_late_during_a_pause() {
+    let mut rig = with_standby();
+    rig.turn(PRIMARY, &[], &[Event::Paused]);
+    for _ in 0..10 {
+        rig.wait(200);
+        rig.say(PRIMARY, ServerMessage::Alive);
+    }
+    assert_eq!(fetches(&rig, 0), []);
+}
+
+#[test]
+fn a_standby_that_is_refused_or_stops_answering_is_replaced() {
+    let mut rig = with_standby();
+    assert_eq!(next_dial(&mut rig, PRIMARY), 3);
+    assert!(!rig.conns[STANDBY].open);
+    // This is what a server that knows nothing of standbys says.
+    rig.bye(2, CloseReason::Malformed);
+    assert_eq!(next_dial(&mut rig, PRIMARY), 2);
+    assert_eq!(rig.notices, []);
+}
+
+#[test]
+fn a_client_returns_to_its_first_edge_once_that_works_again() {
+    for seat in [Some(Seat(0)), None] {
+        let mut rig = Rig::with(seat, true);
+        rig.hang_up(0);
+        rig.welcome(1);
+        assert_eq!(next_dial(&mut rig, 1), 1);
+        let began = rig.now_ms();
+        while !matches!(rig.conns[2].messages().last(), Some(ClientMessage::Hello { .. })) {
+            rig.say(2, ServerMessage::Alive);
+            rig.live(1, 1);
+            assert!(rig.now_ms() - began < 21_000);
+        }
+        rig.notices.clear();
+        rig.bye(1, CloseReason::Displaced);
+        rig.welcome(2);
+        assert_eq!(rig.notices, [Notice::Connected { node: NodeId(1), again: true }]);
+    }
+}
