@@ -15,6 +15,12 @@ pub enum Command {
         #[arg(long)]
         name: Vec<String>,
     },
+    /// Add host names or addresses to the nodes' certificate, as a new host needs
+    AddName {
+        dir: PathBuf,
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
     /// Print the key for the HTTP API
     Show { dir: PathBuf },
     /// Take one kind of key through one step of its replacement
@@ -35,6 +41,16 @@ pub fn run(command: Command) -> Result<ExitCode> {
             println!("Made {dir}. Copy it to every server, without authority.key.");
             println!(
                 "Clients need only {}; `ironfield keys show {dir}` prints the API key.",
+                keys::TRUST_FILE
+            );
+        }
+        Command::AddName { dir, names } => {
+            let names = keys::add_names(&dir, &names)?;
+            println!("The certificate now bears the names {}.", names.join(", "));
+            println!(
+                "Copy {} to every server, without authority.key. No restart is needed, and clients \
+                 can keep their {}.",
+                dir.display(),
                 keys::TRUST_FILE
             );
         }

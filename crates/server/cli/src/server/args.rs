@@ -1,5 +1,6 @@
 //! Every setting of a host or a gateway.
 
+use super::advertise::AdvertiseArgs;
 use clap::value_parser;
 use ironfield_protocol::{CellId, NodeId};
 use std::net::SocketAddr;
@@ -51,19 +52,13 @@ pub struct NodeArgs {
     /// For clients, unencrypted: on loopback only, unless --plaintext
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub tcp: Option<SocketAddr>,
-    /// The name or address by which others reach this node, if not the one that it listens on
-    #[arg(long, value_name = "HOST", help_heading = "Listening")]
-    pub advertise: Option<String>,
-    /// The same for clients alone, if it differs
-    #[arg(long, value_name = "HOST", help_heading = "Listening")]
-    pub advertise_clients: Option<String>,
     /// No TLS on peer connections, the API and WebSockets. Anyone on the network can then read and forge them
     #[arg(long, help_heading = "Listening")]
     pub plaintext: bool,
 
     /// A host of this cell; repeat it. The list may include this node. One is enough to join
     /// by. For example, 2@10.0.0.2:7001@10.0.0.2:7000
-    #[arg(long, value_name = "ID@TRUNK@API", help_heading = "Cluster")]
+    #[arg(long, value_name = "ID@PEER_ADDRESS@API", help_heading = "Cluster")]
     pub peer: Vec<Peer>,
     /// The registry of a cluster with many cells
     #[arg(long, value_name = "URL", value_delimiter = ',', help_heading = "Cluster")]
@@ -112,6 +107,9 @@ pub struct NodeArgs {
     )]
     #[cfg_attr(not(feature = "fault-switches"), arg(skip))]
     pub fault_socket: Option<PathBuf>,
+
+    #[command(flatten)]
+    pub advertised: AdvertiseArgs,
 }
 
 #[derive(clap::Args)]

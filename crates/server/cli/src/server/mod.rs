@@ -1,5 +1,6 @@
 //! `ironfield host` and `ironfield gateway`: starts the parts of a node, and stops them in order.
 
+mod advertise;
 mod args;
 mod settings;
 

@@ -1,5 +1,6 @@
 //! Checks the settings against each other, and turns them into each part's own configuration.
 
+use super::advertise::Listener;
 use super::args::{NodeArgs, Peer, ReplicaArgs};
 use anyhow::{Context, Result, bail, ensure};
 use ironfield_protocol::format::Format;
@@ -16,25 +17,24 @@ impl NodeArgs {
     /// What the rest of the cluster is told about this node.
     pub fn describe(&self, host: Option<&ReplicaArgs>) -> Result<NodeInfo> {
         self.check(host)?;
-        let for_servers = self.advertise.as_deref();
-        let for_clients = self.advertise_clients.as_deref().or(for_servers);
-        let client = |address: Option<_>| address.map(|a| advertised(a, for_clients)).transpose();
+        let advertised = |listener, bound: Option<SocketAddr>| {
+            bound.map(|bound| self.advertised.address(listener, bound)).transpose()
+        };
+        let websocket = self.websocket.map(|it| self.advertised.websocket(it, self.plaintext));
         let edge = EdgeAddress {
             node: self.id,
-            tcp: client(self.tcp)?,
-            tls: client(self.tls)?,
-            websocket: client(self.websocket)?.map(|address| self.url("ws", &address)),
-            udp: client(self.udp)?,
+            tcp: advertised(Listener::Tcp, self.tcp)?,
+            tls: advertised(Listener::Tls, self.tls)?,
+            websocket: websocket.transpose()?,
+            udp: advertised(Listener::Udp, self.udp)?,
         };
         Ok(NodeInfo {
             id: self.id,
             cell: self.cell,
             machine: self.machine.clone().unwrap_or_else(|| format!("node-{}", self.id)),
             zone: self.zone.clone().unwrap_or_default(),
-            peer_address: host
-                .map(|host| advertised(host.peer_address, for_servers))
-                .transpose()?,
-            api: Some(self.url("http", &advertised(self.api, for_servers)?)),
+            peer_address: advertised(Listener::Peer, host.map(|host| host.peer_address))?,
+            api: Some(self.api_url(&self.advertised.address(Listener::Api, self.api)?)),
             edge,
         })
     }
@@ -45,6 +45,8 @@ impl NodeArgs {
                 "--tcp {tcp} would carry tickets unencrypted beyond loopback; use --tls, or say --plaintext"
             );
         }
+        let [tcp, tls, websocket] = [self.tcp, self.tls, self.websocket].map(|it| it.is_some());
+        self.advertised.check_port_is_not_shared(tcp, tls, websocket)?;
         let takes_clients = self.tcp.or(self.tls).or(self.websocket).or(self.udp).is_some();
         ensure!(
             host.is_some() || takes_clients,
@@ -74,8 +76,8 @@ impl NodeArgs {
         self.format_max.map_or(Format::NEWEST, Format)
     }
 
-    fn url(&self, plain_scheme: &str, address: &str) -> String {
-        format!("{plain_scheme}{}://{address}", if self.plaintext { "" } else { "s" })
+    fn api_url(&self, address: &str) -> String {
+        format!("http{}://{address}", if self.plaintext { "" } else { "s" })
     }
 
     pub fn peers(&self) -> Vec<NodeInfo> {
@@ -84,7 +86,7 @@ impl NodeArgs {
             id: peer.id,
             cell: self.cell,
             peer_address: peer.peer_address.clone(),
-            api: Some(self.url("http", &peer.api)),
+            api: Some(self.api_url(&peer.api)),
             edge: EdgeAddress { node: peer.id, ..EdgeAddress::default() },
             ..NodeInfo::default()
         };
@@ -171,20 +173,4 @@ fn set<T>(setting: &mut T, given: Option<T>) {
     if let Some(given) = given {
         *setting = given;
     }
-}
-
-fn advertised(listen: SocketAddr, name: Option<&str>) -> Result<String> {
-    Ok(match name {
-        Some(name) if name.parse::<std::net::Ipv6Addr>().is_ok() => {
-            format!("[{name}]:{}", listen.port())
-        }
-        Some(name) if name.contains([':', '/']) => {
-            bail!("advertise a name with no port, not `{name}`")
-        }
-        Some(name) => format!("{name}:{}", listen.port()),
-        None if listen.ip().is_unspecified() => {
-            bail!("nobody can dial {listen}: say with --advertise how this node is reached")
-        }
-        None => listen.to_string(),
-    })
 }

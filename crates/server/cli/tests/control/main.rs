@@ -1,6 +1,7 @@
 //! The control plane, through the real binary: the API, the archive, the registry and the tools.
 //! Every answer that any of these tests gets is checked against `docs/openapi.json`.
 
+mod addresses;
 mod archive;
 mod archive_faults;
 mod cells;

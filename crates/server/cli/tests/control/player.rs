@@ -8,7 +8,12 @@ use std::time::Duration;
 
 /// Plays until the match is over, and returns the world that it ended with.
 pub fn play(pass: &Pass, is_honest: bool) -> JoinHandle<World> {
-    let mut client = Client::connect(pass.clone(), Options::default()).unwrap();
+    play_over(pass, Options::default(), is_honest)
+}
+
+/// Does what [`play`] does, with a chosen transport and trust.
+pub fn play_over(pass: &Pass, options: Options, is_honest: bool) -> JoinHandle<World> {
+    let mut client = Client::connect(pass.clone(), options).unwrap();
     std::thread::spawn(move || {
         let mut world = World::new(&Default::default());
         while !client.is_over() {

@@ -3,6 +3,7 @@
 use super::*;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa};
 use rcgen::{Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::ServerName;
 use std::io::Write;
 
 const NAMES_TAG: &str = "IRONFIELD NODE NAMES";
@@ -80,6 +81,7 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
     if secret_files.iter().chain(&[AUTHORITY_KEY_FILE]).any(|file| dir.join(file).exists()) {
         return Err(at(dir)("there are keys here already"));
     }
+    check_names(names).map_err(at(dir))?;
     std::fs::create_dir_all(dir).map_err(at(dir))?;
     write_authority(dir, &[new_authority().map_err(at(dir))?], names)?;
     for file in secret_files {
@@ -108,6 +110,30 @@ pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysErro
         }
     }
     write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
+}
+
+/// Issues a new certificate for the nodes that bears `new_names` too, and returns all the names that
+/// the operator has given. The authority stays the same, so clients need no new `trust.pem`.
+pub fn add_names(dir: &Path, new_names: &[String]) -> Result<Vec<String>, KeysError> {
+    check_names(new_names).map_err(at(dir))?;
+    let path = dir.join(AUTHORITY_KEY_FILE);
+    let (keys, mut names) = parse_authority(&read(&path)?).map_err(at(&path))?;
+    for name in new_names {
+        if !names.contains(name) {
+            names.push(name.clone());
+        }
+    }
+    write_authority(dir, &keys, &names)?;
+    Ok(names)
+}
+
+/// A certificate can bear any text, but no client would match a name with a port or a scheme.
+fn check_names(names: &[String]) -> Result<(), String> {
+    let is_valid = |name: &str| ServerName::try_from(name.trim_start_matches("*.")).is_ok();
+    match names.iter().find(|name| !is_valid(name)) {
+        Some(name) => Err(format!("`{name}` is not a host name or an IP address")),
+        None => Ok(()),
+    }
 }
 
 pub(super) fn trust_pem(dir: &Path) -> Result<String, KeysError> {

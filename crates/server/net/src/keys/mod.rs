@@ -5,7 +5,7 @@
 //! | File | Holds |
 //! |---|---|
 //! | `authority.pem` | The certificates of the cluster's own authority. |
-//! | `authority.key` | Their keys, and the names to certify. Only [`rotate`] needs it: keep it off the servers. |
+//! | `authority.key` | Their keys, and the names to certify. Only [`rotate`] and [`add_names`] need it: keep it off the servers. |
 //! | `node.pem` | The certificate and key with which servers prove themselves. |
 //! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. |
 //! | `public.pem`, `public.key` | Optional: the operator's own certificate, shown to clients instead. |
@@ -17,7 +17,7 @@ mod resumption;
 mod tls;
 
 pub use ironfield_transport_tls::trust::Trust;
-pub use issue::{Kind, RotationStep, rotate};
+pub use issue::{Kind, RotationStep, add_names, rotate};
 
 use crate::lock;
 use ironfield_protocol::ticket::TicketKeys;

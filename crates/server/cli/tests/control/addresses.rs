@@ -1,0 +1,131 @@
+//! Nodes that are reached by another name, or at another port, than the one they started with.
+
+use crate::lab::{Lab, text, until};
+use crate::player::play_over;
+use ironfield_client::{Options, Transport};
+use ironfield_protocol::NodeId;
+use serde_json::json;
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+
+/// Forwards TCP connections from one port to another, as a container's port mapping does.
+struct PortMapping {
+    bound: SocketAddr,
+    advertised: SocketAddr,
+    connections: Arc<AtomicUsize>,
+}
+
+impl PortMapping {
+    fn to(bound: SocketAddr) -> PortMapping {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let advertised = listener.local_addr().unwrap();
+        let connections = Arc::new(AtomicUsize::new(0));
+        let count = connections.clone();
+        thread::spawn(move || {
+            for outer in listener.incoming().flatten() {
+                let Ok(inner) = TcpStream::connect(bound) else { continue };
+                count.fetch_add(1, Relaxed);
+                forward(outer.try_clone().unwrap(), inner.try_clone().unwrap());
+                forward(inner, outer);
+            }
+        });
+        PortMapping { bound, advertised, connections }
+    }
+}
+
+fn forward(mut from: TcpStream, mut to: TcpStream) {
+    to.set_nodelay(true).ok();
+    thread::spawn(move || {
+        io::copy(&mut from, &mut to).ok();
+        to.shutdown(Shutdown::Both).ok();
+    });
+}
+
+#[test]
+fn servers_and_clients_reach_a_host_through_the_ports_that_it_advertises() {
+    let mut lab = Lab::new(true).with_cell("");
+    let [tls, websocket] = [(); 2].map(|()| PortMapping::to(lab.ports.claim().unwrap()));
+    lab.plan(4, "host", &lab.as_peer(1));
+    let host = lab.server(4);
+    let [api, peer] = [host.api, host.peer_address].map(PortMapping::to);
+    let url = format!("wss://{}/edge-4", websocket.advertised);
+    host.arguments.extend([
+        format!("--advertise-api={}", api.advertised),
+        format!("--advertise-peer-address={}", peer.advertised),
+        format!("--tls={}", tls.bound),
+        format!("--advertise-tls={}", tls.advertised),
+        format!("--websocket={}", websocket.bound),
+        format!("--advertise-websocket={url}"),
+    ]);
+    lab.start(4);
+    [1, 4].into_iter().for_each(|id| lab.await_members(id, 4));
+
+    // Only host 4 offers these two transports, so the players must go through its mappings.
+    let matchmaker = lab.api(4);
+    let created = matchmaker.create("k", json!({ "spec": { "turn_hz": 50 } }));
+    let edge = created.passes[0].edges.iter().find(|edge| edge.node == NodeId(4)).unwrap();
+    assert_eq!(edge.tls, Some(tls.advertised.to_string()));
+    assert_eq!(edge.websocket, Some(url));
+    let players = [(0, Transport::Tls), (1, Transport::WebSocket)].map(|(seat, transport)| {
+        let options = Options { transport, trust: lab.keys.trust(), ..Options::default() };
+        play_over(&created.passes[seat], options, true)
+    });
+    matchmaker.status_once(created.status.id, |status| status.room.turns > 20);
+    matchmaker.call(&format!("POST /v1/matches/{}/end", created.status.id)).bytes();
+    let [first, second] = players.map(|player| player.join().unwrap().hash());
+    assert_eq!(first, second);
+    for mapping in [api, peer, tls, websocket] {
+        assert!(mapping.connections.load(Relaxed) > 0, "nobody dialled {}", mapping.advertised);
+    }
+}
+
+#[test]
+fn passes_name_a_proxy_that_ends_tls_and_a_port_for_all_clients() {
+    let mut lab = Lab::new(false);
+    let [udp, websocket] = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let mut lab = lab.with_cell("");
+    let flags = format!(
+        "{} --udp {udp} --websocket {websocket} --advertise-clients play.example.com:443 \
+         --advertise-websocket wss://web.example.com/edge-4",
+        lab.as_peer(1)
+    );
+    lab.plan(4, "gateway", &flags);
+    lab.start(4);
+    lab.await_members(4, 4);
+
+    let created = lab.api(4).create("k", json!({}));
+    let edge = created.passes[0].edges.iter().find(|edge| edge.node == NodeId(4)).unwrap();
+    assert_eq!(edge.tcp.as_deref(), Some("play.example.com:443"));
+    assert_eq!(edge.udp.as_deref(), Some("play.example.com:443"));
+    // The listener itself is plain `ws`, since this lab runs with `--plaintext`.
+    assert_eq!(edge.websocket.as_deref(), Some("wss://web.example.com/edge-4"));
+}
+
+#[test]
+fn a_name_is_added_to_the_certificate_of_a_running_cluster() {
+    let lab = Lab::new(true).with_cell("");
+    let old_trust = std::fs::read(lab.path("keys/trust.pem")).unwrap();
+    // Like a browser or curl, and unlike our own tools, this client checks the name that it dials.
+    let is_reached_as = |name: &str| {
+        let api = lab.servers[&1].api;
+        let builder = ironfield_server_api::Client::builder(None)
+            .tls_certs_only(reqwest::Certificate::from_pem_bundle(&old_trust).unwrap())
+            .resolve(name, api);
+        let client = reqwest::blocking::ClientBuilder::from(builder).build().unwrap();
+        client.get(format!("https://{name}:{}/healthz", api.port())).send().is_ok()
+    };
+    assert!(is_reached_as("localhost") && !is_reached_as("four.example.com"));
+
+    for name in ["four.example.com", "five.example.com"] {
+        lab.run_ok(1, &format!("keys add-name keys {name}"));
+        until("the new name is certified", || is_reached_as(name).then_some(()));
+    }
+    assert!(is_reached_as("four.example.com") && !is_reached_as("six.example.com"));
+    lab.await_members(1, 3);
+
+    let with_port = lab.run(1, "keys add-name keys six.example.com:7000");
+    assert!(!with_port.status.success() && text(&with_port).contains("not a host name"));
+}
