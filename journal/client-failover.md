@@ -50,5 +50,5 @@ real slow uplink was measured.
 
 ## Cost
 
-`session_figures`, an example in `crates/sdk/rust`, puts 36,000 turns through a session: 450 to 520 ns each on
+`session_benchmark`, an example in `crates/sdk/rust`, puts 36,000 turns through a session: 450 to 520 ns each on
 a busy machine, chain check included, and 1 KB a session before its buffers.

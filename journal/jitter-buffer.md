@@ -7,7 +7,7 @@ delay that hides this is added to every command, and players notice at about 250
 before it arrives and never more than 120 ms after. One late turn thus sets the delay, which then drains by
 1.6 ms a turn. There is no estimator to tune, and a steady link gets no delay at all.
 
-**Measured** with `session_figures`, an example in `crates/sdk/rust`: 36,000 turns at 10 a second on a simulated
+**Measured** with `session_benchmark`, an example in `crates/sdk/rust`: 36,000 turns at 10 a second on a simulated
 link, where a lost packet comes 280 ms late and holds up the rest, as on TCP. A *stutter* is a gap over 116 ms,
 which is one frame late, and a *hitch* is one over 250 ms.
 

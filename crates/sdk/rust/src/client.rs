@@ -1,44 +1,54 @@
-//! A session with its own sockets and clock: all that a game needs.
+//! [`Client`] joins a [`Session`] to real sockets and a clock, which is all that a game needs.
 
-use crate::{
-    Config, Dialer, Notice, Request, SavedState, SendError, Session, Sockets, Stats, Transport,
-    Trust,
-};
+use crate::socket::{Dialer, Sockets};
+use crate::{Config, Notice, Request, SavedState, SendError, Session, Stats, Transport, Trust};
 use ironfield_protocol::Pass;
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, StateHash, Time, TurnNumber};
 use mio::{Events, Poll, Token};
 use std::io;
 use std::time::{Duration, Instant};
 
-/// While requests keep coming, as in a long replay, the network still gets a look this often.
+/// How often the network is polled while requests keep coming, as they do when catching up.
 const NETWORK_EVERY: Duration = Duration::from_millis(5);
 
-/// A wrong address or certificate must not pass in silence.
-const JOIN_PATIENCE: Duration = Duration::from_secs(3);
+/// A client that has not joined after this long gives `Notice::Interrupted`, so that a wrong
+/// address or certificate does not go unnoticed.
+const JOIN_WARNING_AFTER: Duration = Duration::from_secs(3);
 
+/// Settings for [`Client::connect`]. Every one has a default.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
+    /// How to connect to an edge.
     pub transport: Transport,
+    /// Which certificates to trust. For a cluster with its own authority, use its `trust.pem`.
     pub trust: Trust,
+    /// Settings that do not concern the network.
     pub config: Config,
 }
 
-/// It works only inside its calls, so call `next_request` every frame, in menus and pauses too.
-/// Only `wait` ever blocks.
+/// A player's or a spectator's connection to one match. It fails over and resends by itself.
+///
+/// A client has no thread, and does its work only inside its methods. So call
+/// [`next_request`](Self::next_request) on every frame, in menus and pauses too. Only
+/// [`wait`](Self::wait) ever blocks.
 pub struct Client {
     session: Session,
     sockets: Sockets,
     dialer: Dialer,
     poll: Poll,
     events: Events,
-    born: Instant,
+    started: Instant,
     polled: Time,
-    /// When to say that it has not got in yet.
+    /// When to warn that the client has not joined yet.
     overdue_at: Time,
 }
 
 impl Client {
-    /// Starts joining. It fails only if the system has no descriptor to spare.
+    /// Starts joining a match. [`Notice::Connected`] says when that has worked.
+    ///
+    /// # Errors
+    ///
+    /// It fails only if the process has run out of file descriptors.
     pub fn connect(pass: Pass, options: Options) -> io::Result<Client> {
         let poll = Poll::new()?;
         let mut client = Client {
@@ -47,27 +57,31 @@ impl Client {
             dialer: Dialer::new(poll.registry(), options.transport, options.trust)?,
             poll,
             events: Events::with_capacity(32),
-            born: Instant::now(),
+            started: Instant::now(),
             polled: Time::ZERO,
-            overdue_at: Time::ZERO + JOIN_PATIENCE,
+            overdue_at: Time::ZERO + JOIN_WARNING_AFTER,
         };
-        client.turn_over(Duration::ZERO);
+        client.poll_network(Duration::ZERO);
         Ok(client)
     }
 
-    /// Call it until it gives `None`, and do each request before asking for the next.
+    /// Does the pending network I/O, and returns the next thing that the game must do.
+    ///
+    /// Once a frame, call this until it returns `None`, and carry out each request before asking
+    /// for the next. A game that is catching up may stop early in order to draw.
     pub fn next_request(&mut self) -> Option<Request> {
         let now = self.now();
         if now < self.session.next_request_at() || now >= self.polled + NETWORK_EVERY {
-            self.turn_over(Duration::ZERO);
+            self.poll_network(Duration::ZERO);
         }
         let request = self.session.next_request(self.now());
         if request.is_none() && self.session.has_effects() {
-            self.turn_over(Duration::ZERO);
+            self.poll_network(Duration::ZERO);
         }
         request
     }
 
+    /// Returns the oldest unread notice. If thousands go unread, the oldest are dropped.
     pub fn next_notice(&mut self) -> Option<Notice> {
         if self.session.spec().is_none() && !self.is_over() && self.polled >= self.overdue_at {
             self.overdue_at = Time::NEVER;
@@ -76,63 +90,69 @@ impl Client {
         self.session.next_notice()
     }
 
-    /// Sleeps until there may be a request or a notice, or for `timeout`. For loops with no frames.
+    /// Blocks until there may be a request or a notice, or for `timeout` at most. It is for
+    /// programs that have no frame loop.
     pub fn wait(&mut self, timeout: Duration) {
         let due = self.sockets.deadline(&self.session).min(self.session.next_request_at());
-        self.turn_over(timeout.min(due - self.now()));
+        self.poll_network(timeout.min(due - self.now()));
     }
 
-    /// See [`Session::send`].
+    /// Queues an input, and returns the sequence number by which notices will name it. Whatever
+    /// fails, the input appears in at most one turn, and after all of this client's earlier inputs.
     pub fn send(&mut self, payload: &[u8]) -> Result<InputSeq, SendError> {
-        self.with_session(|session, now| session.send(now, payload))
+        self.call(|session, now| session.send(now, payload))
     }
 
-    /// The answer to [`Request::Hash`].
+    /// Answers [`Request::Hash`] with the world's hash after `turn`.
     pub fn report(&mut self, turn: TurnNumber, hash: impl Into<StateHash>) {
-        self.with_session(|session, now| session.report(now, turn, hash.into()));
+        self.call(|session, now| session.report(now, turn, hash.into()));
     }
 
-    /// The answer to [`Request::Save`].
+    /// Answers [`Request::Save`] with the world's hash and bytes.
     pub fn save(
         &mut self,
         turn: TurnNumber,
         hash: impl Into<StateHash>,
         state: impl Into<SavedState>,
     ) {
-        self.with_session(|session, now| session.save(now, turn, hash.into(), state));
+        self.call(|session, now| session.save(now, turn, hash.into(), state));
     }
 
-    /// The answer to [`Request::Restore`]: the loaded world's hash, or `None` if it did not load.
+    /// Answers [`Request::Restore`] with the loaded world's hash, or `None` if it did not load.
     pub fn restored(&mut self, hash: Option<StateHash>) {
-        self.with_session(|session, now| session.restored(now, hash));
+        self.call(|session, now| session.restored(now, hash));
     }
 
-    /// See [`Session::want_pause`].
+    /// Votes to pause the match, or to resume it. The other players must agree.
     pub fn want_pause(&mut self, paused: bool) {
-        self.with_session(|session, now| session.want_pause(now, paused));
+        self.call(|session, now| session.want_pause(now, paused));
     }
 
-    /// See [`Session::finish`].
+    /// Says that the game is over. The match ends when the other players say so too.
     pub fn finish(&mut self) {
-        self.with_session(Session::finish);
+        self.call(Session::finish);
     }
 
-    /// See [`Session::leave`].
+    /// Gives up the seat for good, or stops watching. [`Notice::Ended`] says when that is done.
     pub fn leave(&mut self) {
-        self.with_session(Session::leave);
+        self.call(Session::leave);
     }
 
-    /// See [`Session::renew`].
+    /// Switches to a new pass for the same seat or spectator. A client that has failed tries again.
     pub fn renew(&mut self, pass: Pass) {
-        self.with_session(|session, now| session.renew(now, pass));
+        self.call(|session, now| session.renew(now, pass));
     }
 
-    /// Whether it has ended or failed.
+    /// Whether the client has ended or failed.
     pub fn is_over(&self) -> bool {
         self.session.is_over()
     }
 
-    /// See [`Session::final_hash`].
+    /// The game's hash after the turn that held `Ending`, or `None` until that turn has been
+    /// played.
+    ///
+    /// This is the hash that the server records in `final_hashes`. A few more turns follow that
+    /// one, so in a game with a clock the world's hash after the very last turn is different.
     pub fn final_hash(&self) -> Option<StateHash> {
         self.session.final_hash()
     }
@@ -162,28 +182,35 @@ impl Client {
         &self.session
     }
 
-    /// Calls the session with the time, and sends what that call gave it to send.
+    /// Gives a test the session's hooks, and sends whatever they queue.
+    #[cfg(feature = "test-hooks")]
     pub fn with_session<T>(&mut self, call: impl FnOnce(&mut Session, Time) -> T) -> T {
+        self.call(call)
+    }
+
+    /// Calls the session with the current time, and then sends whatever that call queued.
+    fn call<T>(&mut self, call: impl FnOnce(&mut Session, Time) -> T) -> T {
         let now = self.now();
         let outcome = call(&mut self.session, now);
         if self.session.has_effects() {
-            self.turn_over(Duration::ZERO);
+            self.poll_network(Duration::ZERO);
         }
         outcome
     }
 
-    /// Why a connection last failed: the place to look when a client never gets in.
+    /// Why a connection last failed. Look here when a client never manages to join.
     pub fn last_error(&self) -> Option<&io::Error> {
         self.sockets.last_error()
     }
 
     fn now(&self) -> Time {
-        Time::ZERO + self.born.elapsed()
+        Time::ZERO + self.started.elapsed()
     }
 
-    /// Events come first: after a long frame, unread turns must not pass for silence.
-    fn turn_over(&mut self, timeout: Duration) {
-        // A signal is the only thing that can fail a poll, and is as good as a timeout.
+    /// Reads from the sockets, runs the session's timers, and writes. Reading comes first, so that
+    /// after a long frame the unread turns are not mistaken for a silent edge.
+    fn poll_network(&mut self, timeout: Duration) {
+        // Only a signal can make a poll fail, and that can be treated as a timeout.
         if self.poll.poll(&mut self.events, Some(timeout)).is_ok() {
             self.events.iter().for_each(|event| self.sockets.on_event(event));
         }

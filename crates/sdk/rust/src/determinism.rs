@@ -1,4 +1,5 @@
-//! Finds, offline, the bugs that would split a match: run it on a replay before a game ships.
+//! An offline check for the bugs that make players' worlds diverge. Run it on a replay before a
+//! game ships.
 
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchSpec, StateHash, TurnNumber};
@@ -7,34 +8,59 @@ use ironfield_protocol::{MatchSpec, StateHash, TurnNumber};
 /// that saves do not keep falling at the same point in a game's own cycles.
 const RELOAD_EVERY_TURNS: usize = 13;
 
-/// A game, as the check needs it. Playing a match does not need this trait.
+/// A deterministic game, as [`check_determinism`] needs it. Playing a match does not need this
+/// trait. Each function must depend on nothing but its arguments.
 pub trait Game: Sized {
+    /// Creates the world from the match's seed and setup.
     fn begin(spec: &MatchSpec) -> Self;
+    /// Advances the world by one turn.
     fn step(&mut self, turn: &Turn);
+    /// Returns the world's hash.
     fn hash(&self) -> StateHash;
+    /// Serialises the world. Equal worlds must give equal bytes.
     fn save(&self) -> Vec<u8>;
+    /// Deserialises a world. Returns `None` if `state` is not something that `save` returned.
     fn load(state: &[u8]) -> Option<Self>;
 }
 
+/// A way in which a game failed [`check_determinism`]. Its message names the likely causes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Nondeterminism {
     #[error(
         "two runs from the same seed differ after turn {turn}: look for clocks, unseeded \
          randomness, globals, addresses and the order of hash maps"
     )]
-    RunsDiffer { turn: TurnNumber },
+    /// Two worlds that started from the same seed came to have different hashes.
+    RunsDiffer {
+        /// The first turn after which they differ.
+        turn: TurnNumber,
+    },
     #[error(
         "equal worlds save different bytes after turn {turn}, so no snapshot could win its vote: \
          look for padding and the order of hash maps"
     )]
-    BytesDiffer { turn: TurnNumber },
+    /// Two worlds with the same hash saved different bytes.
+    BytesDiffer {
+        /// The turn after which they were saved.
+        turn: TurnNumber,
+    },
+    /// A saved state did not load, or loaded to a different hash.
     #[error("the state saved after turn {turn} does not load, or not to the same hash")]
-    LoadDiffers { turn: TurnNumber },
+    LoadDiffers {
+        /// The turn after which it was saved.
+        turn: TurnNumber,
+    },
     #[error(
         "a world loaded after turn {saved} differs after turn {turn}: \
          something that the game depends on is not saved"
     )]
-    StateMissing { saved: TurnNumber, turn: TurnNumber },
+    /// A loaded world drifted away from the world that it was saved from.
+    StateMissing {
+        /// The turn after which the world was saved and loaded.
+        saved: TurnNumber,
+        /// The first turn after which they differ.
+        turn: TurnNumber,
+    },
 }
 
 /// Plays `turns` in three worlds: two from the seed, and one that keeps being saved and loaded, as

@@ -1,37 +1,38 @@
-//! Evens out the times at which turns reach the game.
+//! A jitter buffer, which evens out the times at which turns reach the game.
 //!
-//! After a late turn the next ones are held back by as much, so the next late one causes no hitch.
-//! The delay then drains away. On a steady link it is zero, and it needs no clock but the client's.
-//! A stall too long to hide, such as a lost TCP packet causes, is not worth any delay afterwards.
+//! After a late turn, the following turns are delayed by the same amount, so that the next late one
+//! causes no stutter. The delay then shrinks back to zero. A stall that is too long to hide, such
+//! as a lost TCP packet causes, adds no delay. Only the client's own clock is used.
 
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// With a period of 100 ms, this keeps a command under the 250 ms that players notice.
+/// The longest delay that the buffer adds. With a period of 100 ms, a command still takes less than
+/// the 250 ms that players notice.
 const DELAY_MAX: Duration = Duration::from_millis(120);
 
-/// Turns are released faster than the match's pace by one part in this, which nobody can see.
+/// The delay shrinks by the period divided by this on every turn, which is too little to see.
 const DRAIN: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Jitter {
     last_arrival: Option<Time>,
     last_release: Time,
-    /// The turns now arriving were held up by a stall.
+    /// Whether the turns that are now arriving were held up by a stall.
     stalled: bool,
-    /// The mean distance of a gap between turns from the period.
+    /// The mean difference between the period and the actual gap between two turns.
     pub mean: Duration,
 }
 
 impl Jitter {
-    /// When the live turn that has just arrived should be played.
+    /// Returns the time at which to play the live turn that has just arrived.
     pub fn release(&mut self, now: Time, period: Duration) -> Time {
         let Some(last_arrival) = self.last_arrival.replace(now) else {
             self.last_release = now;
             return now;
         };
-        let stray = (now - last_arrival).abs_diff(period).min(DELAY_MAX);
-        self.mean = (self.mean * 15 + stray) / 16;
+        let deviation = (now - last_arrival).abs_diff(period).min(DELAY_MAX);
+        self.mean = (self.mean * 15 + deviation) / 16;
         let on_pace = self.last_release + (period - period / DRAIN);
         let in_burst = self.stalled && now - last_arrival < period * 3 / 4;
         self.stalled = in_burst || now > on_pace + DELAY_MAX;

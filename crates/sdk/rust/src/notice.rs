@@ -1,138 +1,115 @@
-//! What a session tells its owner. A game may ignore all of it and still stay in step.
+//! The notices, errors and measurements that the SDK gives to a game.
 
-use crate::SavedTurn;
 use ironfield_protocol::client::{CloseReason, Refusal};
-use ironfield_protocol::{Digest, InputSeq, NodeId, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{InputSeq, NodeId, SeatSet, TurnNumber};
 use std::time::Duration;
 
-/// The oldest are dropped if thousands go unread.
+/// News for the game's user interface. A game may ignore every notice and still stay in sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
+    /// An edge has accepted the client.
     Connected {
+        /// The edge's node id.
         node: NodeId,
+        /// Whether the client has been connected before.
         again: bool,
     },
-    /// The connection closed, went silent, or is slow to come about. The search for one goes on.
+    /// The connection was lost, or cannot be made. The client keeps trying.
     Interrupted,
     /// The game has played every turn that the match had when it joined.
     CaughtUp,
     /// A turn that holds this input has arrived.
     InputSaved {
+        /// The sequence number that `send` returned.
         seq: InputSeq,
     },
-    /// One copy was refused. `InputSaved` or `InputLost` is still to come.
+    /// An edge refused one copy of this input. `InputSaved` or `InputLost` will still follow.
     InputRefused {
+        /// The sequence number that `send` returned.
         seq: InputSeq,
+        /// The edge's reason.
         why: Refusal,
     },
     /// This input is in no turn, and never will be.
     InputLost {
+        /// The sequence number that `send` returned.
         seq: InputSeq,
     },
-    /// The session is falling back to an older snapshot, or to the seed.
+    /// A snapshot was wrong, so the client falls back to an older one or to the seed.
     SnapshotRejected {
+        /// The turn of that snapshot.
         turn: TurnNumber,
     },
     /// The state is over the match's `snapshot_bytes_max`, so only its hash was reported.
     StateTooLarge {
+        /// The turn after which the state was saved.
         turn: TurnNumber,
     },
     /// This game's hash after `turn` differs from a player's, and is not that of a majority.
     /// In a duel or an even split there is no majority, so every player is told.
     OutOfSync {
+        /// The turn whose hashes differ.
         turn: TurnNumber,
     },
     /// The last turn has been played, or this client has left.
     Ended,
+    /// The client has stopped trying to connect.
     Failed(Failure),
 }
 
-/// Why a session has stopped trying. `renew` starts it again.
+/// The reason why a client has stopped trying to connect. `renew` makes it try again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
+    /// An edge closed the connection for a reason that retrying will not fix.
     #[error(transparent)]
-    Dismissed(CloseReason),
+    Closed(CloseReason),
+    /// Several connections in a row sent a turn that does not continue the hash chain.
     #[error("no edge has sent a turn {turn} that follows from the turns before it")]
-    BrokenChain { turn: TurnNumber },
+    BrokenChain {
+        /// The number of the turn that was expected.
+        turn: TurnNumber,
+    },
+    /// The pass has no address to connect to.
     #[error("the pass lists no edge")]
     NoEdges,
 }
 
+/// The reason why an input was not queued. Such an input will not appear in any turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
+    /// The match has not been joined yet. Wait for [`Notice::Connected`].
     #[error("the match has not been joined yet")]
     NotJoined,
+    /// A spectator cannot send inputs.
     #[error("a spectator cannot send inputs")]
     Spectator,
+    /// The input is over 1,024 bytes.
     #[error("the input is over 1,024 bytes")]
     TooLarge,
+    /// Too many inputs are already waiting for a turn. Try again after the next turn.
     #[error("too many inputs are waiting for a turn")]
     Backlog,
+    /// The match is over for this client.
     #[error("the match is over for this client")]
     Over,
 }
 
-/// Figures for a game's network display.
+/// Measurements for a game's network display.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// The quickest answer on this connection.
+    /// The shortest round-trip time that has been measured on the current connection.
     pub round_trip: Duration,
-    /// How far the time between turns strays from the period, on average.
+    /// The mean difference between the turn period and the actual gap between two turns.
     pub jitter: Duration,
     /// Whether a second connection is ready to take over.
     pub has_standby: bool,
-    /// Moves to a standby are counted too.
+    /// How many times the client has connected again since it first joined. Moves to the standby
+    /// connection count too.
     pub reconnects: u32,
+    /// How many turns have arrived that the game has not played yet.
     pub turns_waiting: usize,
+    /// How many inputs have been queued and have not come back in a turn yet.
     pub inputs_waiting: usize,
     /// The seats that are away or far behind, as of the last turn played.
     pub lagging: SeatSet,
-}
-
-/// What really crossed the wire, for an audit. Kept only if `Config::trace` is set.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Trace {
-    Dialed {
-        node: NodeId,
-    },
-    Welcomed {
-        node: NodeId,
-        head: TurnNumber,
-    },
-    /// One for every copy.
-    Sent {
-        seq: InputSeq,
-        payload: Vec<u8>,
-    },
-    Acked {
-        seq: InputSeq,
-        payload: Vec<u8>,
-    },
-    Refused {
-        seq: InputSeq,
-        payload: Vec<u8>,
-    },
-    /// On arrival. A repeat is not given to the game.
-    Turn {
-        turn: SavedTurn,
-        repeat: bool,
-    },
-    /// One for every copy of a report or a vouch.
-    Reported {
-        turn: TurnNumber,
-        hash: StateHash,
-    },
-    /// Before the first chunk.
-    Uploaded {
-        turn: TurnNumber,
-        digest: Digest,
-    },
-    /// The digest of the bytes received, and the hash that they loaded to, if they loaded.
-    Snapshot {
-        turn: TurnNumber,
-        digest: Digest,
-        hash: Option<StateHash>,
-    },
-    /// A snapshot was rejected, so turns will start again from an earlier one.
-    Restarted,
 }

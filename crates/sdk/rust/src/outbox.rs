@@ -1,10 +1,12 @@
-//! What a player has to say, kept until it can no longer need saying again.
+//! The messages that a player has to send, each kept until it can no longer need resending.
 //!
-//! A new connection starts from nothing: it gets every unsaved input in order, the recent reports,
-//! and the standing wishes. The room ignores what it already has.
+//! There are three kinds: inputs, hash reports, and intents such as "I am ready". A new connection
+//! is sent every unsaved input in order, the recent reports and all intents. The room ignores
+//! duplicates.
 
-use crate::outlet::{ConnId, Outlet};
-use crate::{Notice, SendError, Trace};
+use crate::output::{ConnId, Output};
+use crate::trace::Trace;
+use crate::{Notice, SendError};
 use ironfield_protocol::client::{Action, ClientMessage, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::turn::Input;
@@ -12,15 +14,17 @@ use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// One window on its way, and three more waiting here.
+/// The outbox holds four send windows of inputs: one in flight, and three waiting.
 const BACKLOG_INPUTS: usize = 4 * WINDOW_INPUTS;
 const BACKLOG_BYTES: usize = 4 * WINDOW_BYTES;
 
-/// A report has no acknowledgement. It is taken as saved once turns have flowed this long after it.
-const REPORT_DOUBT: Duration = Duration::from_secs(3);
-/// A turn this late may have been held up since before the report, so the flow begins anew.
+/// A report is never acknowledged. It is resent after a reconnect until turns have kept arriving
+/// for this long after it was sent, by which time the room must have saved it.
+const REPORT_RESEND_WINDOW: Duration = Duration::from_secs(3);
+/// A turn that is this late counts as a stall. Turns that arrive after a stall may have been made
+/// before a report was sent, so they do not show that it was saved.
 const STALL: Duration = Duration::from_millis(500);
-/// `REPORT_DOUBT` at 60 reports a second, and some over.
+/// The most reports kept: enough for the resend window at 60 reports a second, with a margin.
 const REPORTS_MAX: usize = 256;
 
 const RETRY_REFUSED: Duration = Duration::from_millis(200);
@@ -28,7 +32,7 @@ const RETRY_REFUSED: Duration = Duration::from_millis(200);
 struct Pending {
     seq: InputSeq,
     payload: Box<[u8]>,
-    /// The copy on this connection was refused.
+    /// Whether the copy that was sent on the current connection was refused.
     refused: bool,
     /// When it was last sent, unless the standby has been sent a copy too.
     unhedged_since: Option<Time>,
@@ -39,8 +43,9 @@ pub(crate) enum Report {
     Vouch(Box<SnapshotClaim>),
 }
 
+/// The player's standing statements, which are sent again on every new connection.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Wishes {
+pub(crate) struct Intents {
     pub ready: bool,
     pub pause: Option<bool>,
     pub finish: bool,
@@ -51,18 +56,18 @@ pub(crate) struct Outbox {
     next_seq: InputSeq,
     inputs: VecDeque<Pending>,
     input_bytes: usize,
-    /// How many of `inputs`, and how many bytes, this connection has had.
+    /// How many of `inputs`, and how many of their bytes, have been sent on the current connection.
     inputs_sent: usize,
     bytes_sent: usize,
     retry_at: Time,
-    /// Each with the time when it was last sent.
+    /// The reports, each with the time at which it was last sent.
     reports: VecDeque<(Report, Time)>,
     reports_sent: usize,
     reports_due: Time,
     last_turn_at: Time,
     flowing_since: Time,
-    pub wishes: Wishes,
-    wishes_sent: Wishes,
+    pub intents: Intents,
+    intents_sent: Intents,
 }
 
 impl Outbox {
@@ -79,8 +84,8 @@ impl Outbox {
             reports_due: Time::NEVER,
             last_turn_at: Time::ZERO,
             flowing_since: Time::ZERO,
-            wishes: Wishes::default(),
-            wishes_sent: Wishes::default(),
+            intents: Intents::default(),
+            intents_sent: Intents::default(),
         }
     }
 
@@ -111,7 +116,7 @@ impl Outbox {
         Ok(seq)
     }
 
-    /// It leaves with the next input, which saves a packet, or at `due`.
+    /// Queues a report. It is sent with the next input, which saves a packet, or else at `due`.
     pub fn push_report(&mut self, report: Report, due: Time) {
         self.forget_saved_reports();
         if self.reports.len() == REPORTS_MAX {
@@ -122,24 +127,24 @@ impl Outbox {
         self.reports_due = self.reports_due.min(due);
     }
 
-    pub fn wish_pause(&mut self, wish: Option<bool>) {
-        (self.wishes.pause, self.wishes_sent.pause) = (wish, None);
+    pub fn set_pause_vote(&mut self, vote: Option<bool>) {
+        (self.intents.pause, self.intents_sent.pause) = (vote, None);
     }
 
-    /// A new connection has heard none of it.
+    /// Marks everything as unsent, for a new connection.
     pub fn rewind(&mut self, now: Time) {
         self.forget_saved_reports();
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
         (self.reports_sent, self.reports_due) = (0, now);
-        self.wishes_sent = Wishes::default();
+        self.intents_sent = Intents::default();
     }
 
-    /// A turn that is no catch-up has arrived, so this connection leads to the room.
+    /// Notes the arrival of a live turn, which shows that the connection reaches the room.
     pub fn turn_arrived(&mut self, now: Time, period: Duration) {
         if now - self.last_turn_at > period + STALL {
             self.forget_saved_reports();
             self.flowing_since = now;
-            if self.reports_sent > 0 && self.reports[0].1 + REPORT_DOUBT <= now {
+            if self.reports_sent > 0 && self.reports[0].1 + REPORT_RESEND_WINDOW <= now {
                 cov_mark::hit!(client_keeps_a_report_after_a_stalled_turn);
             }
         }
@@ -148,15 +153,16 @@ impl Outbox {
 
     fn forget_saved_reports(&mut self) {
         while self.reports_sent > 0
-            && self.reports[0].1.max(self.flowing_since) + REPORT_DOUBT <= self.last_turn_at
+            && self.reports[0].1.max(self.flowing_since) + REPORT_RESEND_WINDOW <= self.last_turn_at
         {
             self.reports.pop_front();
             self.reports_sent -= 1;
         }
     }
 
-    /// A turn holds this input of our seat. Inputs land in order, so it settles all before it too.
-    pub fn settle(&mut self, now: Time, landed: Input, out: &mut Outlet) {
+    /// Notes that a turn holds this input from our seat. Inputs are saved in order, so any earlier
+    /// input that is still waiting has been lost.
+    pub fn settle(&mut self, now: Time, landed: Input, out: &mut Output) {
         self.number_from(landed.seq.saturating_add(1));
         while self.inputs.front().is_some_and(|input| input.seq <= landed.seq) {
             let Some(Pending { seq, payload, .. }) = self.pop_input() else { break };
@@ -169,8 +175,8 @@ impl Outbox {
         }
     }
 
-    /// The last turn has arrived.
-    pub fn abandon(&mut self, out: &mut Outlet) {
+    /// Reports every waiting input as lost, because the match's last turn has arrived.
+    pub fn abandon(&mut self, out: &mut Output) {
         while let Some(Pending { seq, .. }) = self.pop_input() {
             out.notify(Notice::InputLost { seq });
         }
@@ -186,8 +192,9 @@ impl Outbox {
         Some(input)
     }
 
-    /// The input stays: a copy that went through another edge may still land.
-    pub fn refused(&mut self, now: Time, seq: InputSeq, why: Refusal, out: &mut Outlet) {
+    /// Notes a refusal. The input is kept, because a copy sent through another edge may still be
+    /// saved.
+    pub fn refused(&mut self, now: Time, seq: InputSeq, why: Refusal, out: &mut Output) {
         let mut sent = self.inputs.iter_mut().take(self.inputs_sent);
         let Some(input) = sent.find(|input| input.seq == seq && !input.refused) else { return };
         input.refused = true;
@@ -202,14 +209,14 @@ impl Outbox {
         self.reports_due.min(self.retry_at)
     }
 
-    pub fn flush(&mut self, now: Time, conn: ConnId, out: &mut Outlet) {
+    pub fn flush(&mut self, now: Time, conn: ConnId, out: &mut Output) {
         if now >= self.retry_at {
             self.take_back_refused();
         }
-        let spoke = self.flush_inputs(now, conn, out);
-        if spoke || now >= self.reports_due || self.wishes != self.wishes_sent {
+        let sent_input = self.flush_inputs(now, conn, out);
+        if sent_input || now >= self.reports_due || self.intents != self.intents_sent {
             self.flush_reports(now, conn, out);
-            self.flush_wishes(now, conn, out);
+            self.flush_intents(now, conn, out);
         }
     }
 
@@ -219,7 +226,7 @@ impl Outbox {
     }
 
     /// Sends the standby a copy of each input that only the first connection has.
-    pub fn hedge_inputs(&mut self, now: Time, standby: ConnId, out: &mut Outlet) {
+    pub fn hedge_inputs(&mut self, now: Time, standby: ConnId, out: &mut Output) {
         for Pending { seq, payload, unhedged_since, .. } in &mut self.inputs {
             if unhedged_since.take().is_some() {
                 out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
@@ -231,7 +238,8 @@ impl Outbox {
         }
     }
 
-    /// Only the newest can go again: any other would come after a later one.
+    /// Marks refused inputs for resending. Only those after the last accepted input qualify, since
+    /// any other would arrive out of order.
     fn take_back_refused(&mut self) {
         self.retry_at = Time::NEVER;
         while self.inputs_sent > 0 && self.inputs[self.inputs_sent - 1].refused {
@@ -240,7 +248,7 @@ impl Outbox {
         }
     }
 
-    fn flush_inputs(&mut self, now: Time, conn: ConnId, out: &mut Outlet) -> bool {
+    fn flush_inputs(&mut self, now: Time, conn: ConnId, out: &mut Output) -> bool {
         let before = self.inputs_sent;
         while let Some(Pending { seq, payload, refused, unhedged_since }) =
             self.inputs.get_mut(self.inputs_sent)
@@ -257,7 +265,7 @@ impl Outbox {
         self.inputs_sent > before
     }
 
-    fn flush_reports(&mut self, now: Time, conn: ConnId, out: &mut Outlet) {
+    fn flush_reports(&mut self, now: Time, conn: ConnId, out: &mut Output) {
         for (report, sent_at) in self.reports.range_mut(self.reports_sent..) {
             let (turn, hash, action) = match *report {
                 Report::Hash(turn, hash) => (turn, hash, Action::Report { turn, hash }),
@@ -270,20 +278,20 @@ impl Outbox {
         (self.reports_sent, self.reports_due) = (self.reports.len(), Time::NEVER);
     }
 
-    fn flush_wishes(&mut self, now: Time, conn: ConnId, out: &mut Outlet) {
-        let (wishes, sent) = (self.wishes, &mut self.wishes_sent);
-        if wishes.ready && !std::mem::replace(&mut sent.ready, true) {
+    fn flush_intents(&mut self, now: Time, conn: ConnId, out: &mut Output) {
+        let (intents, sent) = (self.intents, &mut self.intents_sent);
+        if intents.ready && !std::mem::replace(&mut sent.ready, true) {
             out.act(now, conn, Action::Ready);
         }
-        if let Some(pause) = wishes.pause.filter(|&pause| sent.pause.replace(pause).is_none()) {
+        if let Some(pause) = intents.pause.filter(|&pause| sent.pause.replace(pause).is_none()) {
             out.act(now, conn, Action::WantPause(pause));
         }
-        // These two may end the seat's play, so they must not overtake an input.
+        // `Finish` and `Leave` may end the seat's play, so they must not overtake an input.
         if self.inputs_sent == self.inputs.len() {
-            if wishes.finish && !std::mem::replace(&mut sent.finish, true) {
+            if intents.finish && !std::mem::replace(&mut sent.finish, true) {
                 out.act(now, conn, Action::Finish);
             }
-            if wishes.leave && !std::mem::replace(&mut sent.leave, true) {
+            if intents.leave && !std::mem::replace(&mut sent.leave, true) {
                 out.act(now, conn, Action::Leave);
             }
         }

@@ -1,21 +1,25 @@
-//! What has arrived and been checked, waiting for the game; and the hashes that the game gave back.
+//! The queue of verified turns that wait for the game, and the hashes that the game has given back.
 
 use crate::request::{Request, SavedTurn};
-use crate::vault::useful_turns;
+use crate::saved_states::useful_turns;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 
-/// Above this the session stops reading, and the rest waits in the server's log.
+/// When this many bytes of turns are waiting, the session stops reading. Further turns then wait on
+/// the server.
 const WAITING_BYTES_HIGH: usize = 256 << 10;
-/// Above this, which only an owner that reads regardless can reach, it hangs up for a while.
+/// When this many bytes are waiting, the session disconnects for a while. Only an owner that
+/// ignores `wants_bytes` can get here.
 const WAITING_BYTES_MAX: usize = 16 << 20;
-/// What holding a turn costs beside its bytes.
+/// The approximate memory cost of a waiting turn, in addition to its bytes.
 const TURN_OVERHEAD_BYTES: usize = 64;
-/// More turns than the jitter buffer holds at 60 a second: the game is behind, so hold none back.
+/// When more turns than this are waiting, the game is behind and none is delayed. The jitter buffer
+/// never holds this many, even at 60 turns a second.
 const BEHIND_TURNS: usize = 10;
-/// A divergence is flagged within 40 turns of its reports, which may themselves be late.
+/// How many turns a hash is remembered for. The room announces a divergence within 40 turns of the
+/// reports, which may themselves be late.
 const REMEMBERED_TURNS: TurnNumber = 128;
 
 struct Waiting {
@@ -25,15 +29,15 @@ struct Waiting {
     has_events: bool,
 }
 
-/// The players' hashes of one turn differ, and this game's is not that of a majority.
+/// A turn for which the players' hashes differ, and this game's hash has no majority.
 #[derive(Clone, Copy)]
 pub(crate) struct Desync {
     pub turn: TurnNumber,
-    /// Another hash has a majority. If none has, nobody can tell which game is wrong.
+    /// Whether another hash has a majority. If none has, nobody can tell which game is wrong.
     pub is_outvoted: bool,
 }
 
-/// What the game has been told to do about its world.
+/// Where the game's world has come from, if it has one yet.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum World {
     #[default]
@@ -51,7 +55,7 @@ pub(crate) enum World {
 #[derive(Default)]
 pub(crate) struct Playback {
     pub world: World,
-    /// It comes before the next turn.
+    /// A request that must be handed out before the next turn.
     request: Option<Request>,
     turns: VecDeque<Waiting>,
     waiting_bytes: usize,
@@ -59,7 +63,7 @@ pub(crate) struct Playback {
     pub played: TurnNumber,
     /// The number of turns that the match had when this playback began.
     pub goal: TurnNumber,
-    /// The turn that held `Ending`: the room is waiting for its hash.
+    /// The turn that held `Ending`, whose hash the room is waiting for.
     pub ending: Option<TurnNumber>,
     /// The game's hash after that turn.
     pub final_hash: Option<StateHash>,
@@ -117,7 +121,7 @@ impl Playback {
         }
     }
 
-    /// The next request that is due. `seat` is `None` for a spectator.
+    /// Returns the next request that is due. `seat` is `None` for a spectator.
     pub fn next(&mut self, now: Time, spec: &MatchSpec, seat: Option<Seat>) -> Option<Request> {
         if let Some(request) = self.request.take() {
             return Some(request);
@@ -138,13 +142,13 @@ impl Playback {
             let worth_saving =
                 seat.is_some() && number.saturating_add(useful_turns(spec)) >= self.goal;
             for event in turn.turn().events() {
-                self.witness(number, event, seat, worth_saving);
+                self.observe(number, event, seat, worth_saving);
             }
         }
         Some(Request::Play(turn))
     }
 
-    fn witness(&mut self, turn: TurnNumber, event: Event, seat: Option<Seat>, worth_saving: bool) {
+    fn observe(&mut self, turn: TurnNumber, event: Event, seat: Option<Seat>, worth_saving: bool) {
         match event {
             Event::SnapshotDue if worth_saving => self.request = Some(Request::Save { turn }),
             Event::SnapshotDue => _ = self.request.get_or_insert(Request::Hash { turn }),
@@ -171,8 +175,8 @@ impl Playback {
     /// Compares the game's hash of `turn` with those that the players reported.
     fn compare(&mut self, turn: TurnNumber, votes: &[(Seat, StateHash)], seat: Option<Seat>) {
         let remembered = self.hashes.iter().find(|(kept, _)| *kept == turn).map(|kept| kept.1);
-        // A flag may come after the hash is forgotten. It holds this seat's own report, which came
-        // from this game if the turn is one that it played live.
+        // A `Diverged` event may arrive after the hash has been forgotten. The event includes this
+        // seat's own report, which came from this game if it played that turn live.
         let reported = votes.iter().find(|vote| Some(vote.0) == seat && turn >= self.goal);
         let Some(own) = remembered.or(reported.map(|vote| vote.1)) else { return };
         let has_majority = |hash| {
@@ -180,7 +184,8 @@ impl Playback {
             backers >= 2 && 2 * backers > votes.len()
         };
         if votes.iter().any(|vote| vote.1 != own) && !has_majority(own) {
-            // Of several flags in one turn, one that has a majority says the most.
+            // If one turn has several `Diverged` events, one with a majority is the most
+            // informative.
             let is_outvoted = votes.iter().any(|vote| has_majority(vote.1));
             if is_outvoted || self.desync.is_none() {
                 self.desync = Some(Desync { turn, is_outvoted });

@@ -1,22 +1,38 @@
-//! What a game must do, in order, to stay in step.
+//! The requests through which the SDK drives a game.
 
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchSpec, TurnNumber};
 
-/// The first request is `Begin` or `Restore`. Either may come again, if a snapshot turns out to be
-/// wrong: it replaces the world.
+/// Something that the game must do to stay in sync. Requests must be carried out in order.
+///
+/// The first request is `Begin` or `Restore`. Either may come again if a snapshot turns out to be
+/// wrong, and it then replaces the world.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Make the world from the match's seed and setup.
-    Begin { spec: MatchSpec },
-    /// Load the world as it was after `turn`, and answer with `restored`. No request comes until then.
-    Restore { turn: TurnNumber, state: Vec<u8> },
+    Begin {
+        /// The match's settings.
+        spec: MatchSpec,
+    },
+    /// Load the world from a snapshot, and answer with `restored`. No request comes until then.
+    Restore {
+        /// The last turn that the saved world had played.
+        turn: TurnNumber,
+        /// The bytes that another player's game saved.
+        state: Vec<u8>,
+    },
     /// Advance the world by this turn.
     Play(SavedTurn),
     /// Answer with `report` and the world's hash.
-    Hash { turn: TurnNumber },
+    Hash {
+        /// The turn that the world has just played.
+        turn: TurnNumber,
+    },
     /// Answer with `save`, the world's hash and its bytes. Equal worlds must give equal bytes.
-    Save { turn: TurnNumber },
+    Save {
+        /// The turn that the world has just played.
+        turn: TurnNumber,
+    },
 }
 
 /// A turn that a majority of the room's replicas has on disk.
@@ -28,10 +44,12 @@ impl SavedTurn {
         SavedTurn(turn.bytes().into())
     }
 
+    /// The turn's number, inputs and events.
     pub fn turn(&self) -> Turn<'_> {
         Turn::parse(&self.0).expect("these bytes came from a parsed turn")
     }
 
+    /// The turn's encoded bytes, which are the same for every client.
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }

@@ -1,12 +1,13 @@
-//! Which edge to talk to, and when to give up on one.
+//! Chooses the edge to connect to, and decides when to fail over to another.
 //!
-//! A dead machine sends no reset, and a frozen one even accepts connections. So the route acts on
-//! silence, races the pass's edges with a stagger, and keeps the old connection until a new one is
-//! welcomed: a false alarm then costs no turn.
+//! A dead machine sends no reset, and a frozen one even accepts connections. So the route treats
+//! silence as failure, and then tries the pass's edges in a staggered race. It keeps the old
+//! connection until a new one is welcomed, so a false alarm costs no turn.
 
-use crate::outlet::{ConnId, Effect, Outlet};
+use crate::Notice;
+use crate::output::{ConnId, Effect, Output};
 use crate::standby;
-use crate::{Notice, Trace};
+use crate::trace::Trace;
 use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::time::Duration;
@@ -15,34 +16,43 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+/// How long one attempt runs alone before the next edge is tried as well.
 const STAGGER: Duration = ms(250);
-/// An edge that answers but cannot welcome is waiting out an election. Others would do the same.
+/// How long to hold off other attempts while an edge answers but cannot welcome the client yet.
+/// Such an edge is waiting for a leader election, and any other edge would have to wait too.
 const ELECTION: Duration = ms(1500);
-/// A fresh attempt notices a healed network sooner than TCP's own retries, at 1, 3 and 7 s.
-const CONNECT_PATIENCE: Duration = ms(900);
-/// Handshakes queue up when thousands of clients move at once, and hanging up would add to them.
-const ANSWER_PATIENCE: Duration = ms(4000);
+/// How long an attempt may take to connect. A new attempt notices a repaired network sooner than
+/// TCP's own retries do, which come after 1, 3 and 7 s.
+const CONNECT_TIMEOUT: Duration = ms(900);
+/// How long a connected attempt may wait for an answer. Handshakes queue up when thousands of
+/// clients fail over at once, and giving up early would only add to them.
+const ANSWER_TIMEOUT: Duration = ms(4000);
 const BACKOFF_MIN: Duration = ms(50);
 const BACKOFF_MAX: Duration = ms(750);
-/// One edge may have a wrong clock or an old key, so the others get this long to overrule it.
-const APPEAL: Duration = ms(10_000);
-/// For this long after a start, a `Hello` of the process before may still be on its way.
-const INHERITANCE: Duration = ms(30_000);
-/// No connection outlives an outage this long, so no `Hello` is on its way for longer.
-const STRAY_LIFE: Duration = ms(600_000);
-const STRAYS_MAX: u8 = 8;
+/// After one edge rejects the ticket, the others have this long to accept it before the client
+/// fails. A single edge may have a wrong clock or an old key.
+const REJECTION_GRACE: Duration = ms(10_000);
+/// For this long after the client starts, a `Hello` from before the game was restarted may still
+/// arrive at an edge.
+const RESTART_GRACE: Duration = ms(30_000);
+/// The longest that an abandoned `Hello` can take to arrive. No connection survives a longer
+/// outage.
+const ABANDONED_HELLO_LIFE: Duration = ms(600_000);
+const ABANDONED_HELLOS_MAX: u8 = 8;
 pub(crate) const EDGES_MAX: usize = 16;
 const SLACK_MIN: Duration = ms(50);
 const SLACK_PART_MAX: Duration = ms(300);
 
+/// An edge that may be dialled, with its retry state.
 struct Candidate {
     address: EdgeAddress,
     not_before: Time,
     backoff: Duration,
-    /// It has turned this client away for a reason that time will not mend.
-    dismissed: bool,
+    /// Whether this edge has rejected the client for a reason that retrying will not fix.
+    rejected: bool,
 }
 
+/// A connection to an edge: either an attempt in progress, or the current connection.
 pub(crate) struct Conn {
     pub id: ConnId,
     pub node: NodeId,
@@ -54,7 +64,7 @@ pub(crate) struct Conn {
     /// When an attempt is given up.
     expires: Time,
     round_trip: Option<Duration>,
-    /// Its edge has said `Move`.
+    /// Whether the edge has sent `Move`, which means that it is about to shut down.
     leaving: bool,
     /// It was the standby, so turns that were fetched there may come before its `Welcome`.
     pub was_standby: bool,
@@ -66,13 +76,14 @@ pub(crate) struct Route {
     next_dial: Time,
     /// The connection that was welcomed last.
     current: Option<Conn>,
-    /// At most one for each edge.
+    /// The connections that have not been welcomed yet. There is at most one for each edge.
     attempts: Vec<Conn>,
-    /// How many `Hello`s were abandoned. Each may yet arrive, and displace this very client.
-    strays: u8,
-    strays_until: Time,
-    inherits_until: Time,
-    first_dismissal: Option<Time>,
+    /// How many attempts were abandoned after sending `Hello`. Each of those messages may still
+    /// reach the room, which would then disconnect this same client as displaced.
+    abandoned_hellos: u8,
+    abandoned_hellos_until: Time,
+    restart_grace_until: Time,
+    first_rejection: Option<Time>,
     silence: Duration,
     interrupted: bool,
     backed_off: bool,
@@ -88,10 +99,10 @@ impl Route {
             next_dial: now,
             current: None,
             attempts: Vec::new(),
-            strays: 0,
-            strays_until: now,
-            inherits_until: now + INHERITANCE,
-            first_dismissal: None,
+            abandoned_hellos: 0,
+            abandoned_hellos_until: now,
+            restart_grace_until: now + RESTART_GRACE,
+            first_rejection: None,
             silence: Duration::ZERO,
             interrupted: true,
             backed_off: false,
@@ -102,7 +113,7 @@ impl Route {
         route
     }
 
-    /// Puts `edges` ahead of those already known, and forgives them all.
+    /// Puts `edges` ahead of those already known, and clears every backoff and rejection.
     pub fn prefer(&mut self, mut edges: Vec<EdgeAddress>) {
         for known in self.edges.drain(..) {
             if edges.iter().all(|edge| edge.node != known.address.node) {
@@ -113,10 +124,10 @@ impl Route {
             address,
             not_before: Time::ZERO,
             backoff: BACKOFF_MIN,
-            dismissed: false,
+            rejected: false,
         };
         self.edges = edges.into_iter().take(EDGES_MAX).map(fresh).collect();
-        (self.next_edge, self.first_dismissal) = (0, None);
+        (self.next_edge, self.first_rejection) = (0, None);
     }
 
     pub fn has_edges(&self) -> bool {
@@ -147,10 +158,10 @@ impl Route {
 
     pub fn connected(&mut self, now: Time, id: ConnId) {
         if let Some(conn) = self.conn(id) {
-            conn.expires = now + ANSWER_PATIENCE;
+            conn.expires = now + ANSWER_TIMEOUT;
             let sample = now - conn.dialed;
             self.measured(id, sample);
-            // Only now does the edge get something to answer.
+            // The edge gets the `Hello` only now, so its time to answer starts now.
             self.next_dial = self.next_dial.max(now + STAGGER);
         }
     }
@@ -169,35 +180,35 @@ impl Route {
         }
     }
 
-    /// An attempt's edge is alive, so no other is dialled for a while.
+    /// Notes that an attempt's edge is alive, so that no other edge is dialled for a while.
     pub fn answered(&mut self, now: Time, id: ConnId) {
         if let Some(conn) = self.attempts.iter_mut().find(|conn| conn.id == id) {
-            conn.expires = now + ANSWER_PATIENCE;
+            conn.expires = now + ANSWER_TIMEOUT;
             self.next_dial = self.next_dial.max((now + 2 * STAGGER).min(conn.dialed + ELECTION));
         }
     }
 
-    /// The client has not been reading, so the silence until now was not the edge's.
-    pub fn excuse_silence(&mut self, now: Time) {
+    /// Restarts the silence timer. The client has not been reading, so the edge was not at fault.
+    pub fn reset_silence_timer(&mut self, now: Time) {
         if let Some(conn) = &mut self.current {
             conn.heard = now;
         }
     }
 
-    /// An attempt has been welcomed: it becomes the only connection.
-    pub fn adopt(&mut self, id: ConnId, silence: Duration, out: &mut Outlet) {
+    /// Makes an attempt that has been welcomed the current connection, and closes all others.
+    pub fn adopt(&mut self, id: ConnId, silence: Duration, out: &mut Output) {
         let Some(at) = self.attempts.iter().position(|conn| conn.id == id) else { return };
         let winner = self.attempts.swap_remove(at);
         self.close_all(out);
         if let Some(at) = self.edges.iter().position(|edge| edge.address.node == winner.node) {
             self.next_edge = at + 1;
         }
-        self.edges.iter_mut().for_each(|edge| edge.dismissed = false);
+        self.edges.iter_mut().for_each(|edge| edge.rejected = false);
         (self.current, self.silence) = (Some(winner), silence);
-        (self.first_dismissal, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
+        (self.first_rejection, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
     }
 
-    /// A live turn has come, so whatever trouble there was is over.
+    /// Resets the backoff, because a live turn has shown that the connection works.
     pub fn progressed(&mut self, jitter: Duration) {
         self.jitter = jitter;
         if std::mem::take(&mut self.backed_off) {
@@ -205,7 +216,7 @@ impl Route {
         }
     }
 
-    pub fn moved(&mut self, now: Time, id: ConnId, edges: Vec<EdgeAddress>, out: &mut Outlet) {
+    pub fn moved(&mut self, now: Time, id: ConnId, edges: Vec<EdgeAddress>, out: &mut Output) {
         self.prefer(edges);
         match &mut self.current {
             Some(conn) if conn.id == id => conn.leaving = true,
@@ -213,41 +224,49 @@ impl Route {
         }
     }
 
-    /// Returns whether the close reason is final.
-    pub fn dismissed(&mut self, now: Time, id: ConnId, why: CloseReason, out: &mut Outlet) -> bool {
+    /// Handles an edge's `Bye`. Returns true if the client should stop trying to connect.
+    pub fn closed_by_edge(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        why: CloseReason,
+        out: &mut Output,
+    ) -> bool {
         let Some(node) = self.conn(id).map(|conn| conn.node) else { return false };
         let was_current = self.is_current(id);
         self.drop_conn(now, id, out);
         if why == CloseReason::Displaced {
-            return was_current && self.attempts.is_empty() && !self.blame_a_stray(now);
+            return was_current && self.attempts.is_empty() && !self.may_have_displaced_itself(now);
         }
         if why.is_temporary() || self.current.as_ref().is_some_and(|conn| now < self.due(conn)) {
             return false;
         }
-        self.edges.iter_mut().for_each(|edge| edge.dismissed |= edge.address.node == node);
-        let since = *self.first_dismissal.get_or_insert(now);
+        self.edges.iter_mut().for_each(|edge| edge.rejected |= edge.address.node == node);
+        let since = *self.first_rejection.get_or_insert(now);
         (was_current && why == CloseReason::Malformed)
-            || self.edges.iter().all(|edge| edge.dismissed)
-            || now >= since + APPEAL
+            || self.edges.iter().all(|edge| edge.rejected)
+            || now >= since + REJECTION_GRACE
     }
 
-    /// Each stray explains one displacement, so two real rivals cannot fight for ever.
-    fn blame_a_stray(&mut self, now: Time) -> bool {
-        if self.strays > 0 && now < self.strays_until {
-            self.strays -= 1;
+    /// Whether a `Displaced` close may have been caused by a late `Hello` from this client itself.
+    /// Each abandoned `Hello` excuses only one, so two real clients cannot keep taking a seat from
+    /// each other.
+    fn may_have_displaced_itself(&mut self, now: Time) -> bool {
+        if self.abandoned_hellos > 0 && now < self.abandoned_hellos_until {
+            self.abandoned_hellos -= 1;
             return true;
         }
-        now < std::mem::take(&mut self.inherits_until)
+        now < std::mem::take(&mut self.restart_grace_until)
     }
 
-    pub fn drop_conn(&mut self, now: Time, id: ConnId, out: &mut Outlet) {
+    pub fn drop_conn(&mut self, now: Time, id: ConnId, out: &mut Output) {
         let Some(&mut Conn { node, dialed, .. }) = self.conn(id) else { return };
         out.effects.push_back(Effect::Close { conn: id });
         if self.current.take_if(|conn| conn.id == id).is_some() {
             self.interrupt(out);
         } else {
             self.attempts.retain(|conn| conn.id != id);
-            self.strays = STRAYS_MAX.min(self.strays + 1);
+            self.abandoned_hellos = ABANDONED_HELLOS_MAX.min(self.abandoned_hellos + 1);
             if self.current.is_none() {
                 self.interrupt(out);
             }
@@ -262,21 +281,22 @@ impl Route {
         }
     }
 
-    pub fn close_all(&mut self, out: &mut Outlet) {
-        self.strays = STRAYS_MAX.min(self.strays + self.attempts.len() as u8);
+    pub fn close_all(&mut self, out: &mut Output) {
+        self.abandoned_hellos =
+            ABANDONED_HELLOS_MAX.min(self.abandoned_hellos + self.attempts.len() as u8);
         for conn in self.current.take().into_iter().chain(std::mem::take(&mut self.attempts)) {
             out.effects.push_back(Effect::Close { conn: conn.id });
         }
         self.next_dial = Time::ZERO;
     }
 
-    fn interrupt(&mut self, out: &mut Outlet) {
+    fn interrupt(&mut self, out: &mut Output) {
         if !self.is_promoting() && !std::mem::replace(&mut self.interrupted, true) {
             out.notify(Notice::Interrupted);
         }
     }
 
-    /// When `conn` will have been silent for too long.
+    /// The time at which `conn` will have been silent for long enough to count as dead.
     fn due(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         conn.heard + self.silence + SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX)
@@ -292,7 +312,8 @@ impl Route {
     }
 
     fn is_free(&self, edge: &Candidate) -> bool {
-        // Once that connection is silent, its edge may have stopped unheard and come back.
+        // An edge that sent `Move` is not dialled again while its connection works. Once that goes
+        // silent, the edge may have restarted, so it is worth trying.
         let leaving = self.current.iter().filter(|conn| conn.leaving && !self.interrupted);
         self.attempts.iter().chain(leaving).all(|conn| conn.node != edge.address.node)
     }
@@ -313,7 +334,7 @@ impl Route {
         self.attempts.iter().map(|conn| conn.expires).chain(silent_at).fold(dial_at, Time::min)
     }
 
-    pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Outlet) {
+    pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Output) {
         while let Some(conn) = self.attempts.iter().find(|conn| now >= conn.expires) {
             self.drop_conn(now, conn.id, out);
         }
@@ -353,7 +374,7 @@ impl Route {
         standby: standby::Connection,
         ticket: &str,
         start: Start,
-        out: &mut Outlet,
+        out: &mut Output,
     ) {
         let standby::Connection { id, node, partial, round_trip, .. } = standby;
         let attempt = Conn::new(now, id, node, start);
@@ -365,7 +386,7 @@ impl Route {
         self.attempts.iter().any(|conn| conn.was_standby)
     }
 
-    fn dial(&mut self, now: Time, at: usize, ticket: &str, start: Start, out: &mut Outlet) {
+    fn dial(&mut self, now: Time, at: usize, ticket: &str, start: Start, out: &mut Output) {
         let edge = self.edges[at].address.clone();
         if self.current.as_ref().is_some_and(|conn| conn.leaving && conn.node == edge.node) {
             cov_mark::hit!(edge_that_said_move_dialled_again);
@@ -374,13 +395,13 @@ impl Route {
         let mut attempt = Conn::new(now, id, node, start);
         // Once an edge has failed often, some attempts wait longer, in case the path is just slow.
         if self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0 {
-            attempt.expires = now + ANSWER_PATIENCE;
+            attempt.expires = now + ANSWER_TIMEOUT;
         }
         self.next_edge = at + 1;
         self.begin(now, attempt, ticket, out);
     }
 
-    fn begin(&mut self, now: Time, attempt: Conn, ticket: &str, out: &mut Outlet) {
+    fn begin(&mut self, now: Time, attempt: Conn, ticket: &str, out: &mut Output) {
         out.trace(now, || Trace::Dialed { node: attempt.node });
         out.send(
             now,
@@ -388,8 +409,8 @@ impl Route {
             ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
         );
         self.attempts.push(attempt);
-        if now >= std::mem::replace(&mut self.strays_until, now + STRAY_LIFE) {
-            self.strays = 0;
+        if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {
+            self.abandoned_hellos = 0;
         }
         self.next_dial = now + STAGGER;
     }
@@ -404,7 +425,7 @@ impl Conn {
             partial: Vec::new(),
             dialed: now,
             heard: now,
-            expires: now + CONNECT_PATIENCE,
+            expires: now + CONNECT_TIMEOUT,
             round_trip: None,
             leaving: false,
             was_standby: false,

@@ -7,7 +7,7 @@
 //! It also spreads clients out again after a failure. The first edge of the pass is the client's
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
-use crate::outlet::{ConnId, Effect, Outlet};
+use crate::output::{ConnId, Effect, Output};
 use ironfield_protocol::client::{ClientMessage, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
@@ -106,7 +106,7 @@ impl Standby {
     }
 
     /// The client has been welcomed at `node`, so a standby should be kept somewhere else.
-    pub fn welcomed(&mut self, now: Time, node: NodeId, out: &mut Outlet) {
+    pub fn welcomed(&mut self, now: Time, node: NodeId, out: &mut Output) {
         if self.connections().any(|connection| connection.node == node) {
             self.close_all(out);
         }
@@ -123,7 +123,7 @@ impl Standby {
     }
 
     /// Hands the standby over, for the client to move to it.
-    pub fn take(&mut self, now: Time, out: &mut Outlet) -> Option<Connection> {
+    pub fn take(&mut self, now: Time, out: &mut Output) -> Option<Connection> {
         let connection = self.ready.take()?;
         if self.is_home(connection.node) {
             cov_mark::hit!(client_returns_home);
@@ -140,7 +140,7 @@ impl Standby {
     }
 
     /// The edge has sent `Alive` or `Pong`.
-    pub fn answered(&mut self, now: Time, id: ConnId, out: &mut Outlet) {
+    pub fn answered(&mut self, now: Time, id: ConnId, out: &mut Output) {
         let Some(connection) = self.connection(id).filter(|it| it.awaits_answer) else { return };
         let sample = now - connection.pinged_at;
         connection.round_trip = Some(connection.round_trip.map_or(sample, |best| best.min(sample)));
@@ -157,7 +157,7 @@ impl Standby {
     }
 
     /// Gives up a connection that has closed, been refused or gone silent.
-    pub fn drop_connection(&mut self, now: Time, id: ConnId, out: &mut Outlet) {
+    pub fn drop_connection(&mut self, now: Time, id: ConnId, out: &mut Output) {
         let Some(&mut Connection { node, .. }) = self.connection(id) else { return };
         out.effects.push_back(Effect::Close { conn: id });
         self.attempt.take_if(|attempt| attempt.id == id);
@@ -173,7 +173,7 @@ impl Standby {
     }
 
     /// Closes every connection, and dials none until the next `Welcome`.
-    pub fn close_all(&mut self, out: &mut Outlet) {
+    pub fn close_all(&mut self, out: &mut Output) {
         for connection in self.ready.take().into_iter().chain(self.attempt.take()) {
             out.effects.push_back(Effect::Close { conn: connection.id });
         }
@@ -186,7 +186,7 @@ impl Standby {
         deadlines.fold(self.return_home_at, Time::min)
     }
 
-    pub fn tick(&mut self, now: Time, ticket: &str, out: &mut Outlet) {
+    pub fn tick(&mut self, now: Time, ticket: &str, out: &mut Output) {
         let is_silent = |it: &&Connection| it.awaits_answer && now >= it.deadline();
         while let Some(id) = { self.connections().find(is_silent).map(|silent| silent.id) } {
             self.drop_connection(now, id, out);

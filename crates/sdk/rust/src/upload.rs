@@ -1,27 +1,29 @@
-//! Sends a snapshot without ever putting much of it in front of an input.
+//! Uploads a snapshot without delaying the player's inputs.
 //!
 //! No fixed rate suits both a data centre and a home uplink. So a `Ping` follows each chunk, and
-//! the number of unanswered chunks grows only while the answers show that no queue is building.
+//! the window of unacknowledged chunks grows only while the `Pong`s show that no queue is building
+//! up.
 
-use crate::Trace;
-use crate::outlet::{ConnId, Outlet};
-use crate::vault::Vault;
+use crate::output::{ConnId, Output};
+use crate::saved_states::SavedStates;
+use crate::trace::Trace;
 use ironfield_protocol::client::{Action, ClientMessage};
 use ironfield_protocol::{Digest, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// 33 ms of a 2 Mbit/s uplink.
+/// The size of one chunk, which takes 33 ms to send on a 2 Mbit/s uplink.
 const CHUNK_BYTES: usize = 8 * 1024;
-/// However slow the answers, a chunk goes this often on average: a room wants 32 KiB a second.
+/// The longest mean time between chunks, however slow the `Pong`s. A room requires 32 KiB a second.
 const CHUNK_EVERY_MAX: Duration = Duration::from_millis(125);
-/// 256 KiB a round trip, which is 3 MB/s at 80 ms.
+/// The largest window, in chunks. It allows 3 MB/s at a round trip of 80 ms.
 const WINDOW_MAX: usize = 32;
-/// What an upload may add to an input's journey.
+/// The most queueing delay that an upload may add to an input.
 const QUEUE_MAX: Duration = Duration::from_millis(15);
 const REQUESTS_MAX: usize = 8;
 
-/// The token of a `Ping` that follows a chunk. `Pong`s come in order, so they need no number.
+/// The token of the `Ping` that follows a chunk. `Pong`s arrive in order, so one token does for
+/// all.
 pub(crate) const CHUNK_TOKEN: u32 = 1;
 
 struct Transfer {
@@ -30,18 +32,20 @@ struct Transfer {
     offset: usize,
 }
 
-/// Belongs to one connection: after a move, the room asks again.
+/// The uploads of one connection. After a failover, the room asks again for any that it still
+/// wants.
 #[derive(Default)]
 pub(crate) struct Uploads {
     requests: VecDeque<TurnNumber>,
     transfer: Option<Transfer>,
-    /// When each unanswered chunk was sent.
+    /// The time at which each unacknowledged chunk was sent.
     in_flight: VecDeque<Time>,
     window: usize,
 }
 
 impl Uploads {
-    /// Asked for the one in progress, it starts over: a new leader has none of it.
+    /// Queues an upload. If that state is already being uploaded it starts again, because the
+    /// request then comes from a new leader, which has none of the earlier chunks.
     pub fn wanted(&mut self, turn: TurnNumber) {
         self.transfer.take_if(|transfer| transfer.turn == turn);
         if !self.requests.contains(&turn) && self.requests.len() < REQUESTS_MAX {
@@ -60,11 +64,11 @@ impl Uploads {
         self.window = window.max(least).min(WINDOW_MAX);
     }
 
-    pub fn flush(&mut self, now: Time, conn: ConnId, vault: &Vault, out: &mut Outlet) {
+    pub fn flush(&mut self, now: Time, conn: ConnId, saved_states: &SavedStates, out: &mut Output) {
         while self.in_flight.len() < self.window.max(1) {
             let Some(Transfer { turn, packed, offset }) = &mut self.transfer else {
                 let Some(turn) = self.requests.pop_front() else { return };
-                self.begin(now, conn, turn, vault, out);
+                self.begin(now, conn, turn, saved_states, out);
                 continue;
             };
             let bytes = &packed[*offset..packed.len().min(*offset + CHUNK_BYTES)];
@@ -88,10 +92,10 @@ impl Uploads {
         now: Time,
         conn: ConnId,
         turn: TurnNumber,
-        vault: &Vault,
-        out: &mut Outlet,
+        saved_states: &SavedStates,
+        out: &mut Output,
     ) {
-        let Some(state) = vault.get(turn) else {
+        let Some(state) = saved_states.get(turn) else {
             return out.act(now, conn, Action::CannotUpload { turn });
         };
         let bytes = state.bytes();

@@ -260,7 +260,7 @@ impl Bot {
             }
             match notice {
                 // Its own garbage, or a `Hello` of its former self that a frozen edge passed on late.
-                Notice::Failed(Failure::Dismissed(
+                Notice::Failed(Failure::Closed(
                     CloseReason::Malformed | CloseReason::Displaced,
                 )) if matches!(self.behaviour, Behaviour::Garbling | Behaviour::Restarting) => {
                     self.session.renew(world.events.now, self.pass.clone());

@@ -1,8 +1,8 @@
 //! The part of a session that uses its standby: hedging while a turn is late, and moving there.
 
-use super::receive::Breach;
+use super::receive::ProtocolViolation;
 use super::{Position, Session};
-use crate::outlet::ConnId;
+use crate::output::ConnId;
 use ironfield_protocol::Time;
 use ironfield_protocol::client::{ClientMessage, ServerMessage, Start};
 use ironfield_protocol::turn::Turn;
@@ -53,7 +53,7 @@ impl Session {
         now: Time,
         conn: ConnId,
         message: ServerMessage,
-    ) -> Result<(), Breach> {
+    ) -> Result<(), ProtocolViolation> {
         match message {
             ServerMessage::Turn(bytes) => return self.read_turn(now, conn, &Turn::parse(bytes)?),
             ServerMessage::Alive | ServerMessage::Pong { .. } => {

@@ -1,10 +1,11 @@
-//! One client's whole part in one match, with no clock and no I/O.
+//! The whole logic of one client in one match, without a clock or I/O.
 //!
-//! Its owner gives it the time and what the network did, and carries out its effects after every
-//! call. This file is the side that faces the network; `receive` reads what an edge says, and `play`
-//! faces the game.
+//! This file manages the connections and timers. `receive` handles an edge's messages, `failover`
+//! uses the standby connection, and `play` faces the game.
 
 mod failover;
+#[cfg(feature = "test-hooks")]
+mod hooks;
 mod play;
 mod receive;
 
@@ -12,40 +13,51 @@ use crate::download::Download;
 use crate::hedge::Hedge;
 use crate::jitter::Jitter;
 use crate::outbox::Outbox;
-use crate::outlet::{ConnId, Effect, Outlet};
+use crate::output::{ConnId, Effect, Output};
 use crate::playback::Playback;
 use crate::route::Route;
+use crate::saved_states::SavedStates;
 use crate::standby::Standby;
 use crate::upload::Uploads;
-use crate::vault::Vault;
-use crate::{Failure, Notice, Stats, Trace};
+use crate::{Failure, Notice, Stats};
 use ironfield_protocol::Pass;
 use ironfield_protocol::client::{ClientMessage, Start};
 use ironfield_protocol::{Link, MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
-/// An edge gives up on a player that is silent for three times this.
+/// An idle player sends a ping this often. An edge disconnects a player after three times as long.
 const PING_AFTER: Duration = Duration::from_secs(5);
 const IDLE_TOKEN: u32 = 0;
 
+/// Settings for a [`Session`]. Start from `Config::default()`, since more may be added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// Spreads out the retries of many clients. Mixed with the ticket, so 0 will do.
+    /// The seed for the random delays between retries. It is mixed with the ticket, so every client
+    /// can use the same one.
     pub seed: u64,
-    /// Whether to hold turns back a little on a rough link, so that they are played evenly.
+    /// Whether to delay turns slightly on a jittery connection, so that they are played at an even
+    /// pace. The default is true.
     pub jitter_buffer: bool,
-    /// Play the whole log, and ask for no snapshot.
+    /// Whether to play every turn from the start instead of loading a snapshot.
     pub from_seed: bool,
     /// Keep a second, idle connection to another machine, so that a failover goes unnoticed. Without
     /// it a failover takes about a second, and the client never returns to its first edge.
     pub standby: bool,
-    /// Keep a record for `next_trace`.
+    /// Whether to keep a record for [`Session::next_trace`].
+    #[cfg(feature = "test-hooks")]
     pub trace: bool,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        Config { seed: 0, jitter_buffer: true, from_seed: false, standby: true, trace: false }
+        Config {
+            seed: 0,
+            jitter_buffer: true,
+            from_seed: false,
+            standby: true,
+            #[cfg(feature = "test-hooks")]
+            trace: false,
+        }
     }
 }
 
@@ -53,24 +65,31 @@ impl Default for Config {
 enum Position {
     /// The edge has yet to say whether it starts with a snapshot or with turn 0.
     Undecided { start: Start, download: Option<Box<Download>> },
-    /// `link` is that of the turn before `next`.
+    /// Turns are arriving. `link` is the hash chain's value at the turn before `next`.
     Flowing { next: TurnNumber, link: Link },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Receiving,
-    /// Every turn is here, and the game has some left to play.
+    /// Every turn has arrived, but the game has not played them all yet.
     Complete,
     Ended,
     Failed,
 }
 
+/// The whole logic of one client in one match, without a clock or I/O. Use it instead of
+/// [`Client`](crate::Client) on a platform that has sockets of its own.
+///
+/// The owner passes in the time, and reports what the network did with [`received`](Self::received)
+/// and [`closed`](Self::closed). It calls [`tick`](Self::tick) at each
+/// [`deadline`](Self::deadline). After every call, it carries out the effects from
+/// [`next_effect`](Self::next_effect).
 pub struct Session {
     config: Config,
     ticket: String,
     seat: Option<Seat>,
-    /// Known from the first welcome on.
+    /// The match's settings, which arrive with the first `Welcome`.
     spec: Option<MatchSpec>,
     head: TurnNumber,
     stage: Stage,
@@ -79,7 +98,7 @@ pub struct Session {
     held: bool,
     welcomes: u32,
     rejections: u8,
-    /// Connections in a row that sent a turn which does not follow.
+    /// How many connections in a row have sent a turn that breaks the hash chain.
     chain_breaks: u8,
     route: Route,
     standby: Standby,
@@ -87,12 +106,13 @@ pub struct Session {
     outbox: Outbox,
     playback: Playback,
     jitter: Jitter,
-    vault: Vault,
+    saved_states: SavedStates,
     uploads: Uploads,
-    out: Outlet,
+    out: Output,
 }
 
 impl Session {
+    /// Starts joining a match. The first effect dials an edge.
     pub fn new(now: Time, pass: Pass, config: Config) -> Session {
         let start = if config.from_seed {
             Start::Turn(0)
@@ -122,42 +142,45 @@ impl Session {
             outbox: Outbox::new(),
             playback: Playback::default(),
             jitter: Jitter::default(),
-            vault: Vault::default(),
+            saved_states: SavedStates::default(),
             uploads: Uploads::default(),
-            out: Outlet::new(config.trace),
+            out: Output::default(),
         };
+        #[cfg(feature = "test-hooks")]
+        session.out.set_tracing(config.trace);
         session.tick(now);
         session
     }
 
+    /// Takes the next piece of network I/O that the owner must do.
     pub fn next_effect(&mut self) -> Option<Effect> {
         self.out.effects.pop_front()
     }
 
+    /// Whether [`next_effect`](Self::next_effect) has anything to return.
     pub fn has_effects(&self) -> bool {
         !self.out.effects.is_empty()
     }
 
+    /// Returns the oldest unread notice. If thousands go unread, the oldest are dropped.
     pub fn next_notice(&mut self) -> Option<Notice> {
         self.out.notices.pop_front()
     }
 
-    pub fn next_trace(&mut self) -> Option<(Time, Trace)> {
-        self.out.next_trace()
-    }
-
-    /// The other end has accepted. Saying so is optional: it earns the attempt more patience.
+    /// Reports that a connection has been established. This is optional, and gives the attempt a
+    /// longer timeout.
     pub fn connected(&mut self, now: Time, conn: ConnId) {
         self.route.connected(now, conn);
     }
 
-    /// The edge itself has answered a handshake. Saying so is optional: it keeps the session from
-    /// dialling another edge just yet, which in a crowd would double everyone's handshakes.
+    /// Reports that the edge itself has answered a handshake. This is optional. It stops the
+    /// session from dialling another edge just yet, which in a mass failover would double the
+    /// handshakes.
     pub fn answered(&mut self, now: Time, conn: ConnId) {
         self.route.answered(now, conn);
     }
 
-    /// The connection has ended, or could not be made.
+    /// Reports that a connection has ended, or could not be made.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
         self.drop_conn(now, conn);
         self.tick(now);
@@ -179,11 +202,11 @@ impl Session {
     }
 
     /// Whether the next `tick` will take the edge for dead.
-    pub(crate) fn hears_nothing(&self, now: Time) -> bool {
+    pub(crate) fn is_edge_silent(&self, now: Time) -> bool {
         self.route.is_silent(now)
     }
 
-    /// Call it at `deadline`, after handing over whatever has arrived.
+    /// Runs the timers. Call it at `deadline`, after passing in whatever has been received.
     pub fn tick(&mut self, now: Time) {
         if self.stage != Stage::Receiving {
             return;
@@ -202,6 +225,7 @@ impl Session {
         self.flush(now);
     }
 
+    /// The time at which [`tick`](Self::tick) should next be called.
     pub fn deadline(&self) -> Time {
         if self.stage != Stage::Receiving {
             return Time::NEVER;
@@ -231,7 +255,7 @@ impl Session {
         }
         self.hedge_inputs(now);
         let Some(conn) = self.player_conn() else { return };
-        self.uploads.flush(now, conn, &self.vault, &mut self.out);
+        self.uploads.flush(now, conn, &self.saved_states, &mut self.out);
         if now >= self.out.last_sent + PING_AFTER {
             self.out.send(now, conn, ClientMessage::Ping { token: IDLE_TOKEN });
         }
@@ -243,7 +267,8 @@ impl Session {
         self.out.notify(Notice::Failed(failure));
     }
 
-    /// Takes a fresh pass for the same seat or view. A session that has failed tries again.
+    /// Switches to a new pass for the same seat or spectator. A session that has failed tries
+    /// again.
     pub fn renew(&mut self, now: Time, pass: Pass) {
         self.ticket = pass.ticket;
         self.standby.learn(&pass.edges);
@@ -254,35 +279,18 @@ impl Session {
         self.tick(now);
     }
 
-    /// Hangs up and connects afresh, as when the device has changed networks.
+    /// Disconnects and connects again, for example because the device has changed networks.
     pub fn reconnect(&mut self, now: Time) {
         self.close_all();
         self.tick(now);
     }
 
-    /// Stops reading, or starts again, without taking the silence for a dead edge.
-    pub fn hold_reading(&mut self, now: Time, held: bool) {
-        if std::mem::replace(&mut self.held, held) && !held {
-            self.route.excuse_silence(now);
-        }
-    }
-
-    /// Lets go of every saved state. If the room wants one of them, it asks another player.
-    pub fn forget_states(&mut self) {
-        self.vault = Vault::default();
-    }
-
-    /// Puts any bytes on the wire, to test a server.
-    pub fn send_raw(&mut self, now: Time, bytes: &[u8]) {
-        if let Some(conn) = self.route.current() {
-            self.out.write(now, conn.id, |wire| wire.extend_from_slice(bytes));
-        }
-    }
-
+    /// The match's settings, or `None` until the match has been joined.
     pub fn spec(&self) -> Option<&MatchSpec> {
         self.spec.as_ref()
     }
 
+    /// This client's seat, or `None` for a spectator.
     pub fn seat(&self) -> Option<Seat> {
         self.seat
     }
@@ -300,20 +308,22 @@ impl Session {
         self.playback.played
     }
 
-    /// How many turns the match is known to have, less a spectator's delay.
+    /// How many turns the match is known to have. For a spectator, the delayed turns do not count.
     pub fn head(&self) -> TurnNumber {
         self.head.max(self.received_turns())
     }
 
+    /// The node that the session is connected to, or `None` between connections.
     pub fn edge(&self) -> Option<NodeId> {
         self.route.current().map(|conn| conn.node)
     }
 
-    /// Whether it has ended or failed.
+    /// Whether the session has ended or failed.
     pub fn is_over(&self) -> bool {
         matches!(self.stage, Stage::Ended | Stage::Failed)
     }
 
+    /// Returns the current measurements of the connection and the queues.
     pub fn stats(&self) -> Stats {
         Stats {
             round_trip: self.route.round_trip(),

@@ -1,35 +1,38 @@
-//! The side of a session that faces the game: requests out; inputs, hashes and wishes in.
+//! The part of a session that faces the game. It hands out requests, and takes inputs and hashes.
 
 use super::{Position, Session, Stage};
 use crate::outbox::Report;
 use crate::playback::{Desync, Playback, World};
-use crate::vault::claim;
-use crate::{Notice, Request, SavedState, SendError, Trace};
+use crate::saved_states::claim;
+use crate::trace::Trace;
+use crate::{Notice, Request, SavedState, SendError};
 use ironfield_protocol::client::{SnapshotClaim, Start};
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::time::Duration;
 
-/// A report waits this long for an input to ride on. With the jitter buffer and the trip, it is
-/// still in by the tenth turn, which is when the room counts it as prompt.
-const RIDE_TURNS: u32 = 7;
-const RIDE_MAX: Duration = Duration::from_millis(700);
+/// A hash report waits this many turns for an input, so that the two can share a packet. Even with
+/// the jitter buffer and the round trip it arrives by the tenth turn, which the room counts as on
+/// time.
+const PIGGYBACK_TURNS: u32 = 7;
+const PIGGYBACK_MAX: Duration = Duration::from_millis(700);
 
-/// Hashes of turns further than this before the join are history, and are not reported.
+/// Hashes are not reported for turns more than this many before the join, since the room has
+/// already compared them.
 const RECENT_TURNS: TurnNumber = 40;
 
-/// After this many bad snapshots the log is the surer way.
+/// After this many bad snapshots, the client plays the match from the seed instead.
 const REJECTIONS_MAX: u8 = 3;
 
 impl Session {
-    /// Call it until it gives `None`, once a frame. A game that is behind may stop early.
+    /// Returns the next thing that the game must do. Once a frame, call it until it returns `None`.
     pub fn next_request(&mut self, now: Time) -> Option<Request> {
         if let Some(Desync { turn, is_outvoted }) = self.playback.desync.take()
             && !(is_outvoted && self.distrust_snapshot(now))
         {
             self.out.notify(Notice::OutOfSync { turn });
         }
-        if self.is_newly_level() {
-            (self.caught_up, self.outbox.wishes.ready) = (true, true);
+        if self.has_just_caught_up() {
+            (self.caught_up, self.outbox.intents.ready) = (true, true);
             self.out.notify(Notice::CaughtUp);
             self.flush(now);
         }
@@ -38,7 +41,7 @@ impl Session {
             self.out.notify(Notice::Ended);
         }
         if self.playback.is_full() {
-            self.route.excuse_silence(now);
+            self.route.reset_silence_timer(now);
         }
         self.playback.next(now, self.spec.as_ref()?, self.seat)
     }
@@ -46,11 +49,11 @@ impl Session {
     /// When `next_request` should next be called, unless bytes arrive first.
     pub fn next_request_at(&self) -> Time {
         let at_once =
-            self.playback.desync.is_some() || self.is_newly_level() || self.is_played_out();
+            self.playback.desync.is_some() || self.has_just_caught_up() || self.is_played_out();
         if at_once { Time::ZERO } else { self.playback.next_at() }
     }
 
-    fn is_newly_level(&self) -> bool {
+    fn has_just_caught_up(&self) -> bool {
         !self.caught_up
             && self.playback.is_between_turns()
             && self.playback.played >= self.playback.goal
@@ -60,14 +63,12 @@ impl Session {
         self.stage == Stage::Complete && self.playback.is_empty()
     }
 
-    /// The hash that the game gave for the turn that held `Ending`, once it has played that turn.
-    /// This is the hash that the server records in `final_hashes`. A few more turns follow it, so
-    /// the hash of the world after the last turn is a different one in any game with a clock.
+    /// The hash that the server records. See [`Client::final_hash`](crate::Client::final_hash).
     pub fn final_hash(&self) -> Option<StateHash> {
         self.playback.final_hash
     }
 
-    /// The answer to `Request::Restore`: the hash of the loaded world, or `None` if it did not load.
+    /// Answers [`Request::Restore`] with the loaded world's hash, or `None` if it did not load.
     pub fn restored(&mut self, now: Time, loaded: Option<StateHash>) {
         let World::Loading { turn, hash } = self.playback.world else { return };
         self.out.loaded(loaded);
@@ -107,7 +108,7 @@ impl Session {
         self.reconnect(now);
     }
 
-    /// The answer to `Request::Hash`.
+    /// Answers [`Request::Hash`] with the world's hash after `turn`.
     pub fn report(&mut self, now: Time, turn: TurnNumber, hash: StateHash) {
         self.playback.remember(turn, hash);
         let Some(spec) = self.seat.and(self.spec.as_ref()) else { return };
@@ -115,12 +116,12 @@ impl Session {
             self.outbox.push_report(Report::Hash(turn, hash), now);
             self.flush(now);
         } else if turn.saturating_add(RECENT_TURNS) >= self.playback.goal {
-            let ride = RIDE_MAX.min(spec.period() * RIDE_TURNS);
-            self.outbox.push_report(Report::Hash(turn, hash), now + ride);
+            let delay = PIGGYBACK_MAX.min(spec.period() * PIGGYBACK_TURNS);
+            self.outbox.push_report(Report::Hash(turn, hash), now + delay);
         }
     }
 
-    /// The answer to `Request::Save`. The state is kept, in case the room asks for it.
+    /// Answers [`Request::Save`]. The state is kept in case the room asks for it.
     pub fn save(
         &mut self,
         now: Time,
@@ -130,28 +131,28 @@ impl Session {
     ) {
         let state = state.into();
         let claim = claim(turn, hash, &state.bytes());
-        self.vouch(now, claim, state);
+        self.save_with_claim(now, claim, state);
     }
 
-    /// Like `save`, for a game that has made the claim itself, perhaps on another thread.
-    pub fn vouch(&mut self, now: Time, claim: SnapshotClaim, state: impl Into<SavedState>) {
+    /// Keeps `state`, and sends `claim` to the room as this seat's vote for a snapshot.
+    pub(super) fn save_with_claim(&mut self, now: Time, claim: SnapshotClaim, state: SavedState) {
         let Some(spec) = self.seat.and(self.spec.as_ref()) else { return };
         if claim.len > spec.snapshot_bytes_max {
             self.out.notify(Notice::StateTooLarge { turn: claim.turn });
             return self.report(now, claim.turn, claim.hash);
         }
-        self.vault.keep(claim, state.into(), spec);
+        self.saved_states.keep(claim, state, spec);
         self.playback.remember(claim.turn, claim.hash);
         self.outbox.push_report(Report::Vouch(Box::new(claim)), now);
         self.flush(now);
     }
 
-    /// Queues an input. It lands in one turn at most, after all earlier ones, whatever fails.
+    /// Queues an input. Whatever fails, it appears in at most one turn, after all earlier inputs.
     pub fn send(&mut self, now: Time, payload: &[u8]) -> Result<InputSeq, SendError> {
         if self.seat.is_none() {
             return Err(SendError::Spectator);
         }
-        if self.stage != Stage::Receiving || self.outbox.wishes.leave {
+        if self.stage != Stage::Receiving || self.outbox.intents.leave {
             return Err(SendError::Over);
         }
         if self.spec.is_none() {
@@ -162,21 +163,21 @@ impl Session {
         Ok(seq)
     }
 
-    /// Asks for a pause, or for its end. It takes the other players' agreement.
+    /// Votes to pause the match, or to resume it. The other players must agree.
     pub fn want_pause(&mut self, now: Time, paused: bool) {
-        self.outbox.wish_pause(Some(paused));
+        self.outbox.set_pause_vote(Some(paused));
         self.flush(now);
     }
 
     /// Says that the game is over. The match ends when the other players say so too.
     pub fn finish(&mut self, now: Time) {
-        self.outbox.wishes.finish = true;
+        self.outbox.intents.finish = true;
         self.flush(now);
     }
 
     /// Gives up the seat for good, or stops watching. `Notice::Ended` says when that is done.
     pub fn leave(&mut self, now: Time) {
-        self.outbox.wishes.leave = true;
+        self.outbox.intents.leave = true;
         if self.seat.is_none() && self.stage == Stage::Receiving {
             self.complete();
         }

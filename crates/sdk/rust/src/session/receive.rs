@@ -1,10 +1,11 @@
-//! Reads what an edge says. Nothing reaches the game unless it follows from what came before.
+//! Handles an edge's messages. A turn reaches the game only if it continues the hash chain.
 
 use super::{Position, Session, Stage};
 use crate::download::Download;
-use crate::outlet::ConnId;
+use crate::output::ConnId;
+use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
-use crate::{Failure, Notice, SavedTurn, Trace};
+use crate::{Failure, Notice, SavedTurn};
 use ironfield_protocol::client::{CloseReason, ServerMessage, SnapshotHeader, Start, Welcome};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
@@ -12,20 +13,22 @@ use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::{Digest, Link, Time};
 use std::time::Duration;
 
-/// One edge may be at fault. When this many connections agree, it is this client's history.
+/// How many connections in a row may send a turn that breaks the hash chain. One edge may be
+/// faulty, but if this many agree, the client's own history is wrong.
 const CHAIN_BREAKS_MAX: u8 = 4;
 
 /// The edge has broken the protocol, so this connection is of no more use.
-pub(super) struct Breach;
+pub(super) struct ProtocolViolation;
 
-impl From<Malformed> for Breach {
-    fn from(_: Malformed) -> Breach {
-        Breach
+impl From<Malformed> for ProtocolViolation {
+    fn from(_: Malformed) -> ProtocolViolation {
+        ProtocolViolation
     }
 }
 
 impl Session {
-    /// Takes bytes from a connection, cut anywhere.
+    /// Passes in bytes that a connection has received. They may begin and end anywhere in a
+    /// message.
     pub fn received(&mut self, now: Time, conn: ConnId, bytes: &[u8]) {
         self.route.heard(now, conn);
         let Some(mut joined) = self.partial(conn).map(std::mem::take) else { return };
@@ -40,7 +43,8 @@ impl Session {
         } else if let Some(partial) = self.partial(conn) {
             *partial = if left == joined.len() { joined } else { rest.to_vec() };
         }
-        // Not a `tick`: other connections may have bytes waiting, which would prove them alive.
+        // The timers are not run here, because other connections may have unread bytes that would
+        // show them to be alive.
         self.flush(now);
     }
 
@@ -50,7 +54,12 @@ impl Session {
         standby.or(self.route.conn(conn).map(|conn| &mut conn.partial))
     }
 
-    fn read_frames(&mut self, now: Time, conn: ConnId, rest: &mut &[u8]) -> Result<(), Breach> {
+    fn read_frames(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        rest: &mut &[u8],
+    ) -> Result<(), ProtocolViolation> {
         while self.partial(conn).is_some()
             && let Some(body) = frame::take(rest, SERVER_FRAME_MAX)?
         {
@@ -64,7 +73,7 @@ impl Session {
         now: Time,
         conn: ConnId,
         message: ServerMessage,
-    ) -> Result<(), Breach> {
+    ) -> Result<(), ProtocolViolation> {
         let Some(was_standby) = self.route.conn(conn).map(|conn| conn.was_standby) else {
             return self.read_standby_message(now, conn, message);
         };
@@ -92,19 +101,24 @@ impl Session {
             }
             ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => self.complete(),
             ServerMessage::Bye { why, .. } => {
-                if self.route.dismissed(now, conn, why, &mut self.out) {
-                    self.fail(Failure::Dismissed(why));
+                if self.route.closed_by_edge(now, conn, why, &mut self.out) {
+                    self.fail(Failure::Closed(why));
                 }
             }
-            _ => return Err(Breach),
+            _ => return Err(ProtocolViolation),
         }
         Ok(())
     }
 
-    fn read_welcome(&mut self, now: Time, conn: ConnId, welcome: Welcome) -> Result<(), Breach> {
+    fn read_welcome(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        welcome: Welcome,
+    ) -> Result<(), ProtocolViolation> {
         let Welcome { spec, seat, head, first_seq, silence_ms } = welcome;
         let (node, asked) =
-            self.route.conn(conn).map(|conn| (conn.node, conn.start)).ok_or(Breach)?;
+            self.route.conn(conn).map(|conn| (conn.node, conn.start)).ok_or(ProtocolViolation)?;
         // While this attempt asked for a snapshot, the old connection may have delivered one.
         let flowing = matches!(self.position, Position::Flowing { .. });
         let outdated = flowing && matches!(asked, Start::Snapshot { .. });
@@ -112,7 +126,7 @@ impl Session {
             || spec.check().is_err()
             || self.spec.as_ref().is_some_and(|known| *known != spec)
         {
-            return Err(Breach);
+            return Err(ProtocolViolation);
         }
         self.route.adopt(conn, Duration::from_millis(silence_ms.into()), &mut self.out);
         if self.config.standby {
@@ -144,7 +158,7 @@ impl Session {
         }
     }
 
-    fn read_header(&mut self, now: Time, header: SnapshotHeader) -> Result<(), Breach> {
+    fn read_header(&mut self, now: Time, header: SnapshotHeader) -> Result<(), ProtocolViolation> {
         match (&mut self.position, &self.spec) {
             (Position::Undecided { start: Start::Snapshot { before }, download }, Some(spec))
                 if header.claim.turn < *before =>
@@ -155,13 +169,13 @@ impl Session {
                 }
                 Ok(())
             }
-            _ => Err(Breach),
+            _ => Err(ProtocolViolation),
         }
     }
 
-    fn read_chunk(&mut self, now: Time, chunk: &[u8]) -> Result<(), Breach> {
+    fn read_chunk(&mut self, now: Time, chunk: &[u8]) -> Result<(), ProtocolViolation> {
         let Position::Undecided { download: slot @ Some(_), .. } = &mut self.position else {
-            return Err(Breach);
+            return Err(ProtocolViolation);
         };
         let Some(download) = slot.take_if(|download| download.push(chunk)) else { return Ok(()) };
         let SnapshotHeader { claim, link, .. } = download.header;
@@ -179,7 +193,12 @@ impl Session {
     }
 
     /// Takes a turn from any connection. The first copy to arrive is the one that counts.
-    pub(super) fn read_turn(&mut self, now: Time, conn: ConnId, turn: &Turn) -> Result<(), Breach> {
+    pub(super) fn read_turn(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        turn: &Turn,
+    ) -> Result<(), ProtocolViolation> {
         self.extend_chain(now, turn)?;
         // Only the connection that carries the reports can show that it leads to the room.
         if let Some(spec) = &self.spec
@@ -192,11 +211,11 @@ impl Session {
         Ok(())
     }
 
-    fn extend_chain(&mut self, now: Time, turn: &Turn) -> Result<(), Breach> {
+    fn extend_chain(&mut self, now: Time, turn: &Turn) -> Result<(), ProtocolViolation> {
         if matches!(self.position, Position::Undecided { .. }) && turn.number() == 0 {
             self.begin_from_seed();
         }
-        let Position::Flowing { next, link } = self.position else { return Err(Breach) };
+        let Position::Flowing { next, link } = self.position else { return Err(ProtocolViolation) };
         let repeat = turn.number() < next;
         // Even a turn that does not follow is traced: an audit must see what really arrived.
         self.out.trace(now, || Trace::Turn { turn: SavedTurn::new(turn), repeat });
@@ -208,7 +227,7 @@ impl Session {
             if self.chain_breaks >= CHAIN_BREAKS_MAX && !self.distrust_snapshot(now) {
                 self.fail(Failure::BrokenChain { turn: next });
             }
-            return Err(Breach);
+            return Err(ProtocolViolation);
         }
         self.position = Position::Flowing { next: next.saturating_add(1), link: turn.link() };
         self.chain_breaks = 0;
@@ -249,13 +268,14 @@ impl Session {
         if let Event::Paused | Event::Resumed = event {
             self.hedge.set_paused(*event == Event::Paused);
         }
-        match (event, self.outbox.wishes.pause) {
-            // Sent again after a failover, a wish that was granted would be a new one.
+        match (event, self.outbox.intents.pause) {
+            // A pause vote that has taken effect is forgotten. If it were resent after a failover,
+            // the room would take it for a new vote.
             (Event::Paused, Some(true)) | (Event::Resumed, Some(false)) if live => {
-                self.outbox.wish_pause(None);
+                self.outbox.set_pause_vote(None);
                 false
             }
-            (Event::Left { seat }, _) => self.outbox.wishes.leave && Some(*seat) == self.seat,
+            (Event::Left { seat }, _) => self.outbox.intents.leave && Some(*seat) == self.seat,
             (event, _) => matches!(event, Event::Ended { .. }),
         }
     }

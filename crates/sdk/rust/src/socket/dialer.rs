@@ -1,6 +1,6 @@
 //! Turns an edge's address into a stream. It also holds what all of a thread's sessions share.
 
-use super::fallback::{Detour, Fallback};
+use super::fallback::{Fallback, TlsRoute};
 use super::resolver::Resolver;
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
@@ -18,16 +18,20 @@ use tungstenite::http::Uri;
 
 const READ_BYTES: usize = 64 << 10;
 
+/// How a client connects to an edge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Transport {
     /// TLS where the edge offers it, and otherwise TCP.
     #[default]
     Auto,
+    /// Unencrypted TCP, for development.
     Tcp,
+    /// TLS over TCP.
     Tls,
-    /// `ws` or `wss`, as the edge's URL says.
+    /// WebSocket, which is encrypted if the edge's URL begins with `wss:`.
     WebSocket,
-    /// Datagrams where they get through, and otherwise TLS.
+    /// Encrypted UDP, with TLS as the fallback where UDP is blocked. It needs the cluster's
+    /// `trust.pem`, which has the key for it.
     Udp,
 }
 
@@ -42,7 +46,7 @@ pub(super) struct Target {
     address: Option<IpAddr>,
 }
 
-/// What more it takes if `host` and `port` are for datagrams.
+/// The extra details of a target whose `host` and `port` are for UDP.
 struct UdpTarget {
     key: [u8; 32],
     /// TLS at the same edge, if it offers that.
@@ -57,17 +61,18 @@ impl fmt::Display for Target {
 
 /// What one session's connections have in common.
 #[derive(Default)]
-pub(super) struct Caller {
-    /// Made for its first TLS connection.
+pub(super) struct DialContext {
+    /// The session's own TLS state, which is created for its first TLS connection.
     trust: Option<Trust>,
 }
 
-impl Caller {
+impl DialContext {
     fn trust(&mut self, shared: &Trust) -> &Trust {
         self.trust.get_or_insert_with(|| shared.for_one_client())
     }
 }
 
+/// Opens connections for any number of sessions that share one `mio` poll.
 pub struct Dialer {
     registry: Arc<Registry>,
     transport: Transport,
@@ -79,14 +84,17 @@ pub struct Dialer {
 }
 
 impl Dialer {
+    /// Creates a dialer that registers its sockets with `registry`.
     pub fn new(registry: &Registry, transport: Transport, trust: Trust) -> io::Result<Dialer> {
         let (registry, buffer) = (Arc::new(registry.try_clone()?), vec![0; READ_BYTES].into());
         let (resolver, loopback_source, fell_back) = Default::default();
         Ok(Dialer { registry, transport, trust, resolver, loopback_source, fell_back, buffer })
     }
 
-    /// Connections to this machine leave from this address in 127/8. One address has only some
-    /// 28,000 ports to give, and once half are taken the kernel is slow to find a free one.
+    /// Makes connections to this machine come from `source`, an address in 127/8. A load test needs
+    /// several, because one address has only about 28,000 ports, and the kernel is slow to find a
+    /// free one once half are taken.
+    #[cfg(feature = "test-hooks")]
     pub fn set_loopback_source(&mut self, source: Ipv4Addr) {
         self.loopback_source = Some(source);
     }
@@ -111,30 +119,30 @@ impl Dialer {
             Transport::WebSocket => edge.websocket.as_deref().and_then(websocket_target),
         };
         target.ok_or_else(|| {
-            let complaint = format!("edge {} has no valid {:?} address", edge.node, self.transport);
-            io::Error::new(io::ErrorKind::InvalidInput, complaint)
+            let message = format!("edge {} has no valid {:?} address", edge.node, self.transport);
+            io::Error::new(io::ErrorKind::InvalidInput, message)
         })
     }
 
-    /// `None` while the target's name is being resolved.
+    /// Opens a stream to `target`. Returns `None` while its name is still being resolved.
     pub(super) fn open(
         &mut self,
         now: Time,
         target: &mut Target,
         token: Token,
-        caller: &mut Caller,
+        context: &mut DialContext,
     ) -> io::Result<Option<Box<dyn Stream>>> {
         target.address = self.resolver.resolve(now, &target.host)?;
         let Some(address) = target.address else { return Ok(None) };
         if let Some(udp) = &target.udp {
-            return self.open_udp(now, SocketAddr::new(address, target.port), udp, token, caller);
+            return self.open_udp(now, SocketAddr::new(address, target.port), udp, token, context);
         }
         let connecting = tcp_connect(SocketAddr::new(address, target.port), self.loopback_source);
         let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
         self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let tcp = Tcp::new(socket);
         let stream: Box<dyn Stream> = if target.tls {
-            Box::new(Tls::new(tcp, &target.host, caller.trust(&self.trust))?)
+            Box::new(Tls::new(tcp, &target.host, context.trust(&self.trust))?)
         } else {
             Box::new(tcp)
         };
@@ -150,7 +158,7 @@ impl Dialer {
         address: SocketAddr,
         target: &UdpTarget,
         token: Token,
-        caller: &mut Caller,
+        context: &mut DialContext,
     ) -> io::Result<Option<Box<dyn Stream>>> {
         let endpoint = |address| Endpoint {
             registry: self.registry.clone(),
@@ -161,16 +169,16 @@ impl Dialer {
         let udp = || Udp::new(now, endpoint(address), &target.key);
         let Some(tls) = &target.fallback else { return Ok(Some(Box::new(udp()?))) };
         let Some(tls_address) = self.resolver.resolve(now, &tls.host)? else { return Ok(None) };
-        let detour = Detour {
+        let tls_route = TlsRoute {
             endpoint: endpoint(SocketAddr::new(tls_address, tls.port)),
             host: tls.host.clone(),
-            trust: caller.trust(&self.trust).clone(),
+            trust: context.trust(&self.trust).clone(),
             won_last: self.fell_back.clone(),
         };
-        Ok(Some(Box::new(Fallback::new(now, udp().ok(), detour))))
+        Ok(Some(Box::new(Fallback::new(now, udp().ok(), tls_route))))
     }
 
-    /// A connection to it was given up before the other end accepted.
+    /// Notes that a connection to `target` was abandoned before the other end accepted it.
     pub(super) fn unanswered(&mut self, target: &Target) {
         if let Some(address) = target.address {
             self.resolver.unanswered(&target.host, address);
@@ -178,7 +186,7 @@ impl Dialer {
     }
 }
 
-#[cfg(target_os = "linux")]
+#[cfg(all(feature = "test-hooks", target_os = "linux"))]
 fn tcp_connect(address: SocketAddr, loopback_source: Option<Ipv4Addr>) -> io::Result<TcpStream> {
     use socket2::{Domain, Socket, Type};
     use std::os::fd::AsRawFd;
@@ -200,7 +208,7 @@ fn tcp_connect(address: SocketAddr, loopback_source: Option<Ipv4Addr>) -> io::Re
     }
 }
 
-#[cfg(not(target_os = "linux"))]
+#[cfg(not(all(feature = "test-hooks", target_os = "linux")))]
 fn tcp_connect(address: SocketAddr, _: Option<Ipv4Addr>) -> io::Result<TcpStream> {
     TcpStream::connect(address)
 }

@@ -1,5 +1,5 @@
-//! UDP where it gets through, and TLS where it does not. A firewall says nothing, so the two race,
-//! and UDP has a head start.
+//! Connects over UDP where that works, and over TLS where it does not. A firewall drops packets
+//! silently, so the two transports race, and UDP has a head start.
 
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
@@ -13,7 +13,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-/// Two tries on any path under 100 ms, so that one lost packet does not cost a match its UDP.
+/// The head start of UDP. It allows two tries on any path under 100 ms, so that one lost packet
+/// does not send a whole match over TLS.
 const HEAD_START: Duration = Duration::from_millis(300);
 
 /// The head start once the edge has answered with a cookie. It is then busy, and a second handshake
@@ -21,7 +22,7 @@ const HEAD_START: Duration = Duration::from_millis(300);
 const HEAD_START_IF_BUSY: Duration = Duration::from_millis(900);
 
 /// How to reach the same edge over TLS.
-pub(super) struct Detour {
+pub(super) struct TlsRoute {
     pub endpoint: Endpoint,
     pub host: String,
     pub trust: Trust,
@@ -30,7 +31,7 @@ pub(super) struct Detour {
     pub won_last: Arc<AtomicBool>,
 }
 
-impl Detour {
+impl TlsRoute {
     fn open(&self) -> io::Result<Box<Tls>> {
         let Endpoint { registry, token, address, .. } = &self.endpoint;
         let mut socket = TcpStream::connect(*address)?;
@@ -42,18 +43,18 @@ impl Detour {
 pub(super) struct Fallback {
     udp: Option<Udp>,
     tls: Option<Box<Tls>>,
-    detour: Detour,
+    tls_route: TlsRoute,
     began: Time,
-    /// When TLS is to start. `NEVER` once it has, or UDP has won.
+    /// When to start TLS. It is `NEVER` once TLS has started, or UDP has won.
     tls_at: Time,
     decided: bool,
 }
 
 impl Fallback {
-    pub fn new(now: Time, udp: Option<Udp>, detour: Detour) -> Fallback {
-        let doubted = udp.is_none() || detour.won_last.load(Relaxed);
+    pub fn new(now: Time, udp: Option<Udp>, tls_route: TlsRoute) -> Fallback {
+        let doubted = udp.is_none() || tls_route.won_last.load(Relaxed);
         let tls_at = if doubted { now } else { now + HEAD_START };
-        Fallback { udp, tls: None, detour, began: now, tls_at, decided: false }
+        Fallback { udp, tls: None, tls_route, began: now, tls_at, decided: false }
     }
 
     /// The winner, once there is one.
@@ -94,13 +95,13 @@ impl Fallback {
     fn advance_tls(&mut self, now: Time) -> io::Result<bool> {
         if now >= self.tls_at {
             self.tls_at = Time::NEVER;
-            self.tls = Some(self.detour.open()?);
+            self.tls = Some(self.tls_route.open()?);
         }
         self.tls.as_mut().map_or(Ok(false), |tls| tls.shake_hands())
     }
 
     fn decide(&mut self, tls_won: bool) {
-        self.detour.won_last.store(tls_won, Relaxed);
+        self.tls_route.won_last.store(tls_won, Relaxed);
         (self.decided, self.tls_at) = (true, Time::NEVER);
         if tls_won { self.udp = None } else { self.tls = None }
     }

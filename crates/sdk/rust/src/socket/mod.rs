@@ -11,7 +11,7 @@ mod websocket;
 pub use dialer::{Dialer, Transport};
 
 use crate::{ConnId, Effect, Session};
-use dialer::{Caller, Target};
+use dialer::{DialContext, Target};
 use ironfield_protocol::{EdgeAddress, Time};
 use mio::Token;
 use mio::event::Event;
@@ -19,7 +19,8 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 use stream::Stream;
 
-/// Three times a full window of inputs and of chunks. An edge that far behind is not reading.
+/// The most unsent bytes that a socket may hold, which is three times a full window of inputs and
+/// chunks. An edge that is this far behind has stopped reading.
 const UNSENT_BYTES_MAX: usize = 1 << 20;
 
 /// How often to look whether a name has been resolved.
@@ -29,17 +30,17 @@ struct Socket {
     conn: ConnId,
     token: Token,
     target: Target,
-    /// `None` until its name has been resolved.
+    /// The stream, or `None` until the edge's name has been resolved.
     stream: Option<Box<dyn Stream>>,
     connected: bool,
-    /// There has been an event since it last had nothing to read.
+    /// Whether there has been an event since the socket last had nothing to read.
     awake: bool,
     unsent: Vec<u8>,
 }
 
 /// One session's sockets: a connection and its standby as a rule, and a few more during a failover.
 pub struct Sockets {
-    caller: Caller,
+    context: DialContext,
     first_token: usize,
     open: Vec<Socket>,
     last_driven: Time,
@@ -54,7 +55,7 @@ impl Sockets {
     /// The sockets are registered with the [`TOKENS`](Self::TOKENS) tokens from `first_token` on.
     pub fn new(first_token: Token) -> Sockets {
         Sockets {
-            caller: Caller::default(),
+            context: DialContext::default(),
             first_token: first_token.0,
             open: Vec::new(),
             last_driven: Time::ZERO,
@@ -73,12 +74,13 @@ impl Sockets {
     /// and after any call to the session. With nothing to do, it makes no system call.
     pub fn drive(&mut self, now: Time, session: &mut Session, dialer: &mut Dialer) {
         self.last_driven = now;
-        // A busy owner may not have got to this socket's event. Moving would make it busier still.
-        if session.hears_nothing(now) {
+        // A busy owner may not have handled this socket's event yet, so read before concluding that
+        // the edge is silent. A needless failover would make the owner busier still.
+        if session.is_edge_silent(now) {
             self.open.iter_mut().for_each(|socket| socket.wake(false));
         }
-        self.each(now, session, dialer, |socket, session, dialer, caller| {
-            socket.connect(now, caller, session, dialer)?;
+        self.each(now, session, dialer, |socket, session, dialer, context| {
+            socket.connect(now, context, session, dialer)?;
             socket.read(now, session, &mut dialer.buffer)
         });
         session.tick(now);
@@ -103,12 +105,13 @@ impl Sockets {
         deadlines.fold(session.deadline(), Time::min)
     }
 
-    /// Why a connection last failed: the place to look when a session never gets in.
+    /// Why a connection last failed.
     pub fn last_error(&self) -> Option<&io::Error> {
         self.last_error.as_ref()
     }
 
-    /// Closes them all without telling the session, which should be dropped. Dropping does the same.
+    /// Closes every socket without telling the session, which should then be dropped.
+    #[cfg(feature = "test-hooks")]
     pub fn close(&mut self) {
         self.open.clear();
     }
@@ -119,11 +122,11 @@ impl Sockets {
         now: Time,
         session: &mut Session,
         dialer: &mut Dialer,
-        mut work: impl FnMut(&mut Socket, &mut Session, &mut Dialer, &mut Caller) -> io::Result<()>,
+        mut work: impl FnMut(&mut Socket, &mut Session, &mut Dialer, &mut DialContext) -> io::Result<()>,
     ) -> bool {
         let mut failed = Vec::new();
         self.open.retain_mut(|socket| {
-            let Err(error) = work(socket, session, dialer, &mut self.caller) else { return true };
+            let Err(error) = work(socket, session, dialer, &mut self.context) else { return true };
             self.last_error =
                 Some(io::Error::new(error.kind(), format!("{}: {error}", socket.target)));
             socket.give_up(dialer);
@@ -169,7 +172,7 @@ impl Sockets {
         let mut tokens = (self.first_token..).take(Sockets::TOKENS).map(Token);
         let unused = tokens.find(|&token| self.open.iter().all(|socket| socket.token != token));
         let token = unused.unwrap_or(Token(self.first_token));
-        let stream = dialer.open(now, &mut target, token, &mut self.caller)?;
+        let stream = dialer.open(now, &mut target, token, &mut self.context)?;
         self.open.reserve_exact(1);
         self.open.push(Socket {
             conn,
@@ -195,12 +198,12 @@ impl Socket {
     fn connect(
         &mut self,
         now: Time,
-        caller: &mut Caller,
+        context: &mut DialContext,
         session: &mut Session,
         dialer: &mut Dialer,
     ) -> io::Result<()> {
         let Some(stream) = &mut self.stream else {
-            self.stream = dialer.open(now, &mut self.target, self.token, caller)?;
+            self.stream = dialer.open(now, &mut self.target, self.token, context)?;
             return Ok(());
         };
         stream.advance(now)?;

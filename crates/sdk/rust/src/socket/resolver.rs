@@ -7,13 +7,13 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 
-/// An older answer is still used, while a new one is fetched.
+/// How long an answer is fresh. An older one is still used while a new one is fetched.
 const FRESH: Duration = Duration::from_secs(30);
 const NAMES_MAX: usize = 4096;
 
 #[derive(Default)]
 struct Entry {
-    /// The one to try is first.
+    /// The name's addresses, with the one to try next at the front.
     addresses: Vec<IpAddr>,
     stale_at: Time,
     lookup: Option<Receiver<io::Result<Vec<IpAddr>>>>,
@@ -25,7 +25,7 @@ pub(super) struct Resolver {
 }
 
 impl Resolver {
-    /// `None`: ask again shortly.
+    /// Returns an address for `host`, or `None` if the caller should ask again shortly.
     pub fn resolve(&mut self, now: Time, host: &str) -> io::Result<Option<IpAddr>> {
         if let Ok(address) = host.parse() {
             return Ok(Some(address));

@@ -1,4 +1,4 @@
-//! What every transport is to a session: a reliable stream of bytes that never blocks.
+//! The interface that every transport gives to a session: a reliable, non-blocking byte stream.
 
 use ironfield_protocol::Time;
 use mio::net::TcpStream;
@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 
 /// `read`, `write` and `flush` give `WouldBlock` when they must wait for an event.
 pub(super) trait Stream: Read + Write + Send {
-    /// There has been an event, perhaps for this stream. `ending`: a hang-up or an error.
+    /// Notes a poll event. `ending` is true if it was a hang-up or an error.
     fn wake(&mut self, ending: bool);
 
     /// Whether the other end has accepted. Nothing is read or written before it has.
@@ -30,9 +30,10 @@ pub(super) trait Stream: Read + Write + Send {
 
 pub(super) struct Tcp {
     socket: TcpStream,
-    /// A short read has emptied the socket. Knowing so halves the system calls of a turn.
+    /// Whether a short read has emptied the socket. Knowing this halves the system calls of a turn.
     drained: bool,
-    /// The end of the stream may have come with the last bytes, and would bring no further event.
+    /// Whether the other end has hung up. That may have been reported together with the last bytes,
+    /// and no further event would announce it.
     ending: bool,
 }
 

@@ -1,4 +1,5 @@
-//! TLS over a stream. Only `read` reads, so no bytes can hide here without an event to tell of them.
+//! TLS over a stream. Only `read` reads from the socket, so no bytes can be left in a buffer here
+//! without a poll event to announce them.
 
 use super::stream::{Stream, Tcp};
 use ironfield_transport_tls::trust::Trust;

@@ -9,7 +9,8 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
-/// More than a socket's buffer holds, so only a flood leaves any, and its next packet is an event.
+/// The most packets read in one call. A socket's buffer holds fewer, so only a flood leaves any
+/// unread, and the flood's next packet causes another event.
 const PACKETS_PER_CALL: usize = 1024;
 
 /// All that it takes to open a socket to one edge.
@@ -22,7 +23,7 @@ pub(super) struct Endpoint {
 }
 
 impl Endpoint {
-    /// It is connected, so that the system tells us when nothing listens at the other end.
+    /// Opens a UDP socket. It is connected, so that the system reports when nothing is listening.
     fn udp(&self) -> io::Result<UdpSocket> {
         let any = if self.address.is_ipv4() {
             let source = self.loopback_source.filter(|_| self.address.ip().is_loopback());
@@ -42,7 +43,7 @@ pub(super) struct Udp {
     socket: UdpSocket,
     client: Client,
     awake: bool,
-    /// The system has said that nothing listens there.
+    /// Whether the system has reported that nothing is listening at the edge's address.
     refused: bool,
     now: Time,
     packet: Vec<u8>,
@@ -91,7 +92,7 @@ impl Udp {
         }
     }
 
-    /// An error once the connection is over and all that came has been read.
+    /// Returns an error once the connection is over and all its bytes have been read.
     fn check(&self) -> io::Result<()> {
         match self.client.closed() {
             _ if !self.client.readable().is_empty() => Ok(()),

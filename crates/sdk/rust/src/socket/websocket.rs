@@ -1,4 +1,4 @@
-//! A WebSocket as a stream of bytes: its binary messages are that stream, cut anywhere.
+//! A WebSocket as a byte stream. The stream is the concatenation of its binary messages.
 
 use super::stream::Stream;
 use ironfield_protocol::limits::CLIENT_FRAME_MAX;

@@ -57,10 +57,7 @@ fn a_frozen_edge_is_raced_and_its_late_hello_is_not_fatal() {
 
     // No abandoned attempt is left to blame, so this is a real rival.
     rig.bye(3, CloseReason::Displaced);
-    assert_eq!(
-        rig.notices.last(),
-        Some(&Notice::Failed(Failure::Dismissed(CloseReason::Displaced)))
-    );
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::Closed(CloseReason::Displaced))));
     rig.wait(5000);
     assert_eq!(rig.conns.len(), 4);
 }
@@ -137,7 +134,7 @@ fn a_ticket_is_given_up_only_when_every_edge_refuses_it() {
         assert!(!rig.session.is_over());
         rig.bye(conn, CloseReason::ExpiredTicket);
     }
-    assert_eq!(rig.notices, [Notice::Failed(Failure::Dismissed(CloseReason::ExpiredTicket))]);
+    assert_eq!(rig.notices, [Notice::Failed(Failure::Closed(CloseReason::ExpiredTicket))]);
 
     rig.session.renew(rig.now, pass(Some(SEAT)));
     rig.settle();

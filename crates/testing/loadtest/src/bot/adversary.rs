@@ -155,7 +155,7 @@ impl Adversary {
     pub fn caused(&self, failure: Failure) -> bool {
         let sends_garbage =
             self.intervals.iter().any(|interval| interval.what == Misbehaviour::Garbage);
-        sends_garbage && failure == Failure::Dismissed(CloseReason::Malformed)
+        sends_garbage && failure == Failure::Closed(CloseReason::Malformed)
     }
 
     pub fn played(&mut self, now: Time, turn: &Turn, world: &mut World, counts: &mut Counts) {

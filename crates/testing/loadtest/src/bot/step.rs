@@ -94,7 +94,7 @@ impl Bot {
     }
 
     fn failed(&mut self, failure: Failure, env: &mut BotEnv) {
-        let gone = failure == Failure::Dismissed(CloseReason::NoSuchMatch);
+        let gone = failure == Failure::Closed(CloseReason::NoSuchMatch);
         if gone && self.seat.is_some() {
             env.context.post(Job::Enter(self.match_plan.key.next()));
         }

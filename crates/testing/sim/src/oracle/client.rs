@@ -201,9 +201,7 @@ impl ClientChecker {
                     || "a session ended before the last turn",
                 )
             }
-            Notice::Failed(Failure::Dismissed(CloseReason::NoSuchMatch)) if model.archived => {
-                Ok(())
-            }
+            Notice::Failed(Failure::Closed(CloseReason::NoSuchMatch)) if model.archived => Ok(()),
             Notice::Failed(failure) => require("P3", false, || format!("gave up: {failure}")),
             _ => Ok(()),
         };

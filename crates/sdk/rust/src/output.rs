@@ -1,39 +1,48 @@
-//! Everything that leaves a session waits here until its owner takes it.
+//! The queues of effects, notices and traces that wait for the session's owner to take them.
 
-use crate::{Notice, Trace};
+use crate::Notice;
+use crate::trace::Trace;
 use ironfield_protocol::client::{Action, ClientMessage};
 use ironfield_protocol::{EdgeAddress, StateHash, Time, frame};
 use std::collections::VecDeque;
 
-/// More than a full backlog of inputs can cause at once.
+/// The most notices kept, which is more than a full backlog of inputs can cause at once.
 const NOTICES_MAX: usize = 4096;
 
-/// More than a whole log that arrives at once. Reached only if nobody reads the trace.
+/// The most traces kept, which is more than a whole match that arrives at once. Only an owner that
+/// never reads them reaches this.
 const TRACES_MAX: usize = 1 << 20;
 
-/// Names one connection. A session never uses one twice.
+/// Identifies one connection. A session never uses the same id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
 
-/// What a session asks of the network.
+/// Network I/O that a [`Session`](crate::Session) needs its owner to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
+    /// Open a connection to an edge.
     Dial {
+        /// The id by which the session will refer to the new connection.
         conn: ConnId,
+        /// The edge's addresses, from which the owner picks a transport.
         edge: EdgeAddress,
     },
-    /// It may follow `Dial` at once.
+    /// Send bytes. This may follow `Dial` at once, so the owner must queue them until it connects.
     Send {
+        /// The connection.
         conn: ConnId,
+        /// The bytes to add to its stream.
         bytes: Vec<u8>,
     },
+    /// Close a connection.
     Close {
+        /// The connection.
         conn: ConnId,
     },
 }
 
 #[derive(Default)]
-pub(crate) struct Outlet {
+pub(crate) struct Output {
     pub effects: VecDeque<Effect>,
     pub notices: VecDeque<Notice>,
     /// When anything was last sent, other than on a standby.
@@ -41,13 +50,14 @@ pub(crate) struct Outlet {
     conns_dialed: u64,
     tracing: bool,
     traces: VecDeque<(Time, Trace)>,
-    /// How many traces come before a snapshot's whose hash the game has yet to give.
+    /// How many traces precede that of a snapshot which the game has not loaded yet.
     unloaded_at: Option<usize>,
 }
 
-impl Outlet {
-    pub fn new(tracing: bool) -> Outlet {
-        Outlet { tracing, ..Outlet::default() }
+impl Output {
+    #[cfg(feature = "test-hooks")]
+    pub fn set_tracing(&mut self, tracing: bool) {
+        self.tracing = tracing;
     }
 
     pub fn dial(&mut self, edge: EdgeAddress) -> ConnId {
@@ -99,7 +109,8 @@ impl Outlet {
         }
     }
 
-    /// Holds back the next trace, a snapshot's, and those after it, until `loaded`.
+    /// Holds back the next trace, which is a snapshot's, and all later ones until `loaded` is
+    /// called.
     pub fn await_load(&mut self) {
         self.unloaded_at = Some(self.traces.len());
     }
@@ -111,6 +122,7 @@ impl Outlet {
         }
     }
 
+    #[cfg(feature = "test-hooks")]
     pub fn next_trace(&mut self) -> Option<(Time, Trace)> {
         if let Some(before) = &mut self.unloaded_at {
             *before = before.checked_sub(1)?;

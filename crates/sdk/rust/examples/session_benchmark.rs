@@ -1,5 +1,5 @@
 //! Prints what a session costs, and what its jitter buffer does on simulated links:
-//! `cargo run --release -p ironfield-client --example session_figures`.
+//! `cargo run --release -p ironfield-client --example session_benchmark`.
 
 use ironfield_client::{Config, ConnId, Effect, Request, Session};
 use ironfield_protocol::api::Pass;

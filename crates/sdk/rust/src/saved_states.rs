@@ -1,17 +1,18 @@
-//! The states that a player has vouched for. Most are never asked for, so none is compressed here.
+//! The states that a player has saved, kept in case the room asks for one as a snapshot. Most are
+//! never asked for, so they are not compressed here.
 
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::{Digest, MatchSpec, StateHash, TurnNumber};
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
-/// A room spaces its snapshots out so that no more than this fall within its spectator delay.
+/// The most states kept. A room never has more snapshots than this within its spectator delay.
 const STATES_MAX: usize = 256;
-/// The longest that a vote stays open: 3 s at 60 turns a second.
+/// The most turns for which a snapshot vote stays open, which is 3 s at 60 turns a second.
 const VOTE_TURNS: TurnNumber = 180;
 const BYTES_MAX: u64 = 256 << 20;
 
-/// A world's canonical bytes, or a way to make them again.
+/// A world's serialised bytes, or a function that produces them. A `Vec<u8>` converts into this.
 pub struct SavedState(Source);
 
 enum Source {
@@ -20,7 +21,8 @@ enum Source {
 }
 
 impl SavedState {
-    /// For a world that is much smaller than its bytes. `encode` must give the same ones each time.
+    /// Keeps a function instead of the bytes, which saves memory if the world is much smaller than
+    /// its serialised form. `encode` must return the same bytes every time.
     pub fn lazy(encode: impl Fn() -> Vec<u8> + Send + 'static) -> SavedState {
         SavedState(Source::Lazy(Box::new(encode)))
     }
@@ -39,25 +41,26 @@ impl From<Vec<u8>> for SavedState {
     }
 }
 
-/// The true claim about a state's canonical bytes.
+/// Describes a saved state for the room's snapshot vote.
 pub fn claim(turn: TurnNumber, hash: StateHash, state: &[u8]) -> SnapshotClaim {
     let len = u32::try_from(state.len()).unwrap_or(u32::MAX);
     SnapshotClaim { turn, hash, digest: Digest::of(state), len }
 }
 
-/// How many turns back a snapshot may still be wanted: by a delayed spectator, with one to spare.
+/// Returns how many turns a saved state stays useful for. A delayed spectator needs an older
+/// snapshot, and one more is kept in case that one is bad.
 pub(crate) fn useful_turns(spec: &MatchSpec) -> TurnNumber {
     let apart = spec.snapshot_every_turns.max(spec.spectator_delay_turns / (STATES_MAX as u32 / 2));
     spec.spectator_delay_turns.max(VOTE_TURNS).saturating_add(apart.saturating_mul(2))
 }
 
 #[derive(Default)]
-pub(crate) struct Vault {
-    /// Oldest first.
+pub(crate) struct SavedStates {
+    /// The states, oldest first.
     states: VecDeque<(SnapshotClaim, SavedState)>,
 }
 
-impl Vault {
+impl SavedStates {
     pub fn keep(&mut self, claim: SnapshotClaim, state: SavedState, spec: &MatchSpec) {
         let oldest_useful = claim.turn.saturating_sub(useful_turns(spec));
         self.states.retain(|(kept, _)| (oldest_useful..claim.turn).contains(&kept.turn));
