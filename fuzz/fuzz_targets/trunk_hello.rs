@@ -2,7 +2,8 @@
 #![no_main]
 
 use ironfield_fuzz::Edit;
-use ironfield_server_net::{Faults, Purpose, Roster, PeerConfig, PeerEvent, PeerConnections, clock};
+use ironfield_server_membership::Membership;
+use ironfield_server_net::{Faults, Purpose, PeerConfig, PeerEvent, PeerConnections, clock};
 use ironfield_protocol::{NodeId, NodeInfo, frame};
 use std::io::Write;
 use std::time::Duration;
@@ -23,9 +24,9 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     socket2::SockRef::from(&caller).set_linger(Some(Duration::ZERO)).unwrap();
     caller.write_all(&bytes).unwrap();
     let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(4));
-    let (roster, listener, faults) = (Roster::new(node(1)), Some(listener), Faults::none());
+    let (membership, listener, faults) = (Membership::new(node(1)), Some(listener), Faults::none());
     let config = PeerConfig {
-        roster: roster.clone(),
+        membership: membership.clone(),
         keys: None,
         faults,
         dial: vec![],
@@ -44,6 +45,6 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
         });
         peer_connections.flush(clock::now());
     }
-    assert!(up || roster.nodes() == [node(1)]);
+    assert!(up || membership.view().members() == [node(1)]);
     drop(caller);
 });

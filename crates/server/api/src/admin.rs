@@ -3,12 +3,13 @@
 
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
-use crate::members::{Introduction, ListMembers};
+use crate::members::ListMembers;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{EdgeOrder, GroupId, NodeId};
+use ironfield_server_membership::heartbeat::Introduction;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::sync::atomic::Ordering;
@@ -98,7 +99,7 @@ async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
 }
 
 async fn add(node: &Node, url: &str) -> Result<()> {
-    match node.introduce(url).await? {
+    match node.membership.introduce(node, url).await? {
         Introduction::Made => Ok(()),
         Introduction::AlreadyKnown(id) => {
             Err(nothing_changed(format_args!("node {id} is already a member")))
@@ -116,7 +117,7 @@ async fn remove(node: &Node, id: NodeId) -> Result<()> {
             "{held} group(s) still count on host {id}; give it up, and let them be replaced first"
         )));
     }
-    node.registry.update(|directory| directory.remove(id));
+    node.membership.update(|view| view.remove(id));
     Ok(())
 }
 
@@ -190,7 +191,7 @@ impl Node {
         self.draining.store(true, Ordering::Relaxed);
         let members = ListMembers.handle(self).await?;
         let mut elsewhere = passes::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
-        elsewhere.retain(|edge| members.iter().any(|m| m.serving && m.info.id == edge.node));
+        elsewhere.retain(|edge| members.iter().any(|m| m.status.serving && m.info.id == edge.node));
         let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
         let handed_over = tokio::task::spawn_blocking(move || {
             let handed_over = core.is_none_or(|core| core.drain(HANDOVER_TIMEOUT));

@@ -1,7 +1,7 @@
-//! Reaching one node of this cell by its id.
+//! Fetches the metrics of one node of this cell, by its id.
 
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
+use crate::{Node, Result};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -18,13 +18,5 @@ impl Rpc for Scrape {
             return Ok(node.scrape().await);
         }
         node.call_at(&node.api_of(self.0)?, &self).await
-    }
-}
-
-impl Node {
-    pub(crate) fn api_of(&self, id: NodeId) -> Result<String> {
-        let member = self.own_members().into_iter().find(|member| member.id == id);
-        let unknown = || Error::not_found(format_args!("cell {} has no node {id}", self.info.cell));
-        member.and_then(|member| member.api).ok_or_else(unknown)
     }
 }

@@ -11,7 +11,7 @@ use ironfield_core_host::{
     Call, Creation, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply, Step,
 };
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
-use ironfield_protocol::{CellId, Digest, Seat, frame};
+use ironfield_protocol::{Digest, Seat, frame};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +46,7 @@ impl Node {
     }
 
     async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
-        let (cells, mut rng) = (self.cells_for_matches(), fastrand::Rng::new());
+        let (cells, mut rng) = (self.membership.view().cells_for_matches(), fastrand::Rng::new());
         let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
         // The latest failure to reach a core, which says more to a caller than `Unavailable` does.
         let mut failure = None;
@@ -70,18 +70,6 @@ impl Node {
                 }
             };
         }
-    }
-
-    fn cells_for_matches(&self) -> Vec<CellId> {
-        self.registry.read(|directory| {
-            let (mut cells, own) = (directory.cells(), self.info.cell);
-            // A cell that is still too small to be published is no candidate for the others either.
-            // Its size tells: the others may have seen it published though this node has yet to.
-            if cells.len() > 1 && directory.contacts(own).is_none() && !directory.is_cell_grown() {
-                cells.retain(|&cell| cell != own);
-            }
-            cells
-        })
     }
 
     async fn preload(&self, mut status: MatchStatus, log: Option<Recorded>) -> Result<MatchStatus> {

@@ -72,7 +72,7 @@ impl Rpc for AtLeader {
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         let first =
             group.and_then(|group| node.leaders.get(group)).and_then(|id| node.own_host(id));
-        let mut target = first.filter(|host| !node.liveness.suspects(host));
+        let mut target = first.filter(|host| !node.membership.liveness().suspects(host));
         for attempt in 0.. {
             let host = target.take().unwrap_or_else(|| node.next_to_try(attempt));
             let failure = match node.call(&host, &call).await {
@@ -110,13 +110,10 @@ fn group_of(call: &Call) -> Option<GroupId> {
 }
 
 impl Node {
-    pub(crate) fn own_host(&self, id: NodeId) -> Option<NodeInfo> {
-        self.own_hosts().into_iter().find(|host| host.id == id)
-    }
-
     /// This host first, which costs nothing; then others, since this one may be the one cut off.
     pub(crate) fn next_to_try(&self, attempt: usize) -> NodeInfo {
-        let others = self.own_hosts().into_iter().filter(|host| !self.liveness.suspects(host));
+        let others =
+            self.own_hosts().into_iter().filter(|host| !self.membership.liveness().suspects(host));
         let other = (attempt > 0).then(|| fastrand::choice(others.collect::<Vec<_>>()));
         other.flatten().unwrap_or_else(|| self.info.clone())
     }

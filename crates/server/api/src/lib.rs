@@ -19,7 +19,6 @@ mod passes;
 mod recorded;
 mod replays;
 mod results;
-mod roster;
 mod rpc;
 mod seed;
 pub mod telemetry;
@@ -34,8 +33,8 @@ use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::NodeVersion;
 use ironfield_server_archive::{Archive, Pacer};
 use ironfield_server_host::ArchiveJob;
-use ironfield_server_membership::Registry;
-use ironfield_server_net::{Faults, Keys, Roster};
+use ironfield_server_membership::{Membership, Registry};
+use ironfield_server_net::{Faults, Keys};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -51,7 +50,7 @@ pub struct Config {
     pub keys: Keys,
     pub faults: Faults,
     pub registry: Registry,
-    pub roster: Roster,
+    pub membership: Membership,
     pub metrics: telemetry::Metrics,
     pub edge: Arc<ironfield_server_edge::Handle>,
     /// A folder for large replays on their way in or out. Their files have no names.
@@ -70,7 +69,7 @@ pub struct HostConfig {
 pub struct Node {
     info: NodeInfo,
     build: &'static str,
-    roster: Roster,
+    membership: Membership,
     started: Instant,
     keys: Keys,
     faults: Faults,
@@ -81,7 +80,6 @@ pub struct Node {
     host: Option<Host>,
     draining: AtomicBool,
     peer_client: rpc::PeerClient,
-    liveness: members::Liveness,
     leaders: leader::Leaders,
     /// Limits the rate at which recorded turns reach this host's core.
     preloading: Pacer,
@@ -103,7 +101,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         keys,
         faults,
         registry,
-        roster,
+        membership,
         metrics,
         edge,
         scratch,
@@ -115,9 +113,9 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         .map(|HostConfig { core, archive, archive_jobs }| (Host { core, archive }, archive_jobs))
         .unzip();
     let node = Arc::new(Node {
-        info: roster.me(),
+        info: membership.me().clone(),
         build,
-        roster: roster.clone(),
+        membership,
         started: Instant::now(),
         keys,
         faults,
@@ -128,16 +126,14 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         host,
         draining: AtomicBool::new(false),
         peer_client: Default::default(),
-        liveness: Default::default(),
         leaders: Default::default(),
         preloading: Default::default(),
         audiences: Default::default(),
         limits: Default::default(),
     });
     node.spawn(|node| http::serve(node, listener, tls));
-    node.spawn(async |node| node.keep_greeting().await);
-    node.spawn(async |node| node.keep_roster().await);
-    node.spawn(async |node| node.keep_looking_up().await);
+    node.spawn(async |node| node.membership.send_heartbeats(&*node).await);
+    node.spawn(async |node| node.keep_looking_up_cells().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
     if let Some(jobs) = archive_jobs {
         node.spawn(async |node| node.run_archive().await);
@@ -153,7 +149,7 @@ impl Node {
     }
 
     fn version(&self) -> NodeVersion {
-        let versions = self.roster.versions();
+        let versions = self.membership.versions();
         NodeVersion {
             build: self.build.into(),
             newest_format: versions.newest(),

@@ -75,7 +75,7 @@ impl Node {
         if query.cell.is_none() {
             self.ensure_cells_known()?;
         }
-        let mut cells = query.cell.map_or_else(|| self.registry.read(|d| d.cells()), |c| vec![c]);
+        let mut cells = query.cell.map_or_else(|| self.membership.view().cells(), |c| vec![c]);
         cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
         let (request, started) =
             (List { after: query.after, search, phase: query.phase, limit }, Instant::now());

@@ -1,13 +1,13 @@
 //! Signs tickets, and decides which edges each client should try and in what order.
 
 use crate::matches::Inspect;
-use crate::members::Member;
 use crate::rpc::rendezvous;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, NodeId, Seat};
+use ironfield_server_membership::Member;
 use ironfield_server_net::clock;
 use std::collections::HashMap;
 use std::sync::Mutex;
@@ -102,7 +102,7 @@ impl Node {
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
         let members = self.members(id.cell()).await?;
-        let at_home = members.iter().filter(|member| member.serving).count();
+        let at_home = members.iter().filter(|member| member.status.serving).count();
         let wanted = (audience.div_ceil(SPECTATORS_PER_EDGE) as usize).saturating_sub(at_home);
         let overflow_gateways = self.overflow_gateways(id, wanted).await;
         let pass = |_| {
@@ -123,13 +123,14 @@ impl Node {
         if wanted == 0 {
             return Vec::new();
         }
-        let mut cells = self.registry.read(|directory| directory.cells());
+        let mut cells = self.membership.view().cells();
         cells.retain(|&cell| cell != id.cell());
         cells.sort_by_cached_key(|cell| rendezvous(&id.0, &cell.0.to_be_bytes()));
         cells.truncate(wanted.div_ceil(OVERFLOW_GATEWAYS_PER_CELL_MAX).min(OVERFLOW_CELLS_MAX));
         let cells = join_all(cells.into_iter().map(|cell| self.members(cell))).await;
         let of_cell = |members: &[Member]| {
-            let gateways = members.iter().filter(|m| m.serving && m.info.peer_address.is_none());
+            let gateways =
+                members.iter().filter(|m| m.status.serving && m.info.peer_address.is_none());
             let mut edges: Vec<_> = gateways.map(|member| member.info.edge.clone()).collect();
             edges.sort_by_cached_key(|edge| rendezvous(&id.0, &edge.node.0.to_be_bytes()));
             edges.into_iter().take(OVERFLOW_GATEWAYS_PER_CELL_MAX)
@@ -157,11 +158,12 @@ pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Ve
         || members.iter().map(|member| &member.info).filter(|node| node.peer_address.is_some());
     let home = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
     let mut members: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
-    members.sort_by_cached_key(|member| order.rank(member.info.id, member.edge_threads));
+    members.sort_by_cached_key(|member| order.rank(member.info.id, member.status.edge_threads));
     let is_home = |member: &Member| Some(&member.info.machine) == home;
-    let nearest = members.iter().find(|m| m.serving && is_home(m)).map(|member| member.info.id);
+    let nearest =
+        members.iter().find(|m| m.status.serving && is_home(m)).map(|member| member.info.id);
     members.sort_by_cached_key(|member| match member {
-        _ if !member.serving => 4,
+        _ if !member.status.serving => 4,
         _ if hosts().all(|host| host.machine != member.info.machine) => 0,
         _ if Some(member.info.id) == nearest => 1,
         // If the nearest edge fails, its neighbours have probably failed with it.
@@ -180,6 +182,7 @@ fn takes_clients(member: &Member) -> bool {
 mod tests {
     use super::*;
     use ironfield_protocol::{CellId, GroupId, NodeInfo};
+    use ironfield_server_membership::Status;
     use std::collections::BTreeSet;
 
     /// Ids below 10 are hosts.
@@ -188,7 +191,7 @@ mod tests {
         let edge = EdgeAddress { node: id, tcp: Some(String::new()), ..EdgeAddress::default() };
         let info =
             NodeInfo { id, machine: machine.into(), peer_address, edge, ..NodeInfo::default() };
-        Member { info, serving, edge_threads: 1 }
+        Member { info, status: Status { serving, edge_threads: 1 } }
     }
 
     fn orders(members: &[Member]) -> BTreeSet<Vec<u32>> {
@@ -215,7 +218,10 @@ mod tests {
 
     #[test]
     fn an_edge_with_three_times_the_threads_comes_first_three_times_as_often() {
-        let members = [member(11, "g", true), Member { edge_threads: 3, ..member(12, "h", true) }];
+        let members = [
+            member(11, "g", true),
+            Member { status: Status { serving: true, edge_threads: 3 }, ..member(12, "h", true) },
+        ];
         let first = |n| edges(&members, None, of_match(n))[0].node;
         let firsts = (0..10_000).filter(|&n| first(n) == NodeId(12)).count();
         assert!((7200..7800).contains(&firsts), "{firsts}");

@@ -71,7 +71,7 @@ impl PeerClient {
 
 /// The receiving half of [`Node::call_at`].
 pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
-    let newest = node.roster.versions().newest();
+    let newest = node.membership.versions().newest();
     let (format, answer) = match newest.read_tagged::<R>(&body) {
         Ok((format, request)) => (format, request.handle(node).await),
         Err(why) => {
@@ -94,14 +94,14 @@ impl Node {
     }
 
     pub(crate) async fn call_at<R: Rpc>(&self, url: &str, request: &R) -> Result<R::Response> {
-        let mut format = self.roster.versions().newest();
+        let mut format = self.membership.versions().newest();
         loop {
             if format < R::SINCE {
                 return Err(Error::unavailable(Inexpressible(format)));
             }
             let request = format.try_tagged(request).map_err(Error::unavailable)?;
             let sent = self.post(&format!("{url}{}", path::<R>()), request).await;
-            self.liveness.note(url, sent.is_ok());
+            self.membership.liveness().on_call(url, sent.is_ok());
             let body =
                 sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
             match format.read_tagged(&body).map_err(|error| Error::caused_by(url, error))? {
@@ -173,12 +173,12 @@ impl Node {
     /// Each node keeps to its own favourite, so it needs one connection to a cell, and the cell's
     /// hosts share the visitors.
     fn entry_points_of(&self, cell: CellId) -> Vec<String> {
-        let mut urls: Vec<_> =
-            self.hosts_known_in(cell).into_iter().filter_map(|h| h.api).collect();
-        urls.extend(self.registry.read(|all| all.contacts(cell).cloned()).unwrap_or_default());
+        let view = self.membership.view();
+        let mut urls: Vec<_> = view.hosts(cell).into_iter().filter_map(|h| h.api).collect();
+        urls.extend(view.contacts(cell).cloned().unwrap_or_default());
         urls.sort_by_cached_key(|url| {
             (
-                self.liveness.is_suspect(url),
+                self.membership.liveness().suspects_url(url),
                 rendezvous(&self.info.id.0.to_be_bytes(), url.as_bytes()),
             )
         });

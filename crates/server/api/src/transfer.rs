@@ -42,7 +42,7 @@ pub fn path<T: Transfer>() -> String {
 /// The receiving half of [`Node::transfer_at`].
 pub async fn serve<T: Transfer>(node: &Node, request: &str, body: Body) -> Result<Response> {
     let request = BASE64.decode(request).map_err(Error::bad_request)?;
-    let request = node.roster.versions().newest().read_tagged::<T>(&request);
+    let request = node.membership.versions().newest().read_tagged::<T>(&request);
     let (_, request) = request.map_err(|why| Error::caused_by("the request", why))?;
     let sent = streaming::spool(body.into_data_stream().map_err(io::Error::other), &node.scratch);
     let sent = sent.await.map_err(|error| Error::caused_by("receiving a file", error))?;
@@ -93,7 +93,7 @@ impl Node {
             anyhow::Ok(Ok(unless_empty(streaming::spool(chunks, &self.scratch).await?)))
         };
         let answer = exchange.await;
-        self.liveness.note(url, answer.is_ok());
+        self.membership.liveness().on_call(url, answer.is_ok());
         answer.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?
     }
 }

@@ -2,13 +2,14 @@
 
 use crate::Addresses;
 use ironfield_core_edge::Settings;
-use ironfield_server_net::{Descriptors, Faults, Keys, Roster};
+use ironfield_server_membership::Membership;
+use ironfield_server_net::{Descriptors, Faults, Keys};
 use std::time::Duration;
 
 #[derive(Clone)]
 pub struct Config {
     /// Says who this node is, and which hosts to keep upstream connections to.
-    pub roster: Roster,
+    pub membership: Membership,
     pub keys: Keys,
     pub faults: Faults,
     pub threads: usize,
@@ -60,7 +61,7 @@ impl Config {
         let less_reserve = |max: usize| max - max.div_ceil(32);
         let memory_bytes = self.tuning.memory_bytes / self.threads;
         let edge = Settings {
-            cell: self.roster.me().cell,
+            cell: self.membership.me().cell,
             clients_max: less_reserve(connections_max),
             socket_clients_max: less_reserve(sockets_max),
             sockets_max,

@@ -30,7 +30,7 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
         io::Error::new(error.kind(), format!("cannot listen on UDP {address}: {error}"))
     })?;
     *address = sockets[0].local_addr()?;
-    let (lanes, node) = (sockets.len() as u8, config.roster.me().id.0.into());
+    let (lanes, node) = (sockets.len() as u8, config.membership.me().id.0.into());
     let serve = |(socket, lane)| {
         let secrets = config.keys.datagram_secrets();
         let server = Server::new(ServerConfig { secrets, node, lane, lanes, connections_max })?;

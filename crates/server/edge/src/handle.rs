@@ -102,7 +102,7 @@ impl Handle {
         self.stats().in_touch && !self.draining.load(Ordering::Relaxed)
     }
 
-    /// Other cells whose matches clients have asked for. Their hosts should be put in the roster.
+    /// Other cells whose matches clients have asked for. The caller should look up their members.
     pub fn foreign_cells(&self) -> BTreeSet<CellId> {
         self.shared.iter().flat_map(|shared| lock(&shared.foreign_cells).clone()).collect()
     }

@@ -66,7 +66,7 @@ impl Worker {
             poll.registry().register(&mut listener.socket, token, Interest::READABLE)?;
         }
         let upstreams = PeerConfig {
-            roster: config.roster.clone(),
+            membership: config.membership.clone(),
             keys: (!config.plaintext).then(|| config.keys.clone()),
             faults: config.faults.clone(),
             dial: vec![Purpose::Edge],

@@ -8,10 +8,10 @@ use crate::stats::Board;
 use crate::timer::Timer;
 use crossbeam_channel::Receiver;
 use ironfield_core_host::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Member, PeerChannel};
-use ironfield_protocol::{NodeId, Time};
+use ironfield_protocol::{NodeId, NodeInfo, Time};
+use ironfield_server_membership::Membership;
 use ironfield_server_net::{
-    Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, Purpose, Roster, clock,
-    wait_for_events,
+    Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, Purpose, clock, wait_for_events,
 };
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -38,7 +38,7 @@ const _: () = assert!(ironfield_core_host::PEER_FRAME_MAX <= ironfield_server_ne
 /// What the replica thread needs to connect to peers and accept edges.
 pub struct Network {
     pub listener: std::net::TcpListener,
-    pub roster: Roster,
+    pub membership: Membership,
     pub keys: Option<Keys>,
     pub faults: Faults,
 }
@@ -58,8 +58,8 @@ pub struct Driver {
     timer: Timer,
     peer_connections: PeerConnections,
     faults: Faults,
-    roster: Roster,
-    roster_version: u64,
+    membership: Membership,
+    membership_generation: u64,
     members: Vec<Member>,
     /// The newest live connection from each peer. Only its end suggests that the peer has died; an
     /// older one may end at any time.
@@ -74,9 +74,9 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(core: Host, poll: Poll, network: Network, helpers: Helpers) -> io::Result<Driver> {
-        let Network { listener, roster, keys, faults } = network;
+        let Network { listener, membership, keys, faults } = network;
         let peer_connections = PeerConfig {
-            roster: roster.clone(),
+            membership: membership.clone(),
             keys,
             faults: faults.clone(),
             dial: vec![Purpose::PeerLive, Purpose::PeerBulk],
@@ -90,8 +90,8 @@ impl Driver {
             peer_connections,
             poll,
             faults,
-            roster,
-            roster_version: 0,
+            membership,
+            membership_generation: 0,
             members: Vec::new(),
             heard_on: FxHashMap::default(),
             helpers,
@@ -110,7 +110,7 @@ impl Driver {
         loop {
             self.faults.freeze_if_powered_off();
             let now = clock::now();
-            self.follow_roster(now);
+            self.follow_membership(now);
             self.read_peers(now);
             if self.read_mailbox(now).is_break() {
                 return;
@@ -120,7 +120,7 @@ impl Driver {
             let now = clock::now();
             self.core.tick(now);
             if let Some(unreadable) = self.core.halted() {
-                return self.roster.versions().halt(unreadable.clone());
+                return self.membership.versions().halt(unreadable.clone());
             }
             while let Some(effect) = self.core.poll() {
                 self.perform(effect);
@@ -128,7 +128,7 @@ impl Driver {
             self.peer_connections.flush(now);
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
-                self.roster.versions().advance_to(self.core.format());
+                self.membership.versions().advance_to(self.core.format());
                 self.helpers.board.publish(self.core.stats());
             }
             self.wait(&mut events);
@@ -146,18 +146,18 @@ impl Driver {
         }
     }
 
-    fn follow_roster(&mut self, now: Time) {
-        let version = self.roster.version();
-        if std::mem::replace(&mut self.roster_version, version) == version {
+    fn follow_membership(&mut self, now: Time) {
+        let generation = self.membership.generation();
+        if std::mem::replace(&mut self.membership_generation, generation) == generation {
             return;
         }
-        let member = |id| match self.roster.get(id) {
-            Some(node) => Member { id, machine: node.machine, zone: node.zone },
-            // This host has not said where it is yet. Nothing is placed on it until it has been
-            // heard.
-            None => Member { id, machine: format!("unknown-{id}"), zone: String::new() },
+        let member = |NodeInfo { id, machine, zone, .. }| {
+            // A host that has never been heard from has not said which machine it is on.
+            let machine = if machine.is_empty() { format!("unknown-{id}") } else { machine };
+            Member { id, machine, zone }
         };
-        let members: Vec<_> = self.roster.hosts().into_iter().map(|host| member(host.id)).collect();
+        let hosts = self.membership.view().hosts_to_dial(self.membership.me().cell);
+        let members: Vec<_> = hosts.into_iter().map(member).collect();
         if members != self.members {
             self.members.clone_from(&members);
             self.core.handle(now, Input::Roster(members));
@@ -165,7 +165,7 @@ impl Driver {
     }
 
     fn read_peers(&mut self, now: Time) {
-        let Driver { core, peer_connections, heard_on, roster, .. } = self;
+        let Driver { core, peer_connections, heard_on, membership, .. } = self;
         peer_connections.poll(now, |event| {
             let input = match event {
                 PeerEvent::Frame { link, purpose: Purpose::Edge, body, .. } => {
@@ -173,7 +173,7 @@ impl Driver {
                 }
                 PeerEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
                 PeerEvent::Up { link, node, purpose: Purpose::Edge, format, .. } => {
-                    let foreign = node.cell != roster.me().cell;
+                    let foreign = node.cell != membership.me().cell;
                     Input::EdgeOpened { edge: EdgeId(link.0), format, foreign }
                 }
                 PeerEvent::Down { link, purpose: Purpose::Edge, .. } => {
@@ -218,7 +218,7 @@ impl Driver {
                     continue;
                 }
                 Message::Unreadable(unreadable) => {
-                    self.roster.versions().halt(unreadable);
+                    self.membership.versions().halt(unreadable);
                     return ControlFlow::Break(());
                 }
                 Message::Stop => return ControlFlow::Break(()),

@@ -26,7 +26,8 @@ pub use handle::Handle;
 pub use marker::path as marker_path;
 
 use ironfield_core_host::{Host, Marker, Restored};
-use ironfield_server_net::{Faults, Keys, Roster, clock};
+use ironfield_server_membership::Membership;
+use ironfield_server_net::{Faults, Keys, clock};
 use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use marker::MarkerFile;
@@ -42,7 +43,7 @@ pub struct Config {
     pub data: PathBuf,
     /// Where peers and edges connect.
     pub listener: std::net::TcpListener,
-    pub roster: Roster,
+    pub membership: Membership,
     /// If keys are given, connections to peers and edges use mutual TLS.
     pub keys: Option<Keys>,
     pub faults: Faults,
@@ -88,7 +89,7 @@ pub fn start(
     config: Config,
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
 ) -> Result<Handle, StartError> {
-    let Config { mut replica, data, listener, roster, keys, faults, tuning } = config;
+    let Config { mut replica, data, listener, membership, keys, faults, tuning } = config;
     let dir =
         Arc::new(DataDir::open_speaking(&data, replica.id, disk(&faults), replica.format_max)?);
     let (mut restored, wal) = restore(&dir)?;
@@ -99,19 +100,19 @@ pub fn start(
     if let Some(unreadable) = core.halted() {
         return Err(OpenError::from(unreadable.clone()).into());
     }
-    roster.versions().advance_to(core.format());
+    membership.versions().advance_to(core.format());
 
     let poll = mio::Poll::new()?;
     let waker = Arc::new(mio::Waker::new(poll.registry(), driver::WAKER)?);
     let (mailbox, inbox) = mailbox::Mailbox::new(waker);
-    let monitor = monitor::spawn(dir.clone(), data.clone(), roster.clone(), &tuning, &mailbox)?;
+    let monitor = monitor::spawn(data.clone(), &tuning, &mailbox)?;
     let (log, log_thread) =
         log_thread::spawn(wal, marker_file, dir.clone(), tuning.sync_batch, mailbox.clone())?;
     let (jobs, writer_thread) =
         jobs::Jobs::start(dir.segments(), &data, &tuning, &mailbox, Arc::new(archiver))?;
     let board = stats::Board::new();
     let scrubbed = jobs.scrubbed.clone();
-    let network = driver::Network { listener, roster, keys, faults };
+    let network = driver::Network { listener, membership, keys, faults };
     let helpers = driver::Helpers { inbox, log, jobs, board: board.clone() };
     let driver = driver::Driver::new(core, poll, network, helpers)?;
 

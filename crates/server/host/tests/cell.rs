@@ -4,7 +4,8 @@ use ironfield_core_host::{Call, Health, Reply};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{CellId, MatchSpec, NodeId, NodeInfo};
 use ironfield_server_host::{ArchiveJob, Config, Handle, Tuning};
-use ironfield_server_net::{Faults, Roster, Seed};
+use ironfield_server_membership::Membership;
+use ironfield_server_net::Faults;
 use ironfield_server_storage::Blob;
 use std::path::Path;
 use std::sync::mpsc;
@@ -12,30 +13,37 @@ use std::time::{Duration, Instant};
 
 struct Running {
     handle: Handle,
-    seed: Seed,
-    roster: Roster,
+    seed: NodeInfo,
+    membership: Membership,
     archive: mpsc::Receiver<ArchiveJob>,
 }
 
 fn start(root: &Path, id: u32, knows: &[&Running]) -> Running {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let seed = Seed { id: NodeId(id), peer_address: listener.local_addr().unwrap().to_string() };
-    let (machine, peer_address) = (format!("machine-{id}"), Some(seed.peer_address.clone()));
-    let roster =
-        Roster::new(NodeInfo { id: seed.id, machine, peer_address, ..NodeInfo::default() });
-    knows.iter().for_each(|other| roster.seed(other.seed.clone()));
+    let peer_address = Some(listener.local_addr().unwrap().to_string());
+    let seed = NodeInfo { id: NodeId(id), peer_address, ..NodeInfo::default() };
+    let membership = Membership::new(NodeInfo { machine: format!("machine-{id}"), ..seed.clone() });
+    membership.restore(&root.join(id.to_string()));
+    knows.iter().for_each(|other| membership.update(|view| view.add_seed(other.seed.clone())));
     let mut replica = ironfield_core_host::Config::new(seed.id, CellId(0), 0);
     replica.compact_every = Duration::from_millis(200);
     let (data, faults, tuning) = (root.join(id.to_string()), Faults::none(), Tuning::default());
-    let config =
-        Config { replica, data, listener, roster: roster.clone(), keys: None, faults, tuning };
+    let config = Config {
+        replica,
+        data,
+        listener,
+        membership: membership.clone(),
+        keys: None,
+        faults,
+        tuning,
+    };
     let (archiver, archive) = mpsc::channel();
     let handle = ironfield_server_host::start(config, move |job| drop(archiver.send(job))).unwrap();
-    Running { handle, seed, roster, archive }
+    Running { handle, seed, membership, archive }
 }
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(future)
+    tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(future)
 }
 
 #[track_caller]
@@ -73,13 +81,21 @@ fn a_later_host_is_learnt_from_its_hello_and_remembered_over_a_restart() {
     let first = start(root.path(), 1, &[]);
     let later = start(root.path(), 2, &[&first]);
     until(|| first.hears(&later).then_some(()));
-    let saved = || std::fs::read(root.path().join("1/roster")).unwrap_or_default();
-    until(|| String::from_utf8_lossy(&saved()).contains("machine-2").then_some(()));
+    let saved = || std::fs::read_to_string(root.path().join("1/registry")).unwrap_or_default();
+    block_on(async {
+        tokio::spawn(first.membership.clone().keep_saved(root.path().join("1")));
+        let is_saved = async {
+            while !saved().contains("machine-2") {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), is_saved).await.unwrap();
+    });
 
     // It comes back at another address, so only its own memory can bring the two together.
     drop(first);
     let first = start(root.path(), 1, &[]);
-    until(|| first.roster.is_linked(later.seed.id).then_some(()));
+    until(|| first.membership.view().connected().into_iter().find(|it| it.id == later.seed.id));
 }
 
 #[test]

@@ -1,51 +1,91 @@
-//! The directory's copy on disk, which lets a node restart while etcd is down.
+//! The copy of the view on disk. With it a node can restart while etcd is down, and still knows
+//! the members that joined after its flags were written.
 
-use crate::Directory;
+use crate::{Contacts, Entry, Membership, View};
 use ironfield_protocol::format::Stamped;
+use ironfield_protocol::{CellId, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tokio::sync::watch;
+
+/// The file's name in a node's data directory.
+const FILE: &str = "registry";
 
 /// Changes come in bursts when a cluster starts, and each write costs two syncs.
-const WRITE_GAP: Duration = Duration::from_millis(250);
-const RETRY_GAP: Duration = Duration::from_secs(5);
+const WRITE_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A copy that is damaged, or of a newer format, is no copy: it is only a cache, and everything
-/// in it can be learned again.
-pub fn load(path: &Path) -> Option<Directory> {
-    let file = fs::read(path).ok()?;
-    let directory = decode(&file);
-    if directory.is_none() {
-        tracing::warn!(path = %path.display(), "ignoring an unreadable copy of the registry");
-    }
-    directory
+/// The part of a [`View`] that outlives the process.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Saved {
+    me: Entry,
+    others: BTreeMap<NodeId, Entry>,
+    cells: BTreeMap<CellId, Contacts>,
 }
 
-pub async fn keep(path: PathBuf, mut changes: watch::Receiver<Directory>) {
-    while changes.changed().await.is_ok() {
-        let (path, file) = (path.clone(), encode(&changes.borrow_and_update()));
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || save(&path, &file)).await {
-            tracing::warn!(%error, "cannot save a copy of the registry");
-            changes.mark_changed();
-            tokio::time::sleep(RETRY_GAP).await;
+impl Membership {
+    /// Merges in the copy from the data directory `data`. A copy that is damaged or of a newer
+    /// format is ignored, because everything in it can be learned again.
+    pub fn restore(&self, data: &Path) {
+        let path = data.join(FILE);
+        let Ok(file) = fs::read(&path) else { return };
+        let Some(Saved { me, others, cells }) = decode(&file) else {
+            tracing::warn!(path = %path.display(), "ignoring an unreadable copy of the membership");
+            return;
+        };
+        self.update(|view| {
+            // A node that only a flag ever named is forgotten when that flag is taken away.
+            view.merge_all(others.into_values().chain([me]).filter(Entry::is_described));
+            view.contacts = cells;
+            true
+        });
+    }
+
+    /// Rewrites the copy in the data directory `data` after each change. Never returns.
+    pub async fn keep_saved(self, data: PathBuf) {
+        let (mut changes, mut on_disk) = (self.subscribe(), String::new());
+        changes.mark_changed();
+        while changes.changed().await.is_ok() {
+            let view = changes.borrow_and_update().clone();
+            let file = encode(&Saved::of(&view));
+            if file == on_disk {
+                continue;
+            }
+            let (path, contents) = (data.join(FILE), file.clone());
+            match tokio::task::spawn_blocking(move || save(&path, &contents)).await {
+                Ok(Err(error)) => {
+                    tracing::warn!(%error, "cannot save a copy of the membership");
+                    changes.mark_changed();
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+                _ => on_disk = file,
+            }
+            tokio::time::sleep(WRITE_INTERVAL).await;
         }
-        tokio::time::sleep(WRITE_GAP).await;
     }
 }
 
-/// A line with the checksum, then JSON: a flipped digit in an address would still parse.
-fn encode(directory: &Directory) -> String {
-    let json =
-        serde_json::to_string_pretty(&Stamped::new(directory)).expect("a directory serialises");
+impl Saved {
+    fn of(view: &View) -> Saved {
+        let others = view.entries().filter(|&entry| entry != view.me());
+        let others = others.map(|entry| (entry.info.id, entry.clone())).collect();
+        Saved { me: view.me().clone(), others, cells: view.contacts.clone() }
+    }
+}
+
+/// The file is a line with a checksum and then JSON, in which a flipped digit would still parse.
+fn encode(saved: &Saved) -> String {
+    let json = serde_json::to_string_pretty(&Stamped::new(saved)).expect("a view serialises");
     format!("{}\n{json}", blake3::hash(json.as_bytes()))
 }
 
-fn decode(file: &[u8]) -> Option<Directory> {
+fn decode(file: &[u8]) -> Option<Saved> {
     let (sum, json) = str::from_utf8(file).ok()?.split_once('\n')?;
     (blake3::hash(json.as_bytes()).to_hex().as_str() == sum)
-        .then(|| serde_json::from_str::<Stamped<Directory>>(json).ok().map(|it| it.value))?
+        .then(|| serde_json::from_str::<Stamped<Saved>>(json).ok().map(|it| it.value))?
 }
 
 fn save(path: &Path, contents: &str) -> io::Result<()> {
@@ -64,9 +104,9 @@ mod tests {
 
     #[test]
     fn a_copy_reads_back_unless_any_byte_has_changed() {
-        let directory = Directory::new(NodeInfo::default());
-        let file = encode(&directory).into_bytes();
-        assert_eq!(decode(&file), Some(directory));
+        let saved = Saved::of(&View::new(NodeInfo::default()));
+        let file = encode(&saved).into_bytes();
+        assert_eq!(decode(&file), Some(saved));
         for at in 0..file.len() {
             let mut damaged = file.clone();
             damaged[at] ^= 1;

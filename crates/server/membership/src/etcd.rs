@@ -11,14 +11,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-const ANSWER_TIME: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// etcd reports progress on an idle watch every ten minutes; one quiet for longer is dead.
-const WATCH_SILENCE_MAX: Duration = Duration::from_secs(25 * 60);
+/// etcd reports progress on an idle watch every ten minutes, so a watch that is quiet for this
+/// long is dead.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(25 * 60);
 
-/// One line of a watch. Our values are a few hundred bytes each.
+/// The longest line that a watch may send. Our values are a few hundred bytes each.
 const LINE_BYTES_MAX: usize = 16 << 20;
 
+/// A client of one etcd cluster, which moves to the next endpoint after a failure.
 #[derive(Clone)]
 pub struct Etcd {
     http: reqwest::Client,
@@ -26,20 +28,20 @@ pub struct Etcd {
     current: Arc<AtomicUsize>,
 }
 
-/// A key, less the prefix asked for, and its value unless it was deleted.
+/// A key without the prefix that was asked for, and its value unless it was deleted.
 pub(crate) type Change = (String, Option<Vec<u8>>);
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Answer {
-    header: AnswerHeader,
+struct ResponseBody {
+    header: ResponseHeader,
     kvs: Vec<Pair>,
     events: Vec<Event>,
     canceled: bool,
 }
 
 #[derive(Default, Deserialize)]
-struct AnswerHeader {
+struct ResponseHeader {
     /// The gateway writes 64-bit numbers as strings.
     revision: String,
 }
@@ -79,7 +81,7 @@ impl Etcd {
         let request = self.http.post(format!("{}/v3/{path}", base.trim_end_matches('/')));
         // Without this a member that is cut off from its leader keeps a watch open and says nothing.
         let request = request.header("grpc-metadata-hasleader", "true").json(&body);
-        Ok(tokio::time::timeout(ANSWER_TIME, request.send()).await??.error_for_status()?)
+        Ok(tokio::time::timeout(REQUEST_TIMEOUT, request.send()).await??.error_for_status()?)
     }
 
     pub(crate) async fn put(&self, key: &str, value: &[u8]) -> Result<()> {
@@ -89,19 +91,19 @@ impl Etcd {
 
     pub(crate) async fn has(&self, key: &str) -> Result<bool> {
         let response = self.post("kv/range", json!({ "key": BASE64.encode(key) })).await?;
-        let answer: Answer = tokio::time::timeout(ANSWER_TIME, response.json()).await??;
-        Ok(!answer.kvs.is_empty())
+        let body: ResponseBody = tokio::time::timeout(REQUEST_TIMEOUT, response.json()).await??;
+        Ok(!body.kvs.is_empty())
     }
 
-    /// Everything under `prefix`, and a watch that goes on from exactly there.
+    /// Returns everything under `prefix`, and a watch that starts at the next revision.
     pub(crate) async fn watch(&self, prefix: &str) -> Result<(Vec<Change>, Watch)> {
         let mut range = range_of(prefix);
         let response = self.post("kv/range", range.clone()).await?;
-        let answer: Answer = tokio::time::timeout(ANSWER_TIME, response.json()).await??;
-        range["start_revision"] = (answer.header.revision.parse::<u64>()? + 1).into();
+        let body: ResponseBody = tokio::time::timeout(REQUEST_TIMEOUT, response.json()).await??;
+        range["start_revision"] = (body.header.revision.parse::<u64>()? + 1).into();
         range["progress_notify"] = true.into();
         let response = self.post("watch", json!({ "create_request": range })).await?;
-        let present = answer.kvs.into_iter().map(|pair| pair.into_change(prefix));
+        let present = body.kvs.into_iter().map(|pair| pair.into_change(prefix));
         let watch = Watch { response, prefix: prefix.into(), unread: Vec::new() };
         Ok((present.collect::<Result<_>>()?, watch))
     }
@@ -120,11 +122,11 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
-    /// Nothing is lost if the future is dropped.
+    /// Waits for the next changes. Nothing is lost if the future is dropped.
     pub(crate) async fn next(&mut self) -> Result<Vec<Change>> {
         #[derive(Deserialize)]
         struct Line {
-            result: Answer,
+            result: ResponseBody,
         }
         loop {
             if let Some(end) = self.unread.iter().position(|&byte| byte == b'\n') {
@@ -134,7 +136,7 @@ impl Watch {
                 return result.events.into_iter().map(|e| e.kv.into_change(&self.prefix)).collect();
             }
             ensure!(self.unread.len() < LINE_BYTES_MAX, "etcd sent an endless line");
-            let chunk = tokio::time::timeout(WATCH_SILENCE_MAX, self.response.chunk()).await??;
+            let chunk = tokio::time::timeout(WATCH_TIMEOUT, self.response.chunk()).await??;
             self.unread.extend_from_slice(&chunk.context("etcd closed the watch")?);
         }
     }

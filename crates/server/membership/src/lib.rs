@@ -1,80 +1,122 @@
-//! Who is in which cell. It is never on the path of a turn, a failover or a reconnect.
+//! Who is in the cluster, and how that knowledge spreads.
 //!
-//! A node keeps a [`Directory`]: every member of its own cell, and a few contacts in each other
-//! cell. Peers named in its configuration, peers that greet it, etcd and its own copy on disk all
-//! merge into that one value, so none of them needs to be up for the node to work.
+//! Each process has one [`Membership`], which all of its threads share. It holds the node's
+//! [`View`]: every member of its own cell, and a few contacts in each other cell. Five sources
+//! merge into that one value, so none of them has to be available for the node to work:
 //!
-//! The registry says who belongs, not who is alive: a dead host stays a member until it is removed.
-
-#![forbid(unsafe_code)]
+//! | Source | What it contributes |
+//! |---|---|
+//! | The `--peer` flags | Where to find the first members |
+//! | [Heartbeats](heartbeat) between the nodes of a cell | Every member, and who takes clients |
+//! | The hellos on peer connections | A new member, as soon as it connects |
+//! | The [`Registry`] in etcd | The cell's members, and the other cells |
+//! | The node's own copy on disk | What it knew before it restarted |
+//!
+//! A view says who belongs, not who is alive: a dead host stays a member until an operator removes
+//! it. The host's core is told the list of hosts, and works out for itself which of them are alive.
+//! No turn, failover or reconnect ever waits for this crate.
 
 mod cache;
-mod directory;
 mod etcd;
-mod follow;
+pub mod heartbeat;
+mod liveness;
+mod other_cells;
+mod registry;
+mod versions;
+mod view;
 
-pub use directory::{Contacts, Directory, Entry};
 pub use etcd::Etcd;
+pub use liveness::{Liveness, Member, Status};
+pub use registry::Registry;
+pub use versions::Versions;
+pub use view::{Contacts, Entry, View};
 
-use ironfield_protocol::{CellId, NodeInfo};
-use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use ironfield_protocol::NodeInfo;
+use ironfield_protocol::format::Format;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tokio::sync::watch;
 
-/// A shared handle on one node's directory.
+/// A shared handle on what one node knows of the cluster.
 #[derive(Clone)]
-pub struct Registry {
-    directory: Arc<watch::Sender<Directory>>,
-    etcd: Arc<OnceLock<Etcd>>,
+pub struct Membership(Arc<Shared>);
+
+struct Shared {
+    me: NodeInfo,
+    /// Readers take a snapshot, so that a thread that carries turns never waits while one reads.
+    view: watch::Sender<Arc<View>>,
+    generation: AtomicU64,
+    liveness: Liveness,
+    lookups: other_cells::Lookups,
+    versions: Versions,
 }
 
-impl Registry {
-    /// `seeds` need only an id and addresses. Must be called inside a Tokio runtime.
-    pub fn open(me: NodeInfo, seeds: Vec<NodeInfo>, cache: Option<PathBuf>) -> Registry {
-        let mut directory = Directory::new(me);
-        if let Some(saved) = cache.as_deref().and_then(cache::load) {
-            directory.restore(saved);
+impl Membership {
+    /// Starts with a view that holds only this node, which speaks every format of this build.
+    pub fn new(me: NodeInfo) -> Membership {
+        Membership::speaking(me, Format::NEWEST)
+    }
+
+    /// Like [`Membership::new`], for a node that speaks formats up to `newest`.
+    pub fn speaking(me: NodeInfo, newest: Format) -> Membership {
+        Membership(Arc::new(Shared {
+            view: watch::Sender::new(Arc::new(View::new(me.clone()))),
+            me,
+            generation: AtomicU64::new(1),
+            liveness: Liveness::default(),
+            lookups: other_cells::Lookups::default(),
+            versions: Versions::new(newest),
+        }))
+    }
+
+    /// This node's own description.
+    pub fn me(&self) -> &NodeInfo {
+        &self.0.me
+    }
+
+    /// A snapshot of the view, which later changes do not affect.
+    pub fn view(&self) -> Arc<View> {
+        self.0.view.borrow().clone()
+    }
+
+    /// Changes the view. `change` returns whether it changed anything that readers should hear of.
+    pub fn update(&self, change: impl FnOnce(&mut View) -> bool) {
+        if self.0.view.send_if_modified(|view| change(Arc::make_mut(view))) {
+            self.0.generation.fetch_add(1, Ordering::Release);
         }
-        seeds.into_iter().for_each(|seed| directory.seed(seed));
-        let (sender, changes) = watch::channel(directory);
-        if let Some(path) = cache {
-            tokio::spawn(cache::keep(path, changes));
-        }
-        Registry { directory: Arc::new(sender), etcd: Arc::default() }
     }
 
-    /// Publishes this node in etcd, and follows its cell there, for as long as the runtime lives.
-    pub fn follow(&self, etcd: Etcd) {
-        self.directory.send_modify(|directory| directory.awaits_etcd = true);
-        tokio::spawn(follow::run(self.clone(), self.etcd.get_or_init(|| etcd).clone()));
+    /// A number that rises with each change of the view, and is never 0. An event loop can afford
+    /// to read it on every iteration.
+    pub fn generation(&self) -> u64 {
+        self.0.generation.load(Ordering::Acquire)
     }
 
-    /// Asks etcd, since the directory may be out of date. Without etcd the directory is all there is.
-    pub async fn lists_cell_now(&self, cell: CellId) -> anyhow::Result<bool> {
-        match self.etcd.get() {
-            Some(etcd) => etcd.has(&format!("{}{cell}", follow::CELLS)).await,
-            None => Ok(self.read(|directory| directory.cells().contains(&cell))),
-        }
+    /// Which nodes have been answering this one.
+    pub fn liveness(&self) -> &Liveness {
+        &self.0.liveness
     }
 
-    /// Whether etcd says that a cell is gone. If so it is forgotten here too, since a node that was
-    /// down when the cell was retired has missed the news.
-    pub async fn confirm_retired(&self, cell: CellId) -> bool {
-        let is_retired = self.lists_cell_now(cell).await.is_ok_and(|is_listed| !is_listed);
-        self.update(|directory| is_retired && directory.set_contacts(cell, None));
-        is_retired
+    /// The formats that this node speaks, and that its cell uses.
+    pub fn versions(&self) -> &Versions {
+        &self.0.versions
     }
 
-    pub fn read<T>(&self, look: impl FnOnce(&Directory) -> T) -> T {
-        look(&self.directory.borrow())
+    /// The members of this node's cell, each with its latest status. `own` is this node's status.
+    pub fn members(&self, own: Status) -> Vec<Member> {
+        let with_status = |info: NodeInfo| {
+            let status = if info.id == self.me().id { own } else { self.liveness().status(&info) };
+            Member { info, status }
+        };
+        self.view().members().into_iter().map(with_status).collect()
     }
 
-    /// `change` says whether it changed anything.
-    pub fn update(&self, change: impl FnOnce(&mut Directory) -> bool) -> bool {
-        self.directory.send_if_modified(change)
+    fn subscribe(&self) -> watch::Receiver<Arc<View>> {
+        self.0.view.subscribe()
     }
+}
 
-    pub fn subscribe(&self) -> watch::Receiver<Directory> {
-        self.directory.subscribe()
-    }
+/// Nothing that this crate keeps under a lock is left half changed by a panic.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -8,12 +8,10 @@ pub mod keys;
 mod lookup;
 mod peers;
 mod polling;
-mod roster;
 #[cfg(target_os = "linux")]
 mod socket_option;
 mod stream;
 mod udp;
-mod versions;
 
 pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
@@ -21,10 +19,8 @@ pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
 pub use peers::{LinkId, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent, Purpose};
 pub use polling::wait_for_events;
-pub use roster::{Roster, Seed};
 pub use stream::{Stream, listen};
 pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
-pub use versions::Versions;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

@@ -2,6 +2,7 @@
 
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, frame};
+use ironfield_server_membership::Membership;
 use ironfield_server_net::keys::{self, Kind, RotationStep};
 use ironfield_server_net::*;
 use std::io::{Read, Write};
@@ -10,7 +11,7 @@ use std::time::Duration;
 struct Node {
     poll: mio::Poll,
     peer_connections: PeerConnections,
-    roster: Roster,
+    membership: Membership,
     faults: Faults,
     received: Vec<Vec<u8>>,
     downs: usize,
@@ -20,10 +21,12 @@ struct Node {
 fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
     let listener = listen(([127, 0, 0, 1], 0).into(), false).unwrap();
     let peer_address = Some(format!("localhost:{}", listener.local_addr().unwrap().port()));
-    let me = NodeInfo { id: NodeId(id), cell: CellId(cell), peer_address, ..NodeInfo::default() };
-    let (roster, faults, poll) = (Roster::new(me), Faults::none(), mio::Poll::new().unwrap());
+    let (id, cell, machine) = (NodeId(id), CellId(cell), format!("machine-{id}"));
+    let me = NodeInfo { id, cell, machine, peer_address, ..NodeInfo::default() };
+    let (membership, faults, poll) =
+        (Membership::new(me), Faults::none(), mio::Poll::new().unwrap());
     let config = PeerConfig {
-        roster: roster.clone(),
+        membership: membership.clone(),
         keys: keys.cloned(),
         faults: faults.clone(),
         dial: vec![Purpose::PeerLive],
@@ -34,7 +37,7 @@ fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
     Node {
         poll,
         peer_connections,
-        roster,
+        membership,
         faults,
         received: Vec::new(),
         downs: 0,
@@ -60,10 +63,20 @@ impl Node {
     }
 
     fn seed(&self, other: &Node) {
-        self.roster.seed(Seed {
-            id: other.roster.me().id,
-            peer_address: other.roster.me().peer_address.unwrap(),
-        });
+        self.seed_as(other.membership.me().id, other);
+    }
+
+    /// Names `other` as a flag would, which takes it for node `id` of this node's own cell.
+    fn seed_as(&self, id: NodeId, other: &Node) {
+        let (cell, peer_address) =
+            (self.membership.me().cell, other.membership.me().peer_address.clone());
+        let seed = NodeInfo { id, cell, peer_address, ..NodeInfo::default() };
+        self.membership.update(|view| view.add_seed(seed));
+    }
+
+    /// How many other nodes have told this one who they are.
+    fn described_peers(&self) -> usize {
+        self.membership.view().members().iter().filter(|node| !node.machine.is_empty()).count() - 1
     }
 
     fn link(&self, to: u32) -> Option<LinkId> {
@@ -123,7 +136,7 @@ fn a_link_speaks_the_newest_version_that_both_ends_know() {
         let mut nodes = [host(1, None)];
         let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
         frame::put(&mut hello, &(4u8, (1u8, theirs), Purpose::Edge, me));
-        let address = nodes[0].roster.me().peer_address.unwrap();
+        let address = nodes[0].membership.me().peer_address.clone().unwrap();
         let mut caller = std::net::TcpStream::connect(address).unwrap();
         caller.write_all(&hello).unwrap();
         assert!(run(&mut nodes, 30.0, |nodes| !nodes[0].versions.is_empty()));
@@ -145,12 +158,10 @@ fn another_cluster_or_cell_or_a_second_node_with_one_id_is_kept_out() {
     let callers = [host(1, Some(&theirs)), host(1, None), host_in(9, 1, Some(&ours))];
     for caller in callers {
         let mut nodes = pair(caller, host(2, Some(&ours)));
-        assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].roster.nodes().len() > 1));
+        assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].described_peers() > 0));
     }
     let mut twins = [host(2, None), host(2, None)];
-    twins[0]
-        .roster
-        .seed(Seed { id: NodeId(3), peer_address: twins[1].roster.me().peer_address.unwrap() });
+    twins[0].seed_as(NodeId(3), &twins[1]);
     assert!(!run(&mut twins, 0.4, |nodes| nodes[0].link(3).is_some() || nodes[1].downs > 0));
 }
 
@@ -165,7 +176,7 @@ fn a_cut_link_stalls_in_silence_then_is_dropped_and_redialed() {
     assert!(run(&mut nodes, 30.0, |nodes| nodes[1].received == [b"held"]));
 
     nodes[1].faults.apply("one_way on").unwrap();
-    assert!(run(&mut nodes, 30.0, |nodes| !nodes[0].roster.is_linked(NodeId(2))));
+    assert!(run(&mut nodes, 30.0, |nodes| nodes[0].membership.view().connected().len() == 1));
     nodes[1].faults.apply("one_way off").unwrap();
     assert!(run(&mut nodes, 30.0, linked));
 }
@@ -175,7 +186,8 @@ fn a_caller_that_talks_nonsense_or_nothing_is_hung_up_on() {
     for words in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0xff; 64], b"\x01x", b""] {
         let mut nodes = [host(1, None)];
         let mut caller =
-            std::net::TcpStream::connect(nodes[0].roster.me().peer_address.unwrap()).unwrap();
+            std::net::TcpStream::connect(nodes[0].membership.me().peer_address.clone().unwrap())
+                .unwrap();
         caller.write_all(words).unwrap();
         caller.set_nonblocking(true).unwrap();
         assert!(run(&mut nodes, 30.0, |_| caller.read(&mut [0; 64]).is_ok_and(|read| read == 0)));
@@ -201,13 +213,13 @@ fn servers_one_stage_apart_in_a_rotation_still_link_and_the_retired_authority_do
         assert!(run(&mut pair(host(1, Some(&ahead)), host(2, Some(&behind))), 30.0, linked));
     }
     let mut nodes = pair(host(1, Some(&original)), host(2, Some(&ahead)));
-    assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].roster.nodes().len() > 1));
+    assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].described_peers() > 0));
 }
 
 #[test]
 fn callers_that_have_not_said_who_they_are_are_read_one_in_each_pass() {
     let mut node = host(1, None);
-    let address = node.roster.me().peer_address.unwrap();
+    let address = node.membership.me().peer_address.clone().unwrap();
     let mut callers: Vec<_> =
         (0..8).map(|_| std::net::TcpStream::connect(&address).unwrap()).collect();
     for caller in &mut callers {

@@ -18,7 +18,7 @@ impl Cell for Node {
     fn keepers(&self) -> Vec<Keeper> {
         let keeper = |host: NodeInfo| Keeper {
             id: host.id,
-            is_suspect: self.liveness.suspects(&host),
+            is_suspect: self.membership.liveness().suspects(&host),
             machine: host.machine,
         };
         self.own_hosts().into_iter().map(keeper).collect()

@@ -90,7 +90,7 @@ impl Rpc for CheckHealth {
         let evidence = Evidence::gather(node).await;
         Ok(Cluster {
             cell: node.info.cell,
-            cells: node.registry.read(|directory| directory.cells()),
+            cells: node.membership.view().cells(),
             groups: evidence.groups(),
             problems: evidence.problems(),
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),

@@ -24,6 +24,7 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use bytes::Bytes;
 use ironfield_protocol::api::NodeState;
+use ironfield_server_membership::heartbeat::Heartbeat;
 use std::sync::Arc;
 
 /// Far more than any question needs. Files are not sent as questions.
@@ -107,7 +108,7 @@ fn rpcs() -> Vec<Route> {
         route::<matches::End>(),
         route::<matches::Inspect>(),
         route::<matches::List>(),
-        route::<members::Greet>(),
+        route::<Heartbeat>(),
         route::<members::ListMembers>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),

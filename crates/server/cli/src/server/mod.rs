@@ -13,8 +13,8 @@ use ironfield_server_api::HostConfig;
 use ironfield_server_api::telemetry::Metrics;
 use ironfield_server_archive::{Archive, Location, Store};
 use ironfield_server_edge::Addresses;
-use ironfield_server_membership::Registry;
-use ironfield_server_net::{Faults, Keys, Roster, Seed};
+use ironfield_server_membership::{Membership, Registry};
+use ironfield_server_net::{Faults, Keys};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -86,23 +86,25 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         Some(path) => Faults::listen(path).context("cannot open the fault socket")?,
         _ => Faults::none(),
     };
-    let roster = Roster::speaking(me.clone(), args.format_max());
-    for peer in args.peers() {
-        peer.peer_address
-            .into_iter()
-            .for_each(|peer_address| roster.seed(Seed { id: peer.id, peer_address }));
-    }
+    let membership = Membership::speaking(me, args.format_max());
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
+        membership.restore(data);
     }
-    let host = host_args.map(|host| start_host(args, host, &roster, &keys, &faults)).transpose()?;
+    for seed in args.peers() {
+        membership.update(|view| view.add_seed(seed));
+    }
+    let host =
+        host_args.map(|host| start_host(args, host, &membership, &keys, &faults)).transpose()?;
     let core = host.as_ref().map(|host| host.core.clone());
-    let edge = Arc::new(start_edge(args, host.is_some(), &roster, &keys, &faults)?);
-    let cache = args.data.as_ref().map(|data| data.join("registry"));
-    let registry = Registry::open(me, args.peers(), cache);
-    etcd.into_iter().for_each(|etcd| registry.follow(etcd));
-    let halt = halted(roster.clone());
-    let format_in_use = roster.versions().in_use();
+    let edge = Arc::new(start_edge(args, host.is_some(), &membership, &keys, &faults)?);
+    if let Some(data) = &args.data {
+        // This starts late, so that a host that refuses its data directory writes nothing to it.
+        tokio::spawn(membership.clone().keep_saved(data.clone()));
+    }
+    let registry = Registry::follow(membership.clone(), etcd);
+    let halt = halted(membership.clone());
+    let format_in_use = membership.versions().in_use();
     let (tls, edge_too) = (!args.plaintext, edge.clone());
     let config = ironfield_server_api::Config {
         build: crate::BUILD,
@@ -111,7 +113,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         keys,
         faults,
         registry,
-        roster,
+        membership,
         metrics,
         edge,
         scratch: args.data.clone().unwrap_or_else(std::env::temp_dir),
@@ -143,9 +145,9 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
 }
 
 /// Waits until some thread of this process has met something that it cannot read.
-async fn halted(roster: Roster) -> Unreadable {
+async fn halted(membership: Membership) -> Unreadable {
     loop {
-        match roster.versions().halted() {
+        match membership.versions().halted() {
             Some(unreadable) => return unreadable.clone(),
             None => tokio::time::sleep(HALT_CHECK_EVERY).await,
         }
@@ -160,7 +162,7 @@ fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
 fn start_host(
     node: &NodeArgs,
     host: &ReplicaArgs,
-    roster: &Roster,
+    membership: &Membership,
     keys: &Keys,
     faults: &Faults,
 ) -> Result<HostConfig> {
@@ -178,7 +180,7 @@ fn start_host(
         replica: host.replica(node),
         data,
         listener: listen("trunk", host.peer_address)?,
-        roster: roster.clone(),
+        membership: membership.clone(),
         keys: (!node.plaintext).then(|| keys.clone()),
         faults: faults.clone(),
         tuning: host.tuning(node),
@@ -192,12 +194,12 @@ fn start_host(
 fn start_edge(
     node: &NodeArgs,
     is_host: bool,
-    roster: &Roster,
+    membership: &Membership,
     keys: &Keys,
     faults: &Faults,
 ) -> Result<ironfield_server_edge::Handle> {
     let config = ironfield_server_edge::Config {
-        roster: roster.clone(),
+        membership: membership.clone(),
         keys: keys.clone(),
         faults: faults.clone(),
         threads: node.edge_threads(is_host),

@@ -4,9 +4,8 @@ use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::{Event, Input, TurnWriter};
 use ironfield_protocol::upstream::{Epoch, FeedId, ToEdge, ToHost};
 use ironfield_protocol::*;
-use ironfield_server_net::{
-    Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, Roster, clock,
-};
+use ironfield_server_membership::Membership;
+use ironfield_server_net::{Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, clock};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +33,7 @@ impl FakeHost {
         let info = NodeInfo { id, cell, peer_address, ..NodeInfo::default() };
         let mut poll = mio::Poll::new().unwrap();
         let config = PeerConfig {
-            roster: Roster::new(info.clone()),
+            membership: Membership::new(info.clone()),
             keys,
             faults: Faults::none(),
             dial: Vec::new(),

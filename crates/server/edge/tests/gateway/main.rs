@@ -9,7 +9,8 @@ use ironfield_protocol::client::{Action, ClientMessage, CloseReason, Start, VERS
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo, Seat};
 use ironfield_server_edge::{Addresses, Config, Handle, Tuning};
-use ironfield_server_net::{Faults, Keys, Roster};
+use ironfield_server_membership::{Member, Membership, Status};
+use ironfield_server_net::{Faults, Keys};
 use peer::{Got, Peer};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -34,7 +35,7 @@ fn site(change: impl FnOnce(&mut Config)) -> Site {
     let dir = tempfile::tempdir().unwrap();
     let any = Some(([127, 0, 0, 1], 0).into());
     let mut config = Config {
-        roster: Roster::new(NodeInfo { id: NodeId(1), ..NodeInfo::default() }),
+        membership: Membership::new(NodeInfo { id: NodeId(1), ..NodeInfo::default() }),
         keys: Keys::generate(&dir.path().join("keys"), &[]).unwrap(),
         faults: Faults::none(),
         threads: 2,
@@ -45,7 +46,7 @@ fn site(change: impl FnOnce(&mut Config)) -> Site {
     (config.listen.tcp, config.listen.tls, config.listen.websocket) = (any, any, any);
     change(&mut config);
     let host = FakeHost::start(CellId(0), (!config.plaintext).then(|| config.keys.clone()));
-    config.roster.set_registered(vec![host.info.clone()]);
+    config.membership.update(|view| view.add_seed(host.info.clone()));
     let gateway = ironfield_server_edge::start(config.clone()).unwrap();
     until("ready", || gateway.is_ready());
     Site { host, config, gateway, _dir: dir }
@@ -142,7 +143,8 @@ fn strangers_that_fill_every_socket_make_way_for_a_player() {
 fn a_match_of_another_cell_is_served_over_a_peer_made_for_it() {
     let site = site(|config| config.threads = 1);
     let far = FakeHost::start(CellId(3), None);
-    site.config.roster.set_registered(vec![site.host.info.clone(), far.info.clone()]);
+    let members = [Member { info: far.info.clone(), status: Status::default() }];
+    site.config.membership.update(|view| view.set_members_of_other_cell(CellId(3), members.into()));
     std::thread::sleep(Duration::from_millis(200));
     assert_eq!(site.gateway.stats().upstreams, 1);
 

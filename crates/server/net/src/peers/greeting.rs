@@ -2,19 +2,19 @@
 
 use super::link::{Control, Hello, Incoming, Link, Remote};
 use super::{PeerEvent, Purpose};
-use crate::Roster;
 use ironfield_protocol::NodeId;
+use ironfield_server_membership::Membership;
 use std::io;
 
-pub(super) fn hello(roster: &Roster, purpose: Purpose) -> Control {
-    let (in_use, newest) = (roster.versions().in_use(), roster.versions().newest());
-    Control::Hello(Box::new(Hello { in_use, newest, purpose, node: roster.me() }))
+pub(super) fn hello(membership: &Membership, purpose: Purpose) -> Control {
+    let (in_use, newest) = (membership.versions().in_use(), membership.versions().newest());
+    Control::Hello(Box::new(Hello { in_use, newest, purpose, node: membership.me().clone() }))
 }
 
 /// Deals with every whole frame that `link` has read.
 pub(super) fn deliver(
     link: &mut Link,
-    roster: &Roster,
+    membership: &Membership,
     handle: &mut impl FnMut(PeerEvent),
 ) -> io::Result<()> {
     loop {
@@ -26,9 +26,11 @@ pub(super) fn deliver(
                 handle(PeerEvent::Frame { link: link.id, node, purpose, body });
             }
             (Some(Incoming::Control(Control::KeepAlive)), Some(_)) => {}
-            (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => roster.hear_of(nodes),
+            (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => {
+                membership.update(|view| view.hear_of(nodes))
+            }
             (Some(Incoming::Control(Control::Hello(hello))), None) => {
-                admit(link, roster, &hello)?;
+                admit(link, membership, &hello)?;
                 let Hello { node, purpose, .. } = &*hello;
                 let (dialed, format) = (link.dialed.is_some(), link.format);
                 handle(PeerEvent::Up { link: link.id, node, purpose: *purpose, dialed, format });
@@ -51,8 +53,8 @@ fn refuse(link: &mut Link, why: String) -> io::Result<()> {
 
 /// Whether the other node, which is of this cell, and this one both speak the cell's format.
 /// Whichever does not learns so from the other's hello, and stops.
-fn check_formats(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result<()> {
-    let (versions, id) = (roster.versions(), theirs.node.id);
+fn check_formats(link: &mut Link, membership: &Membership, theirs: &Hello) -> io::Result<()> {
+    let (versions, id) = (membership.versions(), theirs.node.id);
     versions.advance_to(theirs.in_use);
     if let Some(unreadable) = versions.halted() {
         return Err(io::Error::other(unreadable.clone()));
@@ -60,7 +62,7 @@ fn check_formats(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result
     let in_use = versions.in_use();
     if theirs.newest < in_use {
         if link.dialed.is_none() {
-            link.say(&hello(roster, theirs.purpose));
+            link.say(&hello(membership, theirs.purpose));
         }
         return refuse(
             link,
@@ -70,13 +72,12 @@ fn check_formats(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result
     Ok(())
 }
 
-fn admit(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result<()> {
+fn admit(link: &mut Link, membership: &Membership, theirs: &Hello) -> io::Result<()> {
     let (node, purpose) = (&theirs.node, theirs.purpose);
-    let (me, remote) = (roster.me(), Remote { node: node.id, purpose });
+    let (me, remote) = (membership.me(), Remote { node: node.id, purpose });
     let objection = if node.cell != me.cell && purpose != Purpose::Edge {
         Some(format!("node {} is in cell {}, not {}", node.id, node.cell, me.cell))
-    } else if node.id == NodeId(0) || node.id == me.id && (purpose != Purpose::Edge || *node != me)
-    {
+    } else if node.id == NodeId(0) || node.id == me.id && (purpose != Purpose::Edge || node != me) {
         Some(format!("node id {} is reserved or taken", node.id))
     } else {
         let meant = link.dialed.filter(|&meant| meant != remote);
@@ -86,7 +87,7 @@ fn admit(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result<()> {
         return refuse(link, why);
     }
     if node.cell == me.cell {
-        check_formats(link, roster, theirs)?;
+        check_formats(link, membership, theirs)?;
     }
     if node.id == me.id {
         link.stream.mark_local();
@@ -94,13 +95,13 @@ fn admit(link: &mut Link, roster: &Roster, theirs: &Hello) -> io::Result<()> {
     link.remote = Some(remote);
     link.is_foreign = node.cell != me.cell;
     if link.dialed.is_none() {
-        link.say(&hello(roster, purpose));
+        link.say(&hello(membership, purpose));
     }
-    link.format = theirs.newest.min(roster.versions().newest());
+    link.format = theirs.newest.min(membership.versions().newest());
     if !link.is_foreign {
-        roster.link_up(node);
+        membership.update(|view| view.on_connected(node));
         if link.dialed.is_none() {
-            link.say(&Control::Nodes(roster.linked()));
+            link.say(&Control::Nodes(membership.view().connected()));
         }
     }
     Ok(())

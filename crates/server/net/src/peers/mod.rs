@@ -8,10 +8,11 @@ mod resending;
 
 pub use link::PEER_FRAME_MAX;
 
-use crate::{Faults, Keys, Roster, Stream, Traffic};
+use crate::{Faults, Keys, Stream, Traffic};
 use dialer::Dialer;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
+use ironfield_server_membership::Membership;
 use link::{Control, Link, Remote};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, event::Event};
@@ -21,7 +22,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-/// How often the timers below, the roster and the fault switches are looked at, if nothing else
+/// How often the timers below, the membership and the fault switches are looked at, if nothing else
 /// wakes the thread.
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(750);
@@ -33,7 +34,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// For connecting, TLS and the hellos: four round trips, even between continents.
 const GREETING_MAX: Duration = Duration::from_secs(2);
 
-/// A host repeats its list of nodes well within the time that a roster remembers them.
+/// A host sends its list of connected nodes whenever that changes, and also this often, because
+/// older builds forget a node that they have not heard of for ten minutes.
 const GOSSIP_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ impl LinkId {
 }
 
 pub struct PeerConfig {
-    pub roster: Roster,
+    pub membership: Membership,
     /// With keys, both ends must show a certificate of the cluster. Without, links are plain TCP.
     pub keys: Option<Keys>,
     pub faults: Faults,
@@ -103,7 +105,7 @@ pub struct PeerConnections {
     dialers: BTreeMap<Remote, Dialer>,
     /// Cells besides its own whose hosts this side dials.
     foreign_cells: Vec<CellId>,
-    roster_version: u64,
+    membership_generation: u64,
     gossip_due: Time,
     upkeep_due: Time,
     deadline: Time,
@@ -130,7 +132,7 @@ impl PeerConnections {
             links_made: 0,
             dialers: BTreeMap::new(),
             foreign_cells: Vec::new(),
-            roster_version: 0,
+            membership_generation: 0,
             gossip_due: Time::ZERO,
             upkeep_due: Time::ZERO,
             deadline: Time::ZERO,
@@ -162,7 +164,7 @@ impl PeerConnections {
                 let was_up = link.remote.is_some();
                 // What came before an error is still good.
                 let filled = link.fill(now, &mut self.scratch);
-                match greeting::deliver(link, &self.config.roster, &mut handle).and(filled) {
+                match greeting::deliver(link, &self.config.membership, &mut handle).and(filled) {
                     Ok(more) => unfinished |= more,
                     Err(error) => link.failure = Some(error),
                 }
@@ -176,9 +178,10 @@ impl PeerConnections {
             }
         }
         failed.into_iter().for_each(|slot| self.remove(now, slot, &mut handle));
-        if now >= self.deadline || self.config.roster.version() != self.roster_version {
+        if now >= self.deadline || self.config.membership.generation() != self.membership_generation
+        {
             self.deadline = Time::NEVER;
-            self.follow_roster(now);
+            self.follow_membership(now);
             // After reading, so that a stall of this thread is not taken for the others' silence.
             self.upkeep(now);
             self.dial(now);
@@ -205,12 +208,12 @@ impl PeerConnections {
         }
     }
 
-    /// Keeps links to the hosts of these cells too, as far as the roster knows them, and drops any
+    /// Keeps links to the hosts of these cells too, as far as the membership knows them, and drops any
     /// to other foreign cells. Only an edge may call another cell.
     pub fn dial_cells(&mut self, cells: impl Iterator<Item = CellId>) {
         let cells: Vec<CellId> = cells.collect();
         if cells != self.foreign_cells {
-            (self.foreign_cells, self.roster_version) = (cells, 0);
+            (self.foreign_cells, self.membership_generation) = (cells, 0);
         }
     }
 
@@ -300,7 +303,7 @@ impl PeerConnections {
         let id = LinkId(self.links_made * PeerConnections::TOKENS as u64 + slot as u64);
         let mut link = Link::new(id, stream, dialed, now);
         if let Some(remote) = dialed {
-            link.say(&greeting::hello(&self.config.roster, remote.purpose));
+            link.say(&greeting::hello(&self.config.membership, remote.purpose));
         }
         self.links.insert(link);
         Ok(id)
@@ -319,7 +322,7 @@ impl PeerConnections {
         }
         if let Some(Remote { node, purpose }) = link.remote {
             if !link.is_foreign {
-                self.config.roster.link_down(node);
+                self.config.membership.update(|view| view.on_disconnected(node));
             }
             handle(PeerEvent::Down { link: link.id, node, purpose, dialed: link.dialed.is_some() });
         } else {
@@ -329,26 +332,27 @@ impl PeerConnections {
         link.stream.close(&self.registry);
     }
 
-    fn follow_roster(&mut self, now: Time) {
-        let version = self.config.roster.version();
-        if std::mem::replace(&mut self.roster_version, version) == version {
+    fn follow_membership(&mut self, now: Time) {
+        let generation = self.config.membership.generation();
+        if std::mem::replace(&mut self.membership_generation, generation) == generation {
             return;
         }
         self.gossip_due = now;
-        let (me, mut old) = (self.config.roster.me().id, std::mem::take(&mut self.dialers));
-        let foreign = self.foreign_cells.iter().flat_map(|&cell| self.config.roster.hosts_of(cell));
-        for host in self.config.roster.hosts().into_iter().chain(foreign) {
+        let (me, mut old) = (self.config.membership.me().id, std::mem::take(&mut self.dialers));
+        let view = self.config.membership.view();
+        let cells = self.foreign_cells.iter().chain([&self.config.membership.me().cell]);
+        for host in cells.flat_map(|&cell| view.hosts_to_dial(cell)) {
             for &purpose in
                 self.config.dial.iter().filter(|&&p| p == Purpose::Edge || host.id != me)
             {
                 let remote = Remote { node: host.id, purpose };
                 let mut dialer = old.remove(&remote).unwrap_or_else(|| Dialer::new(String::new()));
-                dialer.address.clone_from(&host.peer_address);
+                dialer.address = host.peer_address.clone().unwrap_or_default();
                 self.dialers.insert(remote, dialer);
             }
         }
         for id in old.into_values().filter_map(|dialer| dialer.link) {
-            self.fail(id, "the host has left the roster");
+            self.fail(id, "the host has left the cell");
         }
     }
 
@@ -357,15 +361,14 @@ impl PeerConnections {
             (self.upkeep_due, self.called) = (now + UPKEEP_EVERY, true);
             let gossip = (now >= self.gossip_due).then(|| {
                 self.gossip_due = now + GOSSIP_EVERY;
-                self.config.roster.expire(now);
-                Control::Nodes(self.config.roster.linked())
+                Control::Nodes(self.config.membership.view().connected())
             });
             for (_, link) in &mut self.links {
                 let (since, limit) = match link.remote {
                     None => (link.opened, GREETING_MAX),
                     Some(_) => (link.heard, SILENCE_MAX),
                 };
-                let is_too_old = link.format < self.config.roster.versions().in_use();
+                let is_too_old = link.format < self.config.membership.versions().in_use();
                 if is_too_old && link.remote.is_some() && !link.is_foreign {
                     // It came in just before the cell moved on. Its next hello is refused.
                     link.failure.get_or_insert_with(|| io::Error::other("its format is too old"));

@@ -4,6 +4,7 @@ use ironfield_protocol::format::{Format, Unreadable};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
+/// Hellos and heartbeats carry the cell's format, so every node learns when it changes.
 pub struct Versions {
     newest: Format,
     in_use: AtomicU8,
@@ -38,6 +39,7 @@ impl Versions {
         self.unreadable.get_or_init(|| unreadable);
     }
 
+    /// What made the process halt, if anything has.
     pub fn halted(&self) -> Option<&Unreadable> {
         self.unreadable.get()
     }

@@ -1,0 +1,191 @@
+//! The heartbeats that the nodes of one cell exchange over their APIs.
+//!
+//! A heartbeat carries the sender's own entry, its [`Status`] and a digest of its view. If the
+//! receiver's digest differs, the reply carries all of the receiver's entries. Every node does this
+//! with every host, so the views of a cell converge within a round or two of any change.
+
+use crate::{Contacts, Entry, Membership, Status};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{CellId, NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fmt::Display;
+use std::time::{Duration, Instant};
+
+/// How often a node checks whether it has something new to say.
+const TICK: Duration = Duration::from_millis(200);
+
+/// How often a node sends a heartbeat although nothing has changed.
+const INTERVAL: Duration = Duration::from_secs(5);
+
+/// The same for a peer that did not answer the last one.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the heartbeats need from the process that they run in.
+pub trait LocalNode: Sync {
+    type Error: Display + Send;
+
+    /// What this node says about itself at present.
+    fn status(&self) -> Status;
+
+    /// Has the node at `url` call [`Membership::on_heartbeat`], and returns the reply.
+    fn send(
+        &self,
+        url: &str,
+        heartbeat: &Heartbeat,
+    ) -> impl Future<Output = Result<HeartbeatReply, Self::Error>> + Send;
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    from: Entry,
+    digest: [u8; 32],
+    status: Status,
+    /// The sender has not yet read the registry, and asks for the list of cells.
+    wants_cells: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    id: NodeId,
+    /// A gateway learns from this that its cell has moved to a newer format.
+    format_in_use: Format,
+    status: Status,
+    /// This is empty if the two views agree.
+    entries: Vec<Entry>,
+    cells: BTreeMap<CellId, Contacts>,
+}
+
+/// The outcome of [`Membership::introduce`].
+pub enum Introduction {
+    Made,
+    /// The node was a member already, and both sides had the same list of members.
+    AlreadyKnown(NodeId),
+}
+
+impl Membership {
+    /// Sends each peer a heartbeat now and then, and at once when there is a change. Never returns.
+    pub async fn send_heartbeats(&self, node: &impl LocalNode) {
+        let mut sent: HashMap<NodeId, (Instant, Heartbeat)> = HashMap::new();
+        let (mut exchanges, mut awaited) = (FuturesUnordered::new(), HashSet::new());
+        let mut tick = tokio::time::interval(TICK);
+        tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(id) = exchanges.next() => { awaited.remove(&id); continue }
+                _ = tick.tick() => {}
+            }
+            let heartbeat = self.heartbeat(node.status());
+            for peer in self.heartbeat_targets() {
+                let interval =
+                    if self.liveness().suspects(&peer) { RETRY_INTERVAL } else { INTERVAL };
+                let last = sent.get(&peer.id);
+                let is_due =
+                    last.is_none_or(|(at, said)| at.elapsed() > interval || *said != heartbeat);
+                if is_due && awaited.insert(peer.id) {
+                    sent.insert(peer.id, (Instant::now(), heartbeat.clone()));
+                    exchanges.push(self.exchange(node, peer, heartbeat.clone()));
+                }
+            }
+        }
+    }
+
+    /// Answers a peer's heartbeat, or returns `None` if the sender belongs to another cell.
+    pub fn on_heartbeat(&self, heartbeat: Heartbeat, own: Status) -> Option<HeartbeatReply> {
+        if heartbeat.from.info.cell != self.me().cell {
+            return None;
+        }
+        self.liveness().on_heartbeat(&heartbeat.from.info, heartbeat.status);
+        self.update(|view| view.merge(heartbeat.from));
+        let view = self.view();
+        let agrees = view.digest() == heartbeat.digest;
+        Some(HeartbeatReply {
+            id: self.me().id,
+            format_in_use: self.versions().in_use(),
+            status: own,
+            entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
+            cells: if heartbeat.wants_cells { view.contacts.clone() } else { BTreeMap::new() },
+        })
+    }
+
+    /// Makes the node at `url` a member, if it belongs to this cell, and tells it of this node.
+    pub async fn introduce<N: LocalNode>(
+        &self,
+        node: &N,
+        url: &str,
+    ) -> Result<Introduction, N::Error> {
+        let members = self.view().members();
+        let reply = node.send(url, &self.heartbeat(node.status())).await?;
+        if reply.entries.is_empty() && members.iter().any(|member| member.id == reply.id) {
+            return Ok(Introduction::AlreadyKnown(reply.id));
+        }
+        self.update(|view| view.merge_all(reply.entries));
+        Ok(Introduction::Made)
+    }
+
+    fn heartbeat(&self, status: Status) -> Heartbeat {
+        let view = self.view();
+        let (from, wants_cells) = (view.me().clone(), !view.knows_cells());
+        Heartbeat { from, digest: view.digest(), status, wants_cells }
+    }
+
+    /// A host sends to every member. A gateway sends only to hosts, as it never calls a gateway.
+    fn heartbeat_targets(&self) -> Vec<NodeInfo> {
+        let (view, me) = (self.view(), self.me());
+        let mut peers =
+            if me.peer_address.is_some() { view.members() } else { view.hosts(me.cell) };
+        peers.retain(|peer| peer.id != me.id);
+        peers
+    }
+
+    /// Sends one heartbeat, takes in the reply, and returns the peer's id.
+    async fn exchange(
+        &self,
+        node: &impl LocalNode,
+        peer: NodeInfo,
+        heartbeat: Heartbeat,
+    ) -> NodeId {
+        let sent_at = Instant::now();
+        let status = match self.send_to(node, &peer, &heartbeat).await {
+            Ok(reply) => {
+                self.update(|view| {
+                    view.merge_all(reply.entries) | view.adopt_contacts(reply.cells)
+                });
+                self.versions().advance_to(reply.format_in_use);
+                Some(reply.status)
+            }
+            Err(error) => {
+                if self.liveness().is_first_failure(peer.id) {
+                    tracing::info!(peer = %peer.id, %error, "a peer's API does not answer");
+                }
+                None
+            }
+        };
+        self.liveness().on_reply(peer.id, sent_at, status);
+        peer.id
+    }
+
+    /// Tries the peer's advertised address, and then its configured one. If a whole cell has moved,
+    /// as when its disks are restored elsewhere, only the configuration knows the new addresses.
+    async fn send_to(
+        &self,
+        node: &impl LocalNode,
+        peer: &NodeInfo,
+        heartbeat: &Heartbeat,
+    ) -> Result<HeartbeatReply, String> {
+        let view = self.view();
+        let mut urls = Vec::from_iter(peer.api.as_deref());
+        urls.extend(view.configured_api(peer.id).filter(|&url| peer.api.as_deref() != Some(url)));
+        let mut failure = "it has no API".to_owned();
+        for url in urls {
+            match node.send(url, heartbeat).await {
+                Ok(reply) if reply.id == peer.id => return Ok(reply),
+                Ok(reply) => failure = format!("node {} answered in its place", reply.id),
+                Err(error) => failure = error.to_string(),
+            }
+        }
+        Err(failure)
+    }
+}

@@ -1,0 +1,118 @@
+//! Which nodes have been answering this one, and what they last said about themselves.
+//!
+//! This only guides which node to try first and where to send clients. Nothing that is saved
+//! depends on it, so being out of date costs time and no more.
+
+use crate::lock;
+use ironfield_protocol::{NodeId, NodeInfo};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+/// How long an address is suspected after a call to it has failed, unless another succeeds.
+const SUSPECT_FOR: Duration = Duration::from_secs(10);
+
+/// What a node says about itself in each heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether it takes clients: it answers, it reaches its cell's hosts, and it is not draining.
+    pub serving: bool,
+    /// Clients are shared out between a cell's edges in proportion to this.
+    pub edge_threads: usize,
+}
+
+/// A host or a gateway, with its latest status.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub info: NodeInfo,
+    pub status: Status,
+}
+
+/// The outcomes of this node's latest calls to other nodes.
+#[derive(Default)]
+pub struct Liveness {
+    /// The key is an API's URL, because nodes of other cells are known only by that.
+    failed_at: Mutex<HashMap<String, Instant>>,
+    statuses: Mutex<HashMap<NodeId, Heard>>,
+}
+
+#[derive(Default)]
+struct Heard {
+    status: Status,
+    /// When the node's own latest heartbeat arrived.
+    heartbeat_at: Option<Instant>,
+}
+
+impl Liveness {
+    /// Records whether a call to the API at `url` got an answer.
+    pub fn on_call(&self, url: &str, answered: bool) {
+        let mut failed_at = lock(&self.failed_at);
+        if answered {
+            failed_at.remove(url);
+        } else {
+            failed_at.retain(|_, at| at.elapsed() < SUSPECT_FOR);
+            failed_at.insert(url.into(), Instant::now());
+        }
+    }
+
+    /// Whether the latest call to `url` failed, and was recent.
+    pub fn suspects_url(&self, url: &str) -> bool {
+        lock(&self.failed_at).get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
+    }
+
+    /// Like [`Liveness::suspects_url`], for a node's advertised API.
+    pub fn suspects(&self, node: &NodeInfo) -> bool {
+        node.api.as_deref().is_none_or(|url| self.suspects_url(url))
+    }
+
+    /// What `node` last said, except that a suspected node is not serving.
+    pub(crate) fn status(&self, node: &NodeInfo) -> Status {
+        let said = lock(&self.statuses).get(&node.id).map(|heard| heard.status).unwrap_or_default();
+        Status { serving: said.serving && !self.suspects(node), ..said }
+    }
+
+    /// Whether a failure to reach `node` is worth a line in the log, because it is a new one.
+    pub(crate) fn is_first_failure(&self, node: NodeId) -> bool {
+        lock(&self.statuses).get(&node).is_none_or(|heard| heard.status.serving)
+    }
+
+    pub(crate) fn on_heartbeat(&self, from: &NodeInfo, status: Status) {
+        let heard = Heard { status, heartbeat_at: Some(Instant::now()) };
+        lock(&self.statuses).insert(from.id, heard);
+        self.on_call(from.api.as_deref().unwrap_or_default(), true);
+    }
+
+    /// Records the reply to a heartbeat that was sent at `sent_at`, or `None` if there was none.
+    ///
+    /// A reply and the peer's own heartbeat travel on different connections, so an older reply can
+    /// arrive after a newer heartbeat. The heartbeat is believed then. If it is in fact the older
+    /// one, no harm is done, because the peer sends another whenever its status changes.
+    pub(crate) fn on_reply(&self, from: NodeId, sent_at: Instant, status: Option<Status>) {
+        let mut statuses = lock(&self.statuses);
+        let heard = statuses.entry(from).or_default();
+        if heard.heartbeat_at.is_none_or(|at| at < sent_at) {
+            heard.status = status.unwrap_or(Status { serving: false, ..heard.status });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_that_was_overtaken_by_a_heartbeat_does_not_undo_it() {
+        let peer = NodeInfo { id: NodeId(2), api: Some("http://b".into()), ..NodeInfo::default() };
+        let (starting, serving) =
+            (Status::default(), Status { serving: true, ..Status::default() });
+        for late_reply in [Some(starting), None] {
+            let (liveness, sent_at) = (Liveness::default(), Instant::now());
+            liveness.on_heartbeat(&peer, serving);
+            liveness.on_reply(peer.id, sent_at, late_reply);
+            assert!(liveness.status(&peer).serving);
+            liveness.on_reply(peer.id, Instant::now() + Duration::from_secs(1), late_reply);
+            assert!(!liveness.status(&peer).serving);
+        }
+    }
+}
