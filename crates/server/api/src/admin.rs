@@ -5,7 +5,7 @@ use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result, passes};
+use crate::{Error, Node, Result, edge_list};
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{EdgeOrder, GroupId, NodeId};
@@ -190,7 +190,7 @@ impl Node {
     pub async fn drain(&self) -> Result<()> {
         self.draining.store(true, Ordering::Relaxed);
         let members = ListMembers.handle(self).await?;
-        let mut elsewhere = passes::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
+        let mut elsewhere = edge_list::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
         elsewhere.retain(|edge| members.iter().any(|m| m.status.serving && m.info.id == edge.node));
         let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
         let handed_over = tokio::task::spawn_blocking(move || {

@@ -9,6 +9,7 @@ mod archive;
 mod client;
 mod cluster;
 mod create;
+mod edge_list;
 mod error;
 mod health;
 mod http;

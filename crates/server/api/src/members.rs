@@ -4,6 +4,7 @@
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_membership::heartbeat::{Heartbeat, HeartbeatReply, LocalNode};
 use ironfield_server_membership::{Member, Status};
@@ -65,6 +66,25 @@ impl Node {
             return Ok(fetch.await?.into());
         }
         self.membership.members_of_other_cell(cell, fetch).await
+    }
+
+    /// The members of a match's cell, among which its leader is to be preferred.
+    ///
+    /// A list from heartbeats may be seconds old. If it says that the leader is not serving, though
+    /// the leader has only just answered for this match, then the leader is asked for its own list.
+    pub(crate) async fn members_for_players_of(
+        &self,
+        status: &MatchStatus,
+    ) -> Result<Arc<[Member]>> {
+        let members = self.members(status.id.cell()).await?;
+        let leader = members.iter().find(|member| Some(member.info.id) == status.leader);
+        match leader.filter(|leader| !leader.status.serving) {
+            Some(leader) => {
+                let first_hand = self.call(&leader.info, &ListMembers).await;
+                Ok(first_hand.map_or(members, Arc::from))
+            }
+            None => Ok(members),
+        }
     }
 
     /// Keeps the members of other cells fresh, for as long as clients here watch their matches.

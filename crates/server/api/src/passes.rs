@@ -1,12 +1,13 @@
-//! Signs tickets, and decides which edges each client should try and in what order.
+//! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
 
+use crate::edge_list::edges;
 use crate::matches::Inspect;
 use crate::rpc::rendezvous;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
-use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, NodeId, Seat};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, Seat};
 use ironfield_server_membership::Member;
 use ironfield_server_net::clock;
 use std::collections::HashMap;
@@ -16,7 +17,6 @@ use std::time::Duration;
 const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
 const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
 const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
-const EDGES_PER_PASS_MAX: usize = 48;
 
 /// A cell's edges carry their own matches too, so each is given about this many of one audience.
 const SPECTATORS_PER_EDGE: u32 = 1000;
@@ -88,7 +88,7 @@ impl Node {
         seats: impl IntoIterator<Item = Seat>,
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
-        let members = self.members(status.id.cell()).await?;
+        let members = self.members_for_players_of(status).await?;
         let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
         let pass = |seat| self.pass(status.id, Grant::Seat(seat), lifetime, edges.clone());
         Ok(seats.into_iter().map(pass).collect())
@@ -147,89 +147,5 @@ impl Node {
         };
         let ticket = self.keys.tickets().sign(&ticket);
         Pass { match_id: id, seat, ticket, edges }
-    }
-}
-
-/// Best first: gateways with a machine to themselves, which keep their clients through a host's
-/// failover; then one edge on the leader's machine, which saves a hop; then the rest in `order`, so
-/// that a dead machine's clients spread over the cell. Among equals, each thread has the same chance.
-pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<EdgeAddress> {
-    let hosts =
-        || members.iter().map(|member| &member.info).filter(|node| node.peer_address.is_some());
-    let home = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
-    let mut members: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
-    members.sort_by_cached_key(|member| order.rank(member.info.id, member.status.edge_threads));
-    let is_home = |member: &Member| Some(&member.info.machine) == home;
-    let nearest =
-        members.iter().find(|m| m.status.serving && is_home(m)).map(|member| member.info.id);
-    members.sort_by_cached_key(|member| match member {
-        _ if !member.status.serving => 4,
-        _ if hosts().all(|host| host.machine != member.info.machine) => 0,
-        _ if Some(member.info.id) == nearest => 1,
-        // If the nearest edge fails, its neighbours have probably failed with it.
-        _ if is_home(member) => 3,
-        _ => 2,
-    });
-    members.iter().take(EDGES_PER_PASS_MAX).map(|member| member.info.edge.clone()).collect()
-}
-
-fn takes_clients(member: &Member) -> bool {
-    let EdgeAddress { tcp, tls, websocket, udp, .. } = &member.info.edge;
-    [tcp, tls, websocket, udp].iter().any(|address| address.is_some())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use ironfield_protocol::{CellId, GroupId, NodeInfo};
-    use ironfield_server_membership::Status;
-    use std::collections::BTreeSet;
-
-    /// Ids below 10 are hosts.
-    fn member(id: u32, machine: &str, serving: bool) -> Member {
-        let (id, peer_address) = (NodeId(id), (id < 10).then(String::new));
-        let edge = EdgeAddress { node: id, tcp: Some(String::new()), ..EdgeAddress::default() };
-        let info =
-            NodeInfo { id, machine: machine.into(), peer_address, edge, ..NodeInfo::default() };
-        Member { info, status: Status { serving, edge_threads: 1 } }
-    }
-
-    fn orders(members: &[Member]) -> BTreeSet<Vec<u32>> {
-        let edges = (0..500).map(|n| edges(members, Some(NodeId(1)), of_match(n)));
-        edges.map(|edges| edges.iter().map(|edge| edge.node.0).collect()).collect()
-    }
-
-    fn of_match(serial: u64) -> EdgeOrder {
-        EdgeOrder::for_players_of(MatchId::new(CellId(0), GroupId([1; 6]), serial))
-    }
-
-    #[test]
-    fn the_leaders_machine_comes_first_and_then_another_machine() {
-        let members = [
-            member(1, "a", true),
-            member(11, "a", true),
-            member(2, "b", true),
-            member(3, "c", true),
-            member(4, "d", false),
-        ];
-        let expected = [[1, 2, 3, 11, 4], [1, 3, 2, 11, 4], [11, 2, 3, 1, 4], [11, 3, 2, 1, 4]];
-        assert_eq!(orders(&members), expected.map(Vec::from).into());
-    }
-
-    #[test]
-    fn an_edge_with_three_times_the_threads_comes_first_three_times_as_often() {
-        let members = [
-            member(11, "g", true),
-            Member { status: Status { serving: true, edge_threads: 3 }, ..member(12, "h", true) },
-        ];
-        let first = |n| edges(&members, None, of_match(n))[0].node;
-        let firsts = (0..10_000).filter(|&n| first(n) == NodeId(12)).count();
-        assert!((7200..7800).contains(&firsts), "{firsts}");
-    }
-
-    #[test]
-    fn a_gateway_with_its_own_machine_comes_before_any_host() {
-        let members = [member(1, "a", true), member(2, "b", true), member(11, "g", true)];
-        assert_eq!(orders(&members), [vec![11, 1, 2]].into());
     }
 }

@@ -12,6 +12,7 @@ mod large_replays;
 mod matchmaker;
 mod openapi;
 mod operator;
+mod passes;
 mod player;
 mod settings;
 mod upgrades;

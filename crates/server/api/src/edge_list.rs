@@ -1,0 +1,96 @@
+//! Decides which edges a pass lists, and in what order.
+//!
+//! A client connects to the first edge of its list that works, and keeps its standby connection at
+//! the edge after that one. So the list is in order of preference, except that neighbours are on
+//! different machines wherever that is possible. The first edge counts as following the last.
+
+#[cfg(test)]
+mod tests;
+
+use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId};
+use ironfield_server_membership::Member;
+use std::collections::BTreeMap;
+
+/// A client gives up long before it has tried this many.
+const EDGES_MAX: usize = 48;
+
+/// How much an edge is preferred. The first is the best.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Preference {
+    /// A gateway on a machine without a host keeps its clients through any host's failover.
+    DedicatedGateway,
+    /// One edge on the leader's machine, which saves a hop.
+    NearestToLeader,
+    OtherMachine,
+    /// If the nearest edge has failed, these have probably failed with it.
+    RestOfLeadersMachine,
+    NotServing,
+}
+
+/// The edges of `members`, for a client of a match that `leader` leads. Edges that are equally
+/// preferred come in `order`, so that the clients of a dead machine spread over the cell.
+pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<EdgeAddress> {
+    let mut preferred = by_preference(members, leader, order);
+    preferred.truncate(EDGES_MAX);
+    // The serving edges alternate by themselves, since a client will skip the others.
+    let not_serving = preferred.split_off(preferred.partition_point(|it| it.status.serving));
+    let mut list = Vec::new();
+    append_alternating(&mut list, preferred);
+    append_alternating(&mut list, not_serving);
+    list.iter().map(|member| member.info.edge.clone()).collect()
+}
+
+fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<&Member> {
+    let hosts = || members.iter().map(|it| &it.info).filter(|node| node.peer_address.is_some());
+    let leaders_machine = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
+    let is_beside_leader = |member: &Member| Some(&member.info.machine) == leaders_machine;
+    let mut edges: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
+    edges.sort_by_cached_key(|member| order.rank(member.info.id, member.status.edge_threads));
+    let nearest = edges.iter().find(|it| it.status.serving && is_beside_leader(it));
+    let nearest = nearest.map(|member| member.info.id);
+    edges.sort_by_cached_key(|member| match member {
+        _ if !member.status.serving => Preference::NotServing,
+        _ if hosts().all(|it| it.machine != member.info.machine) => Preference::DedicatedGateway,
+        _ if Some(member.info.id) == nearest => Preference::NearestToLeader,
+        _ if is_beside_leader(member) => Preference::RestOfLeadersMachine,
+        _ => Preference::OtherMachine,
+    });
+    edges
+}
+
+/// Whether the node listens for clients at all. A host need not.
+pub fn takes_clients(member: &Member) -> bool {
+    let EdgeAddress { tcp, tls, websocket, udp, .. } = &member.info.edge;
+    [tcp, tls, websocket, udp].iter().any(|address| address.is_some())
+}
+
+/// Moves `rest` to the end of `list`. Each place goes to the earliest edge of `rest` that still
+/// allows the fewest neighbours that share a machine.
+fn append_alternating<'a>(list: &mut Vec<&'a Member>, mut rest: Vec<&'a Member>) {
+    let machine = |member: &'a Member| member.info.machine.as_str();
+    while !rest.is_empty() {
+        let ends = list.first().zip(list.last()).map(|(first, last)| (machine(first), machine(last)));
+        let next = ends.and_then(|(first, last)| {
+            let mut unplaced = BTreeMap::<_, usize>::new();
+            rest.iter().for_each(|member| *unplaced.entry(machine(member)).or_default() += 1);
+            (0..rest.len()).min_by_key(|&at| {
+                let next = machine(rest[at]);
+                usize::from(next == last) + unavoidable_repeats(next, &unplaced, first)
+            })
+        });
+        list.push(rest.remove(next.unwrap_or(0)));
+    }
+}
+
+/// The fewest neighbours that must share a machine in the rest of a list, which begins on machine
+/// `next` and is followed by machine `first`. `unplaced` counts its edges on each machine.
+fn unavoidable_repeats(next: &str, unplaced: &BTreeMap<&str, usize>, first: &str) -> usize {
+    let total: usize = unplaced.values().sum();
+    let repeats = unplaced.iter().map(|(&machine, &count)| {
+        let own = count + usize::from(machine == first);
+        // Every edge of another machine can separate two of these, unless it is the one in front.
+        let separators = total - count - usize::from(machine != next);
+        own.saturating_sub(separators + 1)
+    });
+    repeats.max().unwrap_or(0)
+}
