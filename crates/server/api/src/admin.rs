@@ -1,5 +1,6 @@
-//! What an operator can do to a cell. An order that took effect is answered with the cell's health.
-//! One that changed nothing is answered with an error that says why, so repeating it is harmless.
+//! The commands that an operator can give a cell. One that took effect is answered with the cell's
+//! health. One that changed nothing is answered with an error that says why, so repeating a command
+//! is harmless.
 
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
@@ -19,12 +20,15 @@ use std::time::{Duration, Instant};
 const MAJORITY: usize = 2;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a draining edge waits for its clients to move.
 const CLIENTS_GRACE: Duration = Duration::from_secs(10);
 
-/// Hosts take half a second to notice that one has stopped. An order given sooner waits for that.
+/// Hosts take a moment to notice that one has stopped. A command that is given sooner waits up to
+/// this long for them.
 const SILENCE_NOTICED_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
+/// An operator's command, which any host of the cell can carry out.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AdminCommand {
     Add { api: String },
@@ -122,9 +126,10 @@ async fn remove(node: &Node, id: NodeId) -> Result<()> {
 }
 
 impl Node {
-    /// Gives every host's core an order, which may be about a host, its `subject`.
-    /// It succeeds if some core acted on
-    /// it, none refused it, and no running host other than the subject missed it.
+    /// Gives a command to the core of every host. `subject` is the host that it is about, if any.
+    ///
+    /// It succeeds if some core acted on it, none refused it, and no running host other than the
+    /// subject missed it.
     async fn command_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
         let hosts = self.own_hosts();
         let answers = self.call_each(&hosts, &AtCore(call)).await;
@@ -205,6 +210,7 @@ impl Node {
     }
 }
 
+/// Has the node that is called drain itself, unless a group needs it for its majority.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Drain;
 

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A drain is the longest request.
+/// The limit on a whole request. It leaves time for a drain, which is the longest.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
 
+/// Why a request did not succeed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
     #[error("{}", .0.message)]
@@ -23,6 +24,7 @@ pub enum ClientError {
     Garbled(#[from] serde_json::Error),
 }
 
+/// Calls one node's API with one key.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
@@ -31,7 +33,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// Without `trust`, the system's authorities are believed.
+    /// Makes a client of the node at `url`. Without `trust` it uses the system's certificate
+    /// authorities.
     pub fn new(url: &str, key: &str, trust: Option<&Trust>) -> Result<Client, ClientError> {
         let http = Client::builder(trust).timeout(REQUEST_TIMEOUT);
         // A bare machine has no authorities to load, and plain HTTP needs none.
@@ -39,6 +42,7 @@ impl Client {
         Ok(Client { http, url: url.trim_end_matches('/').into(), key: key.into() })
     }
 
+    /// The settings that every HTTP client of ours starts from.
     pub fn builder(trust: Option<&Trust>) -> reqwest::ClientBuilder {
         crate::install_crypto();
         let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
@@ -48,6 +52,7 @@ impl Client {
         }
     }
 
+    /// Starts a request that carries the key. Send it with [`Client::json`] or [`Client::bytes`].
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.key)
     }

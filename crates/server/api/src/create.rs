@@ -16,6 +16,8 @@ use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
 
 impl Node {
+    /// Creates a match, or finds the one that an earlier request with the same `key` created. `log`
+    /// holds the turns to start from, for a match that resumes a replay.
     pub(crate) async fn create(
         &self,
         key: Option<&[u8]>,
@@ -72,6 +74,7 @@ impl Node {
         }
     }
 
+    /// Sends the recorded turns that the match's leader does not have yet, a piece at a time.
     async fn preload(&self, mut status: MatchStatus, log: Option<Recorded>) -> Result<MatchStatus> {
         let id = status.id;
         let Some(log) = log else { return Ok(status) };
@@ -89,7 +92,8 @@ impl Node {
     }
 }
 
-/// Tells a retry from a different request. A ticket's lifetime may differ between retries.
+/// A digest of the request, which tells a retry from a different request with the same idempotency
+/// key. It leaves out the lifetime of the tickets, which may differ between retries.
 fn fingerprint(request: &CreateMatch, seed: Seed, log: &Option<Recorded>) -> Digest {
     let mut bytes = Vec::new();
     let last_piece = log.as_ref().map(|log| &log.last_piece);

@@ -69,7 +69,8 @@ pub fn takes_clients(member: &Member) -> bool {
 fn append_alternating<'a>(list: &mut Vec<&'a Member>, mut rest: Vec<&'a Member>) {
     let machine = |member: &'a Member| member.info.machine.as_str();
     while !rest.is_empty() {
-        let ends = list.first().zip(list.last()).map(|(first, last)| (machine(first), machine(last)));
+        let ends =
+            list.first().zip(list.last()).map(|(first, last)| (machine(first), machine(last)));
         let next = ends.and_then(|(first, last)| {
             let mut unplaced = BTreeMap::<_, usize>::new();
             rest.iter().for_each(|member| *unplaced.entry(machine(member)).or_default() += 1);

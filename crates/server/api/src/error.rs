@@ -1,4 +1,4 @@
-//! Why a request failed, in the one form that both callers and other nodes get.
+//! The error of a failed request. It has the same form for the API's callers and for other nodes.
 
 use axum::Json;
 use axum::http::{StatusCode, header};
@@ -39,7 +39,8 @@ impl Error {
         Error::new(ProblemCode::Unavailable, message)
     }
 
-    /// For a failure that is worth another try, with the chain of its causes.
+    /// An `unavailable` error, which is worth another try, with the chain of its causes in the
+    /// message.
     pub fn caused_by(what: impl Display, cause: impl Into<anyhow::Error>) -> Error {
         Error::unavailable(format_args!("{what}: {:#}", cause.into()))
     }

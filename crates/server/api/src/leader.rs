@@ -1,4 +1,5 @@
-//! Takes a call to the host that can act on it, through a failover if need be.
+//! Routes a call for a host's core to the leader of the group that it concerns, and waits out a
+//! failover if need be.
 
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
@@ -12,18 +13,20 @@ use std::time::{Duration, Instant};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// Recorded turns are checked on the thread that closes live ones, on three hosts, and written to the
-/// same log. So a leader takes them at a limited rate: the turns stand for the checking, and the
-/// bytes for the disk and the network. That is about four hour-long matches a second.
+/// The rates at which a leader takes the turns of an uploaded replay: about four hour-long matches
+/// a second. Three hosts check those turns on the thread that closes live ones, and write them to
+/// the same log. The limit on turns protects that thread, and the limit on bytes protects the disk
+/// and the network.
 const PRELOAD_TURNS_PER_S: f64 = 200e3;
 const PRELOAD_BYTES_PER_S: f64 = 32e6;
 
-/// Leaders are remembered only to save a hop, so a full table is simply emptied.
+/// The size of the cache of leaders. It only saves a hop, so a full cache is simply emptied.
 const LEADERS_MAX: usize = 65_536;
 
-/// What the core said, as opposed to a failure to reach it.
+/// What a host's core answered. A failure to reach the core is an [`Error`] instead.
 pub type CoreResult = Result<Reply, Refusal>;
 
+/// The host that last answered as the leader of each group.
 #[derive(Default)]
 pub struct Leaders(Mutex<HashMap<GroupId, NodeId>>);
 
@@ -92,7 +95,8 @@ impl Rpc for AtLeader {
             if Instant::now() > deadline {
                 return Err(failure);
             }
-            // A first hint is usually right. Later ones may point in a circle during an election.
+            // The first hint about the leader is usually right, so it is followed at once. Later
+            // ones may go round in a circle during an election.
             if target.is_none() || attempt >= 2 {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
@@ -110,7 +114,8 @@ fn group_of(call: &Call) -> Option<GroupId> {
 }
 
 impl Node {
-    /// This host first, which costs nothing; then others, since this one may be the one cut off.
+    /// The host to call when the leader is not known. The first attempt goes to this host, which
+    /// costs nothing. Later ones go to a random host, since this one may be cut off.
     pub(crate) fn next_to_try(&self, attempt: usize) -> NodeInfo {
         let others =
             self.own_hosts().into_iter().filter(|host| !self.membership.liveness().suspects(host));
@@ -119,6 +124,7 @@ impl Node {
     }
 }
 
+/// The match's status in a core's reply, which is an error if it holds anything else.
 pub fn status_in(reply: Reply) -> Result<MatchStatus> {
     match reply {
         Reply::Status(status) => Ok(*status),
@@ -126,6 +132,7 @@ pub fn status_in(reply: Reply) -> Result<MatchStatus> {
     }
 }
 
+/// The error for a reply that does not fit the call.
 pub fn unexpected() -> Error {
     Error::unavailable("a host gave the wrong kind of answer")
 }

@@ -1,8 +1,8 @@
-//! The control plane: the HTTP API for matchmakers and operators, and the feed of results.
+//! The control plane: the HTTP API for matchmakers and operators, and the RPCs between nodes.
 //!
-//! It all runs on one Tokio thread, beside the threads that carry turns and never in their way. Any
-//! node answers any request: what concerns another cell goes to a host of that cell, and what
-//! concerns a match goes on to its leader (see `question` and `leader`).
+//! It all runs on one Tokio thread, at a lower priority than the threads that carry turns. Any node
+//! answers any request. A request about another cell is forwarded to a host of that cell (see
+//! `rpc`), and a request about a match is forwarded to the match's leader (see `leader`).
 
 mod admin;
 mod archive;
@@ -42,7 +42,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 use tokio::sync::mpsc;
 
-/// The parts of a host or gateway process that the API speaks for.
+/// The parts of a host or gateway process that the API needs.
 pub struct Config {
     /// The program's version and commit.
     pub build: &'static str,
@@ -54,12 +54,13 @@ pub struct Config {
     pub membership: Membership,
     pub metrics: telemetry::Metrics,
     pub edge: Arc<ironfield_server_edge::Handle>,
-    /// A folder for large replays on their way in or out. Their files have no names.
+    /// A folder for the unnamed temporary files that hold large replays in transit.
     pub scratch: PathBuf,
-    /// `None` for a gateway.
+    /// This is `None` on a gateway.
     pub host: Option<HostConfig>,
 }
 
+/// The parts that only a host has.
 pub struct HostConfig {
     pub core: ironfield_server_host::Handle,
     pub archive: Archive,
@@ -93,7 +94,7 @@ struct Host {
     archive: Archive,
 }
 
-/// Serves for as long as the Tokio runtime that it is called in.
+/// Starts the API and its background tasks, which run for as long as the current Tokio runtime.
 pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     let Config {
         build,
@@ -175,7 +176,7 @@ impl Node {
     }
 }
 
-/// The HTTP libraries make TLS settings of their own, for S3 and etcd, from the process's default.
+/// Installs the default TLS provider of the process, which the HTTP clients for S3 and etcd use.
 pub fn install_crypto() {
     // See `ironfield_transport_tls` for why it is ring.
     #[allow(deprecated)]

@@ -1,4 +1,5 @@
-//! Finding matches: one by its id, wherever it is by now, or many, a page at a time.
+//! Looks up, ends and lists matches. A match that has left its replicas is looked for in the
+//! archive.
 
 use crate::health::Evidence;
 use crate::leader::{AtCore, AtLeader, status_in};
@@ -15,10 +16,12 @@ use std::time::{Duration, Instant};
 const PAGE_DEFAULT: usize = 100;
 const PAGE_MAX: usize = 1000;
 
-/// A search that finds little goes through cells this many at a time, for about this long.
+/// A listing asks at most this many cells at a time. It returns a short page once it has run for
+/// `SEARCH_TIME`.
 const CELLS_AT_ONCE: usize = 16;
 const SEARCH_TIME: Duration = Duration::from_secs(2);
 
+/// Asks a host of the match's cell for the match's status.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Inspect(pub MatchId);
 
@@ -31,6 +34,7 @@ impl Rpc for Inspect {
     }
 }
 
+/// Has a host of the match's cell end the match, and return its status.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct End(pub MatchId);
 
@@ -53,7 +57,8 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
     read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
 }
 
-/// What to say if the archive does not have a match either.
+/// The error to give if a match is not on its replicas, and turns out not to be in the archive
+/// either.
 pub fn gone(refusal: Refusal) -> Error {
     match refusal {
         Refusal::Archived => Error::not_found("the archive no longer has it: see its retention"),
@@ -62,7 +67,8 @@ pub fn gone(refusal: Refusal) -> Error {
 }
 
 impl Node {
-    /// An id begins with its cell, so the order of ids goes through the cells one by one.
+    /// Returns one page of matches in order of id. An id begins with its cell, so the listing goes
+    /// through the cells in order.
     pub(crate) async fn list(&self, query: MatchQuery) -> Result<MatchPage> {
         let limit = query.limit.unwrap_or(PAGE_DEFAULT);
         if !(1..=PAGE_MAX).contains(&limit) {
@@ -108,7 +114,7 @@ fn last_id_of(cell: CellId) -> MatchId {
     MatchId::new(cell, ironfield_protocol::GroupId([0xff; 6]), u64::MAX)
 }
 
-/// The first `limit` matches of one cell.
+/// Asks a host for the first `limit` matches of its cell that fit the filters.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct List {
     after: Option<MatchId>,

@@ -18,13 +18,16 @@ const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
 const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
 const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
 
-/// A cell's edges carry their own matches too, so each is given about this many of one audience.
+/// How many spectators of one match each edge should get. A larger audience overflows to the
+/// gateways of other cells, because the match's own cell has its other matches to carry.
 const SPECTATORS_PER_EDGE: u32 = 1000;
 
-/// Each edge thread that serves a match is one more feed for its leader to write.
+/// The limits on that overflow. Each edge thread that serves a match is one more feed for the
+/// match's leader to write.
 const OVERFLOW_CELLS_MAX: usize = 8;
 const OVERFLOW_GATEWAYS_PER_CELL_MAX: usize = 4;
 
+/// The most matches whose audiences one node keeps count of.
 const AUDIENCES_MAX: usize = 65_536;
 
 /// How many spectators' passes this node has issued for each match.
@@ -32,10 +35,12 @@ const AUDIENCES_MAX: usize = 65_536;
 pub struct Audiences(Mutex<HashMap<MatchId, u32>>);
 
 impl Audiences {
+    /// Adds to a match's count, and returns the new count.
     fn grow(&self, id: MatchId, by: u32) -> u32 {
         let mut audiences = self.0.lock().unwrap();
         if audiences.len() >= AUDIENCES_MAX {
-            // Large audiences are the ones that matter, and they outlast the halving.
+            // The counts are halved until half of the matches drop out. Only large audiences
+            // matter, and they survive that.
             while audiences.len() >= AUDIENCES_MAX / 2 {
                 audiences.values_mut().for_each(|count| *count /= 2);
                 audiences.retain(|_, count| *count > 0);
@@ -47,6 +52,7 @@ impl Audiences {
     }
 }
 
+/// Checks the `ticket_ttl_s` of a request, and fills in the default.
 pub fn lifetime(ticket_ttl_s: Option<u32>) -> Result<Duration> {
     match ticket_ttl_s.unwrap_or(LIFETIME_DEFAULT_S) {
         seconds @ 1..=LIFETIME_MAX_S => Ok(Duration::from_secs(seconds.into())),
@@ -106,7 +112,8 @@ impl Node {
         let wanted = (audience.div_ceil(SPECTATORS_PER_EDGE) as usize).saturating_sub(at_home);
         let overflow_gateways = self.overflow_gateways(id, wanted).await;
         let pass = |_| {
-            // A crowd on the leader's own machine would slow the match, so no edge is favoured.
+            // Many spectators on the leader's machine would slow the match, so that machine is not
+            // preferred.
             let mut edges = edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
             if let Some(gateway) =
                 overflow_gateways.get(fastrand::usize(..(overflow_gateways.len() + at_home).max(1)))
@@ -118,7 +125,8 @@ impl Node {
         Ok((0..count).map(pass).collect())
     }
 
-    /// Gateways of other cells. Every host picks the same ones, so their number stays bounded.
+    /// Up to `wanted` gateways of other cells, to share a large audience. Every node picks the same
+    /// ones for a match, so their number stays bounded.
     async fn overflow_gateways(&self, id: MatchId, wanted: usize) -> Vec<EdgeAddress> {
         if wanted == 0 {
             return Vec::new();

@@ -20,11 +20,12 @@ const PREFIX_MAX: usize = 5;
 pub struct Recorded {
     file: Blob,
     turns: TurnNumber,
-    /// Its last turn's link stands for all the turns before it.
+    /// The last turns. The chain hash of the final one covers all earlier turns, so this identifies
+    /// the whole recording.
     pub last_piece: Bytes,
 }
 
-/// As many framed turns as the core takes in one call.
+/// A run of framed turns that is small enough for one call to the core.
 pub struct Piece {
     pub turns: Bytes,
     /// The turn count after this piece.
@@ -64,6 +65,7 @@ impl Recorded {
     }
 }
 
+/// Reads a replay and cuts its turns into [`Piece`]s.
 pub struct Pieces {
     turns: Turns,
     wanted: TurnNumber,
@@ -79,12 +81,13 @@ impl Pieces {
         Ok(Pieces { turns, wanted, count: 0, piece: Vec::new() })
     }
 
-    /// The next piece, and the rest.
+    /// Reads the next piece on a blocking thread, and returns it with the reader for the rest.
     pub async fn next(mut self) -> Result<Option<(Piece, Pieces)>> {
         blocking(move || Ok(self.cut()?.map(|piece| (piece, self)))).await
     }
 
-    /// Stops before the match began to end, since there would be nothing to play after that.
+    /// Cuts the next piece. It stops before the turn in which the match began to end, since there
+    /// would be nothing to play after that.
     fn cut(&mut self) -> Result<Option<Piece>> {
         let is_end = |event| matches!(event, Event::Ending { .. } | Event::Ended { .. });
         while self.count < self.wanted {
@@ -106,6 +109,7 @@ impl Pieces {
     }
 }
 
+/// Runs `work` on a blocking thread, so that it does not hold up the API's own thread.
 pub async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {

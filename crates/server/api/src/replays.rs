@@ -19,13 +19,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A replay file that is ready to be sent. Reading it may block.
 pub struct ReplayFile {
     pub reader: Box<dyn Read + Send>,
-    /// `None` for a file that is unpacked as it is sent.
+    /// This is `None` for a file that is decompressed as it is sent.
     pub len: Option<u64>,
 }
 
 impl Node {
-    /// The whole replay is on this node before any of it is sent, so a peer that dies meanwhile
-    /// causes an error and not a short file.
+    /// Fetches a match's replay from anywhere in the cluster. All of it is on this node before any
+    /// is sent, so a peer that dies meanwhile causes an error and not a truncated file.
     pub(crate) async fn replay(&self, id: MatchId, codec: Codec) -> Result<ReplayFile> {
         let download = &Download(id);
         let found = if self.is_host_of(id.cell()) {
@@ -38,7 +38,8 @@ impl Node {
         if codec == Codec::Zstd {
             return Ok(ReplayFile { reader: Box::new(blob.reader()), len: Some(blob.size()) });
         }
-        // The plain file gets a new checksum, which must not vouch for damaged bytes.
+        // The uncompressed file gets a new checksum, so the old one is checked first. Otherwise the
+        // new one would hide any damage.
         let body = tokio::task::spawn_blocking(move || {
             stream::check_sum(blob.reader(), blob.size())?;
             stream::unpack(blob.reader(), blob.size())
@@ -49,7 +50,7 @@ impl Node {
     }
 }
 
-/// A whole replay, from wherever in the cell it is.
+/// Asks a host for a whole replay, from wherever in its cell it is.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Download(MatchId);
 
@@ -92,7 +93,7 @@ async fn from_replicas(node: &Node, id: MatchId) -> Result<Option<Blob>> {
     node.transfer(&leader, Assemble(id), None).await
 }
 
-/// A replay made from the segments of the host that is asked, which must lead the match.
+/// Asks the leader of an ended match to assemble its replay from the segments on its disk.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Assemble(MatchId);
 

@@ -1,11 +1,12 @@
-//! How nodes ask each other things: one type for each question, postcard over HTTP/2.
+//! Remote procedure calls between nodes: one type for each call, encoded with postcard, over
+//! HTTP/2.
 //!
-//! A pair of nodes shares one connection. A dead machine is silent, so that connection is pinged
-//! while a question is out; an answer may then take as long as a failover without looking dead.
-//! Every question is safe to repeat.
+//! Each pair of nodes shares one connection. A dead machine sends no reset, so the connection is
+//! pinged while a call is outstanding. A call can then wait out a failover without its peer looking
+//! dead. Every call is safe to repeat.
 //!
-//! A question is tagged with the newest format that the asker speaks, and is answered in that
-//! format. An older node refuses it in its own newest format, and is asked again in that one.
+//! A request is tagged with the newest format that the caller speaks, and is answered in that
+//! format. An older node refuses it in its own newest format, and is then called again in that one.
 
 use crate::{Error, Node, Result};
 use bytes::Bytes;
@@ -19,24 +20,30 @@ use serde::de::DeserializeOwned;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-/// How long a request may wait for a failover. One takes 2 s at most, and two may follow each other.
+/// How long a request may wait for a leader. A failover takes at most 2 s, and a second one may
+/// follow the first.
 pub const FAILOVER_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// A connection with a call outstanding is pinged after this much silence.
 const PING_AFTER: Duration = Duration::from_millis(400);
+/// A peer that does not answer a ping, or a connection attempt, in this time is taken for dead.
 const PING_TIMEOUT: Duration = Duration::from_millis(1100);
 
-/// Longer than the time between greetings, so only connections to other cells lapse.
+/// This is longer than the interval between heartbeats, so only connections to other cells expire.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Only a node that answers pings and nothing else gets this far.
+/// The limit on a whole call. Only a peer that answers pings and nothing else reaches it.
 const RPC_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A request that one node can make of another. `http::rpcs` lists those that are served.
 pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
+    /// The last part of its URL, which must never change.
     const NAME: &str;
-    /// The format that added it. An older node is not asked.
+    /// The format that added this call. A node that does not speak it is not called.
     const SINCE: Format = Format::FIRST;
     type Response: Serialize + DeserializeOwned + Send;
 
+    /// Runs on the node that is called.
     fn handle(self, node: &Node) -> impl Future<Output = Result<Self::Response>> + Send;
 }
 
@@ -44,7 +51,7 @@ pub fn path<R: Rpc>() -> String {
     format!("/internal/rpc/{}", R::NAME)
 }
 
-/// Connections to other nodes. They are made anew when the keys change.
+/// The pool of connections to other nodes. It is replaced when the keys change.
 #[derive(Default)]
 pub struct PeerClient(Mutex<Option<(u64, reqwest::Client)>>);
 
@@ -84,7 +91,7 @@ pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
 }
 
 impl Node {
-    /// Asks one node, which may be this one.
+    /// Calls one node, which may be this one.
     pub(crate) async fn call<R: Rpc>(&self, to: &NodeInfo, request: &R) -> Result<R::Response> {
         if to.id == self.info.id {
             return request.clone().handle(self).await;
@@ -93,6 +100,7 @@ impl Node {
         self.call_at(url, request).await
     }
 
+    /// Calls the node whose API is at `url`, in the newest format that both ends speak.
     pub(crate) async fn call_at<R: Rpc>(&self, url: &str, request: &R) -> Result<R::Response> {
         let mut format = self.membership.versions().newest();
         loop {
@@ -128,7 +136,7 @@ impl Node {
         Ok(self.peer_client.get(&self.keys)?.post(url).bearer_auth(self.keys.peer_key()))
     }
 
-    /// Asks all of `nodes` at once. The answers are in their order.
+    /// Calls all of `nodes` at once, and returns their responses in the same order.
     pub(crate) async fn call_each<R: Rpc>(
         &self,
         nodes: &[NodeInfo],
@@ -137,7 +145,7 @@ impl Node {
         join_all(nodes.iter().map(|node| self.call(node, request))).await
     }
 
-    /// Asks whichever host of `cell` answers: this one, if it is one.
+    /// Calls any host of `cell` that answers. If this node is such a host, it answers itself.
     pub(crate) async fn call_cell<R: Rpc>(&self, cell: CellId, request: &R) -> Result<R::Response> {
         if self.is_host_of(cell) {
             return request.clone().handle(self).await;
@@ -170,8 +178,9 @@ impl Node {
         Err(last)
     }
 
-    /// Each node keeps to its own favourite, so it needs one connection to a cell, and the cell's
-    /// hosts share the visitors.
+    /// The URLs of the hosts of `cell`, in the order in which to try them. Each node has a stable
+    /// order of its own, so it needs only one connection to a cell, and the callers spread over
+    /// that cell's hosts.
     fn entry_points_of(&self, cell: CellId) -> Vec<String> {
         let view = self.membership.view();
         let mut urls: Vec<_> = view.hosts(cell).into_iter().filter_map(|h| h.api).collect();
@@ -187,7 +196,8 @@ impl Node {
     }
 }
 
-/// Sorting candidates by this gives each subject its own order, which survives changes to the list.
+/// Rendezvous hashing. Sorting candidates by this gives each subject an order of its own, which
+/// stays the same when other candidates come and go.
 pub fn rendezvous(subject: &[u8], candidate: &[u8]) -> [u8; 32] {
     blake3::Hasher::new().update(subject).update(candidate).finalize().into()
 }

@@ -1,8 +1,8 @@
 //! Calls between nodes that carry a file in one direction or the other.
 //!
-//! A [`Rpc`](crate::rpc::Rpc) is held in memory whole, so it cannot carry a replay.
-//! A transfer puts its request in the URL, and streams the file as the HTTP body. The receiver spools
-//! that to disk at once, so a slow client at the far end never stalls the connection between nodes.
+//! An [`Rpc`](crate::rpc::Rpc) is held in memory whole, so it cannot carry a replay. A transfer
+//! puts its request in the URL, and streams the file as the HTTP body. The receiver spools that to
+//! disk at once, so a slow client at the far end never stalls the connection between nodes.
 
 use crate::{Error, Node, Result};
 use axum::body::Body;
@@ -18,12 +18,13 @@ use serde::de::DeserializeOwned;
 use std::io;
 use std::time::Duration;
 
-/// Enough for the largest replay at 1 MB a second. A dead peer is noticed much sooner, by pings.
+/// This is enough for the largest replay at 1 MB a second. Pings reveal a dead peer much sooner.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Every transfer is safe to repeat.
+/// A request that sends a file, gets one back, or both. Every transfer is safe to repeat.
 pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
-    /// Requests are always sent in the first format, so one that changes shape needs a new name.
+    /// Its name in the URL. Requests are always sent in the first format, so one that changes shape
+    /// needs a new name.
     const NAME: &str;
 
     /// Takes the file that was sent, if any, and returns the file to send back, if any.
@@ -34,7 +35,7 @@ pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static
     ) -> impl Future<Output = Result<Option<Blob>>> + Send;
 }
 
-/// The encoded request follows this in the URL.
+/// The start of the URL of a transfer. The encoded request follows it.
 pub fn path<T: Transfer>() -> String {
     format!("/internal/{}/", T::NAME)
 }

@@ -12,10 +12,10 @@ use std::process::ExitCode;
 pub struct Args {
     #[command(subcommand)]
     command: Command,
-    /// [default: that of the node asked]
+    /// The cell to act on [default: that of the node asked]
     #[arg(long, global = true)]
     cell: Option<CellId>,
-    /// Print the API's own answer
+    /// Print the API's JSON response instead of a table
     #[arg(long, global = true)]
     json: bool,
     #[command(flatten)]
@@ -34,7 +34,7 @@ enum Command {
     /// Move a node's leaderships and clients elsewhere, until it is restarted. Refused if stopping
     /// it would cost a group its majority
     Drain { node: NodeId },
-    /// Make a host's replicas anew on other hosts, without waiting for it
+    /// Rebuild a host's replicas on other hosts now, without waiting for it to come back
     GiveUp {
         host: NodeId,
         /// Let it hold replicas again

@@ -1,4 +1,4 @@
-//! `ironfield keys`.
+//! `ironfield keys`: makes and rotates the secrets in a cluster's keys folder.
 
 use anyhow::Result;
 use ironfield_server_net::Keys;

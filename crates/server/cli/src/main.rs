@@ -1,4 +1,4 @@
-//! The one program: the servers, and the tools that go with them.
+//! The `ironfield` program: the servers, and the tools that go with them.
 
 mod admin;
 mod config_file;
@@ -13,7 +13,8 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use std::process::ExitCode;
 
-/// Faster than glibc's for the buffers of thousands of rooms, which grow side by side.
+/// This allocator is faster than glibc's for the buffers of thousands of rooms, which all grow at
+/// the same time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

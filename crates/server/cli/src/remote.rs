@@ -11,7 +11,7 @@ pub struct Remote {
     /// Any node's API, such as https://10.0.0.1:7000
     #[arg(long, global = true, env = "IRONFIELD_URL")]
     url: Option<reqwest::Url>,
-    /// The cluster's keys, which stand for the next two
+    /// The cluster's keys folder, in place of --key and --trust
     #[arg(long, global = true, env = "IRONFIELD_KEYS", value_name = "DIR")]
     keys: Option<PathBuf>,
     /// The API key

@@ -13,7 +13,8 @@ const JOBS_AT_ONCE: usize = 16;
 
 const SCAN_GAP: Duration = Duration::from_secs(1);
 
-/// A page is small, because the replica thread makes each one between two turns.
+/// How many matches the scan for divergences lists at a time. It is few, because the replica thread
+/// makes each page between two turns.
 const SCAN_PAGE: usize = 200;
 const PAGE_GAP: Duration = Duration::from_millis(20);
 

@@ -8,14 +8,14 @@ use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_server_archive::{Blob, Name, Search};
 
-/// Words a failure of the archive as an error that is worth another try.
+/// Turns a failure of the archive into an error that is worth another try.
 pub fn failed(error: impl Into<anyhow::Error>) -> Error {
     Error::caused_by("the archive failed", error)
 }
 
 impl Node {
-    /// Fails with `otherwise` if no host has the object. "Not found" is said only if every host that
-    /// might have it has looked.
+    /// Finds an object in the archive, or fails with `otherwise`. "Not found" is final for a
+    /// caller, so it is said only if every host that might have the object has looked.
     pub(crate) async fn find_archived(&self, name: Name, otherwise: Error) -> Result<Blob> {
         match self.host()?.archive.find(self, name).await {
             Search::Found(blob) => Ok(blob),

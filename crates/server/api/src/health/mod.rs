@@ -24,7 +24,8 @@ use ironfield_protocol::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// A dashboard asks every second, and most needs an answer when a host is silent.
+/// How long to wait for a node's report. A dashboard asks every second, and needs an answer most of
+/// all when a host is silent.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// Each check returns its problems as sentences for an operator. They are shown in this order.
@@ -72,13 +73,13 @@ impl Evidence {
         groups::statuses(self)
     }
 
-    /// Empty only if it is safe to take one more host away.
+    /// Runs every check. The list is empty only if it is safe to take one more host away.
     fn problems(&self) -> Vec<String> {
         CHECKS.iter().flat_map(|check| check(self)).collect()
     }
 }
 
-/// A cell's nodes, groups and problems.
+/// Asks a host for its cell's nodes, groups and problems.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CheckHealth;
 

@@ -7,7 +7,7 @@ use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::{NodeState, NodeStatus};
 use serde::{Deserialize, Serialize};
 
-/// The default of every field must mean "not shown to be sound".
+/// One node's report. The default value of every field must mean "not shown to be sound".
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeReport {
     pub status: NodeStatus,
@@ -26,6 +26,7 @@ impl NodeReport {
     }
 }
 
+/// Asks a node for its report.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetReport;
 

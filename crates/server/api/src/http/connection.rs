@@ -1,4 +1,4 @@
-//! Accepts connections, and keeps strangers from using them up.
+//! Accepts HTTP connections, and keeps callers without a key from using them all up.
 
 use crate::Node;
 use axum::Router;
@@ -30,10 +30,10 @@ const LINGER_TIME: Duration = Duration::from_secs(10);
 
 const STREAMS_MAX: u32 = 1024;
 
-/// How often a link that a fault test has cut looks whether it is healed.
+/// How often a connection that a fault test has cut checks whether it has been healed.
 const HEAL_CHECK: Duration = Duration::from_millis(50);
 
-/// What a connection has shown itself to be.
+/// Which kind of key a connection has presented so far.
 #[derive(Default)]
 pub struct Caller {
     has_key: AtomicBool,
@@ -64,13 +64,14 @@ impl Caller {
 pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let router = super::router(node.clone());
     let connections_max = ironfield_server_net::Descriptors::shares().api;
-    // One more that has shown no key pushes out the oldest, so they lock nobody out.
+    // A new connection beyond this pushes out the oldest that has shown no key, so callers without
+    // a key cannot lock anybody out.
     let unauthenticated_max = connections_max / 2;
     let slots = Arc::new(Semaphore::new(connections_max));
     let mut unauthenticated: VecDeque<(Arc<Caller>, AbortHandle)> = VecDeque::new();
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let Ok((tcp, _)) = listener.accept().await else {
-            // Out of descriptors, most likely. Spinning would not bring any back.
+            // The process is most likely out of descriptors, and spinning would not bring any back.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
@@ -140,7 +141,8 @@ async fn serve_http(
     tokio::time::timeout(AUTHENTICATION_TIMEOUT, connection).await?.map_err(io::Error::other)
 }
 
-/// A socket that obeys the fault switches: while it is cut it stalls, and says nothing.
+/// A socket that obeys the fault switches. While it is cut off it stalls, with no error and no
+/// reset.
 struct FaultySocket {
     tcp: TcpStream,
     faults: Faults,

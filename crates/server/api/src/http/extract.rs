@@ -1,4 +1,5 @@
-//! Reads the parts of a request within bounds, and words every failure as the API's own error.
+//! Reads the parts of a request within limits of size and time, and turns every failure into the
+//! API's own kind of error.
 
 use crate::{Error, Result};
 use axum::body::Body;
@@ -14,7 +15,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
-/// A spec with the longest setup, every byte of it escaped, is 25 KiB.
+/// The limit on a JSON body. A spec with the longest setup, with every byte escaped, is 25 KiB.
 const JSON_BYTES_MAX: usize = 64 << 10;
 const JSON_TIMEOUT: Duration = Duration::from_secs(60);
 const FILE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -39,7 +40,7 @@ async fn within<T>(limit: Duration, read: impl Future<Output = Result<T>>) -> Re
     tokio::time::timeout(limit, read).await.map_err(late)?
 }
 
-/// A body that may be too large for memory. If so, it goes to a file in `scratch`.
+/// Reads a body that may be too large for memory. A large one goes to a file in `scratch`.
 pub async fn file(body: Body, bytes_max: usize, scratch: &Path) -> Result<Blob> {
     within(FILE_TIMEOUT, streaming::spool(bounded(body, bytes_max), scratch)).await
 }

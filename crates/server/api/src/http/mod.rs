@@ -1,4 +1,4 @@
-//! The HTTP surface: who may ask, how much, and which route means what.
+//! The HTTP server: its routes, and the keys and limits that guard them.
 
 mod connection;
 pub mod console;
@@ -27,7 +27,7 @@ use ironfield_protocol::api::NodeState;
 use ironfield_server_membership::heartbeat::Heartbeat;
 use std::sync::Arc;
 
-/// Far more than any question needs. Files are not sent as questions.
+/// The limit on the body of an RPC. It is far more than any needs, since files go by transfers.
 const RPC_BYTES_MAX: usize = 16 << 20;
 
 type Shared = State<Arc<Node>>;
@@ -54,10 +54,10 @@ fn router(node: Arc<Node>) -> Router {
 
 const OPENAPI: &str = include_str!("../../../../../docs/openapi.json");
 
-/// One kind of question that nodes ask each other.
+/// The route of one RPC or transfer between nodes.
 struct Route {
     router: Router<Arc<Node>>,
-    /// Whatever is served has its layout checked, so that no question can be forgotten.
+    /// Adds its types to the test of layouts, so that nothing can be served without being checked.
     #[cfg(test)]
     add_layout: fn(&mut ironfield_layout_test::Layouts),
 }
@@ -120,7 +120,8 @@ fn rpcs() -> Vec<Route> {
     ]
 }
 
-/// It needs no key and costs the replica thread a little, so only so many get their turn a second.
+/// Answers `/readyz`. It needs no key and costs the replica thread a little, so its rate is
+/// limited.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
     node.limits.pace_probe().await;
     let look = async { health::GetReport.handle(&node).await.ok().map(|it| it.status.state) };

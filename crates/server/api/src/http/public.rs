@@ -25,7 +25,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Past this wait for a share of a budget, a refusal is more use to the caller than more waiting.
+/// How long a request waits for a slot to upload or download a replay. After that, a refusal is
+/// more use to the caller than more waiting.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn routes() -> Router<Arc<Node>> {

@@ -1,5 +1,5 @@
-//! `/readyz` needs no key, and its answer comes from the thread that closes turns. However many
-//! strangers ask, that thread is asked only now and then.
+//! Caches the answer to `/readyz`. That route needs no key, and its answer comes from the thread
+//! that closes turns. However many requests arrive, that thread is asked only ten times a second.
 
 use ironfield_protocol::api::NodeState;
 use std::time::{Duration, Instant};
@@ -18,7 +18,8 @@ impl Readiness {
         if last.is_some_and(|(at, _)| at.elapsed() < GOOD_FOR) {
             return known;
         }
-        // Noted first, or a caller who hangs up at once would get a look for free.
+        // The time is noted first. Otherwise a caller who hangs up at once would cancel this
+        // future, and could cause any number of looks.
         *last = Some((Instant::now(), known));
         let state = look.await;
         *last = Some((Instant::now(), state));

@@ -1,4 +1,4 @@
-//! Reads the feed from a cursor, and never moves the cursor past a batch that it could not see.
+//! Reads results from a cursor, and never moves the cursor past a batch that it could not read.
 
 use crate::archive::failed;
 use crate::rpc::Rpc;
@@ -12,19 +12,19 @@ use ironfield_server_archive::{Batch, Name, Search, read_json};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A page ends with the batch that takes it past this.
+/// A page ends with the batch that takes it past this many events.
 const PAGE_EVENTS: usize = 500;
 const BATCHES_PER_STREAM: usize = 64;
 
 /// The next batch to read in each stream.
 type Cursor = BTreeMap<u64, u64>;
 
-/// A `FeedPage`, as JSON.
+/// Asks a host for the next page of results. The response is a `FeedPage`, already encoded as JSON.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadResults(Cursor);
 
 impl ReadResults {
-    /// An empty cursor is the oldest event that is still kept.
+    /// Parses a cursor. An empty one starts at the oldest event that is still kept.
     pub fn from_cursor(text: &str) -> Result<ReadResults> {
         if text.is_empty() {
             return Ok(ReadResults(Cursor::new()));
@@ -65,10 +65,10 @@ impl Rpc for ReadResults {
     }
 }
 
-/// `None` if it has expired.
+/// Finds one batch in the archive, or returns `None` if it has expired.
 async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Batch>> {
     let archive = &node.host()?.archive;
-    // In folders it was put on two machines, so one silent host cannot be hiding it.
+    // An archive in folders has each batch on two machines, so one silent host cannot be hiding it.
     let spare_copies = usize::from(archive.store().is_folder());
     match archive.find(node, name).await {
         Search::Found(json) => read_json(json).await.map(Some).map_err(failed),
@@ -77,6 +77,8 @@ async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Batch>> {
     }
 }
 
+/// Appends one stream's batches to `events`, and advances `next`. Each batch names the one before
+/// it, which reveals any batch that the listing missed.
 async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
     fetch: impl Fn(u64) -> F,
     mut unread: BTreeSet<u64>,
@@ -96,7 +98,8 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
     }
 }
 
-/// Every stream that a host's archive has, with the first of its batches that are past the cursor.
+/// Asks a host for every stream in its archive, each with the numbers of its next few batches after
+/// the cursor.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListBatches(Cursor);
 

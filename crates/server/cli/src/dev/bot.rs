@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 const FRAME: Duration = Duration::from_millis(50);
 const ORDERS_PER_TURN: f32 = 0.25;
 
-/// What a bot has to show since it was last looked at.
+/// What a bot has seen since it was last asked.
 #[derive(Default)]
 pub struct Progress {
     pub latest: Option<(TurnNumber, StateHash)>,
@@ -27,7 +27,7 @@ struct Shared {
     diverge: AtomicBool,
 }
 
-/// It plays until its match ends or it is dropped.
+/// A bot on a thread of its own. It plays until its match ends or it is dropped.
 pub struct Bot {
     pub seat: Seat,
     shared: Arc<Shared>,
@@ -35,7 +35,7 @@ pub struct Bot {
 }
 
 impl Bot {
-    /// It says that the game is over after `length` turns.
+    /// Starts a bot, which finishes the match after `length` turns.
     pub fn start(pass: Pass, length: TurnNumber) -> std::io::Result<Bot> {
         let (seat, shared) = (pass.seat.unwrap_or_default(), Arc::new(Shared::default()));
         let (client, inside) = (Client::connect(pass, Options::default())?, shared.clone());
@@ -47,7 +47,7 @@ impl Bot {
         std::mem::take(&mut self.shared.progress.lock().unwrap())
     }
 
-    /// Whether it was still playing correctly.
+    /// Makes the bot corrupt its game state. Returns false if it had been told to already.
     pub fn diverge(&self) -> bool {
         !self.shared.diverge.swap(true, Relaxed)
     }

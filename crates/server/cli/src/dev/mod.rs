@@ -23,7 +23,7 @@ const PORT: u16 = 7400;
 const SHOW_EVERY: Duration = Duration::from_secs(1);
 const RESTART_AFTER: Duration = Duration::from_secs(10);
 
-/// A longer wait for a turn is worth a remark.
+/// A longer wait than this for a turn is reported on the terminal.
 const HITCH: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -36,15 +36,16 @@ pub struct Args {
     no_bots: bool,
 }
 
+/// A kind of match that bots play.
 struct Preset {
     label: &'static str,
     seats: u8,
-    /// The first seats, which no bot takes.
+    /// How many of the first seats are left for people.
     free_seats: usize,
     turns: TurnNumber,
 }
 
-/// One is short, so that there is soon a replay to look at.
+/// The matches that bots always play. One is short, so that there is soon a replay to look at.
 static EXHIBITIONS: [Preset; 3] = [
     Preset { label: "siege", seats: 4, free_seats: 0, turns: 36_000 },
     Preset { label: "skirmish", seats: 3, free_seats: 0, turns: 6_000 },
@@ -52,6 +53,7 @@ static EXHIBITIONS: [Preset; 3] = [
 ];
 static VISITOR: Preset = Preset { label: "visitor", seats: 8, free_seats: 1, turns: 36_000 };
 
+/// A running match, and the bots that play in it.
 struct BotMatch {
     id: MatchId,
     label: &'static str,
@@ -120,7 +122,7 @@ impl Dev {
         );
     }
 
-    /// Returns the passes of the free seats.
+    /// Creates a match and starts its bots. Returns the passes of the seats that are left free.
     async fn start_bot_match(&self, preset: &Preset) -> Result<Vec<Pass>> {
         let spec = MatchSpec {
             seats: preset.seats,

@@ -1,5 +1,6 @@
-//! The one address that `dev` gives out. It passes the API on to a host that is alive, so the
-//! console outlives the hosts that it kills, and it adds the buttons that no real server has.
+//! The one address that `dev` gives out. It forwards the API to a host that is alive, so that the
+//! console keeps working when it kills a host. It also adds the routes under `/dev`, which no real
+//! server has.
 
 use super::Dev;
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
@@ -18,7 +19,7 @@ type Shared = State<Arc<Dev>>;
 
 const BODY_BYTES_MAX: usize = 64 << 20;
 
-/// Each has a thread for its bot.
+/// The most matches with bots at a time. Each bot has a thread.
 const BOT_MATCHES_MAX: usize = 32;
 
 pub fn router(dev: Arc<Dev>) -> Router {

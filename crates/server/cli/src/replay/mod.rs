@@ -1,4 +1,4 @@
-//! `ironfield replay`.
+//! `ironfield replay`: downloads, prints and checks replay files.
 
 #[cfg(feature = "bots")]
 mod simulate;

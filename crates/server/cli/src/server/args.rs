@@ -21,38 +21,39 @@ pub struct NodeArgs {
     /// A TOML file with any of these settings, such as `rooms_per_group = 100`. Flags win
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Unique in the whole cluster, and above 0
+    /// This node's id: above 0, and unique in the whole cluster
     #[arg(long, value_parser = node_id)]
     pub id: NodeId,
     /// The directory made by `ironfield keys new`
     #[arg(long, value_name = "DIR")]
     pub keys: PathBuf,
-    /// This node's own directory. A gateway keeps only its copy of the registry there
+    /// This node's own directory. A gateway keeps only its copy of the cluster's membership there
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
     /// How many cores it may use [default: all, up to 16]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// Of the log, on standard error. IRONFIELD_LOG sets its level
+    /// The format of the log, which goes to standard error. IRONFIELD_LOG sets its level
     #[arg(long, default_value = "text")]
     pub log_format: LogFormat,
 
-    /// The HTTP API, health and metrics
+    /// Where to serve the HTTP API, health checks and metrics
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub api: SocketAddr,
-    /// For clients, over TLS
+    /// Where to take clients over TLS
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub tls: Option<SocketAddr>,
-    /// For clients, over encrypted datagrams
+    /// Where to take clients over encrypted UDP
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub udp: Option<SocketAddr>,
-    /// For browsers
+    /// Where to take browsers, over WebSocket
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub websocket: Option<SocketAddr>,
-    /// For clients, unencrypted: on loopback only, unless --plaintext
+    /// Where to take clients over unencrypted TCP: on loopback only, unless --plaintext is given
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub tcp: Option<SocketAddr>,
-    /// No TLS on peer connections, the API and WebSockets. Anyone on the network can then read and forge them
+    /// Use no TLS between servers, for the API or for WebSockets. Anyone on the network can then
+    /// read and forge that traffic
     #[arg(long, help_heading = "Listening")]
     pub plaintext: bool,
 
@@ -60,7 +61,7 @@ pub struct NodeArgs {
     /// by. For example, 2@10.0.0.2:7001@10.0.0.2:7000
     #[arg(long, value_name = "ID@PEER_ADDRESS@API", help_heading = "Cluster")]
     pub peer: Vec<Peer>,
-    /// The registry of a cluster with many cells
+    /// The endpoints of the etcd through which the cells of a cluster find each other
     #[arg(long, value_name = "URL", value_delimiter = ',', help_heading = "Cluster")]
     pub etcd: Vec<reqwest::Url>,
     /// A PEM file with the authority that certified etcd
@@ -69,13 +70,15 @@ pub struct NodeArgs {
     /// A PEM file with the certificate and key to show to etcd
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     pub etcd_identity: Option<PathBuf>,
-    /// The hosts and gateways that talk to each other: 3 to about 16 hosts
+    /// The cell that this node belongs to. A cell has from 3 to about 16 hosts, and their gateways
     #[arg(long, default_value = "0", help_heading = "Cluster")]
     pub cell: CellId,
-    /// Give nodes that share a machine the same name [default: a machine of its own]
+    /// The name of this node's machine. Nodes that fail together must have the same one [default: a
+    /// machine of its own]
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub machine: Option<String>,
-    /// A group's replicas go to different zones, where there are enough
+    /// The name of this node's availability zone. A group's replicas go to different zones, where
+    /// there are enough
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub zone: Option<String>,
 
@@ -84,10 +87,11 @@ pub struct NodeArgs {
     #[arg(long, value_name = "FORMAT", help_heading = "Cluster")]
     pub format_max: Option<u8>,
 
-    /// Client connections, in all [default: 200000]
+    /// The most client connections that this node takes [default: 200000]
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub connections_max: Option<u32>,
-    /// For caches of turns and snapshots, and for slow clients [default: 512]
+    /// Memory for caches of turns and snapshots, and for bytes that slow clients have yet to take
+    /// [default: 512]
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub edge_memory_mib: Option<u32>,
     /// How often a busy edge thread wakes [default: 4000]
@@ -100,7 +104,7 @@ pub struct NodeArgs {
     /// Let catching up compete with live turns, in order to measure what that costs
     #[arg(long, help_heading = "Testing")]
     pub no_budgets: bool,
-    /// Take orders to fail on this Unix socket
+    /// Take commands that inject faults on this Unix socket
     #[cfg_attr(
         feature = "fault-switches",
         arg(long, value_name = "PATH", help_heading = "Testing")
@@ -114,21 +118,22 @@ pub struct NodeArgs {
 
 #[derive(clap::Args)]
 pub struct ReplicaArgs {
-    /// For other hosts and gateways
+    /// Where to take connections from other hosts and from gateways
     #[arg(long, alias = "trunk", value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub peer_address: SocketAddr,
 
-    /// A folder, or s3://bucket/prefix with the usual AWS_* variables [default: DATA.archive]
+    /// Where to keep ended matches: a folder, or s3://bucket/prefix with the usual AWS_* variables
+    /// [default: DATA.archive]
     #[arg(long, value_name = "PLACE", help_heading = "Storage")]
     pub archive: Option<String>,
     /// Delete archived matches after this long [default: never]
     #[arg(long, value_name = "DAYS", value_parser = days, help_heading = "Storage")]
     pub retention_days: Option<Duration>,
-    /// With less free space the host takes no new matches
+    /// The host takes no new matches while its disk has less free space than this
     #[arg(long, help_heading = "Storage")]
     pub disk_reserve_mib: Option<u32>,
 
-    /// Rooms that share consensus, and so fail over together [default: 100]
+    /// How many rooms share one Raft group, and so fail over together [default: 100]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1000), help_heading = "Tuning")]
     pub rooms_per_group: Option<u32>,
     /// No new match is placed on a host that holds this many replicas [default: 30000]
@@ -137,7 +142,7 @@ pub struct ReplicaArgs {
     /// A host that is silent this long has its replicas made elsewhere [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub replace_after_s: Option<Duration>,
-    /// How long turns stay in the shared log [default: 30]
+    /// How long turns stay in the shared log before they are compacted into segments [default: 30]
     #[arg(long, alias = "seal-every-s", value_parser = seconds, help_heading = "Tuning")]
     pub compact_every_s: Option<Duration>,
     /// How long an ended match stays on its replicas [default: 60]
@@ -166,7 +171,7 @@ pub enum LogFormat {
 #[derive(Clone)]
 pub struct Peer {
     pub id: NodeId,
-    /// `None` for a gateway.
+    /// This is `None` for a gateway.
     pub peer_address: Option<String>,
     pub api: String,
 }

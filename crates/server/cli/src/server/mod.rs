@@ -23,13 +23,16 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
-/// They read and write the archive and unpack replays.
+/// The most blocking threads that the API may have. They read and write the archive, and decompress
+/// replays.
 const BLOCKING_THREADS_MAX: usize = 16;
 
-/// Where cores are short, turns come before the API, and the API before its blocking threads.
+/// How much each step lowers a thread's priority. Where cores are short, turns come before the API,
+/// and the API comes before its blocking threads.
 const NICENESS_STEP: i32 = 5;
 
-/// Each holds a replay, in a file if it is over 1 MiB. The thread that makes them waits when the queue is full.
+/// How many ended matches may wait for the archive. Each holds a replay, in a file if that is over
+/// 1 MiB. The thread that assembles replays waits when the queue is full.
 const ARCHIVE_QUEUE: usize = 16;
 
 const HALT_CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -38,7 +41,8 @@ const LOG_LINES_QUEUED_MAX: usize = 4096;
 
 pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
     let _flush_on_exit = start_log(node.log_format);
-    // Before any thread that would have to wait for it.
+    // The first call raises the limit on descriptors. It is made here, before there is any thread
+    // that would have to wait for it.
     ironfield_server_net::Descriptors::shares();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -56,7 +60,8 @@ fn lower_priority() {
     unsafe { libc::nice(NICENESS_STEP) };
 }
 
-/// A thread of its own writes the lines, and drops some sooner than let a stuck pipe stall a turn.
+/// Starts logging to standard error. A thread of its own writes the lines, and drops some rather
+/// than let a blocked pipe stall a turn.
 fn start_log(format: LogFormat) -> WorkerGuard {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_QUEUED_MAX);
     let (writer, guard) = queue.thread_name("logger").finish(std::io::stderr());
@@ -134,7 +139,8 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         drained = node.prepare_to_stop() => if let Err(error) = drained { tracing::warn!(%error, "stopping anyway") },
         () = stop() => {}
     }
-    // Off this thread, which must go on taking archive jobs until the host has stopped.
+    // Stopping blocks, so it is done on another thread. This one must go on taking archive jobs
+    // until the host has stopped.
     tokio::task::spawn_blocking(move || {
         edge_too.stop();
         core.inspect(|core| core.stop());
@@ -167,7 +173,8 @@ fn start_host(
     faults: &Faults,
 ) -> Result<HostConfig> {
     let data = node.data.clone().context("a host needs --data")?;
-    // Before the archive is opened, so that a node that is refused has written nothing.
+    // The format is checked before the archive is opened, so that a host that is refused has
+    // written nothing.
     ironfield_server_storage::check_format(&data, node.format_max())?;
     let place = host.archive(&data)?;
     ironfield_server_api::install_crypto();
@@ -179,7 +186,7 @@ fn start_host(
     let config = ironfield_server_host::Config {
         replica: host.replica(node),
         data,
-        listener: listen("trunk", host.peer_address)?,
+        listener: listen("peer-address", host.peer_address)?,
         membership: membership.clone(),
         keys: (!node.plaintext).then(|| keys.clone()),
         faults: faults.clone(),

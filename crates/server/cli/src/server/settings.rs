@@ -10,7 +10,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-/// Each edge thread keeps a peer connection to every host, so more than this should be asked for.
+/// The most threads that a node uses by default. Each edge thread keeps a connection to every host,
+/// so an operator has to ask for more.
 const THREADS_DEFAULT_MAX: usize = 16;
 
 impl NodeArgs {
@@ -116,7 +117,7 @@ impl NodeArgs {
         Ok(Some(Etcd::new(http, self.etcd.iter().map(|url| url.to_string()).collect())))
     }
 
-    /// A host leaves one core to its replica thread and its log.
+    /// How many edge threads to start. A host leaves one core to its replica thread and its log.
     pub fn edge_threads(&self, is_host: bool) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(THREADS_DEFAULT_MAX), usize::from);
@@ -157,7 +158,8 @@ impl ReplicaArgs {
         tuning
     }
 
-    /// Beside the data and not in it, so that wiping a host does not take replays with it.
+    /// Where the archive is. It is never inside the data directory, so that wiping a host does not
+    /// delete replays.
     pub fn archive(&self, data: &Path) -> Result<String> {
         let data = std::path::absolute(data)?.components().collect::<std::path::PathBuf>();
         let place = self.archive.clone().unwrap_or_else(|| format!("{}.archive", data.display()));

@@ -16,7 +16,8 @@ fn the_leaders_edge_comes_first_even_from_a_host_whose_heartbeats_are_out_of_dat
         (log.matches("timed out").count() >= 2).then_some(())
     });
     let led_elsewhere = |status: &MatchStatus| status.leader.is_some_and(|host| host.0 != 3);
-    let leaders: Vec<_> = ids.iter().map(|&id| other.status_once(id, led_elsewhere).leader).collect();
+    let leaders: Vec<_> =
+        ids.iter().map(|&id| other.status_once(id, led_elsewhere).leader).collect();
     lab.switch(3, "isolate_peers off");
 
     for (&id, leader) in ids.iter().zip(leaders) {
