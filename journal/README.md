@@ -17,6 +17,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [slowness](slowness.md) | Timeouts follow measured delays, so that slowness causes no election loop. |
 | [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
+| [membership](membership.md) | A process has one view of who is in the cluster. |
 
 ## Disks, restarts and upgrades
 

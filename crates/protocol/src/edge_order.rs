@@ -1,6 +1,7 @@
 //! The order in which a client tries edges that are equally good.
 
 use crate::{Digest, MatchId, NodeId};
+use std::collections::BTreeMap;
 
 /// One shuffle of a cell's edges, in which each comes first in proportion to its threads.
 #[derive(Clone, Copy)]
@@ -25,4 +26,40 @@ impl EdgeOrder {
         let chance = f64::from(u32::from_le_bytes([a, b, c, d])) / f64::from(u32::MAX);
         (-chance.ln() / threads.max(1) as f64 * 1e12) as u64
     }
+}
+
+/// Moves `rest` to the end of `list`, so that as few neighbours as possible share a machine. The
+/// first edge counts as following the last, and otherwise the order of `rest` is kept.
+///
+/// A client keeps its standby connection at the edge after its own, so the two must not fail together.
+pub fn alternate_machines<T, M: Ord + Copy>(
+    list: &mut Vec<T>,
+    mut rest: Vec<T>,
+    machine: impl Fn(&T) -> M,
+) {
+    while !rest.is_empty() {
+        let best = list.first().zip(list.last()).and_then(|(first, last)| {
+            let mut unplaced = BTreeMap::<M, usize>::new();
+            rest.iter().for_each(|edge| *unplaced.entry(machine(edge)).or_default() += 1);
+            (0..rest.len()).min_by_key(|&at| {
+                let next = machine(&rest[at]);
+                let repeats = unavoidable_repeats(next, &unplaced, machine(first));
+                usize::from(next == machine(last)) + repeats
+            })
+        });
+        list.push(rest.remove(best.unwrap_or(0)));
+    }
+}
+
+/// The fewest neighbours that must share a machine in the rest of a list, which begins on machine
+/// `next` and is followed by machine `first`. `unplaced` counts its edges on each machine.
+fn unavoidable_repeats<M: Ord + Copy>(next: M, unplaced: &BTreeMap<M, usize>, first: M) -> usize {
+    let total: usize = unplaced.values().sum();
+    let repeats = unplaced.iter().map(|(&machine, &count)| {
+        let own = count + usize::from(machine == first);
+        // Every edge of another machine can separate two of these, unless it is the one in front.
+        let separators = total - count - usize::from(machine != next);
+        own.saturating_sub(separators + 1)
+    });
+    repeats.max().unwrap_or(0)
 }

@@ -35,7 +35,7 @@ pub mod ticket;
 pub mod upstream;
 
 #[cfg(feature = "internal")]
-pub use edge_order::EdgeOrder;
+pub use edge_order::{EdgeOrder, alternate_machines};
 pub use ids::{CellId, Digest, GroupId, Link, MatchId, NodeId, Seat, SeatSet, StateHash};
 pub use node::EdgeAddress;
 #[cfg(feature = "internal")]

@@ -7,9 +7,8 @@
 #[cfg(test)]
 mod tests;
 
-use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, alternate_machines};
 use ironfield_server_membership::Member;
-use std::collections::BTreeMap;
 
 /// A client gives up long before it has tried this many.
 const EDGES_MAX: usize = 48;
@@ -35,8 +34,8 @@ pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Ve
     // The serving edges alternate by themselves, since a client will skip the others.
     let not_serving = preferred.split_off(preferred.partition_point(|it| it.status.serving));
     let mut list = Vec::new();
-    append_alternating(&mut list, preferred);
-    append_alternating(&mut list, not_serving);
+    alternate_machines(&mut list, preferred, |member| &member.info.machine);
+    alternate_machines(&mut list, not_serving, |member| &member.info.machine);
     list.iter().map(|member| member.info.edge.clone()).collect()
 }
 
@@ -62,36 +61,4 @@ fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -
 pub fn takes_clients(member: &Member) -> bool {
     let EdgeAddress { tcp, tls, websocket, udp, .. } = &member.info.edge;
     [tcp, tls, websocket, udp].iter().any(|address| address.is_some())
-}
-
-/// Moves `rest` to the end of `list`. Each place goes to the earliest edge of `rest` that still
-/// allows the fewest neighbours that share a machine.
-fn append_alternating<'a>(list: &mut Vec<&'a Member>, mut rest: Vec<&'a Member>) {
-    let machine = |member: &'a Member| member.info.machine.as_str();
-    while !rest.is_empty() {
-        let ends =
-            list.first().zip(list.last()).map(|(first, last)| (machine(first), machine(last)));
-        let next = ends.and_then(|(first, last)| {
-            let mut unplaced = BTreeMap::<_, usize>::new();
-            rest.iter().for_each(|member| *unplaced.entry(machine(member)).or_default() += 1);
-            (0..rest.len()).min_by_key(|&at| {
-                let next = machine(rest[at]);
-                usize::from(next == last) + unavoidable_repeats(next, &unplaced, first)
-            })
-        });
-        list.push(rest.remove(next.unwrap_or(0)));
-    }
-}
-
-/// The fewest neighbours that must share a machine in the rest of a list, which begins on machine
-/// `next` and is followed by machine `first`. `unplaced` counts its edges on each machine.
-fn unavoidable_repeats(next: &str, unplaced: &BTreeMap<&str, usize>, first: &str) -> usize {
-    let total: usize = unplaced.values().sum();
-    let repeats = unplaced.iter().map(|(&machine, &count)| {
-        let own = count + usize::from(machine == first);
-        // Every edge of another machine can separate two of these, unless it is the one in front.
-        let separators = total - count - usize::from(machine != next);
-        own.saturating_sub(separators + 1)
-    });
-    repeats.max().unwrap_or(0)
 }

@@ -258,7 +258,8 @@ fn hello_with_early_data() -> Vec<u8> {
 fn a_stranger_whose_tls_records_carry_nothing_is_read_only_a_little_in_each_pass() {
     let (_dir, keys) = new_keys();
     let mut node = host(1, Some(&keys));
-    let mut caller = std::net::TcpStream::connect(node.roster.me().peer_address.unwrap()).unwrap();
+    let mut caller =
+        std::net::TcpStream::connect(node.membership.me().peer_address.clone().unwrap()).unwrap();
     // That is 60 KB of records to be skipped, and then one that ends the connection.
     let skipped = [0x17, 3, 3, 0, 1, 0].repeat(10_000);
     caller.write_all(&[hello_with_early_data(), skipped, vec![0xff; 5]].concat()).unwrap();

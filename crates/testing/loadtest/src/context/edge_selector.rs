@@ -3,7 +3,7 @@
 use crate::api::{self, Api};
 use anyhow::Context;
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, NodeId, NodeInfo};
+use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, NodeId, NodeInfo, alternate_machines};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -82,12 +82,13 @@ impl EdgeSelector {
         };
         if let Some(first) = first.cloned() {
             edges.retain(|edge| edge.node != first.node);
-            // Edges on the same machine as the first would fail with it, so they come last.
+            // Edges on the same machine as the first would fail with it, so they are the first to go.
             edges.sort_by_key(|edge| machine(edge.node) == machine(first.node));
             edges.insert(0, first);
             edges.truncate(if self.edges == Edges::Local { 1 } else { EDGES_MAX });
         }
         edges.truncate(EDGES_MAX);
-        Pass { edges, ..pass }
+        alternate_machines(&mut pass.edges, edges, |edge| machine(edge.node));
+        pass
     }
 }
