@@ -47,9 +47,30 @@ log takes no write for `replace_after` is replaced like a dead one.
 | One disk refuses writes | 0 | 1,000 |
 | That host stopped 65 s ago | 0 | 1,000 |
 
-**One limit cannot be removed.** Suppose that the third host has never held the cell's directory, the founder is
-down, and the second is wiped. The two that are up look exactly like a new cell, and found a second directory.
-No turn is affected, but a retry of an earlier create may make a second match.
+## One key group for each cell
+
+Suppose that the third host has never held the cell's key group, the founder is down, and the second is wiped.
+The two that are up look exactly like a new cell. They used to found a second key group, and a retried create
+then made a second match. We first wrote that this limit could not be removed. That was wrong: it can, at the
+price of a wait. The simulator's seeds 2000224558 and 2000275321 made us look again.
+
+Any two sets of hosts that may found must have two hosts in common, so that one is left when the other is wiped.
+
+| Option | Why not, or why |
+|---|---|
+| Found only when every host is up | A new cell with any host absent takes no keyed create. |
+| A flag that says "this cell is new" | It stays in the unit file, and is still there when the disk is wiped. |
+| A pledge that two hosts save and gossip | It needs a new format, and a cell that lacks a host stays in the first. |
+| **Two witnesses, and an opening entry in the log** | Chosen. It changes no format. |
+
+The witnesses are the two lowest-numbered hosts. Founding needs both of them, and all other hosts but one. That
+alone is not enough: a witness may be heard at the founding and die before it saves anything, and the other two
+then commit without it. So the group takes its first key only when both witnesses, or three hosts, have it on
+disk. After that it needs only a majority, like any group.
+
+The price is that a new cell which lacks a witness, or two other hosts, refuses keyed creates with a 503. It is
+ready, and creates without a key work. The way out is `accept-loss` and not `give-up`, because the absent host
+may be the only one that has the keys, and only `accept-loss` says that an operator knows this.
 
 ## Groups that leak
 

@@ -6,6 +6,7 @@ pub mod decisions;
 pub mod formats;
 pub mod placement;
 pub mod tombstones;
+pub mod witnesses;
 
 use crate::cell::contact::{Contact, Probe, Stamp};
 use crate::cell::decisions::{Decisions, Verdict};
@@ -179,6 +180,11 @@ impl Cell {
         self.get(host).is_some_and(|peer| peer.status.full)
     }
 
+    /// Whether that host's disk takes no writes. Such a host reports itself both full and degraded.
+    pub fn refuses_writes(&self, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| peer.status.full && peer.status.degraded)
+    }
+
     pub fn avoids_leading(&self, host: NodeId) -> bool {
         self.get(host).is_some_and(|peer| peer.status.avoid_leading)
     }
@@ -267,6 +273,11 @@ impl Cell {
 
     pub fn hosts(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
         self.hosts.iter().map(|(&id, peer)| (id, peer))
+    }
+
+    /// The hosts whose loss no operator has accepted, lowest first.
+    pub fn hosts_not_lost(&self) -> impl Iterator<Item = NodeId> {
+        self.hosts.keys().copied().filter(|&host| !self.is_lost(host))
     }
 
     pub fn get(&self, host: NodeId) -> Option<&Peer> {

@@ -10,6 +10,7 @@ mod edges;
 mod founding;
 mod goodbye;
 mod jobs;
+mod key_group;
 mod lookup;
 mod losses;
 mod overview;
@@ -105,8 +106,7 @@ impl Host {
             let recovery = Recovery::new(group, log, &mut cx).with_damage(damage);
             replicas.insert(group, Replica::Recovering(recovery));
         }
-        let (allocations, periodic) =
-            (Allocations::default(), PeriodicTasks::new(now, restored.has_run_before));
+        let (allocations, periodic) = (Allocations::default(), PeriodicTasks::new(now));
         Host {
             cx,
             replicas,

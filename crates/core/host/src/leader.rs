@@ -5,6 +5,7 @@ mod calls;
 mod feeds;
 mod handover;
 mod maintenance;
+mod opening;
 pub mod pace;
 mod pending;
 mod room_effects;
@@ -50,6 +51,8 @@ pub struct Leader {
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     reserved: BTreeMap<MatchId, Time>,
     maintenance: Maintenance,
+    /// Whether this leader has proposed to open a new key group for keys.
+    is_opening: bool,
     /// When the handover that is under way will be abandoned.
     handover_until: Option<Time>,
     /// A counter that numbers the feeds and attachments of this term.
@@ -95,6 +98,7 @@ impl Leader {
             waiters: Waiters::default(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
+            is_opening: false,
             handover_until: None,
             serial: 0,
             live_rooms: 0,
@@ -202,6 +206,7 @@ impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
         self.close_turns();
+        self.open_key_group_if_witnessed();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);
     }

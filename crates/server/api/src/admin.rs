@@ -145,10 +145,7 @@ impl Node {
             }
         }
         missed.retain(|&host| Some(host) != subject);
-        if !missed.is_empty() {
-            let evidence = Evidence::gather(self).await;
-            missed.retain(|&host| !evidence.hosts_that_hear(host).is_empty());
-        }
+        self.keep_those_still_heard(&mut missed).await;
         match no_effect {
             _ if !missed.is_empty() => Err(Error::unavailable(format_args!(
                 "host(s) {} are running but did not get the order; give it again",
@@ -157,6 +154,21 @@ impl Node {
             _ if acted => Ok(()),
             Some(why) => Err(nothing_changed(why)),
             None => Err(Error::unavailable("nothing changed: no host answered")),
+        }
+    }
+
+    /// Drops the hosts that have stopped from `hosts`. One that has only just stopped still counts as
+    /// heard, so the others are given time to notice.
+    async fn keep_those_still_heard(&self, hosts: &mut Vec<NodeId>) {
+        let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
+        while !hosts.is_empty() {
+            let is_last_look = Instant::now() > deadline;
+            let evidence = Evidence::gather(self).await;
+            hosts.retain(|&host| !evidence.hosts_that_hear(host).is_empty());
+            if is_last_look || hosts.is_empty() {
+                return;
+            }
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
     }
 

@@ -11,7 +11,7 @@ use ironfield_core_host::{
     Call, Creation, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply, Step,
 };
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
-use ironfield_protocol::{Digest, Seat, frame};
+use ironfield_protocol::{CellId, Digest, Seat, frame};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
 
@@ -52,14 +52,17 @@ impl Node {
         let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
         // The latest failure to reach a core, which says more to a caller than `Unavailable` does.
         let mut failure = None;
+        let mut keys_out_of_reach = None;
         loop {
             step = match step {
                 Step::Ask { after, cell, to, call } => {
                     if !after.is_zero() {
                         tokio::time::sleep(after).await;
                     }
+                    let is_look_up = matches!(call, Call::FindKey(_));
                     let answer = self.call_cell(cell, &Deliver { to, call }).await;
                     failure = answer.as_ref().err().cloned();
+                    keys_out_of_reach = failure.as_ref().filter(|_| is_look_up).map(|_| cell);
                     creation.on_answer(answer.unwrap_or(Err(Refusal::Unavailable)), clock::now())
                 }
                 Step::ConfirmRetired(cell) => {
@@ -68,6 +71,9 @@ impl Node {
                 Step::Created(status) => return Ok(*status),
                 Step::Archived(id) => return self.call_cell(id.cell(), &Inspect(id)).await,
                 Step::Refused(refusal) => {
+                    if let (Some(cell), Some(why)) = (keys_out_of_reach, &failure) {
+                        return Err(no_key_group(cell, why));
+                    }
                     return Err(failure.map_or_else(|| refusal.into(), Error::unavailable));
                 }
             };
@@ -90,6 +96,14 @@ impl Node {
         }
         Ok(status)
     }
+}
+
+fn no_key_group(cell: CellId, why: &Error) -> Error {
+    Error::unavailable(format_args!(
+        "cell {cell} cannot look up the Idempotency-Key: {why}. If the cell is new, it takes keys \
+         once its two lowest-numbered hosts and all others but one have run: start the absent \
+         hosts, or accept their loss with `ironfield admin accept-loss`"
+    ))
 }
 
 /// A digest of the request, which tells a retry from a different request with the same idempotency

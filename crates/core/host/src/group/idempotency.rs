@@ -77,6 +77,11 @@ impl Keys {
         self.claims.is_empty()
     }
 
+    /// Whether any command about a key has been applied. Each of them leaves a lasting trace.
+    pub fn has_been_asked(&self) -> bool {
+        !self.cells.is_empty() || self.guests_until_s > 0
+    }
+
     /// Ties a key to `candidate`, unless it is tied already. This cell need not be the key's home.
     pub fn claim(
         &mut self,

@@ -85,6 +85,11 @@ impl State {
         self.slots.is_empty() && self.released.is_empty() && self.keys.is_empty()
     }
 
+    /// Whether this is a key group that has been opened for keys.
+    pub fn takes_keys(&self) -> bool {
+        self.keys.has_been_asked()
+    }
+
     pub fn is_disbanded(&self) -> bool {
         self.disbanded
     }

@@ -14,9 +14,9 @@ impl Host {
             Call::Place => placement::leader(&mut cx.cell, cx.now, &mut cx.rng).map(Reply::Host),
             Call::Allocate => return self.queue_allocation(id),
             Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_) => {
-                match cx.cell.settled_key_group(cx.now) {
-                    Some(key_group) => return self.call_group(key_group, id, call),
-                    None => Err(Refusal::Unavailable),
+                match self.key_group_for_calls() {
+                    Ok(key_group) => return self.call_group(key_group, id, call),
+                    Err(refusal) => Err(refusal),
                 }
             }
             Call::Create { id: room, .. }

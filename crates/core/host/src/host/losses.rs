@@ -37,6 +37,7 @@ impl Host {
     /// when every host is either heard or accepted as lost, and none holds it. The idempotency keys
     /// are then lost already, and waiting would only stop new matches too.
     pub(super) fn replace_lost_key_group(&mut self) {
+        let may_be_damaged = self.a_recovering_replica_may_be_the_key_group();
         let (cell, now) = (&mut self.cx.cell, self.cx.now);
         let may_be_held = |key_group: &GroupId| {
             cell.hosts().filter(|&(host, _)| !cell.is_lost(host)).any(|(host, peer)| {
@@ -44,7 +45,7 @@ impl Host {
                 holds || cell.is_silent(now, host)
             })
         };
-        let missing = cell.key_group.filter(|key_group| !may_be_held(key_group));
+        let missing = cell.key_group.filter(|id| !may_be_damaged && !may_be_held(id));
         let earlier = self.missing_key_group.filter(|&(key_group, _)| Some(key_group) == missing);
         self.missing_key_group = earlier.or(missing.map(|key_group| (key_group, now)));
         if let Some((key_group, since)) = self.missing_key_group

@@ -52,10 +52,11 @@ impl Host {
         };
         let mut groups: Vec<_> = replicas.iter().map(view).collect();
         groups.sort_unstable_by_key(|group| group.id);
-        let key_group = cx.cell.key_group.and_then(|key_group| cx.cell.last_leader(key_group));
         let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
-        let ready =
-            caught_up && key_group.is_some() && cx.cell.is_connected(cx.now) && !cx.draining;
+        let ready = caught_up
+            && self.is_key_group_ready_or_excused()
+            && cx.cell.is_connected(cx.now)
+            && !cx.draining;
         let segments_missing = cx.segments.missing() as u32;
         Overview { ready, hosts: cx.cell.views(cx.now), groups, segments_missing }
     }

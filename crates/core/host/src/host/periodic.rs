@@ -1,20 +1,14 @@
-//! A host's periodic tasks: telling the cell its status, founding the key group, and trimming its
-//! log.
+//! A host's periodic tasks: telling the cell its status, and trimming its log.
 
 use super::Host;
 use super::replicas::Replica;
+use crate::Stats;
 use crate::cell::{STATUS_EVERY, Status};
-use crate::raft::log::Log;
 use crate::wire::PeerMessage;
-use crate::{Health, Stats};
-use ironfield_protocol::{GroupId, Time};
+use ironfield_protocol::Time;
 use std::time::Duration;
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
-
-/// How long the first host waits for every known host to be up. After that, a majority is enough to
-/// found the key group.
-const FOUND_WITHOUT_ALL_AFTER: Duration = Duration::from_secs(3);
 
 /// How long the segments of a group that this host no longer knows are kept. If the group's log was
 /// only damaged, the group will come back and need them.
@@ -22,18 +16,16 @@ const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 
 /// When each periodic task is next due.
 pub struct PeriodicTasks {
-    started: Time,
-    has_run_before: bool,
+    pub started: Time,
     next_status: Time,
     next_tidy: Time,
     next_orphan_sweep: Time,
 }
 
 impl PeriodicTasks {
-    pub fn new(now: Time, has_run_before: bool) -> PeriodicTasks {
+    pub fn new(now: Time) -> PeriodicTasks {
         PeriodicTasks {
             started: now,
-            has_run_before,
             next_status: now,
             next_tidy: now,
             next_orphan_sweep: now + ORPHANS_KEPT_FOR,
@@ -128,67 +120,6 @@ impl Host {
         cx.cell.on_status(cx.now, cx.config.id, status);
         cx.cell.broadcast_status(cx.now, &mut cx.out);
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Formats(cx.formats.support()));
-    }
-
-    /// This host's replicas of key groups. There can be several if two hosts each began to found
-    /// one.
-    pub(super) fn key_groups(&self) -> impl Iterator<Item = (GroupId, &Log)> {
-        let logs = self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
-        logs.filter(|(_, log)| log.checkpoint.key_group)
-    }
-
-    /// Founds the key group, which holds the cell's idempotency keys, if there is none and this is
-    /// the lowest host that is up.
-    fn found_key_group_if_first(&mut self) {
-        let saved = self.key_groups().filter(|(_, log)| log.is_key_group()).map(|(id, _)| id).min();
-        self.cx.cell.note_key_group(saved);
-        // A key group whose founding was cut short must not be finished once the cell uses another.
-        let is_overtaken = |id| self.cx.cell.key_group.is_some_and(|used| used != id);
-        let stillborn = self
-            .key_groups()
-            .find(|(id, log)| !log.is_key_group() && is_overtaken(*id))
-            .map(|(id, _)| id);
-        if let Some(id) = stillborn {
-            cov_mark::hit!(overtaken_key_group_dropped);
-            self.forget(id);
-        }
-
-        let (cell, now) = (&self.cx.cell, self.cx.now);
-        let is_founding = cell.hosts().any(|(host, peer)| {
-            peer.status.holds_key_group.is_some() && !cell.is_silent(now, host)
-        });
-        if cell.key_group.is_none() && is_founding && self.key_groups().next().is_none() {
-            cov_mark::hit!(key_group_awaited_from_another_founder);
-        }
-        if cell.key_group.is_some() || is_founding {
-            return;
-        }
-        let up: Vec<_> = cell
-            .hosts()
-            .map(|(id, _)| id)
-            .filter(|&id| cell.health(now, id) == Health::Up)
-            .collect();
-        let known = cell.hosts().filter(|&(id, _)| !cell.is_lost(id)).count();
-        let waited = now - self.periodic.started >= FOUND_WITHOUT_ALL_AFTER;
-        let has_enough_hosts = up.len() == known || waited && up.len() > known / 2;
-        if up.first() != Some(&cell.me) || !has_enough_hosts {
-            return;
-        }
-        if self.silent_hosts_may_hold_the_directory() {
-            cov_mark::hit!(directory_awaited_from_silent_hosts);
-        } else {
-            self.found_group(true);
-        }
-    }
-
-    /// Only the directory's own hosts save its id, so after a power cut a majority of a large cell
-    /// may know nothing of it. One silent host alone cannot hide it, since it is saved on two.
-    fn silent_hosts_may_hold_the_directory(&self) -> bool {
-        let (cell, now) = (&self.cx.cell, self.cx.now);
-        let silent = cell.others().filter(|&host| cell.is_silent(now, host) && !cell.is_lost(host));
-        let is_new_cell = !self.periodic.has_run_before
-            && cell.hosts().all(|(_, peer)| peer.status.groups_recovering == 0);
-        silent.count() >= 2 && !is_new_cell
     }
 
     fn tidy_disk(&mut self) {

@@ -379,6 +379,11 @@ impl Consensus {
             && self.answered.get(&follower).is_some_and(|&at| now - at < IN_TOUCH)
     }
 
+    /// Whether this leader's own disk has the log up to `index`.
+    pub fn has_saved_own(&self, index: u64) -> bool {
+        self.node.raft.raft_log.persisted >= index
+    }
+
     /// Whether that follower is in touch and no more than a moment behind.
     pub fn keeps_up(&self, follower: NodeId, now: Time) -> bool {
         self.has_saved(follower, self.committed().saturating_sub(KEEPING_UP_ENTRIES).max(1), now)

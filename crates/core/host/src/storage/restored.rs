@@ -53,8 +53,6 @@ pub struct Restored {
     pub(crate) groups: BTreeMap<GroupId, Found>,
     pub(crate) segments: BTreeSet<SegmentId>,
     pub(crate) tombstones: Vec<GroupId>,
-    /// Whether the log shows that this host has run before.
-    pub(crate) has_run_before: bool,
     /// Set if batches were lost without a trace since the last complete list of groups.
     pub(crate) may_lack_groups: bool,
     notes: FoundNotes,
@@ -68,7 +66,6 @@ pub struct Restored {
 impl Restored {
     /// Adds the next intact batch. Batches must come oldest first.
     pub fn batch(&mut self, bytes: &[u8]) {
-        self.has_run_before = true;
         for record in frame::each(bytes) {
             // The batch passed its checksum, so what cannot be read here is not damage.
             let record = record.map_err(|_| FormatError::Mismatch(self.in_use));

@@ -118,7 +118,7 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
 /// The hosts that boot first are a majority of the cell, and none of them has saved a word of its directory.
 #[test]
 fn no_second_directory_is_founded_when_its_hosts_are_the_last_to_boot() {
-    cov_mark::check!(directory_awaited_from_silent_hosts);
+    cov_mark::check!(key_group_awaited_from_silent_hosts);
     let mut cell = Cell::new(7);
     let holders = overview(&mut cell, NodeId(1)).groups.remove(0).replicas;
     let hosts: Vec<_> = (1..=7).map(NodeId).collect();
@@ -136,7 +136,7 @@ fn no_second_directory_is_founded_when_its_hosts_are_the_last_to_boot() {
 }
 
 #[test]
-fn a_new_cell_founds_its_directory_though_two_of_five_hosts_never_came_up() {
+fn a_new_cell_is_ready_though_two_of_five_hosts_never_came_up() {
     let mut cell = Cell::default();
     cell.disks.extend((1..=5).map(|id| (NodeId(id), Disk::default())));
     (1..=3).for_each(|id| cell.start(NodeId(id)));

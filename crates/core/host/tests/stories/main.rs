@@ -8,6 +8,7 @@ mod disbanding;
 mod feeds;
 mod placement;
 mod relays;
+mod witnesses;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX};
 use ironfield_core_host::{Call, Input, Refusal, Reply};

@@ -12,10 +12,10 @@ fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
     let hosts = cell.hosts();
     hosts.iter().for_each(|&host| cell.cluster.kill(host));
     hosts.iter().for_each(|&host| disk::wipe(&cell.data(host)).unwrap());
-    cell.restart(&hosts[1..]);
+    cell.restart(&hosts[..2]);
     let game = cell.play();
 
-    cell.restart(&hosts[..1]);
+    cell.restart(&hosts[2..]);
     cell.await_health();
     game.finish();
 }

@@ -1,0 +1,74 @@
+//! A new cell never ties one idempotency key to two matches, whichever of its hosts are away.
+
+use crate::cell::{Cell, Disk};
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId};
+
+/// Ties one fixed key to a match that depends on `serial`, at whichever of these hosts can.
+fn claim(cell: &mut Cell, hosts: &[NodeId], serial: u64) -> Option<MatchId> {
+    let candidate = MatchId::new(CellId(0), GroupId([1; _]), serial);
+    let call = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };
+    hosts.iter().find_map(|&host| match cell.call(host, call.clone()) {
+        Ok(Reply::Id(id)) => Some(id),
+        Err(Refusal::Unavailable | Refusal::NotLeader { .. }) => None,
+        other => panic!("{other:?}"),
+    })
+}
+
+fn new_cell(running: &[NodeId]) -> Cell {
+    let mut cell = Cell::default();
+    cell.disks.extend((1..=3).map(|id| (NodeId(id), Disk::default())));
+    running.iter().for_each(|&host| cell.start(host));
+    cell
+}
+
+/// `a` and `b` have been given a key. Now `a` is down, `b` is wiped, and `c` runs with an empty disk.
+fn assert_key_is_kept(mut cell: Cell, [a, b, c]: [NodeId; 3]) {
+    let first = claim(&mut cell, &[a, b], 1);
+    cell.stop(a);
+    cell.disks.extend([b, c].map(|host| (host, Disk::default())));
+    [b, c].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(8000);
+    let second = claim(&mut cell, &[b, c], 2);
+    cell.start(a);
+    cell.run_ms(5000);
+    let last = claim(&mut cell, &[a, b, c], 3);
+    assert!(last.is_some());
+    assert!([first, second].iter().all(|id| id.is_none() || *id == last), "{a} {b} {c}");
+}
+
+#[test]
+fn a_wiped_host_and_one_that_never_ran_do_not_pass_for_a_new_cell() {
+    for order in [[1, 2, 3], [2, 1, 3], [1, 3, 2], [3, 1, 2], [2, 3, 1], [3, 2, 1]] {
+        let hosts = order.map(NodeId);
+        let mut cell = new_cell(&hosts[..2]);
+        cell.run_ms(5000);
+        assert_key_is_kept(cell, hosts);
+    }
+}
+
+#[test]
+fn a_key_group_takes_no_key_while_a_witness_that_was_heard_at_its_founding_lacks_it() {
+    cov_mark::check!(key_refused_until_witnessed);
+    let [first, second, third] = [1, 2, 3].map(NodeId);
+    let mut cell = new_cell(&[first, second, third]);
+    cell.run_ms(50);
+    cell.stop(second);
+    cell.run_ms(5000);
+    assert_eq!(cell.overview(first).groups.len(), 1);
+    assert_key_is_kept(cell, [third, first, second]);
+}
+
+#[test]
+fn a_new_cell_that_lacks_a_witness_is_ready_and_takes_keys_once_its_loss_is_accepted() {
+    let running = [NodeId(2), NodeId(3)];
+    let mut cell = new_cell(&running);
+    cell.run_ms(5000);
+    assert!(cell.overview(running[0]).ready);
+    assert!(matches!(cell.call(running[0], Call::Allocate), Ok(Reply::Id(_))));
+    assert_eq!(claim(&mut cell, &running, 1), None);
+
+    cell.call(running[0], Call::AcceptLoss(NodeId(1))).unwrap();
+    cell.run_ms(1000);
+    assert!(claim(&mut cell, &running, 1).is_some());
+}
