@@ -259,6 +259,7 @@ impl Recovery {
     /// false if this host turns out to have no part in the group.
     fn query(&mut self, cx: &mut Context) -> bool {
         let (waiting_for, best) = (self.waiting_for(cx), self.best());
+        let is_lone_founding = self.is_lone_founding(cx);
         self.after_loss = waiting_for.is_empty() && !self.unanswered(cx).is_empty();
         let Step::Asking { answers, next_ask } = &mut self.step else { return true };
         if !waiting_for.is_empty() || cx.cell.get(cx.me()).is_none() {
@@ -271,7 +272,8 @@ impl Recovery {
                     cov_mark::hit!(stale_replica_waits_for_an_absent_voter);
                 }
                 for &host in &waiting_for {
-                    let member = best.as_ref().is_some_and(|(.., members)| members.contains(host));
+                    let member = !is_lone_founding
+                        && best.as_ref().is_some_and(|(.., members)| members.contains(host));
                     cx.out.group(
                         host,
                         self.group,
@@ -319,6 +321,10 @@ impl Recovery {
             }
         }
         match best {
+            _ if is_lone_founding => {
+                cov_mark::hit!(forgotten_founding_dropped);
+                return false;
+            }
             Some((_, last, members))
                 if lost_majority::is_lost(&members, &cx.cell)
                     && (self.log.is_some() || members.contains(cx.me())) =>
@@ -376,6 +382,15 @@ impl Recovery {
             self.timeout = TRANSFER_TIMEOUT_MAX.min(2 * self.timeout);
             cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce: self.nonce });
         }
+    }
+
+    /// Whether a disk that may be old has only the group's founding, and no answer so far has more.
+    /// The others may have voted in the group and then abandoned it, so it must not be revived.
+    fn is_lone_founding(&self, cx: &Context) -> bool {
+        let Step::Asking { answers, .. } = &self.step else { return false };
+        self.log.as_ref().is_some_and(|log| log.last() == Position::FOUNDING)
+            && !cx.wal.notes.standing(self.group).current
+            && answers.values().all(Option::is_none)
     }
 
     fn give_up_transfer(&mut self, cx: &mut Context) {

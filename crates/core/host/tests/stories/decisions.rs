@@ -174,3 +174,17 @@ fn two_old_disks_that_take_a_running_host_for_lost_still_ask_it() {
     cell.cut_off.clear();
     assert_turns_flow(&mut cell);
 }
+
+/// The other hosts may have voted in that group before they dropped it, and would now vote again.
+#[test]
+fn an_old_disk_does_not_revive_a_founding_that_nobody_else_remembers() {
+    cov_mark::check!(forgotten_founding_dropped);
+    let (mut cell, founder) = (Cell::new(3), NodeId(1));
+    cell.cut_off.insert(founder);
+    assert!(cell.call(founder, Call::Allocate).is_err());
+    assert!(overview(&mut cell, founder).groups.len() > 1);
+    cell.start(founder);
+    cell.cut_off.clear();
+    cell.run_ms(5000);
+    assert!((1..=3).all(|host| overview(&mut cell, NodeId(host)).groups.len() == 1));
+}
