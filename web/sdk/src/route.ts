@@ -84,6 +84,7 @@ export class Route {
   private attempts: EdgeConnection[] = [];
   private edges: Candidate[] = [];
   private nextEdge = 0;
+  private wasDisplaced = false;
   private nextDial = 0;
   /**
    * The times at which attempts were abandoned after sending `hello`. Each of those messages may
@@ -137,8 +138,12 @@ export class Route {
   closedByEdge(conn: EdgeConnection, why: CloseReason): boolean {
     const [now, wasCurrent] = [performance.now(), conn === this.current];
     this.drop(conn, new Failure(why).message);
-    if (why === "displaced")
-      return wasCurrent && this.attempts.length === 0 && !this.mayHaveDisplacedItself();
+    if (why === "displaced") {
+      if (!wasCurrent || this.attempts.length > 0) return false;
+      if (this.wasDisplaced) this.returnTo(conn.node);
+      this.wasDisplaced = true;
+      return !this.mayHaveDisplacedItself();
+    }
     if (isTemporary(why) || (this.current && now < this.silenceDeadline(this.current)))
       return false;
     for (const edge of this.edges) edge.rejected ||= edge.node === conn.node;
@@ -238,6 +243,15 @@ export class Route {
       this.abandonedHellos = [...this.abandonedHellos, performance.now()].slice(
         -ABANDONED_HELLOS_MAX,
       );
+  }
+
+  /**
+   * Makes the next attempt go to the edge that has just reported a displacement. When those repeat,
+   * the next edge in line is a slow one, and each `hello` abandoned there causes another.
+   */
+  private returnTo(node: number): void {
+    const edge = this.edges.find((edge) => edge.node === node);
+    if (edge) [this.nextEdge, edge.notBefore] = [this.edges.indexOf(edge), 0];
   }
 
   /**

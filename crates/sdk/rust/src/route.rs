@@ -73,6 +73,8 @@ pub(crate) struct Conn {
 pub(crate) struct Route {
     edges: Vec<Candidate>,
     next_edge: usize,
+    /// Whether a working connection has ever been displaced.
+    was_displaced: bool,
     next_dial: Time,
     /// The connection that was welcomed last.
     current: Option<Conn>,
@@ -96,6 +98,7 @@ impl Route {
         let mut route = Route {
             edges: Vec::new(),
             next_edge: 0,
+            was_displaced: false,
             next_dial: now,
             current: None,
             attempts: Vec::new(),
@@ -236,7 +239,13 @@ impl Route {
         let was_current = self.is_current(id);
         self.drop_conn(now, id, out);
         if why == CloseReason::Displaced {
-            return was_current && self.attempts.is_empty() && !self.may_have_displaced_itself(now);
+            if !was_current || !self.attempts.is_empty() {
+                return false;
+            }
+            if std::mem::replace(&mut self.was_displaced, true) {
+                self.return_to(node);
+            }
+            return !self.may_have_displaced_itself(now);
         }
         if why.is_temporary() || self.current.as_ref().is_some_and(|conn| now < self.due(conn)) {
             return false;
@@ -246,6 +255,15 @@ impl Route {
         (was_current && why == CloseReason::Malformed)
             || self.edges.iter().all(|edge| edge.rejected)
             || now >= since + REJECTION_GRACE
+    }
+
+    /// Makes the next attempt go to the edge that has just reported a displacement. When those
+    /// repeat, the next edge in line is a slow one, and each `Hello` abandoned there causes another.
+    fn return_to(&mut self, node: NodeId) {
+        if let Some(at) = self.edges.iter().position(|edge| edge.address.node == node) {
+            cov_mark::hit!(displaced_client_returns_to_its_edge);
+            (self.next_edge, self.edges[at].not_before) = (at, Time::ZERO);
+        }
     }
 
     /// Whether a `Displaced` close may have been caused by a late `Hello` from this client itself.

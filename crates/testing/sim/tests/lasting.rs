@@ -25,3 +25,17 @@ fn segments_of_a_group_that_a_host_has_lost_track_of_are_swept_up_in_time() {
         cell.skip = Duration::from_secs(11 * 60);
     });
 }
+
+/// A `Hello` that the player has given up on takes its seat when it at last reaches the leader.
+#[test]
+fn a_slow_edge_does_not_displace_a_player_again_and_again() {
+    cov_mark::check!(displaced_client_returns_to_its_edge);
+    let tally = sweep(3, 24, |cell, step| {
+        cell.matches = vec![duel(30); 3];
+        cell.matches.iter_mut().for_each(|plan| plan.created_at = ms(6000));
+        cell.edges = vec![3, 0];
+        cell.faults = vec![lasting(3000, Fault::SlowLink(ms(300 + 30 * step)), FOUNDER)];
+    });
+    let connections = tally.get("connections of one client at most");
+    assert!(connections <= 3, "a player connected {connections} times");
+}

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 pub struct ClientChecker {
     session: u32,
+    connections: u64,
     pub room: usize,
     seat: Option<Seat>,
     behaviour: Behaviour,
@@ -52,6 +53,7 @@ impl ClientChecker {
         bystander: Option<Bystander>,
     ) -> ClientChecker {
         ClientChecker {
+            connections: 0,
             session,
             room,
             seat,
@@ -161,6 +163,8 @@ impl ClientChecker {
     }
 
     pub fn heard(&mut self, notice: Notice, oracle: &mut Oracle) {
+        self.connections += u64::from(matches!(notice, Notice::Connected { .. }));
+        oracle.tally.peak("connections of one client at most", self.connections);
         let model = &oracle.models[self.room];
         let landed = |seq| {
             let at = self.seat.and_then(|seat| model.landed.get(&(seat, seq)));
