@@ -46,6 +46,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
+| [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |
 
 ## Matches and the API
