@@ -15,10 +15,10 @@ use ironfield_protocol::api::MatchStatus;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Each mishap may cost a retry, and the run has a time limit.
+/// The most write failures that a host meets. Each may cost a retry, and the run has a time limit.
 const WRITE_FAILURES_MAX: u32 = 2;
 
-/// The replay is the match's framed turns.
+/// One write to the archive. In the simulator, a replay is just the match's framed turns.
 pub struct Write {
     id: WriteId,
     name: Name,
@@ -29,16 +29,16 @@ pub struct Write {
 pub enum Next {
     /// Call [`ArchiveDriver::perform`] after this long.
     Write(Duration, Write),
-    /// Tell the replica core how its job went.
+    /// Tell the host's core how its job went.
     Finished { room: MatchId, ok: bool },
 }
 
-/// Some writes of one kind of object fail, until a job finishes.
+/// A fault that makes some writes of one kind of object fail, until a job finishes.
 struct WriteFailure {
     hits: fn(Name) -> bool,
     /// Whether it is this host's own write that fails, or the writes to the others.
     is_local: bool,
-    /// A host that is spared all the same.
+    /// A host to which writes succeed all the same.
     spared: Option<usize>,
     /// Whether the object is stored and only the answer is lost.
     lands: bool,
@@ -53,7 +53,8 @@ pub struct ArchiveDriver {
     rng: Rng,
 }
 
-/// One scenario in four archives to a bucket.
+/// Chooses the kind of archive for a seed. One seed in four uses a bucket, and the rest use
+/// folders.
 pub fn storage(seed: u64) -> Storage {
     if seed % 4 == 3 { Storage::Bucket } else { Storage::Folders }
 }

@@ -1,4 +1,4 @@
-//! A player or a spectator: the real SDK and the reference game, and perhaps some bad habit.
+//! A player or a spectator. It runs the real SDK and the demo game, and may misbehave in one way.
 
 use crate::event_queue::{Event, ms};
 use crate::machine::machine_of;
@@ -14,24 +14,26 @@ use std::time::Duration;
 
 const PAUSE: Duration = ms(2500);
 
+/// How a bot plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behaviour {
     Honest,
-    /// Its state goes wrong, and it reports and uploads that state. Two such seats collude.
+    /// The bot's game state goes wrong, and it reports and uploads that state. Two such seats
+    /// collude.
     Diverging,
-    /// It follows some true reports with a false one, about any turn however old.
+    /// The bot follows some true hash reports with a false one, about any turn however old.
     Equivocating,
-    /// It vouches truly, and uploads other bytes.
+    /// The bot vouches for the true snapshot, but uploads other bytes.
     BadBytes,
     Silent,
-    /// It plays at half speed.
+    /// The bot plays at half speed.
     Slow,
     Flaky,
-    /// It loses all its state now and then.
+    /// The bot loses all its state now and then, and joins again.
     Restarting,
     Flooding,
     Garbling,
-    /// It gives up its seat.
+    /// The bot gives up its seat.
     Leaving,
 }
 
@@ -49,7 +51,7 @@ pub struct Bot {
     next_input: Time,
     next_misbehaviour: Time,
     next_play: Time,
-    /// Pause wishes still to be made, the last first.
+    /// When the bot will ask to pause or to resume. The next request is at the end.
     pause_requests: Vec<(Time, bool)>,
     misbehaves_from: Time,
     /// A diverging bot's state goes wrong after this turn.
@@ -122,7 +124,7 @@ impl Bot {
         }
     }
 
-    /// One pass of a game's loop.
+    /// Runs one frame of the game's loop.
     fn frame(&mut self, world: &mut World) {
         let now = world.events.now;
         self.session.tick(now);
@@ -217,7 +219,8 @@ impl Bot {
         if now >= self.next_input {
             self.next_input = now + world.events.some_ms(0..700);
             let len = world.events.rng.usize(..40);
-            // Refused before the first welcome, and while a whole window is waiting.
+            // An error is expected before the first welcome, and while a whole window of inputs is
+            // unsaved.
             let _ = self.session.send(now, &self.script.order(len));
         }
         if let Some((_, wants_pause)) = self.pause_requests.pop_if(|(at, _)| now >= *at) {
@@ -238,7 +241,8 @@ impl Bot {
         }
     }
 
-    /// Half the time its old connections are left open, as when a device loses power.
+    /// Starts the bot again with no state. Half the time its old connections are left open, as when
+    /// a device loses power.
     fn restart(&mut self, world: &mut World) {
         self.report_to_checker(world);
         for (_, socket) in self.sockets.drain(..) {
@@ -259,7 +263,8 @@ impl Bot {
                 tracing::debug!("{}: {notice:?}", self.checker);
             }
             match notice {
-                // Its own garbage, or a `Hello` of its former self that a frozen edge passed on late.
+                // These failures are expected. The cause is the bot's own garbage, or a `Hello`
+                // from before its restart that a frozen edge passed on late.
                 Notice::Failed(Failure::Closed(
                     CloseReason::Malformed | CloseReason::Displaced,
                 )) if matches!(self.behaviour, Behaviour::Garbling | Behaviour::Restarting) => {

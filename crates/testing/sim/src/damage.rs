@@ -1,7 +1,8 @@
 //! Damage to several disks at once.
 //!
-//! [`Fault::DamageAllDisks`] leaves one copy of every piece, so the cell must repair itself and keep every
-//! promise. [`Fault::DamageAllCopies`] takes no such care, so matches may stop, but no turn may ever change.
+//! [`Fault::DamageAllDisks`] leaves one copy of every piece, so the cell must repair itself and
+//! keep every promise. [`Fault::DamageAllCopies`] takes no such care. Matches may then stop, but no
+//! turn may ever change.
 
 use crate::disk::{Files, Flaws};
 use crate::event_queue::ms;
@@ -24,14 +25,15 @@ const HARMLESS_TO_DISKS: [Fault; 6] = [
 ];
 
 impl Scenario {
-    /// The seed's cluster and matches, with all disks damaged again and again. Many of the rounds
-    /// come while the last is still being repaired. In one seed of four, some pieces are lost for good.
+    /// Returns the seed's cluster and matches, with all disks damaged again and again. Many rounds
+    /// of damage come while the last is still being repaired. In one seed of four, some pieces are
+    /// lost for good.
     pub fn with_damage(seed: u64) -> Scenario {
         let (fault_mode, last_host_at, faults) =
             (FaultMode::Overlapping, Duration::ZERO, Vec::new());
         let mut scenario =
             Scenario { fault_mode, last_host_at, faults, ..Scenario::from_seed(seed) };
-        // A replica that is replaced drops its copy, which may be the one that was spared.
+        // Replace no replica, because it would drop its copy, which may be the one that was spared.
         scenario.config.replace_after = ms(60_000);
         let (rng, mut at) = (&mut Rng::with_seed(!seed).fork(), ms(4000));
         let damage = if seed % 4 == 3 { Fault::DamageAllCopies } else { Fault::DamageAllDisks };
@@ -82,9 +84,10 @@ fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
         }
         let is_elsewhere =
             |piece| (0..).zip(&copies[piece]).any(|(other, &n)| other != disk && n > 0);
-        // Damage to two neighbours takes a summary too. If two disks cannot say how much they have
-        // lost, nobody can tell that it was nothing, so that happens to one disk only. Even in a
-        // ruin it spares the third disk: a group that leaves no trace at all cannot be missed.
+        // Damaging two neighbouring batches destroys a summary too. If two disks cannot say how
+        // much they have lost, nobody can tell that it was nothing, so this happens to one disk
+        // only. Even `DamageAllCopies` spares the third disk, because a group that leaves no trace
+        // cannot be missed.
         let mut neighbours = [at.wrapping_sub(1), at + 1].into_iter().filter_map(|at| log.get(at));
         let is_traceable =
             disk <= usize::from(is_reckless) || neighbours.all(|batch| batch.bytes.is_some());

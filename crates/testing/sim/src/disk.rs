@@ -1,6 +1,6 @@
-//! A host's disk, as the store shows it to the core: log batches that are intact, or lost with or
-//! without their summaries, and segment files that are missing, or damaged in some of their blocks.
-//! The store's checksums allow nothing else.
+//! A host's disk, as the storage crate presents it to the core. A batch of the log is intact, or is
+//! lost with or without its summary. A segment file is intact, missing, or damaged in some of its
+//! blocks. The real files have checksums, so the core can see nothing else.
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -15,7 +15,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
     Wipe,
-    /// It is as it was at some earlier time, and looks healthy.
+    /// The disk is as it was at some earlier time, and looks healthy.
     Rollback,
     /// Some batches and segments fail their checksums, or are gone.
     Corruption,
@@ -23,15 +23,16 @@ pub enum Damage {
 
 #[derive(Clone)]
 pub struct Batch {
-    /// 0 for one from an earlier start.
+    /// The batch's number in this run of the host, or 0 if an earlier run wrote it.
     number: BatchNumber,
-    /// `None` if it fails its checksum.
+    /// The batch's contents, or `None` if they fail their checksum.
     pub bytes: Option<Bytes>,
-    /// It is stored with the next batch, or in a receipt if there is none.
+    /// What the batch was about. The real log stores this with the next batch, or in a receipt if
+    /// there is no next batch, so it can survive the batch.
     summary: Bytes,
 }
 
-/// One bit for each place in a block at which it is damaged.
+/// A set of the places in a block that are damaged, with one bit for each.
 pub type Flaws = u8;
 
 pub type Segment = Vec<(Block, Flaws)>;
@@ -49,14 +50,14 @@ pub struct Files {
 #[derive(Default)]
 pub struct Disk {
     pub files: Files,
-    /// Written, and waiting for a sync.
+    /// The batches that are written and wait for a sync.
     unsynced: VecDeque<(BatchNumber, Bytes, Bytes)>,
     backups: Vec<Files>,
     /// The restart marker. It is in the machine's memory, so no backup has it.
     pub marker: Option<Marker>,
     /// The files and the marker that the host left behind when it moved to another machine.
     left_behind: Option<(Files, Option<Marker>)>,
-    /// How long a sync takes while the disk is slow.
+    /// How long a sync takes, if the disk is slow.
     pub slow: Option<Duration>,
     pub full: bool,
 }
@@ -83,14 +84,15 @@ impl Disk {
         }
     }
 
-    /// The store deletes whole files, so it may keep more than it has to.
+    /// Drops batches before `before`. The real log deletes whole files, so some of them may be
+    /// kept.
     pub fn trim(&mut self, before: BatchNumber, rng: &mut Rng) {
         let obsolete = self.files.log.partition_point(|batch| batch.number < before);
         self.files.log.drain(..if rng.bool() { obsolete } else { rng.usize(..=obsolete) });
     }
 
-    /// The process dies. Of its unsynced writes the first few may have reached the disk. If the
-    /// power went one of those may be torn, and the store then reads the log as ending before it.
+    /// Applies the death of the process. The first few of its unsynced writes may have reached the
+    /// disk. If the power went, one of those may be torn, and the log then ends before it.
     pub fn crash(&mut self, power_lost: bool, rng: &mut Rng, mut durable: impl FnMut(&Bytes)) {
         let reached = if self.full { 0 } else { rng.usize(..=self.unsynced.len()) };
         let whole = self.unsynced.drain(..).take(reached).take_while(|_| !power_lost || rng.bool());
@@ -126,7 +128,8 @@ impl Disk {
         self.left_behind = Some((self.files.clone(), self.marker.take()));
     }
 
-    /// It returns to the files that it left, which still match the marker beside them.
+    /// The host returns to the files that it left, which still match the restart marker beside
+    /// them.
     pub fn move_back(&mut self) {
         (self.files, self.marker) = self.left_behind.take().expect("it has moved away");
     }
@@ -209,7 +212,8 @@ impl Disk {
             return true;
         }
         let Some(own) = self.files.segments.get_mut(&id) else { return false };
-        // As in the store, a block is mended only if the two copies make the whole of it.
+        // As in the real storage, a block is repaired only if the two copies together make the
+        // whole of it.
         for ((_, own), (_, theirs)) in own.iter_mut().zip(theirs) {
             if *own & theirs == 0 {
                 *own = 0;

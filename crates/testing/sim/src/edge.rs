@@ -29,7 +29,8 @@ pub fn address(machine: usize) -> EdgeAddress {
 }
 
 struct Client {
-    /// `None` for one of the flood's callers, which is forgotten after its handshake.
+    /// The client's socket, or `None` for a connection of the flood, which is forgotten after its
+    /// handshake.
     socket: Option<Socket>,
     unread: Vec<Packet>,
     has_shaken_hands: bool,
@@ -39,15 +40,16 @@ pub struct EdgeDriver {
     process: Process,
     pub core: Edge,
     upstreams: Vec<Option<Socket>>,
-    /// By `ConnId`. The id that was freed last is used next, to stress their reuse.
+    /// The clients, by `ConnId`. The id that was freed last is used next, in order to test their
+    /// reuse.
     clients: Slab<Client>,
     conns: BTreeMap<Socket, ConnId>,
     blocked: Vec<Socket>,
-    /// The packets that have come since the last pass began.
+    /// The packets that have arrived since the last iteration of the loop began.
     arrived: Vec<(Socket, Packet)>,
     /// The edge's own clock, which each task moves on by its cost.
     now: Time,
-    /// The true time at which the last pass ends.
+    /// The true time at which the last iteration of the loop ends.
     busy_until: Time,
     is_tick_due: bool,
     is_wake_planned: bool,
@@ -109,11 +111,12 @@ impl EdgeDriver {
         self.work(world);
     }
 
-    /// Makes a pass, unless the processor is still busy with the last. What a pass sends leaves at
-    /// its start, which flatters a turn by a few milliseconds at most.
+    /// Runs one iteration of the edge's loop, unless the processor is still busy with the last one.
+    /// What an iteration sends leaves at its start, so a turn arrives a few milliseconds early at
+    /// most.
     fn work(&mut self, world: &mut World) {
         if world.events.now >= self.busy_until {
-            // A clock that runs slow may not have caught up with the last pass yet.
+            // A clock that runs slow may not have reached the end of the last iteration yet.
             self.now = self.now.max(self.process.now(world));
             let began = self.now;
             self.report_what_is_ready(world);
@@ -189,7 +192,7 @@ impl EdgeDriver {
         }
     }
 
-    /// Takes in the flood's callers that have come since the last pass.
+    /// Accepts the flood's connections that have arrived since the last iteration.
     fn let_flood_in(&mut self, world: &mut World) {
         let Some(flood) = &world.scenario.load.flood else { return };
         let elapsed = (world.events.now - Time::ZERO).min(flood.during.end);

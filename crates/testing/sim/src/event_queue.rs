@@ -1,4 +1,5 @@
-//! True time, what is due to happen in it, and the one source of chance.
+//! The simulation's true time, the queue of events that are due in it, and the one random number
+//! generator. Machines' clocks differ from true time, but everything happens in its order.
 
 use crate::fault::{Planned, Undo};
 use crate::machine::ProcessEvent;
@@ -12,9 +13,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 pub enum Event {
-    /// The oldest packet on its way to this socket is due.
+    /// The oldest packet on its way to this socket has arrived.
     Arrival(Socket),
-    /// For the process that a machine runs, unless it has been restarted since.
+    /// An event for the process on a machine. It is dropped if that process has since been
+    /// restarted.
     Process {
         machine: usize,
         start: u32,
@@ -22,7 +24,8 @@ pub enum Event {
     },
     Bot(usize),
     Matchmaker(usize, MatchmakerEvent),
-    /// The rounds: upstream connections are redialled and timed out, and the operator looks at the cell.
+    /// It is time for the periodic tasks: connections between servers are redialled or timed out,
+    /// and the operator looks at the cell.
     Periodic,
     Fault(Planned),
     Undo(Undo),
@@ -32,7 +35,7 @@ pub enum Event {
 pub struct EventQueue {
     pub now: Time,
     pub rng: Rng,
-    /// When, in what order among equals, and where in `events`.
+    /// Each pending event's time, its rank among events at the same time, and its slot in `events`.
     due: BinaryHeap<Reverse<(Time, u32, u32)>>,
     events: Vec<Option<Event>>,
     vacant: Vec<u32>,
@@ -63,7 +66,7 @@ impl EventQueue {
         self.at(self.now + wait, event);
     }
 
-    /// Moves time on to the next event.
+    /// Moves time on to the next event, and returns that event.
     pub fn advance(&mut self) -> Option<Event> {
         let Reverse((time, _, slot)) = self.due.pop()?;
         self.now = time;
@@ -75,12 +78,12 @@ impl EventQueue {
         self.rng.u32(..chances) == 0
     }
 
-    /// Some time in this range of milliseconds.
+    /// Returns a random duration from this range of milliseconds.
     pub fn some_ms(&mut self, range: Range<u64>) -> Duration {
         Duration::from_micros(self.rng.u64(range.start * 1000..range.end * 1000))
     }
 
-    /// From `typical` to half as long again.
+    /// Returns a random duration between `typical` and one and a half times that.
     pub fn about(&mut self, typical: Duration) -> Duration {
         typical + Duration::from_nanos(self.rng.u64(..=typical.as_nanos() as u64 / 2))
     }

@@ -1,7 +1,7 @@
-//! The faults, and how each is undone.
+//! The kinds of fault, and how each is injected and undone.
 //!
-//! One rule limits them, because no system of three replicas could survive breaking it: a disk is
-//! damaged only while no other is still being made good. `damage` has the exceptions.
+//! One rule limits them: a disk is damaged only while no other disk is still being repaired. No
+//! system with three replicas could survive otherwise. The module `damage` has the exceptions.
 
 use crate::disk::Damage;
 use crate::edge::{self, UNIX_S};
@@ -14,95 +14,105 @@ use ironfield_core_host::Call;
 use ironfield_protocol::format::Format;
 use std::time::Duration;
 
-/// A sync that no turn could wait for.
+/// How long a sync takes under [`Fault::SlowDisk`]. It is longer than any turn could wait.
 const VERY_SLOW_SYNC: Duration = ms(500);
 
 /// A sync or a round trip of up to this long makes turns late, but does not make them fewer.
 const SLOW_BUT_USABLE: Duration = ms(200);
 
-/// How long a host that is asked to leave has before it is stopped.
+/// How long a draining host has before it is stopped.
 pub const DRAIN_TIME: Duration = ms(1500);
 
-/// The last part of that time, in which it says goodbye.
+/// The last part of a drain, in which the host says goodbye to a peer.
 const GOODBYE_TIME: Duration = ms(200);
 
+/// What can be done to the machine that a [`Target`] names, or to the whole cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
+    /// The process is killed, and its kernel closes its connections.
     Kill,
+    /// The machine goes silent, and loses its unsynced writes and its restart marker.
     PowerLoss,
+    /// The process stops running, as under SIGSTOP, while its connections stay open.
     Freeze,
+    /// The machine is cut off from every server and client.
     Isolate,
-    /// Clients still reach it.
+    /// The machine is cut off from the other servers, but clients still reach it.
     IsolateFromServers,
-    /// It hears others, and is not heard.
+    /// The machine receives packets, but none that it sends arrives.
     Mute,
+    /// The machine sends packets, but receives none.
     Deafen,
-    /// Only its way to one other machine is cut.
+    /// Only the machine's link to one other machine is cut.
     CutOneLink,
-    /// It can dial other servers, but they cannot dial it, as with a wrong `--advertise`.
+    /// The machine can dial other servers, but they cannot dial it, as with a wrong `--advertise`.
     Undiallable,
-    /// Its packets to and from other servers take this much longer, each way.
+    /// The machine's packets to and from other servers take this much longer, each way.
     SlowLink(Duration),
-    /// Its path to this machine holds every packet back, both ways, and loses none. No machine has
-    /// failed, so it excuses no late turn.
+    /// The machine's path to this other machine holds every packet back, both ways, and loses none.
+    /// No machine has failed, so this fault excuses no late turn.
     StallPathTo(usize),
-    /// It and about half the machines lose touch with the rest.
+    /// The machine and about half of the others are partitioned from the rest.
     Split,
-    /// It loses power, and returns with this damage.
+    /// The machine loses power, and returns with this damage to its disk.
     Damage(Damage),
-    /// It is killed, and its disk suffers this damage while the machine stays up.
+    /// The process is killed, and its disk gets this damage while the machine stays up.
     Swap(Damage),
-    /// It is killed, and started on another machine from a copy of its disk.
+    /// The process is killed, and started on another machine from a copy of its disk.
     MoveAway,
-    /// It is killed, and started again on the machine and the disk that it moved away from.
+    /// The process is killed, and started again on the machine and the disk that it moved away
+    /// from.
     MoveBack,
-    /// Segments go bad under a running host.
+    /// Segments are corrupted while the host runs.
     BitRot,
     SlowDisk,
-    /// Each sync of its disk takes this long.
+    /// Each sync of the machine's disk takes this long.
     SlowSync(Duration),
     DiskFull,
     ClockJump,
-    /// The clocks of all servers leap ahead together, as if the cell had been suspended for this
-    /// long. It brings the timers that run for minutes or hours within reach of a short run.
+    /// The clocks of all servers jump ahead together, as if the cell had been suspended for this
+    /// long. That brings timers of minutes or hours within reach of a short run.
     SkipTime(Duration),
-    /// It is asked to leave, is stopped, and returns: a step of a rolling upgrade.
+    /// The node is drained, stopped and started again, as in one step of a rolling upgrade.
     Drain,
-    /// From its next start on, it runs the build that speaks formats up to this one.
+    /// From its next start on, the machine runs the build that speaks formats up to this one.
     Install(Format),
-    /// The same, but its machine is rebooted, so that only its disk is left.
+    /// Like [`Fault::Drain`], but the machine is rebooted too, so that only its disk is left.
     Reboot,
-    /// Not a fault: an operator tells the running hosts, once, that this one is lost.
+    /// An operator tells the running hosts, once, that this host is lost. It is not really a fault.
     AcceptLoss,
-    /// It loses power and never returns.
+    /// The machine loses power and never returns.
     Destroy,
     PowerCutOfAll,
     /// Every host loses power, and returns with a damaged disk. One copy of each piece is spared.
     DamageAllDisks,
-    /// The same, but every copy of a piece may be lost.
+    /// Like [`Fault::DamageAllDisks`], but every copy of a piece may be lost.
     DamageAllCopies,
     ArchiveDown,
     /// Connections all over the cell stall or break.
     PacketLoss,
-    /// P19's experiment. Of the target's group, C is cut off while A and B save turns. Then A
-    /// stops, B returns with this damage, and C is let back in.
+    /// The experiment for P19 (stale nodes wait). Of the target's group, replica C is cut off while
+    /// A and B save turns. Then A stops, B returns with this damage, and C is let back in. B and C
+    /// now look like a majority, but must not act as one.
     StaleMajority(Damage),
-    /// The same, but B's machine stays up, as in [`Fault::Swap`].
+    /// Like [`Fault::StaleMajority`], but B's machine stays up, as in [`Fault::Swap`].
     StaleMajorityBySwap(Damage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Target {
     Machine(usize),
-    /// The next host to win an election, replace a replica or write a segment, at that moment.
+    /// The next host to win an election, replace a replica or write a segment. The fault waits for
+    /// that moment.
     Busy,
-    /// Of this match's group, 0 is the leader.
+    /// A replica of this match's group. Rank 0 is the leader.
     Replica {
         room: usize,
         rank: usize,
     },
 }
 
+/// A fault, with when it begins, how long it lasts and whom it hits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Planned {
     pub at: Duration,
@@ -112,12 +122,13 @@ pub struct Planned {
 }
 
 impl Planned {
-    /// How long a fault lasts that is never undone, not even at [`Scenario::heal_at`].
+    /// The duration of a fault that is never undone, not even at [`Scenario::heal_at`].
     ///
     /// [`Scenario::heal_at`]: crate::Scenario::heal_at
     pub const FOR_EVER: Duration = Duration::MAX;
 }
 
+/// What is left to do when a fault, or one step of it, is over.
 #[derive(Debug)]
 pub enum Undo {
     Start(usize),
@@ -259,7 +270,8 @@ impl Sim<'_> {
         }
     }
 
-    /// Clients need one edge, and turns keep their time only if a majority of replicas is quick.
+    /// Whether the cell cannot spare this machine for ever. Clients need one edge, and turns keep
+    /// their rate only if a majority of replicas is quick.
     fn is_indispensable(&self, at: usize) -> bool {
         let scenario = self.world.scenario;
         let is_out = |machine: usize| {
@@ -380,7 +392,7 @@ impl Sim<'_> {
         }
     }
 
-    /// The links that a partition cuts, each in one direction.
+    /// Returns the links that a partition cuts. Each is one direction between two machines.
     fn links(&mut self, fault: Fault, at: usize) -> Vec<(usize, usize)> {
         let rng = &mut self.world.events.rng;
         let servers = (0..self.machines.len()).filter(|&other| other != at);
@@ -416,7 +428,7 @@ impl Sim<'_> {
         }
     }
 
-    /// Makes a disk as slow or as full as this fault says, and otherwise sound.
+    /// Makes a disk as slow or as full as this fault says, and healthy in every other way.
     fn set_disk(&mut self, at: usize, fault: Option<Fault>) {
         let machine = &mut self.machines[at];
         let full = fault == Some(Fault::DiskFull);
@@ -432,7 +444,7 @@ impl Sim<'_> {
         }
     }
 
-    /// An operator's call to one host, if it is up.
+    /// Makes an operator's call to one host, if that host is up.
     pub fn call_as_operator(&mut self, at: usize, call: Call) {
         if let Some(host) = &self.machines[at].host {
             let caller = Caller::Operator { asked_at: self.world.events.now };

@@ -1,4 +1,4 @@
-//! Drives one real [`Host`], as its thread, its log writer and its job pool would.
+//! Drives one real [`Host`], in place of the server's replica thread, log thread and job threads.
 
 use crate::archive::{self, ArchiveDriver, Next};
 use crate::disk::Disk;
@@ -25,9 +25,10 @@ pub enum Caller {
     Operator { asked_at: Time },
 }
 
+/// Something that reaches a host from its disk, its other threads or the API.
 pub enum HostEvent {
     Synced(BatchNumber),
-    /// The oldest job that writes is done.
+    /// The oldest of the jobs that write segments has finished.
     Wrote,
     Finish(Job),
     ArchiveWrite(archive::Write),
@@ -39,12 +40,13 @@ pub enum HostEvent {
 pub struct HostDriver {
     process: Process,
     core: Host,
-    /// Names this run in its markers.
+    /// The number that names this run of the process in its restart markers.
     run: u64,
     archive: ArchiveDriver,
-    /// The connections that this host dialled, to each machine on each lane.
+    /// The connections that this host dialled, one to each machine for each channel.
     peers: Vec<[Option<Socket>; 2]>,
-    /// The newest live connection from each machine. Only its closing says anything of that host.
+    /// The newest live connection from each machine. Only if that one closes is the host told that
+    /// its peer may be gone.
     heard_on: [Option<Socket>; MACHINES_MAX],
     milestones: u64,
     wake_at: Time,
@@ -177,7 +179,7 @@ impl HostDriver {
                 self.core.handle(now, Input::Logged(batch));
             }
             HostEvent::Wrote => {
-                let job = self.writes.pop_front().expect("one chore for each write");
+                let job = self.writes.pop_front().expect("one event for each write");
                 if let Job::WriteSegment { id, .. } = job {
                     self.unwritten.retain(|&unwritten| unwritten != id);
                 }
@@ -214,7 +216,7 @@ impl HostDriver {
         }
     }
 
-    /// The end of a pass of the driver's loop.
+    /// Ends one iteration of the driver's loop, by carrying out the core's effects.
     fn pass(&mut self, disk: &mut Disk, world: &mut World) {
         let now = self.process.now(world);
         while let Some(next) = self.archive.poll(world) {
@@ -246,7 +248,8 @@ impl HostDriver {
         if std::mem::replace(&mut self.milestones, milestones) < milestones {
             world.trigger_armed_fault(self.process.machine);
         }
-        // A poll's timeout is in whole milliseconds, and now and then the core is busy elsewhere.
+        // Wake the core a little late, as the real driver does. A poll's timeout is in whole
+        // milliseconds, and now and then the processor is busy elsewhere.
         let due = world.events.now + (self.core.next_deadline() - now);
         if due + ms(1) < self.wake_at {
             let late_ms = if world.events.one_in(100) { 12 } else { 1 };
@@ -255,12 +258,12 @@ impl HostDriver {
         }
     }
 
-    /// A checkpoint lets go of the entries that its segments were cut from, so a replica must not
-    /// take one while a segment that it names is still on its way to the disk.
+    /// Checks that no replica takes a checkpoint while a segment that it names is still on its way
+    /// to the disk. A checkpoint drops the log entries that its segments were made from.
     fn check_checkpoints(&mut self, world: &mut World) {
         self.unwritten.retain(|id| {
             let replica = self.core.active_replicas().find(|replica| replica.group == id.group);
-            // One that has gone into recovery may take over a peer's checkpoint.
+            // A replica that has gone into recovery may take over a peer's checkpoint.
             let Some(replica) = replica else { return false };
             let is_named = replica.log.checkpoint.segments.contains(&id.number);
             world
@@ -289,7 +292,8 @@ impl HostDriver {
                 world.oracle.disks.written(world.events.now, self.process.machine, bytes.clone());
                 disk.append(batch, bytes, summary.into());
             }
-            // The file that the store would write is not simulated: the log says the same.
+            // The real host writes the format to a file. That is not simulated, since the log
+            // records it too.
             Effect::Adopt(format) => {
                 let (machine, hosts) = (self.process.machine, self.peers.len());
                 world.builds.on_adopted(machine, format, hosts, &mut world.oracle);
@@ -382,7 +386,7 @@ impl HostDriver {
     }
 }
 
-/// An ended match's framed turns, unless a segment is damaged.
+/// Returns an ended match's framed turns, or `None` if a segment is damaged.
 pub fn read_replay(recording: &Recording, disk: &Disk) -> Option<Vec<u8>> {
     let blocks = disk.read(recording.status.id, &recording.segments).ok()?;
     let parts = blocks.iter().map(|block| &block.turns[..]).chain([&recording.tail[..]]);

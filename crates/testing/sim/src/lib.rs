@@ -1,12 +1,13 @@
-//! A whole cell in one thread: the real hosts, edges, SDK and game, on a simulated network, disks
-//! and clocks. A seed picks the cluster, the matches, the cheats and the faults, and the same seed
-//! always plays out the same way.
+//! The deterministic simulator. It runs a whole cell in one thread: the real host and edge cores,
+//! the SDK and the demo game, on a simulated network, disks and clocks. A seed picks the cluster,
+//! the matches, the cheats and the faults, and the same seed always plays out the same way.
 //!
-//! Faults are injected for a while and then undone, though one may last for ever. Every match
-//! must then go on, end and reach the archive. Throughout, the `oracle` checks the promises from the outside: it sees
-//! what clients send and get, and the bytes that disks hold. It also watches Raft's invariants.
+//! Faults are injected for a while and then undone, though one may last for ever. Every match must
+//! then go on, end and reach the archive. Throughout, the `oracle` checks the promises from the
+//! outside, by looking at what clients send and get and at the bytes that disks hold. It also
+//! checks Raft's invariants.
 //!
-//! Not simulated: sockets, TLS, HTTP, the registry, and the store's file formats.
+//! Sockets, TLS, HTTP, etcd and the layout of files are not simulated.
 
 #![forbid(unsafe_code)]
 
@@ -41,7 +42,7 @@ pub use tally::Tally;
 
 use std::panic::{self, AssertUnwindSafe};
 
-/// Plays a scenario out. A panic anywhere is a violation like any other.
+/// Plays a scenario to its end. A panic anywhere is reported as a violation, like any other.
 pub fn run(scenario: &Scenario) -> Result<Tally, Violation> {
     panic::catch_unwind(AssertUnwindSafe(|| sim::Sim::new(scenario).run())).unwrap_or_else(
         |cause| {
@@ -52,7 +53,7 @@ pub fn run(scenario: &Scenario) -> Result<Tally, Violation> {
     )
 }
 
-/// The command that plays this seed again and tells its story.
+/// Returns the command that plays this seed again and prints what happens.
 pub fn repeat_command(seed: u64) -> String {
     format!("cargo run --profile sim -p ironfield-sim -- --first {seed} --count 1 --verbose")
 }

@@ -1,4 +1,5 @@
-//! A machine: a disk, a clock, and while it is up a process that is a host, an edge or both.
+//! A simulated machine. It has a disk and a clock, and while it is up it runs one process, which is
+//! a host, an edge or both.
 
 use crate::disk::Disk;
 use crate::edge::EdgeDriver;
@@ -10,11 +11,12 @@ use crate::sim::World;
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
 
+/// Something that a process has scheduled for itself.
 pub enum ProcessEvent {
     Host(Box<HostEvent>),
     WakeHost,
     TickEdge,
-    /// The edge has finished a pass, and has more to do.
+    /// The edge has finished one iteration of its loop, and has more to do.
     WakeEdge,
 }
 
@@ -26,14 +28,15 @@ pub fn machine_of(node: NodeId) -> usize {
     node.0 as usize - 1
 }
 
-/// One start of one machine: what its drivers need to tell the time and to plan their chores.
+/// One run of the process on a machine. Its drivers use it to tell the time and to schedule events.
 #[derive(Clone, Copy)]
 pub struct Process {
     pub machine: usize,
     start: u32,
-    /// What its clock read at true time 0.
+    /// What the process's clock would have read at true time 0.
     origin: Duration,
-    /// Its clock loses one part in this many. None gains, since then no host could keep P9.
+    /// The clock runs slow by one part in this many. No clock runs fast, because no host could then
+    /// keep P9 (never faster).
     loses_one_in: u64,
 }
 
@@ -55,11 +58,11 @@ pub struct Machine {
     pub disk: Disk,
     pub host: Option<HostDriver>,
     pub edge: Option<EdgeDriver>,
-    /// What came due while the process was frozen.
+    /// The events that came due while the process was frozen.
     deferred: Vec<ProcessEvent>,
-    /// It will never be back.
+    /// Whether the machine has been destroyed, and will never be back.
     pub gone: bool,
-    /// The fault that it will have to the end of the run, if any.
+    /// The fault that the machine will have until the end of the run, if any.
     pub lasting_fault: Option<Fault>,
 }
 
@@ -82,12 +85,12 @@ impl Machine {
         self.host.is_some() || self.edge.is_some()
     }
 
-    /// Whether it can never again do a replica's work, so that the cell must replace it.
+    /// Whether the machine can never again do a replica's work, so that the cell must replace it.
     pub fn is_lost(&self) -> bool {
         self.gone || self.lasting_fault.is_some_and(Fault::disables)
     }
 
-    /// Whether it is neither gone nor sick, so that everything is expected of it.
+    /// Whether the machine is not gone and has no lasting fault, so that every check applies to it.
     pub fn is_healthy(&self) -> bool {
         !self.gone && self.lasting_fault.is_none()
     }
@@ -120,11 +123,12 @@ impl Machine {
         self.run_periodic_tasks(world);
     }
 
-    /// `machine_state` is `Empty` for a kill, and `Off` for a loss of power.
+    /// Ends the process. Pass `NoProcess` for a kill, and `Off` for a loss of power.
     pub fn stop(&mut self, machine_state: MachineState, world: &mut World) {
         if let Some(host) = self.host.take() {
             host.crash(machine_state == MachineState::Off, &mut self.disk, world);
-            // Of all old copies, one from the very end of a run is the hardest to tell from new.
+            // Keep a backup from the very end of the run. Of all old copies of a disk, that is the
+            // hardest to tell from the current one.
             self.disk.back_up();
         }
         self.disk.marker.take_if(|_| machine_state == MachineState::Off);
@@ -139,7 +143,8 @@ impl Machine {
         }
     }
 
-    /// Its timers and its backlog of packets race, as they do in a real process.
+    /// Lets a frozen process go on. Its overdue timers race with its backlog of packets, as they do
+    /// in a real process.
     pub fn thaw(&mut self, world: &mut World) {
         let is_for_ever = self.lasting_fault == Some(Fault::Freeze);
         if world.net.machine_state[self.index] == MachineState::Frozen && !is_for_ever {

@@ -1,7 +1,8 @@
-//! Sees one match through its life with the calls that the HTTP API makes, retrying at any host.
+//! A matchmaker, which takes one match from its creation to its replay. It makes the calls that the
+//! HTTP API makes, and retries them at any host.
 //!
-//! It creates the match by driving the server's own [`Creation`]. Now and then it abandons a try
-//! half-way, or tries again after success, as a caller does whose answer was lost.
+//! It creates the match by driving the server's own [`Creation`]. Now and then it abandons an
+//! attempt half-way, or tries again after a success, as a caller does whose answer was lost.
 
 use crate::edge::{self, UNIX_S};
 use crate::event_queue::{Event, ms};
@@ -22,7 +23,7 @@ use std::time::Duration;
 const CALL_TIMEOUT: Duration = ms(2000);
 const LEADER_TIMEOUT: Duration = ms(8000);
 
-/// A key is promised for an hour, so a caller stops retrying a little before that.
+/// An idempotency key is promised for an hour, so a caller stops retrying a little before that.
 const RETRIES_END_AFTER: Duration = Duration::from_secs(55 * 60);
 
 const TURNS_PER_PRELOAD: usize = 250;
@@ -46,14 +47,14 @@ pub enum MatchmakerEvent {
 pub enum MatchmakerState {
     Create,
     Preload(MatchId, usize),
-    /// It is inspected now and then.
+    /// The match is being played, and the matchmaker asks for its status now and then.
     Live(MatchId),
     End(MatchId),
     Replay(MatchId),
     Done,
 }
 
-/// A try at creating the match, and the call that it waits to have answered.
+/// An attempt to create the match, and the call that it waits to have answered.
 struct CreateAttempt {
     creation: Creation,
     to: Recipient,
@@ -65,11 +66,12 @@ struct CreateAttempt {
 pub struct Matchmaker {
     room: usize,
     pub state: MatchmakerState,
-    /// Known once the match can be joined.
+    /// The match's id, which is known once the match can be joined.
     pub id: Option<MatchId>,
-    /// The match that its idempotency key is tied to.
+    /// The match that the idempotency key is tied to.
     claimed: Option<MatchId>,
-    /// While there is one, it makes the calls.
+    /// The attempt to create the match that is under way. While there is one, it decides the next
+    /// call.
     trying: Option<CreateAttempt>,
     recorded: Vec<Vec<u8>>,
     attempt: u32,
@@ -191,7 +193,7 @@ impl Matchmaker {
                     return wait;
                 }
             }
-            // Now and then the caller never hears of it, and starts again.
+            // Now and then the caller never gets the answer, and starts again.
             Ok(_) if it.to == Recipient::Leader && world.events.one_in(6) => return Duration::ZERO,
             Ok(_) => {}
         }
@@ -226,7 +228,7 @@ impl Matchmaker {
         Duration::ZERO
     }
 
-    /// One key makes one match: every claim and every `Create` must name the same id.
+    /// Checks that one key makes one match: every claim and every `Create` must name the same id.
     fn expect_one_match(&mut self, id: MatchId, world: &mut World) {
         let first = *self.claimed.get_or_insert(id);
         world.oracle.expect("idempotency", id == first, || "a key was tied to two matches");
@@ -300,7 +302,7 @@ impl Matchmaker {
                 self.host = machine_of(leader);
                 return ms(20);
             }
-            // No run comes near any other limit.
+            // Only a full disk may cause this refusal, since no run comes near any other limit.
             Refusal::Full if !world.a_disk_has_filled => {
                 world.oracle.fail("capacity", format!("node {refuser} is full, but no disk was"));
             }
@@ -317,7 +319,7 @@ impl Matchmaker {
         ms(150)
     }
 
-    /// A pass for a seat, or for one more spectator.
+    /// Issues a pass for a seat, or for one more spectator.
     pub fn pass(&self, seat: Option<Seat>, world: &mut World) -> Option<Pass> {
         let (room, rng) = (self.id?, &mut world.events.rng);
         let grant = seat.map_or_else(|| Grant::View { serial: rng.u64(..) }, Grant::Seat);

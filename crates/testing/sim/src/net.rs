@@ -1,6 +1,7 @@
-//! Connections as TCP gives them: ordered bytes that come late, stall or end, but are never wrong.
+//! The simulated network. Its connections behave like TCP's: bytes may come late, stall or end, but
+//! they come in order and are never wrong.
 //!
-//! A cut link loses nothing by itself. It holds packets back until it heals or someone gives up.
+//! A cut link loses nothing by itself. It holds packets back until it heals or one end gives up.
 
 use crate::event_queue::{Event, EventQueue, ms};
 use ironfield_core_host::PeerChannel;
@@ -10,10 +11,11 @@ use std::time::Duration;
 
 pub const MACHINES_MAX: usize = 8;
 
-/// Where all the bots are, as far as cut links go.
+/// The place of all the bots, which is treated as one more machine when links are cut.
 pub const OUTSIDE: usize = MACHINES_MAX;
 
-/// An upstream connection that has carried nothing for this long is dropped, as the real keepalive would.
+/// A connection between servers that has carried nothing for this long is dropped, as the real
+/// keepalive would drop it.
 const KEEPALIVE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +40,7 @@ impl Owner {
     }
 }
 
-/// One end of a connection. The dialler's is even, and the other's is the next number.
+/// One end of a connection. The dialler's end has an even number, and the other end has the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Socket(pub usize);
 
@@ -63,19 +65,19 @@ struct End {
     open: bool,
     delay: Duration,
     inbox: VecDeque<(Time, Packet)>,
-    /// An `Arrival` is on the agenda.
+    /// Whether an `Arrival` for this end is in the event queue.
     awaited: bool,
     heard: Time,
 }
 
-/// What a machine does with packets.
+/// Whether a machine is running, which decides what it does with a packet.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum MachineState {
     #[default]
     Running,
-    /// Its kernel takes them, but its process does not.
+    /// The kernel accepts packets, but the process does not read them.
     Frozen,
-    /// It has no process, so it answers with resets.
+    /// The machine is up but has no process, so it answers with resets.
     NoProcess,
     Off,
 }
@@ -83,7 +85,7 @@ pub enum MachineState {
 #[derive(Default)]
 pub struct Net {
     ends: Vec<End>,
-    /// The ends that are open, and some that have been closed since the last rounds.
+    /// The ends that are open, and those that were closed since the periodic tasks last ran.
     open: Vec<Socket>,
     /// How many faults block the way from one place to another.
     cuts: [[u8; OUTSIDE + 1]; OUTSIDE + 1],
@@ -137,7 +139,7 @@ impl Net {
         self.release(links, 200, events);
     }
 
-    /// Undoes a cut. What it held back arrives within this many milliseconds.
+    /// Undoes a cut. The packets that it held back arrive within this many milliseconds.
     pub fn release(&mut self, links: &[(usize, usize)], within_ms: u64, events: &mut EventQueue) {
         links.iter().for_each(|&(from, to)| self.cuts[from][to] -= 1);
         self.retransmit(within_ms, events);
@@ -154,7 +156,8 @@ impl Net {
         }
     }
 
-    /// The dialler's end. If nobody can answer, it hears nothing or a reset.
+    /// Opens a connection, and returns the dialler's end. If nobody can answer, that end hears
+    /// nothing or a reset.
     pub fn dial(
         &mut self,
         from: Owner,
@@ -211,7 +214,7 @@ impl Net {
         }
     }
 
-    /// The next packet for the owner of `socket`. Call it until there is none.
+    /// Returns the next packet for the owner of `socket`. Call it until it returns `None`.
     pub fn receive(&mut self, socket: Socket, events: &mut EventQueue) -> Option<Packet> {
         let (from, to) = (self.owner(socket.peer_socket()).place(), self.owner(socket).place());
         let stalled = !self.passes(from, to)
@@ -236,7 +239,8 @@ impl Net {
         Some(packet)
     }
 
-    /// A machine's process is gone. Its kernel closes its sockets, if it has the power to.
+    /// Ends the connections of a process that is gone. The other ends are told only if the machine
+    /// still has power.
     pub fn close_sockets(
         &mut self,
         machine: usize,
@@ -249,7 +253,8 @@ impl Net {
                 if machine_state == MachineState::NoProcess {
                     self.close(socket, events);
                 } else if !self.passes(machine, self.owner(socket.peer_socket()).place()) {
-                    // What a cut link held back was still in this machine's memory.
+                    // The packets that a cut link held back were still in this machine's memory, so
+                    // they are lost.
                     self.ends[socket.peer_socket().0].inbox.clear();
                 }
                 self.ends[socket.0].open = false;
@@ -258,7 +263,7 @@ impl Net {
         self.retransmit(1, events);
     }
 
-    /// The upstream connection ends whose keepalive has run out.
+    /// Returns the ends of connections between servers whose keepalive has run out.
     pub fn timed_out(&mut self, now: Time) -> Vec<Socket> {
         self.open.retain(|socket| self.ends[socket.0].open);
         let mut silent = Vec::new();
@@ -278,8 +283,8 @@ impl Net {
         silent
     }
 
-    /// Packet loss, as a connection feels it: a wait for retransmission, or else a reset that takes
-    /// whatever was in flight with it.
+    /// Applies packet loss as a TCP connection feels it: as a wait for a retransmission, or else as
+    /// a reset that loses whatever was in flight.
     pub fn disturb(&mut self, events: &mut EventQueue) {
         let Some(&socket) = events.rng.choice(&self.open) else { return };
         if events.one_in(2) {

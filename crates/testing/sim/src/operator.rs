@@ -1,5 +1,5 @@
-//! What someone watching the cell's overview would know. Faults use it to find a match's leader,
-//! and to destroy no second disk until the first has been made good.
+//! What an operator would know from watching the hosts' overviews. Faults use this to find a
+//! match's leader, and to avoid damaging a second disk before the first has been repaired.
 
 use crate::machine::{Machine, machine_of, node};
 use crate::net::MACHINES_MAX;
@@ -12,9 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Operator {
     /// Each host's last overview, and when it was asked for.
     views: [Option<(Time, Overview)>; MACHINES_MAX],
-    /// No overview from before this says anything about the cell's health.
+    /// When the last fault was injected or undone. An earlier overview says nothing of the cell's
+    /// health.
     pub disturbed_at: Time,
-    /// The highest term that each group has shown, and when one of those last rose.
+    /// The highest term that each group has shown.
     terms: BTreeMap<GroupId, u64>,
     pub last_election_at: Time,
     /// The one machine that may lack something that it once had on disk.
@@ -39,7 +40,7 @@ impl Operator {
         views.any(|view| view.id == group)
     }
 
-    /// For the story of a run that failed.
+    /// Logs the state of the cell, to help with debugging a run that failed.
     pub fn describe(&self, machines: &[Machine]) {
         for (index, view) in self.views.iter().enumerate() {
             for group in view.iter().flat_map(|(_, overview)| &overview.groups) {
@@ -68,7 +69,7 @@ impl Operator {
         self.groups().map(|view| view.id).collect::<BTreeSet<_>>().len()
     }
 
-    /// The machines that hold a group, its leader's first.
+    /// Returns the machines that hold a group, with the leader's first.
     pub fn replicas(&self, group: GroupId) -> Option<Vec<usize>> {
         let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);
         let view = leaders.max_by_key(|view| view.term)?;
@@ -77,8 +78,9 @@ impl Operator {
         Some(replicas.into_iter().map(machine_of).collect())
     }
 
-    /// A replaced replica is dismissed only once every member knows that it is out, and a member on
-    /// a slow host may never catch up that far.
+    /// Whether this machine may still hold a replica that was replaced. Such a replica is dismissed
+    /// only once every member knows that it is out, and a member on a slow host may never catch up
+    /// that far.
     fn awaits_dismissal(&self, machine: usize, group: GroupId, hosts: &[Machine]) -> bool {
         let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);
         let is_slow = |host: &Machine| !host.is_healthy() && !host.is_lost();
@@ -88,9 +90,10 @@ impl Operator {
         })
     }
 
-    /// Why the cell is not whole: whole means that every group has a leader and three replicas
-    /// that keep up, or as many as there are hosts left, and that no segment is damaged. A sick
-    /// host may lead or lag, and nothing is asked of it, but one that is lost must be replaced.
+    /// Says why the cell is not whole, or returns `None` if it is. Whole means that no segment is
+    /// damaged, and that every group has a leader and three replicas that keep up, or as many as
+    /// there are hosts left. A host with a lasting fault may lead or lag, but one that is lost must
+    /// be replaced.
     pub fn problem(&self, hosts: &[Machine]) -> Option<String> {
         let (mut groups, mut led) = (Vec::new(), Vec::new());
         for (index, machine) in hosts.iter().enumerate().filter(|(_, machine)| !machine.is_lost()) {

@@ -1,7 +1,7 @@
-//! Checks the promises, from what clients send and get and from the bytes on disks.
+//! The oracle checks the promises, from what clients send and get and from the bytes on disks.
 //!
-//! It keeps its own history and shares no logic with the server, so that one mistake cannot be
-//! made in both. Only the checks in `raft` look inside a host.
+//! It keeps its own history and shares no logic with the server, so that one mistake cannot be made
+//! in both. Only the checks in `raft` look inside a host.
 
 mod archive;
 mod bystander;
@@ -31,7 +31,7 @@ use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
-    /// As numbered in `audit/PROMISES.md`, or a word for what is not among those.
+    /// The promise's number in `audit/PROMISES.md`, or a word for a check that has no number there.
     pub promise: &'static str,
     pub what: String,
 }
@@ -42,7 +42,7 @@ impl fmt::Display for Violation {
     }
 }
 
-/// Counts the runs in which every copy of something was destroyed, and the cell said so.
+/// The tally's key for runs in which every copy of something was destroyed, and the cell said so.
 pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
 
 type Verdict = Result<(), Violation>;
@@ -53,7 +53,7 @@ fn require<T: Into<String>>(promise: &'static str, holds: bool, or: impl FnOnce(
 
 pub struct Oracle {
     pub now: Time,
-    /// One for each match of the scenario.
+    /// A model of each match of the scenario.
     pub models: Vec<MatchModel>,
     pub disks: Disks,
     pub pace: Pace,
@@ -86,7 +86,7 @@ impl Oracle {
         self.models.push(MatchModel::new(spec, recorded));
     }
 
-    /// Follows one session, from its start.
+    /// Returns a checker that follows one client's session from its start.
     pub fn checker(
         &mut self,
         room: usize,
@@ -122,7 +122,8 @@ impl Oracle {
         self.judge(require(promise, holds, or));
     }
 
-    /// A replay must have every turn that anyone has received, and end with the last (P18).
+    /// Checks P18 (nothing saved is lost): a replay must have every turn that anyone has received,
+    /// and end with the last one.
     pub fn on_replay(&mut self, room: usize, turns: &[u8]) {
         let model = &mut self.models[room];
         let turns: Vec<_> = frames(turns).collect();
@@ -135,7 +136,7 @@ impl Oracle {
         self.tally.add("replays checked", 1);
     }
 
-    /// Frames that one host sends to another, whether or not they arrive.
+    /// Checks the frames that one host sends to another, whether or not they arrive.
     pub fn on_peer_frames(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
         for (group, message) in frames(bytes).filter_map(inspect::raft_message) {
             let verdict = self.raft.on_sent(from, to, group, &message);
@@ -143,7 +144,7 @@ impl Oracle {
         }
     }
 
-    /// A host's replicas, at the end of a pass of its loop.
+    /// Checks a host's replicas, at the end of an iteration of its loop.
     pub fn on_pass(&mut self, machine: usize, host: &Host, checked: &mut Checked) {
         self.check_releases(host);
         for replica in host.active_replicas() {
@@ -152,7 +153,7 @@ impl Oracle {
         }
     }
 
-    /// What a host did, when its process ends.
+    /// Adds a host's statistics to the tally, when its process ends.
     pub fn count(&mut self, stats: Stats) {
         self.expect("protocol", stats.frames_malformed == 0, || "a host got a malformed frame");
         self.tally.add("elections", stats.elections);
@@ -167,7 +168,7 @@ impl Oracle {
         if let Some(violation) = self.first_violation {
             return Err(violation);
         }
-        self.tally.peak("directories founded at most", self.raft.directories.len() as u64);
+        self.tally.peak("key groups founded at most", self.raft.key_groups.len() as u64);
         for model in &self.models {
             self.tally.add("turns", model.turns().into());
             model.check_losses()?;

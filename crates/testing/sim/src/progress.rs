@@ -1,8 +1,9 @@
-//! The liveness checks: what must happen once the faults are over, and how soon.
+//! The liveness checks, which say what must happen once the faults are over, and how soon.
 //!
 //! Every match must be created and resume, the cell must become whole, and its elections must stop.
-//! A long run then skips hours and asks for the same again. Last, every match must end and reach
-//! the archive. All of this is required around a host that stays sick or is gone for good.
+//! A long run then skips ahead in time and requires the same again. Last, every match must end and
+//! reach the archive. All of this is required even if one host has a lasting fault or is gone for
+//! good.
 
 use crate::bot::Behaviour;
 use crate::fault::{Fault, Planned, Target};
@@ -12,21 +13,24 @@ use crate::sim::Sim;
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// After the faults, turns must flow again within this: P8 (failover time).
+/// After the faults, turns must flow again within this time. P8 (failover within 2 s) allows it
+/// once a lost majority is back.
 const RESUME_WITHIN: Duration = Duration::from_secs(30);
 
-/// And within this, every match has ended and is in the archive, and the cell is whole.
+/// Within this time after the faults, every match must be in the archive and the cell must be
+/// whole.
 const FINISH_WITHIN: Duration = Duration::from_secs(90);
 
-/// Beside a sick host, a time this long in which no group holds an election must come.
+/// If a host has a lasting fault, there must come a stretch this long with no election in any
+/// group.
 const ELECTIONS_STOP_FOR: Duration = Duration::from_secs(10);
 
-/// How much later than the others that requirement must be met. A handover that fails is tried
-/// again, each time after a longer wait.
+/// How much extra time is allowed for that stretch to come. A handover that fails is tried again,
+/// each time after a longer wait.
 const ELECTIONS_STOP_WITHIN: Duration = Duration::from_secs(30);
 
-/// Beside the directory, a cell may have this many groups for each that its matches would fill,
-/// and this many more for each host.
+/// Besides its key group, a cell may have this many groups for each one that its matches would
+/// fill, and `SPARE_GROUPS_PER_HOST` more for each host.
 const PLACES_PER_MATCH: usize = 3;
 const SPARE_GROUPS_PER_HOST: usize = 4;
 
@@ -34,7 +38,8 @@ const SPARE_GROUPS_PER_HOST: usize = 4;
 const LEAP: Duration = Duration::from_secs(60);
 
 impl Sim<'_> {
-    /// Called twice a second once the faults are over, with the reason why the cell is not whole.
+    /// Runs the liveness checks. It is called twice a second once the faults are over, and
+    /// `problem` says why the cell is not whole.
     pub fn demand_progress(&mut self, problem: Option<String>) {
         let is_leaping = !self.world.skipped.is_zero() && self.has_time_to_skip();
         self.check_group_count();
@@ -67,13 +72,15 @@ impl Sim<'_> {
         self.world.events.now > self.heal_at + after_the_faults
     }
 
-    /// No operator gives a lost host up, so the cell may take this long to do so by itself.
+    /// How long the cell may take to replace a lost host by itself, since no operator gives that
+    /// host up.
     fn time_to_replace(&self) -> Duration {
         let is_needed = self.hosts().len() > 3 && self.hosts().iter().any(Machine::is_lost);
         if is_needed { self.world.scenario.config.replace_after } else { Duration::ZERO }
     }
 
-    /// Groups must follow the number of matches, and not the number of faults.
+    /// Checks that the number of groups follows the number of matches, and not the number of
+    /// faults.
     fn check_group_count(&mut self) {
         let (scenario, groups) = (self.world.scenario, self.world.operator.group_count());
         let filled = scenario.matches.len().div_ceil(scenario.config.rooms_per_group);
@@ -145,7 +152,8 @@ impl Sim<'_> {
         (0..self.matchmakers.len()).find_map(|room| self.left_to_do(room))
     }
 
-    /// A leap would rightly cut short the time that an ended match waits for its last clients.
+    /// Whether time may be skipped now. It may not while a match is ending, because that would
+    /// rightly cut short the match's wait for its last clients.
     fn every_match_is_live_or_over(&self) -> bool {
         let mut matchmakers = self.matchmakers.iter().enumerate();
         matchmakers.all(|(room, it)| it.end_at == Time::NEVER || self.left_to_do(room).is_none())
@@ -155,7 +163,7 @@ impl Sim<'_> {
         self.world.skipped < self.world.scenario.skip
     }
 
-    /// Each leap is one more fault, so the time limits count from the last.
+    /// Skips one step of time. That counts as one more fault, so the time limits start again.
     fn skip_ahead(&mut self) {
         let (at, lasts) = Default::default();
         self.inject(Planned {
@@ -167,8 +175,9 @@ impl Sim<'_> {
         self.heal_at = self.world.events.now;
     }
 
-    /// After a long run, no host may keep a segment of a group that it does not hold. The sweep
-    /// waits while any host is unwell, since the group might yet need those files.
+    /// Describes a segment that a host still keeps, after a long run, of a group that it does not
+    /// hold. A host rightly keeps such files while any host is degraded, since the group might yet
+    /// need them.
     fn unswept_segment(&self) -> Option<String> {
         let was_long = !self.world.scenario.skip.is_zero() && !self.has_time_to_skip();
         let hosts =

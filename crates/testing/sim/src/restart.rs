@@ -1,9 +1,9 @@
-//! Runs that are full of restarts, and when the guarantees allow a cell to wait for `accept-loss`.
-//! In every other run it must mend itself.
+//! Scenarios that are full of restarts, and the rule for when the guarantees allow a cell to wait
+//! for an operator's `accept-loss`. In every other case the cell must recover by itself.
 //!
-//! The need for an operator is judged from the faults alone, and never from what the hosts say that they wait for.
-//! Beside a host that is gone for good, an operator is needed only if another host cannot prove its
-//! disk current. Killing, draining, freezing or cutting off a host never brings that about.
+//! The rule looks only at the faults, and never at what the hosts say that they wait for. Beside a
+//! host that is gone for good, an operator is needed only if another host cannot prove its disk
+//! current. Killing, draining, freezing or cutting off a host never brings that about.
 
 use crate::disk::Damage;
 use crate::event_queue::ms;
@@ -35,8 +35,8 @@ const DECEPTIVE: [Fault; 3] = [
 ];
 
 impl Scenario {
-    /// The seed's cluster and matches, with restarts for faults. In half of the seeds a host has been
-    /// destroyed first. In the others, old disks are mixed in.
+    /// Returns the seed's cluster and matches, with restarts as the faults. In half of the seeds a
+    /// host is destroyed first. In the others, some hosts come back on old disks.
     pub fn with_restarts(seed: u64) -> Scenario {
         let (rng, drawn) = (&mut Rng::with_seed(!seed).fork(), Scenario::from_seed(seed));
         let (mut faults, mut kinds, mut at) = (Vec::new(), PROVABLE.to_vec(), ms(4000));
@@ -44,7 +44,8 @@ impl Scenario {
         if rng.bool() {
             let target = any_replica(rng);
             faults.push(Planned { at, lasts: Duration::ZERO, target, fault: Fault::Destroy });
-            // A reboot needs quiet to get by without an operator, so most such seeds go without.
+            // A reboot needs no operator only if nothing else happens meanwhile, so most seeds have
+            // no reboots.
             let reboots = rng.u32(..3) == 0;
             kinds.retain(|&kind| reboots || kind != Fault::Reboot);
         } else {
@@ -68,7 +69,8 @@ pub struct Need {
     is_whole: bool,
     /// A reboot is under way. Its goodbye needs the other survivor to stay up and in touch.
     is_rebooting: bool,
-    /// A cell looks whole while a host drains, though that host is about to stop.
+    /// When the last drain ends. A cell looks whole while a host drains, though that host is about
+    /// to stop.
     last_drain_ends: Time,
     for_accept_loss: bool,
     /// A script has had the loss accepted. That must be enough, whatever happens afterwards.
@@ -76,7 +78,7 @@ pub struct Need {
 }
 
 impl Sim<'_> {
-    /// Takes account of a fault that is about to strike the machine `at`.
+    /// Notes whether a fault that is about to hit the machine `at` will make an operator necessary.
     pub fn weigh_need_for_operator(&mut self, fault: Fault, at: usize, lasts: Duration) {
         use Fault::*;
         let hosts = &self.machines[..self.world.scenario.hosts];
@@ -110,7 +112,8 @@ impl Sim<'_> {
         }
     }
 
-    /// The operator's look at the cell. Once the faults are over, it accepts the losses that it must.
+    /// Acts as the operator: once the faults are over, it accepts the losses that the rule allows
+    /// it to.
     pub fn accept_losses_if_needed(&mut self, is_whole: bool, healed: bool) {
         let need = &mut self.world.operator.need;
         need.is_whole = is_whole && self.world.events.now > need.last_drain_ends;

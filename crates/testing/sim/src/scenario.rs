@@ -1,8 +1,10 @@
-//! What a seed stands for: a cluster, its matches and their players, and a list of faults.
+//! A scenario is what a seed stands for: a cluster, its matches and their players, and a list of
+//! faults.
 //!
-//! A seed picks the mix of faults as well as the faults, so that some runs hammer on one thing.
-//! Timers that are a minute long in production are seconds here, so that a short run compactions
-//! segments, replaces hosts and lets go of archived matches.
+//! A seed picks which kinds of fault to use as well as the faults themselves, so that some runs
+//! stress one mechanism hard (swarm testing). Timers that are a minute long in production take
+//! seconds here, so that even a short run compacts logs, replaces hosts and releases archived
+//! matches.
 
 use crate::bot::Behaviour;
 use crate::disk::Damage;
@@ -15,24 +17,26 @@ use ironfield_protocol::{CellId, MatchSpec, NodeId};
 use std::ops::Range;
 use std::time::Duration;
 
-/// By now the cell has formed, and its first matches are under way.
+/// When faults begin in most runs. By then the cell has formed and its first matches are under way.
 const FIRST_FAULT: Duration = ms(5000);
 
-/// In a calm run, the time from one fault's undoing to the next fault.
+/// When faults come one at a time, the wait between undoing one and injecting the next.
 const GAP_BETWEEN_FAULTS: Duration = ms(5000);
 
-/// Those measured between real machines were of 240 to 1,040 ms.
+/// How long a stalled path holds packets back. Stalls between real machines lasted 240 to 1,040 ms.
 const STALL_MS: Range<u64> = 240..1300;
 const BETWEEN_STALLS_MS: Range<u64> = 300..3000;
 
-/// One storm in this many has a fault that never heals, beside a machine that may be destroyed.
+/// Of the runs with overlapping faults, one in this many has a fault that never heals. That is in
+/// addition to a machine that may be destroyed.
 const LASTING_ONE_IN: u32 = 5;
 
-/// Long enough for the sweeps that come every ten minutes, and for idempotency keys to expire.
+/// How much time a long run skips. It is enough for the sweeps that come every ten minutes, and for
+/// idempotency keys to expire.
 const LONG_RUN: Duration = Duration::from_secs(70 * 60);
 const LONG_RUNS_ONE_IN: u32 = 40;
 
-/// What may last for ever, beside a slow disk or link.
+/// The faults that may last for ever, in addition to a slow disk or a slow link.
 const LASTING: [Fault; 9] = [
     Fault::Undiallable,
     Fault::Undiallable,
@@ -45,6 +49,7 @@ const LASTING: [Fault; 9] = [
     Fault::DiskFull,
 ];
 
+/// The faults that affect one machine, and so may be used when faults come one at a time.
 const ONE_MACHINE: [Fault; 16] = [
     Fault::Kill,
     Fault::PowerLoss,
@@ -64,6 +69,7 @@ const ONE_MACHINE: [Fault; 16] = [
     Fault::Swap(Damage::Corruption),
 ];
 
+/// The faults that are used only when faults may overlap.
 const WIDER: [Fault; 12] = [
     Fault::BitRot,
     Fault::Deafen,
@@ -79,6 +85,7 @@ const WIDER: [Fault; 12] = [
     Fault::StaleMajorityBySwap(Damage::Rollback),
 ];
 
+/// Whether the faults of a run may overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultMode {
     /// One machine fails at a time, so the promises about time are checked too.
@@ -91,11 +98,11 @@ pub enum FaultMode {
 pub struct Scenario {
     pub seed: u64,
     pub fault_mode: FaultMode,
-    /// The first machines are hosts.
+    /// How many hosts there are. They run on the machines with the lowest numbers.
     pub hosts: usize,
-    /// When the last of them joins the cell.
+    /// When the last host joins the cell.
     pub last_host_at: Duration,
-    /// The machines with an edge. One that is not a host is a gateway.
+    /// The machines that run an edge. Such a machine is a gateway if it is not also a host.
     pub edges: Vec<usize>,
     pub config: Config,
     pub upstream_delay: Duration,
@@ -105,9 +112,10 @@ pub struct Scenario {
     pub standbys: bool,
     pub matches: Vec<MatchPlan>,
     pub faults: Vec<Planned>,
-    /// Whatever is still broken is mended now, unless it was planned to last for ever.
+    /// When every remaining fault is undone, except those that were planned to last for ever.
     pub heal_at: Duration,
-    /// Once the cell has settled after that, this much time is skipped under the live matches.
+    /// How much time is skipped while the matches are live, once the cell has settled after
+    /// `heal_at`.
     pub skip: Duration,
 }
 
@@ -115,14 +123,15 @@ pub struct Scenario {
 pub struct MatchPlan {
     pub spec: MatchSpec,
     pub created_at: Duration,
-    /// It is created from a recorded log of this many turns.
+    /// The match is created from a recorded log of this many turns.
     pub recorded_turns: u32,
     pub players: Vec<Behaviour>,
     /// When players begin to misbehave.
     pub misbehaves_from: Duration,
     pub spectators_at: Vec<Duration>,
     pub pause_at: Option<Duration>,
-    /// If `None`, it is ended once it has shown that it outlived the faults.
+    /// When the match is ended. If `None`, it is ended once it has been seen to resume after the
+    /// faults.
     pub end_at: Option<Duration>,
 }
 
@@ -144,7 +153,8 @@ impl Scenario {
         let heal_at = FIRST_FAULT + ms(rng.u64(6000..22_000));
         let fault_mode =
             if rng.u32(..4) == 0 { FaultMode::OneAtATime } else { FaultMode::Overlapping };
-        // Now and then, enough groups for recovery and repair to run into their budgets.
+        // One seed in 50 has so many groups that recovery and repair reach their limits on
+        // concurrency.
         let crowd = if seed % 50 == 49 { 10 } else { 0 };
         let grows = hosts > 3 && fault_mode == FaultMode::Overlapping && rng.u32(..4) == 0;
         let mut scenario = Scenario {
@@ -179,14 +189,16 @@ impl Scenario {
         }
         if rng.u32(..LONG_RUNS_ONE_IN) == 0 {
             scenario.skip = LONG_RUN;
-            // A player who takes a few seconds to reconnect is away for minutes of skipped time.
+            // A player who takes a few seconds to reconnect is away for minutes of skipped time,
+            // which must not count as abandoning the match.
             scenario.matches.iter_mut().for_each(|plan| plan.spec.abandon_after_s = 86_400);
         }
         scenario
     }
 
-    /// The seed's cluster and matches, with no faults but paths that stall, one at a time. Each is
-    /// between a leader and an edge, or now and then any two machines.
+    /// Returns the seed's cluster and matches, with paths that stall one at a time as the only
+    /// faults. Most of those paths are between a leader and an edge, and some are between any two
+    /// machines.
     pub fn with_stalls(seed: u64) -> Scenario {
         let (fault_mode, last_host_at, faults) =
             (FaultMode::OneAtATime, Duration::ZERO, Vec::new());
@@ -220,17 +232,18 @@ impl Scenario {
             self.faults.push(Planned { at, lasts, target, fault });
         }
         if rng.u32(..LASTING_ONE_IN) == 0 {
-            // The other faults would often hide a loop, by leaving the sick host nothing to lead.
+            // Often drop the other faults. They could hide an election loop, by leaving the
+            // affected host with no group to lead.
             self.faults.truncate(pick(rng, &[0, 1, usize::MAX, usize::MAX]));
             let (at, lasts) = (some_time(rng, self.heal_at), Planned::FOR_EVER);
             let (target, fault) = (self.draw_host(rng), draw_gray_failure(rng, &LASTING));
             if let Fault::SlowLink(lag) = fault {
-                // A late joiner gets one segment's turns for each round trip. It could never catch up
-                // if the compactions, shrunk from 30 s, came as often as those.
+                // A late joiner gets one segment's turns in each round trip. It could never catch
+                // up if compactions, which come every 30 s in production, came that often here.
                 self.config.compact_every = self.config.compact_every.max(10 * lag);
             }
             if fault == Fault::CutOneLink {
-                // It affects two hosts, so one more fault could cost a group its majority.
+                // A cut link affects two hosts, so one more fault could cost a group its majority.
                 self.faults.clear();
             }
             self.faults.push(Planned { at, lasts, target, fault });
@@ -276,10 +289,10 @@ impl Scenario {
     }
 }
 
-/// A slow disk, a slow link, or one of `others`.
+/// Draws a slow disk, a slow link, or one of `others`.
 fn draw_gray_failure(rng: &mut Rng, others: &[Fault]) -> Fault {
-    // From 8 ms to 2 s, with each doubling as likely as the next: any timeout may hide a band of
-    // delays that it gets wrong.
+    // The delay is from 8 ms to 2 s, with each doubling as likely as the next. Any timeout may have
+    // a narrow band of delays that it handles badly, and this spread finds such bands.
     let least = 8 << rng.u32(..8);
     let delay = ms(rng.u64(least..2 * least));
     let other = pick(rng, others);
@@ -318,7 +331,8 @@ impl MatchPlan {
     }
 }
 
-/// At least one seat is honest, and at least two beside a pair of colluders.
+/// Draws each seat's behaviour. At least one seat is honest, and at least two are if a pair
+/// colludes.
 fn draw_players(rng: &mut Rng) -> Vec<Behaviour> {
     use Behaviour::*;
     let mut players = match rng.u32(..8) {

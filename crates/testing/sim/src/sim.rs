@@ -1,4 +1,5 @@
-//! The run itself: events in order of time, first under faults and then until all is well.
+//! The main loop of a run. It handles events in order of time, first under faults and then until
+//! every match has been archived.
 
 use crate::bot::Bot;
 use crate::event_queue::{Event, EventQueue, ms};
@@ -22,10 +23,11 @@ const PERIODS_PER_BACKUP: u32 = 20;
 /// How long a run goes on after the faults, if they have destroyed every copy of something.
 const AFTER_A_LOSS: Duration = Duration::from_secs(10);
 
-/// A hundred times what a run needs: something is spinning.
+/// The most events in one run. It is a hundred times what a run needs, so reaching it means that
+/// something is in a busy loop.
 const EVENTS_MAX: u32 = 10_000_000;
 
-/// What machines, bots and matchmakers share.
+/// The state that machines, bots and matchmakers share.
 pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub events: EventQueue,
@@ -35,19 +37,20 @@ pub struct World<'a> {
     pub builds: Builds,
     pub archive_down: bool,
     pub a_disk_has_filled: bool,
-    /// How far every server's clock has leapt, by [`Fault::SkipTime`](crate::Fault::SkipTime).
+    /// How far every server's clock has jumped through [`Fault::SkipTime`](crate::Fault::SkipTime).
     pub skipped: Duration,
     /// A fault that waits for a [`Target::Busy`].
     pub armed_fault: Option<Planned>,
 }
 
 impl World<'_> {
-    /// How many of the hosts are in the roster by now.
+    /// How many of the hosts have joined the cell by now.
     pub fn roster(&self) -> usize {
         self.scenario.hosts - usize::from(self.events.now < Time::ZERO + self.scenario.last_host_at)
     }
 
-    /// For a new connection. A few are slow in a storm, so that messages overtake each other.
+    /// Draws the delay of a new connection between servers. When faults overlap, a few connections
+    /// are slow, so that messages overtake each other.
     pub fn upstream_delay(&mut self) -> Duration {
         let stormy = self.scenario.fault_mode == FaultMode::Overlapping;
         let slow = stormy && self.events.one_in(12);
@@ -72,7 +75,8 @@ pub struct Sim<'a> {
     pub matchmakers: Vec<Matchmaker>,
     pub heal_at: Time,
     pub bots: Vec<Bot>,
-    /// Who has yet to join which match, and when: a seat, or a spectator.
+    /// The clients that have yet to join: when, which match, and which seat, or `None` for a
+    /// spectator.
     arrivals: Vec<(Time, usize, Option<Seat>)>,
     periods: u32,
     pub finished: bool,
@@ -117,7 +121,7 @@ impl<'a> Sim<'a> {
 
     pub fn run(mut self) -> Result<Tally, Violation> {
         while !self.finished && !self.world.oracle.has_failed() {
-            let event = self.world.events.advance().expect("the rounds never stop");
+            let event = self.world.events.advance().expect("the periodic tasks never stop");
             let (events, oracle) = (&self.world.events, &mut self.world.oracle);
             oracle.now = events.now;
             oracle.expect("progress", events.planned < EVENTS_MAX, || "something is spinning");

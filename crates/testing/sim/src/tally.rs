@@ -1,4 +1,5 @@
-//! What a run exercised. A check that was never put to the test proves nothing, so this is counted.
+//! Counts of what a run exercised. A check that was never put to the test proves nothing, so tests
+//! look at these counts as well as at violations.
 
 use std::collections::BTreeMap;
 use std::fmt;

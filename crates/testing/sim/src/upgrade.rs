@@ -1,5 +1,5 @@
-//! Two versions at once: which build each machine runs, the operator's plan for an upgrade, and
-//! the rules that an upgrade must keep.
+//! Cells that run two versions at once. This module has the build that each machine runs, the
+//! operator's plan for an upgrade, and the rules that an upgrade must keep.
 //!
 //! A build is known here by the newest format that it speaks. The newest build of all speaks
 //! [`Format::REHEARSAL`], which differs from every real format by a command and a checkpoint field.
@@ -16,11 +16,11 @@ use ironfield_protocol::format::{Format, Unreadable};
 
 /// What has been seen of the machines' builds, from outside their cores.
 pub struct Builds {
-    /// What each machine runs, or last ran.
+    /// The build that each machine runs, or last ran.
     running: [Format; MACHINES_MAX],
-    /// What each will run from its next start on.
+    /// The build that each machine will run from its next start on.
     installed: [Format; MACHINES_MAX],
-    /// The newest that each has ever run.
+    /// The newest build that each machine has ever run.
     ever_run: [Format; MACHINES_MAX],
     /// The newest format that each host has adopted, and that any host has used.
     adopted: [Format; MACHINES_MAX],
@@ -52,7 +52,8 @@ impl Builds {
         self.of(one).min(self.of(other))
     }
 
-    /// A host gives up its way back only once the `hosts` that it knows have all been upgraded.
+    /// Checks that a host adopts a format, which rules out a rollback, only once the `hosts` that
+    /// it knows have all been upgraded.
     pub fn on_adopted(
         &mut self,
         machine: usize,
@@ -65,7 +66,7 @@ impl Builds {
         self.adopted[machine] = self.adopted[machine].max(format);
     }
 
-    /// A format is first used only once all those hosts have adopted it.
+    /// Checks that a format is first used only once all those hosts have adopted it.
     pub fn on_used(&mut self, format: Format, hosts: usize, oracle: &mut Oracle) {
         if format > self.in_use {
             let is_due = self.adopted[..hosts].iter().all(|&it| it >= format);
@@ -75,7 +76,8 @@ impl Builds {
         }
     }
 
-    /// A host may refuse to run only if it is older than what it, or the cell, has moved on to.
+    /// Checks that a host refuses to run only if its build is older than the format that it, or the
+    /// cell, has moved on to.
     pub fn on_halted(&mut self, machine: usize, why: &Unreadable, oracle: &mut Oracle) {
         let required = self.adopted[machine].max(self.in_use);
         oracle.expect("formats", self.of(machine) < required, || why.to_string());
@@ -91,7 +93,8 @@ impl Builds {
 }
 
 impl Sim<'_> {
-    /// The process of a host that has halted ends, and the operator starts the build that it needs.
+    /// Ends the process of each host that has halted, and starts the build that it needs, as an
+    /// operator would.
     pub fn replace_refused_builds(&mut self) {
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let is_running = self.world.net.machine_state[index] == MachineState::Running;
@@ -135,7 +138,8 @@ impl Scenario {
                 }));
                 at += ms(rng.u64(1900..2500));
             }
-            // Long enough, as a rule, for a cell that is going to move on to do so.
+            // This wait is usually long enough for the cell to move to the new format, if it is
+            // going to.
             at += ms(rng.u64(..5000));
         }
         (scenario.config.format_max, scenario.heal_at) = (old, scenario.heal_at.max(at));

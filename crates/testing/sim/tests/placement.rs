@@ -1,4 +1,4 @@
-//! One sick host costs only itself: the others go on recovering, founding groups and taking matches.
+//! A faulty host costs only itself: the others go on recovering, founding groups and taking matches.
 
 mod script;
 

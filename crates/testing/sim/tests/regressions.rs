@@ -28,10 +28,10 @@ fn a_key_group_that_vanishes_with_its_founder_is_founded_again() {
             cell.faults = vec![fault(from + step, cut, FOUNDER, 550), wipe];
         })
     };
-    // The invitations of a deaf founder still arrive, so only a mute one takes its directory along.
+    // The invitations of a deaf founder still arrive, so only a mute one takes its key group along.
     cut_off(Fault::Deafen, 100);
     let tally = cut_off(Fault::Mute, 95);
-    assert!(tally.get("directories founded at most") > 1, "the first directory never vanished");
+    assert!(tally.get("key groups founded at most") > 1, "the first key group never vanished");
 }
 
 #[test]

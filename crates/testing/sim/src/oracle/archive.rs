@@ -1,4 +1,4 @@
-//! Checks that no match is released before the archive has it safely: P18 (whole replays).
+//! Checks that no match is released before the archive has it safely: P18 (nothing saved is lost).
 //!
 //! It goes by the writes that reached a folder or the bucket, and not by what a host believes.
 
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 enum Part {
     Replay,
     Status,
-    /// Its result, in any batch of the feed.
+    /// The match's result, in any batch of the results feed.
     Result,
 }
 
@@ -60,6 +60,7 @@ impl Oracle {
         }
     }
 
+    /// Returns the matches whose results are in this batch, and checks that its name is not reused.
     /// A reader's cursor moves past a batch, so another batch under the same name would be missed.
     fn results_in(&mut self, name: Name, json: &Bytes) -> Vec<MatchId> {
         let is_same = self.archived.batches.entry(name).or_insert_with(|| json.clone()) == json;
@@ -72,7 +73,7 @@ impl Oracle {
         batch.events.into_iter().filter_map(result).collect()
     }
 
-    /// What an archiver tells its replica core.
+    /// Checks what an archiver tells its host's core about a match.
     pub fn on_archive_verdict(&mut self, id: MatchId, is_safe: bool) {
         self.tally.add("archive jobs failed", u64::from(!is_safe));
         if let Some(room) = self.room_of(id).filter(|&room| is_safe && !self.models[room].archived)
@@ -81,7 +82,7 @@ impl Oracle {
         }
     }
 
-    /// What the replica core then does.
+    /// Checks that the host's core has released only matches that are safe in the archive.
     pub(super) fn check_releases(&mut self, host: &Host) {
         let is_lost = |id| host.has_released(id);
         let lost =

@@ -8,7 +8,7 @@ use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
 
 pub struct Bystander {
-    /// A client that dials this node is no bystander.
+    /// The gateway that fails. A client that dials it is not a bystander.
     pub failing_gateway: NodeId,
     last_arrival: Option<Time>,
     /// The most by which a run of turns that ends with the last one was late.

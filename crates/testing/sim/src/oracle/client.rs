@@ -1,4 +1,5 @@
-//! Follows one session: all that it sends, receives and computes goes past the oracle here.
+//! Checks one client's session. Everything that the client sends, receives and computes is shown to
+//! the oracle here.
 
 use super::bystander::Bystander;
 use super::model::{Report, Sent};
@@ -20,15 +21,16 @@ pub struct ClientChecker {
     next_to_arrive: TurnNumber,
     next_to_play: TurnNumber,
     newest_seq: Option<InputSeq>,
-    /// When the turn with its newest acknowledged input closed.
+    /// When the turn with the client's newest acknowledged input closed.
     acknowledged: Time,
-    /// When its last turn arrived, if it is level with its match and that was not paused.
+    /// When the client's last turn arrived, if it has caught up and the match was not paused.
     last_arrival: Option<Time>,
     behind: Duration,
-    /// When it set out to join, until it first got there.
+    /// When the client began to join. It is kept until the client has first caught up.
     joined: Time,
     level: bool,
-    /// It started from a forged snapshot. Whether that should have been served is P16's question.
+    /// Whether the client started from a forged snapshot. The check of P16 (colluders do not win)
+    /// decides whether that snapshot should have been served.
     misled: bool,
     bystander: Option<Bystander>,
 }
@@ -71,7 +73,8 @@ impl ClientChecker {
         }
     }
 
-    /// Whether a player has had an input saved since `time`, or a spectator is level with the match.
+    /// Whether a player has had an input saved since `time`, or a spectator has caught up with the
+    /// match.
     pub fn is_progressing(&self, time: Time, oracle: &Oracle) -> bool {
         let model = &oracle.models[self.room];
         let behind = model.spec.spectator_delay_turns + u32::from(model.spec.turn_hz);
@@ -212,7 +215,7 @@ impl ClientChecker {
         self.judge(verdict, oracle);
     }
 
-    /// The game has made or loaded a world, whose next turn is this.
+    /// Notes that the game has made or loaded a world, whose next turn is `next`.
     pub fn began(&mut self, next: TurnNumber) {
         self.next_to_play = next;
     }

@@ -1,4 +1,5 @@
-//! P17: every run of disagreement between two seats is flagged in time, and nothing else is.
+//! Checks P17 (divergence flagged): every run of disagreement between two seats is flagged in time,
+//! and nothing else is flagged.
 
 use super::model::{MatchModel, Report};
 use super::{Verdict, require};
@@ -34,7 +35,7 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     Ok(())
 }
 
-/// Two seats disagree between turns at which they agreed.
+/// A run of turns on which two seats disagree, between two turns on which they agreed.
 struct Run {
     after: Option<TurnNumber>,
     before: TurnNumber,

@@ -1,4 +1,5 @@
-//! The oracle's own history of one match: each turn as it was first seen, and all that seats sent.
+//! The oracle's own model of one match. It holds each turn as it was first seen, and everything
+//! that the seats sent.
 
 use super::disks::Disks;
 use super::{Verdict, Violation, require};
@@ -11,7 +12,7 @@ use ironfield_protocol::{
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How far ahead of its rate a match may get, in all (P9).
+/// How far ahead of its rate a match may get in all, under P9 (never faster).
 const TIMER_SLACK: Duration = Duration::from_millis(5);
 
 struct SavedTurn {
@@ -48,9 +49,9 @@ pub struct MatchModel {
     complete: bool,
     /// The earliest that the next turn may close.
     next_slot: Time,
-    /// What was sent under each number.
+    /// The inputs that were sent under each seat and number.
     pub sent: BTreeMap<(Seat, InputSeq), Vec<Sent>>,
-    /// Where each input is, and which session sent it.
+    /// The turn that each input is in, and the session that sent it.
     pub landed: BTreeMap<(Seat, InputSeq), (TurnNumber, u32)>,
     newest_seq: BTreeMap<Seat, InputSeq>,
     /// Each input that a session gave up on, and when.
@@ -59,7 +60,7 @@ pub struct MatchModel {
     pub vouches: Vec<(Seat, SnapshotClaim)>,
     /// Each snapshot that a client received.
     pub served: Vec<(TurnNumber, Digest)>,
-    /// Each flagged turn, and the turn that said so.
+    /// Each turn that was flagged as divergent, and the turn that carried the flag.
     pub flags: Vec<(TurnNumber, TurnNumber)>,
     /// When a spectator got each turn or snapshot.
     pub watched: Vec<(Time, TurnNumber)>,
@@ -165,16 +166,17 @@ impl MatchModel {
         self.turns.push(SavedTurn { bytes: turn.bytes().to_vec(), closed, hash: self.game.hash() });
     }
 
-    /// A turn by which the room must have had this report: the first with an input that the same
-    /// session sent after it. That holds whatever failed meanwhile, with no allowance for time.
+    /// Returns a turn by which the room must have had this report. It is the first turn with an
+    /// input that the same session sent after the report. That holds whatever failed meanwhile.
     pub fn heard_by(&self, report: &Report) -> Option<TurnNumber> {
         let first = report.after_seq.map_or(0, |seq| seq + 1);
         let later = self.landed.range((report.seat, first)..=(report.seat, InputSeq::MAX));
         later.map(|(_, at)| *at).find(|(_, session)| *session == report.session).map(|at| at.0)
     }
 
-    /// Every input here is valid, so none is given up on until the last turn has closed. Nor may
-    /// the log have gone past it: a session that lags would hear of that only after the end.
+    /// Checks the inputs that sessions gave up on. Every simulated input is valid, so none may be
+    /// given up before the last turn has closed. Nor may a later input of that seat have been
+    /// saved.
     pub fn check_losses(&self) -> Verdict {
         self.lost.iter().try_for_each(|&(at, seat, seq)| {
             let passed_over = self.newest_seq.get(&seat) >= Some(&seq);
@@ -183,7 +185,8 @@ impl MatchModel {
         })
     }
 
-    /// No spectator got a turn until the match had gone its delay further, or had ended.
+    /// Checks that no spectator got a turn before the match had ended or gone the spectators' delay
+    /// further.
     pub fn check_delay(&self) -> Verdict {
         self.watched.iter().try_for_each(|&(at, n)| {
             let needed = (n + self.spec.spectator_delay_turns).min(self.turns() - 1);

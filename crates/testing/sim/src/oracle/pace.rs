@@ -1,5 +1,6 @@
-//! How long a steady player may wait for a turn (P8, P10, P11) or to join (P13).
-//! Only calm runs are held to it.
+//! Checks how long a well-behaved client waits for a turn, under P8 (failover within 2 s), P10
+//! (keeps the rate) and P11 (a slow player stalls nobody). It also checks P13 (late joiners catch
+//! up). These checks apply only to runs whose faults come one at a time.
 
 use super::{Verdict, require};
 use crate::event_queue::ms;
@@ -8,7 +9,7 @@ use crate::tally::Tally;
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// Each beyond one period.
+/// How late a turn may be, beyond its period: with no fault, and then in the cases that follow.
 const QUIET: Duration = ms(250);
 const HANDOVER: Duration = ms(200);
 const FAILOVER: Duration = ms(2000);
@@ -42,8 +43,9 @@ impl Pace {
         require("P13", to - from <= CATCH_UP, || format!("a join took {:?}", to - from))
     }
 
-    /// P10 is about any run of turns, and gaps that each pass could add up. `behind` is the most by
-    /// which a quiet run that ends at `from` was late, and becomes the same for `to`.
+    /// Checks P10 (keeps the rate) over runs of turns, because gaps that each pass could add up.
+    /// `behind` is the most by which a fault-free run that ends at `from` was late, and is updated
+    /// to the same for `to`.
     pub(super) fn check_run(
         &self,
         (from, to): (Time, Time),

@@ -22,8 +22,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Raft {
     /// An operator who accepts a loss begins a new era, which owes nothing to the one before.
     eras: BTreeMap<(GroupId, u64), Era>,
-    /// Every group that was founded as the cell's directory.
-    pub directories: BTreeSet<GroupId>,
+    /// Every group that was founded as the cell's key group.
+    pub key_groups: BTreeSet<GroupId>,
 }
 
 #[derive(Default)]
@@ -33,7 +33,8 @@ struct Era {
     votes: BTreeMap<(NodeId, u64), NodeId>,
     /// Each host's newest acknowledgement: the leader's term, and the index up to which it matched.
     acknowledged: BTreeMap<NodeId, Position>,
-    /// By index, each with the term of the replica that first took it for committed.
+    /// The committed entries by index, each with the term of the replica that first saw it
+    /// committed.
     committed: BTreeMap<u64, (Entry, u64)>,
 }
 
@@ -65,7 +66,7 @@ impl Raft {
         }
     }
 
-    /// Checks one replica at the end of a pass of its host's loop.
+    /// Checks one replica at the end of an iteration of its host's loop.
     pub fn check(
         &mut self,
         machine: usize,
@@ -75,7 +76,7 @@ impl Raft {
         let (host, ActiveReplica { group, leads, log }) = (node(machine), *replica);
         let known_commit = checked.0.insert(group, log.hard_state.commit);
         if known_commit.is_none() && log.checkpoint.key_group {
-            self.directories.insert(group);
+            self.key_groups.insert(group);
         }
         let era = self.era(group, log.hard_state.term);
         if known_commit.is_none() {
@@ -121,7 +122,8 @@ impl Era {
         })
     }
 
-    /// For a replica that has just begun to take part, after a start.
+    /// Checks that a replica that has just begun to take part, after a start, has forgotten
+    /// nothing.
     fn check_memory(&self, host: NodeId, log: &Log) -> Verdict {
         let last_vote = self.votes.range((host, 0)..=(host, u64::MAX)).next_back();
         // A candidate that has left the group is not asked, and can win nothing.

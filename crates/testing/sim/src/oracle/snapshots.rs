@@ -1,4 +1,5 @@
-//! P15 and P16: which snapshots may be served.
+//! Checks which snapshots are served, under P15 (only attested snapshots) and P16 (colluders do not
+//! win).
 
 use super::flags::PROMPT_TURNS;
 use super::model::MatchModel;
@@ -6,13 +7,13 @@ use super::{Verdict, require};
 use crate::tally::Tally;
 use ironfield_protocol::{Digest, SeatSet, StateHash, TurnNumber};
 
-/// The seats that have vouched for these very bytes so far, and the hash that they gave.
+/// Returns the seats that have vouched for these very bytes so far, and the hash that they gave.
 fn backing(model: &MatchModel, turn: TurnNumber, digest: Digest) -> (SeatSet, Option<StateHash>) {
     let vouches = model.vouches.iter().filter(|(_, c)| (c.turn, c.digest) == (turn, digest));
     (vouches.clone().map(|(seat, _)| *seat).collect(), vouches.map(|(_, c)| c.hash).next())
 }
 
-/// For the moment when a client has received a snapshot with this digest.
+/// Checks a snapshot with this digest, at the moment when a client has received it.
 pub fn check_attested(model: &MatchModel, turn: TurnNumber, digest: Digest) -> Verdict {
     let backers = backing(model, turn, digest).0.len();
     require("P15", backers >= 2, || {

@@ -13,7 +13,7 @@ pub const LEADER: Target = replica(0);
 pub const FOLLOWER: Target = replica(1);
 pub const OTHER_FOLLOWER: Target = replica(2);
 
-/// The host that founds the cell's directory, 100 ms after the start.
+/// The host that founds the cell's key group, 100 ms after the start.
 pub const FOUNDER: Target = Target::Machine(0);
 
 pub const fn replica(rank: usize) -> Target {
