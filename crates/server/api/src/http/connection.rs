@@ -109,7 +109,7 @@ async fn connect(
     if !tls {
         return serve_http(socket, router, caller).await;
     }
-    let mut config = (*node.keys.public_tls()).clone();
+    let mut config = node.keys.api_tls(socket.tcp.local_addr()?.ip());
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket);
     serve_http(tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??, router, caller)

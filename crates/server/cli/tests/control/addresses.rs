@@ -108,15 +108,7 @@ fn passes_name_a_proxy_that_ends_tls_and_a_port_for_all_clients() {
 fn a_name_is_added_to_the_certificate_of_a_running_cluster() {
     let lab = Lab::new(true).with_cell("");
     let old_trust = std::fs::read(lab.path("keys/trust.pem")).unwrap();
-    // Like a browser or curl, and unlike our own tools, this client checks the name that it dials.
-    let is_reached_as = |name: &str| {
-        let api = lab.servers[&1].api;
-        let builder = ironfield_server_api::Client::builder(None)
-            .tls_certs_only(reqwest::Certificate::from_pem_bundle(&old_trust).unwrap())
-            .resolve(name, api);
-        let client = reqwest::blocking::ClientBuilder::from(builder).build().unwrap();
-        client.get(format!("https://{name}:{}/healthz", api.port())).send().is_ok()
-    };
+    let is_reached_as = |name| accepts_certificate(&lab, name, &old_trust);
     assert!(is_reached_as("localhost") && !is_reached_as("four.example.com"));
 
     for name in ["four.example.com", "five.example.com"] {
@@ -128,4 +120,32 @@ fn a_name_is_added_to_the_certificate_of_a_running_cluster() {
 
     let with_port = lab.run(1, "keys add-name keys six.example.com:7000");
     assert!(!with_port.status.success() && text(&with_port).contains("not a host name"));
+}
+
+/// No public authority certifies a private address, yet nodes dial each other's APIs by those.
+#[test]
+fn a_public_certificate_is_shown_by_the_api_only_to_those_who_dial_its_names() {
+    let lab = Lab::new(true);
+    let public = rcgen::generate_simple_self_signed(["play.example.com".into()]).unwrap();
+    std::fs::write(lab.path("keys/public.pem"), public.cert.pem()).unwrap();
+    std::fs::write(lab.path("keys/public-authority.pem"), public.cert.pem()).unwrap();
+    std::fs::write(lab.path("keys/public.key"), public.signing_key.serialize_pem()).unwrap();
+    let lab = lab.with_cell("");
+
+    assert!(accepts_certificate(&lab, "play.example.com", public.cert.pem().as_bytes()));
+    // This is the name that deploy/prometheus.yml asks for.
+    let trust = std::fs::read(lab.path("keys/trust.pem")).unwrap();
+    assert!(accepts_certificate(&lab, "node.ironfield.invalid", &trust));
+    lab.run_ok(2, "admin health");
+}
+
+/// Whether a client that trusts `authorities` can call host 1's API under this name. Like a browser
+/// or curl, and unlike our own tools, it checks that the certificate bears the name.
+fn accepts_certificate(lab: &Lab, name: &str, authorities: &[u8]) -> bool {
+    let api = lab.servers[&1].api;
+    let builder = ironfield_server_api::Client::builder(None)
+        .tls_certs_only(reqwest::Certificate::from_pem_bundle(authorities).unwrap())
+        .resolve(name, api);
+    let client = reqwest::blocking::ClientBuilder::from(builder).build().unwrap();
+    client.get(format!("https://{name}:{}/healthz", api.port())).send().is_ok()
 }

@@ -12,6 +12,7 @@
 //! | `public-authority.pem` | Optional: who signed that one, to be copied into `trust.pem`. |
 //! | `trust.pem` | No secret: what a client needs in order to recognise the cluster. |
 
+mod api_certificate;
 mod issue;
 mod resumption;
 mod tls;
@@ -23,6 +24,7 @@ use crate::lock;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_transport_tls::trust::NODE_NAME;
 use rustls::{ClientConfig, ServerConfig};
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
@@ -191,7 +193,7 @@ impl Keys {
         lock(&self.0.loaded).datagram.clone()
     }
 
-    /// For browsers and the HTTP API. Ask again for each connection, to follow a rotation.
+    /// For WebSocket clients. Ask again for each connection, to follow a rotation.
     pub fn public_tls(&self) -> Arc<ServerConfig> {
         lock(&self.0.loaded).tls.public.clone()
     }
@@ -199,6 +201,11 @@ impl Keys {
     /// The same for the SDK's clients, in TLS 1.3 only, with sessions that any server can resume.
     pub fn resumable_tls(&self) -> Arc<ServerConfig> {
         lock(&self.0.loaded).tls.resumable.clone()
+    }
+
+    /// For one connection to the HTTP API, which was accepted at the address `local`.
+    pub fn api_tls(&self, local: IpAddr) -> ServerConfig {
+        lock(&self.0.loaded).tls.api(local)
     }
 
     pub fn trust(&self) -> Trust {

@@ -1,5 +1,6 @@
 //! Turns the keys directory into rustls configurations.
 
+use super::api_certificate::ApiCertificate;
 use super::resumption::Resumption;
 use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at, read};
 use crate::clock;
@@ -8,10 +9,12 @@ use ironfield_transport_tls::trust::Trust;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use rustls::{DEFAULT_VERSIONS, SupportedProtocolVersion};
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,6 +23,7 @@ pub(super) struct Configs {
     pub resumable: Arc<ServerConfig>,
     pub peer_server: Arc<ServerConfig>,
     pub peer_client: Arc<ClientConfig>,
+    node: Arc<CertifiedKey>,
 }
 
 impl Configs {
@@ -31,6 +35,7 @@ impl Configs {
         let nodes_only = nodes_only.build().map_err(at(&authority))?;
 
         let (chain, key) = identity(&node, &node)?;
+        let certified = CertifiedKey::from_der(chain.clone(), key.clone_key(), &PROVIDER);
         let peer_client = client_builder().with_root_certificates(roots);
         let mut peer_client = peer_client.with_client_auth_cert(chain, key).map_err(at(&node))?;
         peer_client.resumption = rustls::client::Resumption::disabled();
@@ -50,7 +55,15 @@ impl Configs {
             resumable: Arc::new(resumable),
             peer_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, &node, &node)?),
             peer_client: Arc::new(peer_client),
+            node: Arc::new(certified.map_err(at(&node))?),
         })
+    }
+
+    pub fn api(&self, local: IpAddr) -> ServerConfig {
+        let mut config = ServerConfig::clone(&self.public);
+        let (public, node) = (config.cert_resolver, self.node.clone());
+        config.cert_resolver = Arc::new(ApiCertificate { public, node, local });
+        config
     }
 }
 
