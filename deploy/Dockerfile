@@ -1,6 +1,8 @@
-# This file has not been built or run yet. From the repository's root:
+# Build the image from the repository's root, with `docker` or `buildah`. The container runs as user
+# 7000, so that user must own the keys. docs/runbook.md says how to make the keys and host.toml.
 #
 #   docker build -f deploy/Dockerfile -t ironfield .
+#   chown -R 7000 /etc/ironfield/keys
 #   docker run --network host --stop-timeout 35 --ulimit nofile=1048576 \
 #     -v /etc/ironfield:/etc/ironfield:ro -v ironfield:/var/lib/ironfield \
 #     -v /dev/shm:/dev/shm ironfield

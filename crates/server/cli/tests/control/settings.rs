@@ -50,11 +50,13 @@ fn wrong_settings_are_refused_in_words() {
 }
 
 #[test]
-fn the_example_file_is_sound_and_a_flag_wins_over_it() {
+fn the_example_files_are_sound_and_a_flag_wins_over_them() {
     let lab = Lab::new(false);
-    std::fs::copy(root().join("deploy/host.toml"), lab.path("host.toml")).unwrap();
-    // The keys are read once all else has been checked, and before anything is opened.
-    assert_refused(&lab, "host --keys elsewhere --config host.toml", "elsewhere/");
+    for role in ["host", "gateway"] {
+        std::fs::copy(root().join(format!("deploy/{role}.toml")), lab.path("node.toml")).unwrap();
+        // The keys are read once all else has been checked, and before anything is opened.
+        assert_refused(&lab, &format!("{role} --keys elsewhere --config node.toml"), "elsewhere/");
+    }
 }
 
 #[test]
