@@ -133,3 +133,82 @@ Each cure was then checked by someone new, who ran the audit again. **The audit 
 | 29d9735 | Escape the WebSocket bound, since an error that came with a carried byte was forgotten | 14f4c0a |
 
 Accepting and closing at the trunk port are still outside that budget. The suite tests the bounds, but does not replay these attacks.
+
+## After the work on repair, safe restarts and the archive
+
+An independent review of 77291ec and what followed. It listed the new promises from the documents, read the new
+code for ways to break them, and gave the audit two more scripts, `sick-hosts` and `large-cell`.
+
+| New promise | How the audit now tries it |
+|---|---|
+| A restart beside a dead host needs no operator | A kill, a SIGTERM and a reboot of each survivor, and a kill of both |
+| An old disk never passes as current | Four kinds of backup, each started four ways; two old disks at once |
+| Matches are made with two hosts of three | Beside a slow, full, undiallable or dead host; then either founder forgets the group |
+| Damage to every disk is repaired | Three rounds of three flipped bits in each file of each host |
+| `health` passes only when one more host can go | The copies are counted on disk the moment that it passes |
+| `accept-loss` is saved, and works for two hosts | A power cut follows it, and the hosts return with and without their disks |
+| A retried create makes one match; a live match gets no 404 | Both are asked while the hosts that know are away |
+
+### Findings
+
+Each was fixed after a test had failed for it, except the last, whose tests came with the fix.
+
+| Finding | How it was found | Cure |
+|---|---|---|
+| Four hosts of seven that booted first founded a second key group, and retried creates made second matches | By reading; then 51 breaches in `large-cell` | A cell that has run before waits while two hosts are silent |
+| Two hosts that had lost their whole logs followed a lagging third, if the group had ever had an accepted loss | By reading | Their doubt counts in every era |
+| Two old disks that took a running host for lost went on without asking it | By reading | A lost host gets the same time to be heard after a start as any other |
+| `health` passed for up to 5 s after `admin remove`, with two copies of a replay | By reading; then `large-cell` | It compares the hosts that were checked with the present ones |
+| A slow edge displaced a player every 1.3 s, for ever | Simulator seed 2000157799 | After a second displacement the SDKs return to the same edge |
+| An old disk revived a founding that the others had abandoned, and so went back on a vote | Simulator seed 2000113492 | Such a founding is dropped |
+| A stranger's skipped TLS records held the replica thread for about 50 ms a pass | By checking a removed test; then a gap of 0.58 s | A stranger's reads are bounded in raw bytes |
+| `accept-loss` of a running host that cannot be dialled got a 200, and was withdrawn at once | A reproduction from the earlier review | It is refused |
+| Stored hash reports that did not decode were cut short in silence | Known | They stop the host |
+
+One more was fixed without a test. A check of the archive could clear the mark of an object that had been stored
+short of a copy while the check ran.
+
+**A wrong guess.** The first cure for the slow edge returned to the same edge after every displacement. That made one
+player 39 ms too late in `a_crowd_reconnects_to_full_edges_in_time_and_delays_nobody_else`, so it now waits for a repeat.
+
+**What held.** No old disk passed as current, and no group founded by two hosts forked.
+
+### Runs
+
+All used development builds and 300 background matches, on 32 cores that other work kept at a load of 20 to 130.
+No run broke P1 to P7, P9 or P13 to P18.
+
+| Script, seed | Server | Verdict |
+|---|---|---|
+| `sick-hosts`, 1 | 77291ec | Passed. |
+| `large-cell`, 1 | 77291ec | Failed: the second key group, and `health` after `remove`. |
+| `large-cell`, 1 | 4f7bce3 with those cured | Passed. |
+| `sick-hosts`, 2 | The same | Failed P8, P10 and P11, beside disk stalls of up to 608 ms. |
+| `faults`, 1 | The same | Failed P10 and P11, beside disk stalls of 246 and 550 ms. |
+| `sick-hosts`, 3 | e956889 | Failed P10: four spectators were 257 ms behind, once. No stall was seen at that moment. |
+| `large-cell`, 3 | e956889 | Passed. |
+| All three, 4 | 79b9f9b with the last two cures | Passed. |
+
+With the planted bug "any marker proves a disk current", `sick-hosts` saw forked chains in its first experiment
+with an old disk, and was stopped there.
+
+### The tests that were changed
+
+- The script for a commit that no leader announced had swapped its kill for a power loss. It now plays both.
+- The TLS driver's test of records that carry nothing was replaced only for clients. The peer port had lost its
+  bound, as above, and has a test again. The tests of paired turns and of passing players between threads went with their mechanisms.
+- The rule that allows `accept-loss` when the end of the faults cuts a reboot short agrees with the table of restarts.
+  Before that rule the simulator accepted every loss, so it is stricter than what it replaced.
+- Two changes cost coverage, and remain. The simulator no longer calls `give-up`. It also keeps to one host that is
+  lastingly out or slow, after a group with one of each had no leader for 13 s, which nobody has traced.
+- The other replacements are as strict as what they replaced.
+
+**P17 (divergence flagged) and a seat that has left.** Its reports for later turns are ignored. That agrees with the
+promise if such a client counts as a spectator, whose word never counts; it can hide nothing about the turns that it played.
+`check-history` knows nothing of `Left`, so a record must show that client leaving and joining again as a spectator.
+
+### Left open
+
+- Simulator seed 2000251625 flagged a late report too late, at 60 turns a second, just after the leader's segments had rotted.
+  That matches the limit that the guarantees admit, but it was not traced further.
+- A group whose every record is gone from every disk gets a 404, as the guarantees admit.
