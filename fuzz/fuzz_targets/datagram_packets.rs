@@ -32,7 +32,7 @@ fn stream(from: usize, len: usize) -> Vec<u8> {
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let [home, stranger] = [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
     let config =
-        ServerConfig { secrets: vec![[7; 32]], node: 1, lane: 0, lanes: 1, connections_max: 1 };
+        ServerConfig { secrets: vec![[7; 32]], node: 1, shard: 0, shards: 1, connections_max: 1 };
     let (mut now, mut server) = (Time::ZERO, Server::new(config).unwrap());
     let (mut client, mut handle) = (Client::new(now, &public_key(&[7; 32])).unwrap(), None);
     // Each of these is down, then up.

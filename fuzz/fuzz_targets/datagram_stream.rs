@@ -34,8 +34,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 let waiting = &mut sent[usize::from(!end)];
                 let (number, mut plain) = waiting.remove(usize::from(place) % waiting.len());
                 edits.iter().for_each(|edit| edit.apply(&mut plain));
-                if let Some((Body::Segment(segment), data)) = Body::parse(&plain) {
-                    ends[usize::from(end)].receive(now, number, &segment, data);
+                if let Some((Body::Stream(header), data)) = Body::parse(&plain) {
+                    ends[usize::from(end)].receive(now, number, &header, data);
                 }
             }
             Step::Deliver { .. } => {}

@@ -4,7 +4,7 @@ use crate::Config;
 use ironfield_core_edge::ConnId;
 use ironfield_protocol::Time;
 use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket};
-use ironfield_transport_udp::{Handle, LANE_OFFSET, ROUTED_KIND, Server, ServerConfig};
+use ironfield_transport_udp::{Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
 use mio::{Interest, Registry, Token};
 use std::io;
 
@@ -24,16 +24,16 @@ pub struct Datagrams {
 /// Returns one for each thread that can have one, and replaces a port of 0 with the real one.
 pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datagrams>> {
     let Some(address) = &mut config.listen.udp else { return Ok(Vec::new()) };
-    let steering = Steering { kind: ROUTED_KIND, offset: LANE_OFFSET };
+    let steering = Steering { kind: ROUTED_KIND, offset: SHARD_OFFSET };
     let count = config.threads.min(u8::MAX.into());
     let sockets = UdpSocket::bind(*address, count, steering, &config.faults).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on UDP {address}: {error}"))
     })?;
     *address = sockets[0].local_addr()?;
-    let (lanes, node) = (sockets.len() as u8, config.membership.me().id.0.into());
-    let serve = |(socket, lane)| {
+    let (shards, node) = (sockets.len() as u8, config.membership.me().id.0.into());
+    let serve = |(socket, shard)| {
         let secrets = config.keys.datagram_secrets();
-        let server = Server::new(ServerConfig { secrets, node, lane, lanes, connections_max })?;
+        let server = Server::new(ServerConfig { secrets, node, shard, shards, connections_max })?;
         Ok(Datagrams { server, socket, owners: Vec::new(), watched: false, published: 0 })
     };
     sockets.into_iter().zip(0..).map(serve).collect()

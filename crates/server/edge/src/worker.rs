@@ -210,23 +210,25 @@ impl Worker {
         self.upstreams.poll(now, |event| match event {
             PeerEvent::Up { node, format, .. } => self.edge.upstream_opened(now, node.id, node.cell, format),
             PeerEvent::Down { node, .. } => self.edge.upstream_closed(now, node),
-            PeerEvent::Frame { link, node, body, .. } => {
+            PeerEvent::Frame { connection, node, body, .. } => {
                 if let Err(error) = self.edge.upstream_frame(now, node, body) {
                     tracing::warn!(%node, %error, "closing the connection to a host that sent a malformed message");
                     self.edge.upstream_closed(now, node);
-                    malformed.push(link);
+                    malformed.push(connection);
                 }
             }
         });
-        malformed.into_iter().for_each(|link| self.upstreams.close(link));
+        malformed.into_iter().for_each(|connection| self.upstreams.close(connection));
     }
 
     fn write_upstreams(&mut self, now: Time) {
         while let Some((node, effect)) = self.edge.poll_upstream(now, &mut self.out) {
-            let Some(link) = self.upstreams.link_to(node, Purpose::Edge) else { continue };
+            let Some(connection) = self.upstreams.connection_to(node, Purpose::Edge) else {
+                continue;
+            };
             match effect {
-                UpstreamEffect::Send => self.upstreams.send(link, &self.out),
-                UpstreamEffect::Reset => self.upstreams.close(link),
+                UpstreamEffect::Send => self.upstreams.send(connection, &self.out),
+                UpstreamEffect::Reset => self.upstreams.close(connection),
             }
         }
         self.upstreams.flush(now);

@@ -11,7 +11,8 @@ use ironfield_core_host::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Memb
 use ironfield_protocol::{NodeId, NodeInfo, Time};
 use ironfield_server_membership::Membership;
 use ironfield_server_net::{
-    Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, Purpose, clock, wait_for_events,
+    ConnectionId, Faults, Keys, PeerConfig, PeerConnections, PeerEvent, Purpose, clock,
+    wait_for_events,
 };
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -63,7 +64,7 @@ pub struct Driver {
     members: Vec<Member>,
     /// The newest live connection from each peer. Only its end suggests that the peer has died; an
     /// older one may end at any time.
-    heard_on: FxHashMap<NodeId, LinkId>,
+    heard_on: FxHashMap<NodeId, ConnectionId>,
     helpers: Helpers,
     last_batch: BatchNumber,
     disk_errors: BTreeSet<DiskError>,
@@ -168,22 +169,30 @@ impl Driver {
         let Driver { core, peer_connections, heard_on, membership, .. } = self;
         peer_connections.poll(now, |event| {
             let input = match event {
-                PeerEvent::Frame { link, purpose: Purpose::Edge, body, .. } => {
-                    Input::Edge { from: EdgeId(link.0), frame: body }
+                PeerEvent::Frame { connection, purpose: Purpose::Edge, body, .. } => {
+                    Input::Edge { from: EdgeId(connection.0), frame: body }
                 }
                 PeerEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
-                PeerEvent::Up { link, node, purpose: Purpose::Edge, format, .. } => {
+                PeerEvent::Up { connection, node, purpose: Purpose::Edge, format, .. } => {
                     let foreign = node.cell != membership.me().cell;
-                    Input::EdgeOpened { edge: EdgeId(link.0), format, foreign }
+                    Input::EdgeOpened { edge: EdgeId(connection.0), format, foreign }
                 }
-                PeerEvent::Down { link, purpose: Purpose::Edge, .. } => {
-                    Input::EdgeClosed(EdgeId(link.0))
+                PeerEvent::Down { connection, purpose: Purpose::Edge, .. } => {
+                    Input::EdgeClosed(EdgeId(connection.0))
                 }
-                PeerEvent::Up { link, node, purpose: Purpose::PeerLive, dialed: false, .. } => {
-                    heard_on.insert(node.id, link);
+                PeerEvent::Up {
+                    connection,
+                    node,
+                    purpose: Purpose::PeerLive,
+                    dialed: false,
+                    ..
+                } => {
+                    heard_on.insert(node.id, connection);
                     return;
                 }
-                PeerEvent::Down { link, node, .. } if heard_on.get(&node) == Some(&link) => {
+                PeerEvent::Down { connection, node, .. }
+                    if heard_on.get(&node) == Some(&connection) =>
+                {
                     heard_on.remove(&node);
                     Input::PeerClosed(node)
                 }
@@ -235,12 +244,14 @@ impl Driver {
                     PeerChannel::Live => Purpose::PeerLive,
                     PeerChannel::Bulk => Purpose::PeerBulk,
                 };
-                if let Some(link) = self.peer_connections.link_to(to, purpose) {
-                    self.peer_connections.send(link, &frames);
+                if let Some(connection) = self.peer_connections.connection_to(to, purpose) {
+                    self.peer_connections.send(connection, &frames);
                 }
             }
-            Effect::ToEdge { to, frames } => self.peer_connections.send(LinkId(to.0), &frames),
-            Effect::CloseEdge(edge) => self.peer_connections.close(LinkId(edge.0)),
+            Effect::ToEdge { to, frames } => {
+                self.peer_connections.send(ConnectionId(to.0), &frames)
+            }
+            Effect::CloseEdge(edge) => self.peer_connections.close(ConnectionId(edge.0)),
             Effect::Log { batch, bytes, summary } => {
                 self.last_batch += 1;
                 assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");

@@ -1,5 +1,5 @@
-//! The process's one clock. The system's wall clock is read once, at start, and carried forward on
-//! the monotonic clock, so a later jump expires no ticket and no certificate.
+//! The process's clock. The system's wall clock is read once, at start, and is then advanced by the
+//! monotonic clock. So a later jump of the wall clock expires no ticket and no certificate.
 
 use ironfield_protocol::Time;
 use std::sync::LazyLock;
@@ -17,15 +17,18 @@ static ANCHOR: LazyLock<Anchor> =
 /// What the `clock_jump` fault switch has added to the system's wall clock.
 static JUMPED_S: AtomicI64 = AtomicI64::new(0);
 
+/// The monotonic time since the process started.
 pub fn now() -> Time {
     Time::ZERO + ANCHOR.instant.elapsed()
 }
 
-/// How long to sleep for `deadline`: at most a minute, so that `Time::NEVER` overflows nothing.
+/// How long to sleep until `deadline`. It is at most a minute, so that `Time::NEVER` overflows
+/// nothing.
 pub fn until(deadline: Time) -> Duration {
     (deadline - now()).min(Duration::from_secs(60))
 }
 
+/// The time since the Unix epoch, by this process's clock.
 pub fn unix() -> Duration {
     ANCHOR.unix + ANCHOR.instant.elapsed()
 }

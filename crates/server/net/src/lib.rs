@@ -1,5 +1,5 @@
-//! The I/O that every Ironfield process shares. The cores do none of their own, so this is where
-//! time, secrets and sockets come from, and where a fault test cuts them off.
+//! The I/O that every Ironfield server shares. The cores do none of their own, so their drivers get
+//! clocks, keys and sockets from here. This is also where a fault test cuts a process off.
 
 pub mod clock;
 mod descriptors;
@@ -17,14 +17,15 @@ pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
-pub use peers::{LinkId, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent, Purpose};
+pub use peers::{ConnectionId, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent, Purpose};
 pub use polling::wait_for_events;
 pub use stream::{Stream, listen};
 pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-/// Nothing that this crate keeps under a lock is left half changed by a panic.
+/// Locks `mutex` even if it is poisoned. A panic leaves nothing half changed under this crate's
+/// locks.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

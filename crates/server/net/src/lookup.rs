@@ -1,9 +1,10 @@
-//! Name resolution that an event loop can afford: a slow resolver holds up only its own thread.
+//! Name resolution that does not block an event loop. Each lookup runs on a thread of its own.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{self, Receiver};
 
+/// One name that is being resolved.
 pub struct Lookup(Receiver<io::Result<Vec<SocketAddr>>>);
 
 impl Lookup {
@@ -22,7 +23,8 @@ impl Lookup {
         Lookup(answered)
     }
 
-    /// The answer, once: an error or at least one address.
+    /// Takes the result if it is ready. It is an error or at least one address, and is returned
+    /// only once.
     pub fn poll(&mut self) -> Option<io::Result<Vec<SocketAddr>>> {
         self.0.try_recv().ok()
     }

@@ -1,5 +1,7 @@
-//! A non-blocking byte stream, plain or TLS. It remembers what the poller last said, so that a
-//! plain one costs one `read` per readiness and one `write` per flush, and none to learn "not now".
+//! A non-blocking TCP stream, plain or with TLS.
+//!
+//! It remembers whether the poller last found it readable and writable. That saves the system calls
+//! that would only return `WouldBlock`.
 
 use crate::{Faults, Traffic};
 use ironfield_transport_tls::Tls;
@@ -11,7 +13,8 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-/// Every client of a dead host may call at once. The kernel lowers this to `somaxconn`.
+/// The length of a listener's queue. Every client of a dead host may connect at once. The kernel
+/// lowers this to `somaxconn`.
 const BACKLOG: i32 = 32_768;
 
 /// Binds a non-blocking listener. With `reuse_port`, several threads can each have one on a port.
@@ -27,13 +30,14 @@ pub fn listen(address: SocketAddr, reuse_port: bool) -> io::Result<std::net::Tcp
     Ok(socket.into())
 }
 
+/// One TCP connection, with its TLS session if it has one.
 pub struct Stream {
     socket: Socket,
     tls: Option<Box<Tls>>,
 }
 
 impl Stream {
-    /// `tcp` may still be connecting.
+    /// Wraps a socket without TLS. It may still be connecting.
     pub fn plain(tcp: TcpStream) -> Stream {
         // This fails only on a socket that is already dead, which the first read will report.
         tcp.set_nodelay(true).ok();
@@ -45,7 +49,7 @@ impl Stream {
         Ok(Stream { tls: Some(Box::new(Tls::server(config)?)), ..Stream::plain(tcp) })
     }
 
-    /// `address` is the `host:port` that was dialed.
+    /// Wraps a socket in a TLS client. `address` is the `host:port` that was dialed.
     pub fn tls_client(
         tcp: TcpStream,
         config: Arc<ClientConfig>,
@@ -56,24 +60,26 @@ impl Stream {
         Ok(Stream { tls: Some(Box::new(tls)), ..Stream::plain(tcp) })
     }
 
-    /// Makes the stream stall, in silence, while `faults` cut `traffic`.
+    /// Makes the stream stall silently whenever a fault switch cuts this kind of traffic.
     pub fn obeying(mut self, faults: Faults, traffic: Traffic) -> Stream {
         self.socket.faults = Some((faults, traffic));
         self
     }
 
+    /// Notes that the other end is in this process, so that no network fault cuts the stream.
     pub(crate) fn mark_local(&mut self) {
         if let Some((_, traffic)) = &mut self.socket.faults {
             *traffic = Traffic::Local;
         }
     }
 
-    /// Once is enough: the poller reports "writable" only after a write has found no room.
+    /// Registers the stream with a poller. Once is enough, because the poller reports it writable
+    /// only after a write has found no room.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket.tcp, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    /// Must be told of every event for this stream's token.
+    /// Takes note of an event. It must be given every event for this stream's token.
     pub fn ready(&mut self, event: &Event) {
         let socket = &mut self.socket;
         socket.ending |= event.is_read_closed() || event.is_error();
@@ -85,8 +91,9 @@ impl Stream {
         &self.socket.tcp
     }
 
-    /// Takes as much of `bytes` as there is room for. Call it again after the next event, with the
-    /// rest or with nothing, if any is left or the stream [`has_unsent`](Self::has_unsent) bytes.
+    /// Writes as much of `bytes` as there is room for, and returns how much that was. If any is
+    /// left, or the stream [`has_unsent`](Self::has_unsent) bytes, call it again after the next
+    /// event.
     pub fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match &mut self.tls {
             Some(tls) => tls.send(&mut self.socket, bytes),
@@ -112,7 +119,7 @@ impl Stream {
         self.socket.readable
     }
 
-    /// Like `read`, but decrypts nothing. What it gives is only fit to be thrown away.
+    /// Like `read`, but decrypts nothing. It is for discarding what a peer sends.
     pub fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.socket.read(buffer)
     }
@@ -122,7 +129,8 @@ impl Stream {
         self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
     }
 
-    /// Unlike dropping, this keeps the other end from hearing of it through a cut link.
+    /// Closes the stream. Unlike dropping it, this does not let the other end notice while a fault
+    /// switch cuts the network.
     pub fn close(mut self, registry: &Registry) {
         if let Some(tls) = self.tls.take() {
             tls.close(&mut self.socket);
@@ -141,7 +149,8 @@ fn or_zero(result: io::Result<usize>) -> io::Result<usize> {
 }
 
 impl Read for Stream {
-    /// Read until `WouldBlock`. This also moves a TLS handshake along.
+    /// Reads decrypted bytes, and also moves a TLS handshake along. Call it until it returns
+    /// `WouldBlock`.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match &mut self.tls {
             Some(tls) => tls.read(&mut self.socket, buffer),
@@ -194,22 +203,23 @@ impl Write for Limited<'_> {
     }
 }
 
-/// On Linux a short read or write proves that the socket is spent, and the next change brings a new
-/// event. Elsewhere mio promises that only after `WouldBlock`.
-const SHORT_MEANS_SPENT: bool = cfg!(target_os = "linux");
+/// Whether a short read or write proves that the socket is empty or full, so that the next change
+/// brings an event. That is so on Linux. Elsewhere mio promises an event only after `WouldBlock`.
+const SHORT_MEANS_EXHAUSTED: bool = cfg!(target_os = "linux");
 
 struct Socket {
     tcp: TcpStream,
     readable: bool,
     writable: bool,
-    /// The end of the stream may hide behind a short read, and no further event will announce it.
+    /// Whether the poller has reported the end of the stream. The socket then stays readable,
+    /// because the end may be behind a short read and no further event will announce it.
     ending: bool,
     faults: Option<(Faults, Traffic)>,
 }
 
-fn is_spent(result: &io::Result<usize>, asked: usize) -> bool {
+fn is_exhausted(result: &io::Result<usize>, asked: usize) -> bool {
     match result {
-        Ok(done) => SHORT_MEANS_SPENT && (1..asked).contains(done),
+        Ok(done) => SHORT_MEANS_EXHAUSTED && (1..asked).contains(done),
         Err(error) => error.kind() == ErrorKind::WouldBlock,
     }
 }
@@ -220,7 +230,7 @@ impl Read for Socket {
             return Err(ErrorKind::WouldBlock.into());
         }
         let result = self.tcp.read(buffer);
-        self.readable = !is_spent(&result, buffer.len()) || self.ending;
+        self.readable = !is_exhausted(&result, buffer.len()) || self.ending;
         result
     }
 }
@@ -230,7 +240,8 @@ impl Write for Socket {
         self.write_vectored(&[IoSlice::new(bytes)])
     }
 
-    /// rustls hands over each record as a part of its own, and they should share a packet.
+    /// Writes all the parts in one call. rustls gives each record as a part, and they should share
+    /// a packet.
     fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
         if !self.writable || self.faults.as_ref().is_some_and(|(f, to)| !f.can_send(*to)) {
             return Err(ErrorKind::WouldBlock.into());
@@ -241,12 +252,12 @@ impl Write for Socket {
             _ => self.tcp.write_vectored(parts),
         };
         let result = written.map_err(|error| match error.kind() {
-            // What the BSDs and Windows say of a socket that is still connecting.
+            // The BSDs and Windows report this for a socket that is still connecting.
             ErrorKind::NotConnected if !self.ending => ErrorKind::WouldBlock.into(),
             _ => error,
         });
         self.writable =
-            !is_spent(&result, parts.iter().map(|part| part.len()).sum()) || self.ending;
+            !is_exhausted(&result, parts.iter().map(|part| part.len()).sum()) || self.ending;
         result
     }
 

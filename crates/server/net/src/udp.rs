@@ -1,28 +1,32 @@
-//! A server's UDP socket, read and written many packets to a system call.
+//! A server's UDP socket, which reads and writes many packets in each system call.
 
 use crate::{Faults, Traffic};
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-/// Packets to a system call. Past this the call's own cost no longer shows.
+/// The most packets in one system call. With this many, the cost of the call itself no longer
+/// shows.
 pub const BATCH: usize = 64;
 
-/// Longer than any packet of ours, so one that was cut to this length is never taken for whole.
+/// The size of the buffer for one incoming packet. It is longer than any valid packet, so one that
+/// was truncated is never taken for whole.
 const SLOT: usize = 1280;
 
-/// Asked for each way: a tick's worth of thousands of clients. The kernel grants a process without
-/// `CAP_NET_ADMIN` no more than `net.core.rmem_max` and `wmem_max`.
+/// The size of the kernel's send and receive buffers, which must hold a few milliseconds' packets
+/// of thousands of clients. Without `CAP_NET_ADMIN` the kernel grants no more than
+/// `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 8 << 20;
 
-/// How the kernel tells which of a port's sockets a packet is for: one whose first byte is `kind`
-/// has the socket's number at `offset`. The rest are dealt out by their sender's address.
+/// How the kernel chooses among the sockets that share a port. A packet whose first byte is `kind`
+/// has its socket's number at `offset`. Other packets are spread by their sender's address.
 #[derive(Clone, Copy)]
 pub struct Steering {
     pub kind: u8,
     pub offset: usize,
 }
 
+/// One socket, with the buffers for a batch of packets each way.
 pub struct UdpSocket {
     socket: mio::net::UdpSocket,
     faults: Faults,
@@ -33,7 +37,8 @@ pub struct UdpSocket {
 }
 
 impl UdpSocket {
-    /// Binds up to `count` sockets to one port. Only Linux can steer; elsewhere there is one.
+    /// Binds up to `count` sockets to one port. Only Linux can steer packets among them, so other
+    /// systems get one socket.
     pub fn bind(
         mut address: SocketAddr,
         count: usize,
@@ -42,7 +47,8 @@ impl UdpSocket {
     ) -> io::Result<Vec<UdpSocket>> {
         let mut sockets = Vec::new();
         if count > 1 && sys::STEERS {
-            // A shared bind would quietly join another process's sockets where it should fail.
+            // Check first that the port is free. A shared bind would succeed beside another
+            // process's sockets.
             address = std::net::UdpSocket::bind(address)?.local_addr()?;
         }
         for _ in 0..if sys::STEERS { count } else { 1 } {
@@ -68,13 +74,13 @@ impl UdpSocket {
         self.socket.local_addr()
     }
 
-    /// For a poller. A busy thread does better to read on a timer, since a socket that is being
-    /// polled costs a callback for every packet in and out.
+    /// The socket, to register with a poller. A busy thread does better to read on a timer, since a
+    /// polled socket costs a kernel callback for every packet.
     pub fn source(&mut self) -> &mut mio::net::UdpSocket {
         &mut self.socket
     }
 
-    /// Reads one batch, and says whether there may be more.
+    /// Reads one batch of packets, and returns whether there may be more.
     pub fn receive(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) -> bool {
         let heard = self.faults.can_receive(Traffic::Client);
         let received = sys::receive(&self.socket, &mut self.inbox, |from, packet| {
@@ -189,7 +195,8 @@ mod sys {
         Ok(received)
     }
 
-    /// Sends at least the first of `packets`, which begins at `start`, and says how many.
+    /// Sends at least the first of `packets`, which begins at `start` of `outbox`, and returns how
+    /// many it sent.
     pub fn send(
         socket: &mio::net::UdpSocket,
         outbox: &[u8],
@@ -265,22 +272,22 @@ mod tests {
     #[test]
     fn packets_reach_the_socket_that_they_name_from_any_address_and_can_be_answered() {
         let (steering, faults) = (Steering { kind: 9, offset: 1 }, Faults::none());
-        let mut lanes = UdpSocket::bind(([127, 0, 0, 1], 0).into(), 3, steering, &faults).unwrap();
-        let port = lanes[0].local_addr().unwrap();
+        let mut shards = UdpSocket::bind(([127, 0, 0, 1], 0).into(), 3, steering, &faults).unwrap();
+        let port = shards[0].local_addr().unwrap();
         assert!(UdpSocket::bind(port, 3, steering, &faults).is_err());
         let callers: Vec<_> =
             (0..100).map(|_| std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
         for (index, caller) in callers.iter().enumerate() {
             caller.send_to(&[9, 2, index as u8], port).unwrap();
         }
-        let (mut heard, patience) = (Vec::new(), std::time::Instant::now());
+        let (mut heard, began) = (Vec::new(), std::time::Instant::now());
         while heard.len() < callers.len() {
-            assert!(patience.elapsed().as_secs() < 30, "{} reached their lane", heard.len());
-            lanes[2].receive(|from, packet| heard.push((from, packet[2])));
+            assert!(began.elapsed().as_secs() < 30, "{} reached their shard", heard.len());
+            shards[2].receive(|from, packet| heard.push((from, packet[2])));
         }
         heard.insert(50, (([127, 0, 0, 1], 0).into(), 0));
         let refused =
-            lanes[2].send(|out| heard.pop().inspect(|&(_, index)| out.push(index)).map(|h| h.0));
+            shards[2].send(|out| heard.pop().inspect(|&(_, index)| out.push(index)).map(|h| h.0));
         assert_eq!(refused, 1);
         for (index, caller) in callers.iter().enumerate() {
             let mut answer = [0; 9];

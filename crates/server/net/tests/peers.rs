@@ -79,12 +79,12 @@ impl Node {
         self.membership.view().members().iter().filter(|node| !node.machine.is_empty()).count() - 1
     }
 
-    fn link(&self, to: u32) -> Option<LinkId> {
-        self.peer_connections.link_to(NodeId(to), Purpose::PeerLive)
+    fn connection(&self, to: u32) -> Option<ConnectionId> {
+        self.peer_connections.connection_to(NodeId(to), Purpose::PeerLive)
     }
 
     fn send(&mut self, to: u32, body: &[u8]) {
-        frame::put_bytes(self.peer_connections.out(self.link(to).unwrap()).unwrap(), body);
+        frame::put_bytes(self.peer_connections.out(self.connection(to).unwrap()).unwrap(), body);
     }
 }
 
@@ -106,7 +106,7 @@ fn pair(first: Node, second: Node) -> [Node; 2] {
 }
 
 fn linked(nodes: &[Node]) -> bool {
-    nodes[0].link(2).is_some() && nodes[1].link(1).is_some()
+    nodes[0].connection(2).is_some() && nodes[1].connection(1).is_some()
 }
 
 fn new_keys() -> (tempfile::TempDir, Keys) {
@@ -131,7 +131,7 @@ fn frames_of_any_size_arrive_in_order_with_and_without_tls() {
 }
 
 #[test]
-fn a_link_speaks_the_newest_version_that_both_ends_know() {
+fn a_connection_speaks_the_newest_version_that_both_ends_know() {
     for (theirs, agreed) in [(1u8, Format::FIRST), (200, Format::NEWEST)] {
         let mut nodes = [host(1, None)];
         let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
@@ -162,11 +162,11 @@ fn another_cluster_or_cell_or_a_second_node_with_one_id_is_kept_out() {
     }
     let mut twins = [host(2, None), host(2, None)];
     twins[0].seed_as(NodeId(3), &twins[1]);
-    assert!(!run(&mut twins, 0.4, |nodes| nodes[0].link(3).is_some() || nodes[1].downs > 0));
+    assert!(!run(&mut twins, 0.4, |nodes| nodes[0].connection(3).is_some() || nodes[1].downs > 0));
 }
 
 #[test]
-fn a_cut_link_stalls_in_silence_then_is_dropped_and_redialed() {
+fn a_cut_connection_stalls_in_silence_then_is_dropped_and_redialed() {
     let mut nodes = pair(host(1, None), host(2, None));
     assert!(run(&mut nodes, 30.0, linked));
     nodes[1].faults.apply("isolate on").unwrap();
@@ -196,7 +196,7 @@ fn a_caller_that_talks_nonsense_or_nothing_is_hung_up_on() {
 }
 
 #[test]
-fn servers_one_stage_apart_in_a_rotation_still_link_and_the_retired_authority_does_not() {
+fn servers_one_stage_apart_in_a_rotation_still_connection_and_the_retired_authority_does_not() {
     let (dir, ahead) = new_keys();
     let copy = || {
         let behind = tempfile::tempdir().unwrap();
@@ -255,7 +255,7 @@ fn hello_with_early_data() -> Vec<u8> {
 }
 
 #[test]
-fn a_stranger_whose_tls_records_carry_nothing_is_read_only_a_little_in_each_pass() {
+fn an_unauthenticated_peer_whose_tls_records_carry_nothing_is_read_only_a_little_in_each_pass() {
     let (_dir, keys) = new_keys();
     let mut node = host(1, Some(&keys));
     let mut caller =

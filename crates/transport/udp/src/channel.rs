@@ -1,32 +1,39 @@
-//! An open connection, the same at both ends and blind to keys and addresses: a sender, a receiver,
-//! and the rules for when a packet is worth its cost.
+//! One end of an open connection: a sender, a receiver, and the rules for when to send a packet. It
+//! is the same code at both ends, and knows nothing of keys or addresses.
 
 use crate::Closed;
 use crate::receiver::Receiver;
 use crate::sender::{PathFlags, Plan, Sender};
-use crate::wire::{Body, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, Segment, URGENT};
+use crate::wire::{
+    Body, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, StreamHeader, URGENT,
+};
 use ironfield_protocol::{Time, frame};
 use std::time::Duration;
 
+/// A connection ends when nothing has been received for this long.
 const SILENCE_MAX: Duration = Duration::from_secs(15);
 
 /// How long a closed connection may go on delivering what was written to it.
 const LINGER_MAX: Duration = Duration::from_secs(30);
 
-/// Keeps a NAT's mapping, and the server, from forgetting a client that has nothing to say.
+/// A client that has sent nothing for this long sends an empty packet, so that neither a NAT nor
+/// the server forgets it.
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
 
-/// A packet that is this much later than its successor counts as lost.
+/// A skipped packet counts as lost if it has not arrived this long after its successor.
 const REORDERING_MAX: Duration = Duration::from_millis(60);
 
-/// How long one loss marks a path as lossy. At 1% a match loses a packet every ten seconds.
+/// How long a path counts as lossy after one lost packet. At 1% loss a player misses a packet about
+/// every ten seconds.
 const LOSSY_FOR: Duration = Duration::from_secs(60);
 
-/// On a shorter path a repair is as quick as a duplicate, and loss means that a machine is
-/// overloaded, which twice the packets would only make worse.
+/// Duplicates are sent only if the round trip is at least this long. On a shorter path a
+/// retransmission is just as quick, and loss usually means an overloaded machine, which more
+/// packets would make worse.
 const DUPLICATES_FROM: Duration = Duration::from_millis(10);
 
-/// The first few packets carry the hello and its answer, with no stream of turns to repair them.
+/// This many packets at the start ask for an immediate acknowledgement. They carry the hello and
+/// its answer, and no later turn would reveal their loss.
 const HURRIED_PACKETS: u32 = 2;
 
 /// Which end of a connection a channel is.
@@ -39,13 +46,14 @@ pub enum Side {
 }
 
 impl Side {
-    /// A client's window fits its socket's default buffer, and gives 1.2 MB/s at 80 ms. A server's
-    /// holds two chunks of a snapshot.
+    /// How many unread bytes this end accepts. A client's window fits its socket's default buffer,
+    /// and allows 1.2 MB/s at a round trip of 80 ms. A server's holds two chunks of a snapshot.
     fn window(self) -> usize {
         if self == Side::Client { 96 << 10 } else { 32 << 10 }
     }
 
-    /// Long enough for an acknowledgement to ride on the next input or hash, or on the next turn.
+    /// How long this end may delay an acknowledgement. That is long enough for it to ride on a
+    /// client's next input or hash report, or on a server's next turn.
     fn ack_delay(self) -> Duration {
         Duration::from_millis(if self == Side::Client { 1000 } else { 120 })
     }
@@ -59,13 +67,15 @@ pub struct Channel {
     /// The highest packet number received, and when.
     newest: (u32, Time),
     /// When a packet was last sent.
-    spoke: Time,
+    last_sent: Time,
+    /// When an acknowledgement must be sent, even in a packet of its own.
     ack_at: Time,
     /// A packet number that was skipped, and when it will count as lost.
     missing: Option<(u32, Time)>,
     lossy_until: Time,
     other_end_lossy: bool,
-    /// `NEVER` until this end closes.
+    /// When a closing end stops waiting for its last bytes to arrive. It is `NEVER` until this end
+    /// closes.
     linger_until: Time,
     closed: Option<Closed>,
 }
@@ -79,8 +89,8 @@ impl Channel {
             sender: Sender::new(other.window(), other.ack_delay(), round_trip),
             receiver: Receiver::new(side.window()),
             newest: (0, now),
-            spoke: now,
-            // A server does not believe in a client until it has sent something.
+            last_sent: now,
+            // The server opens the connection only when the client has used its keys.
             ack_at: if side == Side::Client { now } else { Time::NEVER },
             missing: None,
             lossy_until: Time::ZERO,
@@ -115,7 +125,8 @@ impl Channel {
         self.sender.write(bytes)
     }
 
-    /// If not, the packet just made was the last before the deadline.
+    /// Whether more bytes are waiting to be sent. If none are, `transmit` need not be called again
+    /// until the deadline.
     pub fn has_more(&self) -> bool {
         self.sender.has_more()
     }
@@ -149,8 +160,9 @@ impl Channel {
         self.ack_at = Time::ZERO;
     }
 
-    /// Notes that authentic packet `number` has come, and says whether it is the newest so far.
-    pub fn heard(&mut self, now: Time, number: u32) -> bool {
+    /// Notes that the authenticated packet `number` has arrived, and returns whether it is the
+    /// newest so far.
+    pub fn note_arrival(&mut self, now: Time, number: u32) -> bool {
         match self.missing.take() {
             Some((missing, _)) if missing == number => {}
             Some((_, lost_at)) if lost_at <= now => self.lossy_until = now + LOSSY_FOR,
@@ -166,10 +178,10 @@ impl Channel {
         true
     }
 
-    /// Handles the segment and the data that were in authenticated packet `number`.
-    pub fn receive(&mut self, now: Time, number: u32, segment: &Segment, data: &[u8]) {
+    /// Handles the header and the data that were in authenticated packet `number`.
+    pub fn receive(&mut self, now: Time, number: u32, header: &StreamHeader, data: &[u8]) {
         if self.closed.is_none()
-            && let Err(why) = self.try_receive(now, number, segment, data)
+            && let Err(why) = self.try_receive(now, number, header, data)
         {
             self.fail(why);
         }
@@ -179,29 +191,30 @@ impl Channel {
         &mut self,
         now: Time,
         number: u32,
-        segment: &Segment,
+        header: &StreamHeader,
         data: &[u8],
     ) -> Result<(), Closed> {
-        if self.heard(now, number) {
-            self.other_end_lossy = segment.flags & LOSSY != 0;
-            self.sender.acknowledged(now, &segment.ack)?;
+        if self.note_arrival(now, number) {
+            self.other_end_lossy = header.flags & LOSSY != 0;
+            self.sender.acknowledged(now, &header.ack)?;
         }
         let had_gap = self.receiver.has_gap();
-        self.receiver.insert(segment.offset, data)?;
-        if segment.flags & URGENT != 0 || !data.is_empty() && (had_gap || self.receiver.has_gap()) {
+        self.receiver.insert(header.offset, data)?;
+        if header.flags & URGENT != 0 || !data.is_empty() && (had_gap || self.receiver.has_gap()) {
             self.ack_at = Time::ZERO;
         } else if !data.is_empty() {
             self.ack_at = self.ack_at.min(now + self.side.ack_delay());
         }
-        if segment.flags & LAST != 0 { Err(Closed::Finished) } else { Ok(()) }
+        if header.flags & LAST != 0 { Err(Closed::Finished) } else { Ok(()) }
     }
 
     fn keep_alive_at(&self) -> Time {
         match self.side {
             Side::Server => Time::NEVER,
-            // The server may never have had the packet that completes the handshake.
-            Side::Client if self.newest.0 == 0 => self.spoke + self.sender.round_trip.timeout(),
-            Side::Client => self.spoke + KEEP_ALIVE_AFTER,
+            // The packet that completes the handshake may have been lost, so it is repeated until
+            // the server has been heard.
+            Side::Client if self.newest.0 == 0 => self.last_sent + self.sender.round_trip.timeout(),
+            Side::Client => self.last_sent + KEEP_ALIVE_AFTER,
         }
     }
 
@@ -214,7 +227,8 @@ impl Channel {
         self.sender.deadline().min(self.ack_at).min(self.keep_alive_at()).min(ending)
     }
 
-    /// Replaces `plain` with the body of packet `number`, if there is cause to send one.
+    /// Replaces `plain` with the plaintext of packet `number`. Returns false if there is no reason
+    /// to send one.
     pub fn transmit(&mut self, now: Time, number: u32, plain: &mut Vec<u8>) -> bool {
         if now >= self.newest.1 + SILENCE_MAX {
             self.fail(Closed::TimedOut);
@@ -248,9 +262,12 @@ impl Channel {
         flags |= if plan.urgent { URGENT } else { 0 };
         let delay_ms = (now - self.newest.1).as_millis().try_into().unwrap_or(u16::MAX);
         let ack = self.receiver.acknowledge(self.newest.0, delay_ms);
-        (self.spoke, self.ack_at) = (now, Time::NEVER);
+        (self.last_sent, self.ack_at) = (now, Time::NEVER);
         plain.clear();
-        frame::put_value(plain, &Body::Segment(Segment { flags, ack, offset: plan.bytes.start }));
+        frame::put_value(
+            plain,
+            &Body::Stream(StreamHeader { flags, ack, offset: plan.bytes.start }),
+        );
         self.sender.copy(plan.bytes, plain);
         true
     }

@@ -1,35 +1,41 @@
-//! The calling end of one connection.
+//! The client's end of one connection.
 
 use crate::Closed;
 use crate::channel::{Channel, Side};
 use crate::cipher::{Cipher, Initiator};
-use crate::wire::{self, Answer, Body, ConnectionId, KeyHint, Opening, PACKET_MAX, Packet, Token};
+use crate::wire::{
+    self, Body, ConnectionId, HandshakeRequest, HandshakeResponse, KeyHint, PACKET_MAX, Packet,
+    Token,
+};
 use ironfield_protocol::{Time, frame};
 use std::time::Duration;
 use subtle::ConstantTimeEq;
 
-/// An `Init` is under 100 bytes, so it is repeated at a steady pace rather than a slowing one.
+/// How often an unanswered `Init` is repeated. It is under 100 bytes, so there is no need to back
+/// off.
 const INIT_EVERY: Duration = Duration::from_millis(200);
 const HANDSHAKE_MAX: Duration = Duration::from_secs(5);
 
-/// After anything is handed to it, call [`transmit`](Client::transmit) until that returns false,
-/// and again at [`deadline`](Client::deadline).
+/// The client's end of one connection.
+///
+/// After giving it a packet or bytes, call [`transmit`](Client::transmit) until that returns false.
+/// Call it again at [`deadline`](Client::deadline).
 pub struct Client {
-    stage: Stage,
-    /// Bytes may be written at once. They wait here for the keys.
+    state: State,
+    /// Bytes that were written before the handshake finished.
     early: Vec<u8>,
 }
 
-enum Stage {
-    Calling(Calling),
+enum State {
+    Handshaking(Handshaking),
     Open(Box<Open>),
     Failed(Closed),
 }
 
-struct Calling {
+struct Handshaking {
     initiator: Initiator,
     hint: KeyHint,
-    opening: Opening,
+    request: HandshakeRequest,
     cookie: Token,
     /// When the first `Init` with this cookie went out.
     since: Time,
@@ -47,49 +53,51 @@ struct Open {
 }
 
 impl Client {
-    /// `server_key` is the cluster's public datagram key.
+    /// Starts a handshake. `server_key` is the cluster's public datagram key.
     pub fn new(now: Time, server_key: &[u8; 32]) -> std::io::Result<Client> {
-        let (initiator, opening) = Initiator::new(server_key).map_err(std::io::Error::other)?;
-        let calling = Calling {
+        let (initiator, request) = Initiator::new(server_key).map_err(std::io::Error::other)?;
+        let handshaking = Handshaking {
             initiator,
             hint: wire::prefix(server_key),
-            opening,
+            request,
             cookie: [0; 16],
             since: now,
             init_at: now,
             give_up_at: now + HANDSHAKE_MAX,
         };
-        Ok(Client { stage: Stage::Calling(calling), early: Vec::new() })
+        Ok(Client { state: State::Handshaking(handshaking), early: Vec::new() })
     }
 
     /// Whether the server has answered and proved itself.
     pub fn is_connected(&self) -> bool {
-        matches!(self.stage, Stage::Open(_))
+        matches!(self.state, State::Open(_))
     }
 
-    /// Whether packets are known to get through both ways, if only to a busy server.
+    /// Whether the server has answered at all, if only to ask for a cookie. That shows that UDP
+    /// gets through both ways.
     pub fn is_answered(&self) -> bool {
-        matches!(&self.stage, Stage::Calling(calling) if calling.cookie != [0; 16])
+        matches!(&self.state, State::Handshaking(handshaking) if handshaking.cookie != [0; 16])
             || self.is_connected()
     }
 
     /// Why the connection is over, or `None` while it is open or being made.
     pub fn closed(&self) -> Option<Closed> {
-        match &self.stage {
-            Stage::Calling(_) => None,
-            Stage::Open(open) => open.channel.closed(),
-            Stage::Failed(why) => Some(*why),
+        match &self.state {
+            State::Handshaking(_) => None,
+            State::Open(open) => open.channel.closed(),
+            State::Failed(why) => Some(*why),
         }
     }
 
     /// The smoothed round-trip time, or `None` unless the connection has been made.
     pub fn round_trip(&self) -> Option<Duration> {
-        if let Stage::Open(open) = &self.stage { Some(open.channel.round_trip()) } else { None }
+        if let State::Open(open) = &self.state { Some(open.channel.round_trip()) } else { None }
     }
 
-    /// Takes as much of `bytes` as there is room for. Arriving packets make more.
+    /// Queues as much of `bytes` as there is room for, and returns how much that was.
+    /// Acknowledgements make more room.
     pub fn write(&mut self, bytes: &[u8]) -> usize {
-        if let Stage::Open(open) = &mut self.stage {
+        if let State::Open(open) = &mut self.state {
             return open.channel.write(bytes);
         }
         let taken = bytes.len().min(4 * PACKET_MAX - self.early.len());
@@ -97,76 +105,81 @@ impl Client {
         taken
     }
 
-    /// What has arrived in order. The server is held back until it is [`consume`](Self::consume)d.
+    /// The bytes that have arrived in order. They take up the server's window until they are
+    /// [`consume`](Self::consume)d.
     pub fn readable(&self) -> &[u8] {
-        if let Stage::Open(open) = &self.stage { open.channel.readable() } else { &[] }
+        if let State::Open(open) = &self.state { open.channel.readable() } else { &[] }
     }
 
     /// Discards the first `len` readable bytes.
     pub fn consume(&mut self, len: usize) {
-        if let Stage::Open(open) = &mut self.stage {
+        if let State::Open(open) = &mut self.state {
             open.channel.consume(len);
         }
     }
 
-    /// Hangs up. The last few hundred bytes go out once more, but nothing waits for them to arrive.
+    /// Closes the connection. The last few hundred bytes are sent once more, but nothing waits for
+    /// them to arrive.
     pub fn abort(&mut self, now: Time) {
-        match &mut self.stage {
-            Stage::Open(open) => open.channel.abort(now),
-            _ => self.stage = Stage::Failed(Closed::Finished),
+        match &mut self.state {
+            State::Open(open) => open.channel.abort(now),
+            _ => self.state = State::Failed(Closed::Finished),
         }
     }
 
     /// Tells the server at once that this end has a new socket.
     pub fn moved(&mut self) {
-        if let Stage::Open(open) = &mut self.stage {
+        if let State::Open(open) = &mut self.state {
             open.channel.moved(false);
         }
     }
 
-    /// Anything that is not from the server is ignored.
+    /// Handles one datagram. Anything that is not from the server is ignored.
     pub fn receive(&mut self, now: Time, datagram: &[u8]) {
-        match (&mut self.stage, Packet::parse(datagram)) {
-            (Stage::Open(open), Some(Packet::Down { number, sealed })) => {
-                open.receive(now, number, sealed);
+        match (&mut self.state, Packet::parse(datagram)) {
+            (State::Open(open), Some(Packet::Down { number, ciphertext })) => {
+                open.receive(now, number, ciphertext);
             }
-            (Stage::Open(open), Some(Packet::Reset(token))) if token.ct_eq(&open.reset).into() => {
+            (State::Open(open), Some(Packet::Reset(token))) if token.ct_eq(&open.reset).into() => {
                 open.channel.fail(Closed::Reset);
             }
-            (Stage::Calling(calling), Some(Packet::Retry { echo, cookie }))
-                if calling.opening.starts_with(&echo) && cookie != calling.cookie =>
+            (State::Handshaking(handshaking), Some(Packet::Retry { echo, cookie }))
+                if handshaking.request.starts_with(&echo) && cookie != handshaking.cookie =>
             {
-                (calling.cookie, calling.since, calling.init_at) = (cookie, now, now);
+                (handshaking.cookie, handshaking.since, handshaking.init_at) = (cookie, now, now);
             }
-            (Stage::Calling(_), Some(Packet::Accept(answer))) => drop(self.accept(now, answer)),
+            (State::Handshaking(_), Some(Packet::Accept(answer))) => drop(self.accept(now, answer)),
             _ => {}
         }
     }
 
-    fn accept(&mut self, now: Time, answer: &Answer) -> Option<()> {
-        let Stage::Calling(calling) = &mut self.stage else { return None };
-        let (id, reset) = calling.initiator.read(answer)?;
-        let stage = std::mem::replace(&mut self.stage, Stage::Failed(Closed::Violation));
-        let Stage::Calling(calling) = stage else { return None };
-        let mut channel = Channel::new(now, Side::Client, (now - calling.since).min(INIT_EVERY));
+    fn accept(&mut self, now: Time, answer: &HandshakeResponse) -> Option<()> {
+        let State::Handshaking(handshaking) = &mut self.state else { return None };
+        let (id, reset) = handshaking.initiator.read(answer)?;
+        let state = std::mem::replace(&mut self.state, State::Failed(Closed::Violation));
+        let State::Handshaking(handshaking) = state else { return None };
+        let mut channel =
+            Channel::new(now, Side::Client, (now - handshaking.since).min(INIT_EVERY));
         channel.write(&std::mem::take(&mut self.early));
-        let (cipher, plain) = (calling.initiator.finish()?, Vec::new());
-        self.stage =
-            Stage::Open(Box::new(Open { id, reset, cipher, channel, challenge: None, plain }));
+        let (cipher, plain) = (handshaking.initiator.finish()?, Vec::new());
+        self.state =
+            State::Open(Box::new(Open { id, reset, cipher, channel, challenge: None, plain }));
         Some(())
     }
 
     /// Appends one packet to `out`, if there is one to send.
     pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> bool {
-        match &mut self.stage {
-            Stage::Open(open) => open.transmit(now, out),
-            Stage::Calling(calling) if now >= calling.give_up_at => {
-                self.stage = Stage::Failed(Closed::TimedOut);
+        match &mut self.state {
+            State::Open(open) => open.transmit(now, out),
+            State::Handshaking(handshaking) if now >= handshaking.give_up_at => {
+                self.state = State::Failed(Closed::TimedOut);
                 false
             }
-            Stage::Calling(Calling { hint, cookie, opening, init_at, .. }) if now >= *init_at => {
+            State::Handshaking(Handshaking { hint, cookie, request, init_at, .. })
+                if now >= *init_at =>
+            {
                 *init_at = now + INIT_EVERY;
-                Packet::Init { hint: *hint, cookie: *cookie, opening }.put(out);
+                Packet::Init { hint: *hint, cookie: *cookie, request }.put(out);
                 true
             }
             _ => false,
@@ -175,24 +188,22 @@ impl Client {
 
     /// When [`transmit`](Self::transmit) should next be called.
     pub fn deadline(&self) -> Time {
-        match &self.stage {
-            Stage::Calling(calling) => calling.init_at.min(calling.give_up_at),
-            Stage::Open(open) => open.channel.deadline(),
-            Stage::Failed(_) => Time::NEVER,
+        match &self.state {
+            State::Handshaking(handshaking) => handshaking.init_at.min(handshaking.give_up_at),
+            State::Open(open) => open.channel.deadline(),
+            State::Failed(_) => Time::NEVER,
         }
     }
 }
 
 impl Open {
-    fn receive(&mut self, now: Time, number: u32, sealed: &[u8]) {
+    fn receive(&mut self, now: Time, number: u32, ciphertext: &[u8]) {
         let mut scratch = [0; PACKET_MAX];
-        let Some(plain) = self.cipher.open(number, sealed, &mut scratch) else { return };
+        let Some(plain) = self.cipher.decrypt(number, ciphertext, &mut scratch) else { return };
         match Body::parse(plain) {
-            Some((Body::Segment(segment), data)) => {
-                self.channel.receive(now, number, &segment, data)
-            }
+            Some((Body::Stream(header), data)) => self.channel.receive(now, number, &header, data),
             Some((Body::Challenge(challenge), _)) => {
-                self.channel.heard(now, number);
+                self.channel.note_arrival(now, number);
                 self.challenge = Some(challenge);
             }
             _ => self.channel.fail(Closed::Violation),
@@ -206,6 +217,6 @@ impl Open {
         } else if !self.channel.transmit(now, self.cipher.next_number(), &mut self.plain) {
             return false;
         }
-        self.cipher.seal(Some(self.id), &self.plain, out)
+        self.cipher.encrypt(Some(self.id), &self.plain, out)
     }
 }

@@ -1,5 +1,6 @@
-//! What a sender believes about its path: the round trip (RFC 6298) and how much may be in flight
-//! (NewReno as in RFC 9002, with the gentler step down and matching slower step up of RFC 9438).
+//! A sender's estimates of its path: the round-trip time (RFC 6298) and the congestion window. The
+//! window follows NewReno (RFC 9002), with the gentler decrease and the matching slower increase of
+//! RFC 9438.
 
 use crate::wire::PACKET_MAX;
 use ironfield_protocol::Time;
@@ -8,7 +9,8 @@ use std::time::Duration;
 const WINDOW_FIRST: usize = 10 * PACKET_MAX;
 const WINDOW_MIN: usize = 4 * PACKET_MAX;
 
-/// An edge looks at its timers about this often, so a shorter timeout would only guess wrong.
+/// The least margin in a timeout. An edge looks at its timers only about this often, so a smaller
+/// one would cause needless retransmissions.
 const GRANULARITY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy)]
@@ -29,21 +31,24 @@ impl RoundTrip {
         self.smoothed = (self.smoothed * 7 + sample) / 8;
     }
 
-    /// When an answer that was to be sent at once is overdue.
+    /// How long to wait for an immediate acknowledgement before probing.
     pub fn timeout(&self) -> Duration {
         self.smoothed + (self.variation * 4).max(GRANULARITY)
     }
 
-    /// The age at which a packet that a later one has overtaken is lost, and not just late.
-    pub fn overtaken_for_good(&self) -> Duration {
+    /// The age at which a packet counts as lost, and not merely reordered, once a later one has
+    /// been acknowledged.
+    pub fn loss_threshold(&self) -> Duration {
         self.smoothed + (self.smoothed / 4).max(self.variation * 2).max(Duration::from_millis(1))
     }
 }
 
+/// The congestion window, which limits the bytes in flight.
 pub struct Window {
     pub bytes: usize,
     threshold: usize,
-    /// Packets sent up to this moment were part of the last loss, and move the window no further.
+    /// When the window was last reduced. Packets sent before then belong to that loss, and do not
+    /// change the window again.
     recovered: Option<Time>,
 }
 
@@ -52,7 +57,8 @@ impl Window {
         Window { bytes: WINDOW_FIRST, threshold: usize::MAX, recovered: None }
     }
 
-    /// A window that is not being filled has proved nothing, and does not grow.
+    /// Grows the window for acknowledged bytes. It grows only while at least half of it is in use,
+    /// since otherwise its size has not been tested.
     pub fn delivered(&mut self, bytes: usize, sent: Time, in_flight: usize) {
         if Some(sent) > self.recovered && in_flight * 2 >= self.bytes {
             let steady = bytes * PACKET_MAX / self.bytes / 2;
@@ -67,7 +73,7 @@ impl Window {
         }
     }
 
-    /// Nothing at all is getting through.
+    /// Falls to the minimum window, because nothing is getting through.
     pub fn collapse(&mut self) {
         self.bytes = WINDOW_MIN;
     }

@@ -1,8 +1,8 @@
 //! An encrypted, reliable, ordered byte stream over UDP, for small messages that must not be late.
 //!
-//! On TCP a lost packet holds up all behind it until the sender finds out. Here each packet repeats
-//! what is not yet acknowledged, so the next one repairs the loss, and acknowledgements can be rare.
-//! `docs/datagram.md` has the design and the wire format.
+//! On TCP a lost packet holds up everything behind it until the sender finds out. Here a sender
+//! sends bytes again before it knows that they are lost, so a loss costs no round trip, and
+//! acknowledgements can be rare. `docs/datagram.md` has the design and the wire format.
 //!
 //! [`Client`] and [`Server`] do no I/O and read no clock. They do draw keys from the system's random
 //! source, which changes the bytes of a packet but never its size or its timing.
@@ -22,7 +22,7 @@ mod wire;
 pub use cipher::public_key;
 pub use client::Client;
 pub use server::{Caller, Event, Handle, Server, ServerConfig};
-pub use wire::{LANE_OFFSET, PACKET_MAX, ROUTED_KIND};
+pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 
 /// Why a connection is over. Bytes that had arrived in order can still be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,7 +41,8 @@ pub enum Closed {
     Violation,
 }
 
-/// The layer under the encryption, where a fuzzer has to start if it is to get anywhere.
+/// The layer below the encryption, exported for the fuzzer. Random bytes would never get past the
+/// authentication tag.
 #[doc(hidden)]
 pub mod fuzzing {
     pub use crate::channel::{Channel, Side};

@@ -1,24 +1,27 @@
-//! Puts the other end's stream back in order, in a window of fixed size.
+//! The receiving half of a stream. It puts bytes back in order, within a window of fixed size.
 
 use crate::Closed;
 use crate::wire::Ack;
 
-/// Every run beyond a gap is acknowledged in every packet, so data that would make more is dropped.
+/// The most separate ranges that are held beyond a gap. Each acknowledgement lists them all, so
+/// data that would add another is dropped.
 pub const RANGES_MAX: usize = 32;
 
-/// An idle connection keeps no more than this of a buffer that bulk data has grown.
+/// The capacity to which a buffer shrinks once bulk data has left it.
 pub const BUFFER_KEPT: usize = 1024;
 
+/// The bytes that have arrived and have not yet been read.
 pub struct Receiver {
     window: usize,
     /// The stream from offset `read` on starts at `bytes[start]`. Gaps hold zeros.
     bytes: Vec<u8>,
     start: usize,
     read: u64,
+    /// Every byte before this offset has arrived.
     through: u64,
-    /// Sorted, apart from each other, and beyond `through`.
+    /// The ranges that have arrived beyond `through`. They are sorted, and no two touch.
     ranges: Vec<(u64, u64)>,
-    /// `read` as the other end last heard it.
+    /// The value of `read` in the last acknowledgement that was sent.
     announced: u64,
 }
 
@@ -32,6 +35,7 @@ impl Receiver {
         !self.ranges.is_empty()
     }
 
+    /// Stores `data`, which begins at `offset` of the stream. Fails if it goes beyond the window.
     pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<(), Closed> {
         let end = offset.saturating_add(data.len() as u64);
         if end > self.read + self.window as u64 {
@@ -86,6 +90,7 @@ impl Receiver {
         self.ranges.len()
     }
 
+    /// Builds an acknowledgement of everything that has arrived.
     pub fn acknowledge(&mut self, newest: u32, delay_ms: u16) -> Ack {
         self.announced = self.read;
         let relative = |offset| (offset - self.through) as u32;

@@ -1,5 +1,7 @@
-//! Decides which bytes of the stream go in the next packet. There are four reasons to send any:
-//! they are new, they were lost, the path is lossy and they might be, or nothing has been heard.
+//! The sending half of a stream. It decides which bytes go in the next packet.
+//!
+//! Bytes are sent for one of four reasons: they are new, they are known to be lost, they might be
+//! lost because the path is lossy, or nothing has been acknowledged for too long (a probe).
 
 use crate::Closed;
 use crate::congestion::{RoundTrip, Window};
@@ -14,15 +16,19 @@ use std::time::Duration;
 /// With more than this outstanding, the sender asks for prompt acknowledgements instead.
 const REPEAT_MAX: u64 = 512;
 
-/// On a lossy path a packet is sent again after this long, so as not to share the first one's fate.
+/// How long after a packet its duplicate is sent. The gap makes it less likely that one burst of
+/// loss takes both.
 const DUPLICATE_AFTER: Duration = Duration::from_millis(12);
 
+/// The wait between probes doubles until it reaches this.
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(2);
 
-/// After this many probes without an answer, the path's capacity is no longer known.
+/// After this many unanswered probes the congestion window falls to its minimum, because the path's
+/// capacity is no longer known.
 const PROBES_TO_COLLAPSE: u32 = 3;
 
-/// Bytes on their way, and the packet that answers for them. Repeats are not tracked.
+/// Bytes that were sent and are not yet acknowledged, with the packet that carried them. Redundant
+/// copies in other packets are not tracked.
 struct Flight {
     number: u32,
     bytes: Range<u64>,
@@ -30,31 +36,39 @@ struct Flight {
 }
 
 impl Flight {
+    /// What this packet counts for in the congestion window.
     fn cost(&self) -> usize {
         (self.bytes.end - self.bytes.start) as usize + OVERHEAD_MAX
     }
 }
 
+/// What one packet should carry.
 pub struct Plan {
     pub bytes: Range<u64>,
+    /// Whether to ask for an immediate acknowledgement.
     pub urgent: bool,
 }
 
+/// The bytes that have been written and not yet acknowledged, and the timers that get them there.
 pub struct Sender {
-    /// The other end's window, and the most that is kept here.
+    /// The other end's receive window, which is also the most that is buffered here.
     capacity: usize,
-    /// How long the other end may sit on an acknowledgement that is not urgent.
+    /// How long the other end may delay an acknowledgement that is not urgent.
     ack_delay: Duration,
-    /// The stream from `acked` on. It has been sent up to `sent`, and may be up to `limit`.
+    /// The stream from the offset `acked` on. It has been sent up to `sent`, and flow control
+    /// allows sending up to `limit`.
     buffer: VecDeque<u8>,
     acked: u64,
     sent: u64,
     limit: u64,
     flights: VecDeque<Flight>,
+    /// The sum of the costs of `flights`.
     in_flight: usize,
+    /// The ranges of the stream that wait to be retransmitted.
     lost: VecDeque<Range<u64>>,
-    /// The newest packet known to have arrived, and the newest that could have.
+    /// The highest packet number that the other end has acknowledged.
     arrived: u32,
+    /// The highest packet number that has been sent.
     numbered: u32,
     pub round_trip: RoundTrip,
     window: Window,
@@ -108,6 +122,7 @@ impl Sender {
         self.acked + self.buffer.len() as u64
     }
 
+    /// Appends this range of the stream to `out`.
     pub fn copy(&self, bytes: Range<u64>, out: &mut Vec<u8>) {
         let (start, end) = ((bytes.start - self.acked) as usize, (bytes.end - self.acked) as usize);
         let (front, back) = self.buffer.as_slices();
@@ -117,7 +132,7 @@ impl Sender {
         );
     }
 
-    /// Takes the acknowledgement in the newest packet so far.
+    /// Applies an acknowledgement, which must come from the newest packet received so far.
     pub fn acknowledged(&mut self, now: Time, ack: &Ack) -> Result<(), Closed> {
         let possible = (self.acked..=self.sent).contains(&ack.through)
             && u64::from(ack.unread) <= ack.through
@@ -164,17 +179,19 @@ impl Sender {
         Ok(())
     }
 
-    /// When the oldest packet that was overtaken is to be given up for lost.
+    /// When the oldest packet in flight will count as lost. That never happens until a later packet
+    /// has been acknowledged.
     fn loss_at(&self) -> Time {
         let oldest = self.flights.front().filter(|flight| flight.number <= self.arrived);
-        oldest.map_or(Time::NEVER, |flight| flight.sent + self.round_trip.overtaken_for_good())
+        oldest.map_or(Time::NEVER, |flight| flight.sent + self.round_trip.loss_threshold())
     }
 
     pub fn deadline(&self) -> Time {
         self.loss_at().min(self.duplicate_at).min(self.probe_at)
     }
 
-    /// What packet `number`, with `room` for data, should carry, if there is cause to send it.
+    /// Chooses the bytes for packet `number`, which has `room` bytes for data. Returns `None` if
+    /// there is no reason to send any.
     pub fn plan(&mut self, now: Time, number: u32, room: u64, flags: PathFlags) -> Option<Plan> {
         self.numbered = number - 1;
         while self.loss_at() <= now
@@ -204,7 +221,8 @@ impl Sender {
             }
             Plan { bytes: self.acked..self.sent.min(self.acked + room), urgent: true }
         } else {
-            // The other end's window may be shut, and the packet that opens it may be lost.
+            // The other end's window may be closed, and the packet that reopens it may be lost, so
+            // a probe is needed even with nothing in flight.
             if self.probe_at == Time::NEVER && !self.is_drained() {
                 self.arm_probe(now, false);
             }
@@ -224,7 +242,8 @@ impl Sender {
         self.sent.saturating_sub(REPEAT_MAX.min(room)).max(self.acked)..self.sent
     }
 
-    /// Lost bytes or else new ones, if the congestion window allows, and whether they were lost.
+    /// Takes the next bytes that the congestion window allows, lost ones before new ones. The flag
+    /// is true if they are a retransmission.
     fn next_bytes(&mut self, room: u64) -> Option<(Range<u64>, bool)> {
         if self.in_flight >= self.window.bytes {
             return None;
@@ -245,7 +264,8 @@ impl Sender {
         (start < self.sent).then_some((start..self.sent, false))
     }
 
-    /// All that was in flight went to an address that the other end has left.
+    /// Treats everything in flight as lost, because it went to an address that the other end has
+    /// left.
     pub fn start_over(&mut self, keep_window: bool) {
         self.lost.extend(self.flights.drain(..).map(|flight| flight.bytes));
         (self.in_flight, self.probes) = (0, 0);

@@ -1,16 +1,18 @@
-//! The bytes of each packet. No answer to an unproven address is longer than what it answers.
+//! The layout of each packet. No answer to an unverified address is longer than the packet that it
+//! answers, so a server cannot be used to amplify an attack.
 
 use serde::{Deserialize, Serialize};
 
-/// With IPv6 and UDP headers this is under the 1,280 bytes that every IPv6 path carries.
+/// The largest packet. With IPv6 and UDP headers it is under the 1,280 bytes that every IPv6 path
+/// carries.
 pub const PACKET_MAX: usize = 1199;
 
-/// A packet that starts with this byte belongs to the lane whose number is at [`LANE_OFFSET`].
+/// A packet that starts with this byte is for the shard whose number is at [`SHARD_OFFSET`].
 pub const ROUTED_KIND: u8 = UP;
-/// The position in a routed packet of the byte that holds its lane.
-pub const LANE_OFFSET: usize = 1;
+/// The position in a routed packet of the byte that names its shard.
+pub const SHARD_OFFSET: usize = 1;
 
-// A later version of the protocol takes new kinds.
+// The first byte of a packet is its kind. A later version of the protocol adds new kinds.
 const INIT: u8 = 1;
 const RETRY: u8 = 2;
 const ACCEPT: u8 = 3;
@@ -23,43 +25,46 @@ pub const TAG_LEN: usize = 16;
 /// Padding makes an `Init` longer than either of its answers.
 const INIT_LEN: usize = 96;
 
-/// The longest header, the tag, and a [`Segment`] whose ranges and data are empty.
+/// The most that a packet adds to its data: the longest header, the authentication tag, and a
+/// [`StreamHeader`] without ranges.
 pub const OVERHEAD_MAX: usize = 13 + TAG_LEN + 38;
 
-/// Two varints that are each below the window.
+/// The most bytes that one acknowledged range takes. It is two varints, each below the window.
 pub const RANGE_LEN_MAX: usize = 6;
 
-/// A lane, and seven random bytes.
+/// The number of the server's shard, followed by seven random bytes.
 pub type ConnectionId = [u8; 8];
 pub type Token = [u8; 16];
-/// The start of a public key, to tell which of its keys the server should use.
+/// The first bytes of a public key, which tell the server which of its keys to use.
 pub type KeyHint = [u8; 4];
-/// Noise's first message: an ephemeral key and a tag.
-pub type Opening = [u8; 48];
-/// Noise's second: an ephemeral key, then the connection's id and reset token, sealed.
-pub type Answer = [u8; 72];
+/// The first message of the Noise handshake: an ephemeral key and a tag.
+pub type HandshakeRequest = [u8; 48];
+/// The second message: an ephemeral key, then the connection's id and reset token, encrypted.
+pub type HandshakeResponse = [u8; 72];
 
+/// One UDP datagram. `Up` goes from a client to a server, and `Down` the other way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Packet<'a> {
     Init {
         hint: KeyHint,
         cookie: Token,
-        opening: &'a Opening,
+        request: &'a HandshakeRequest,
     },
-    /// `echo` is the start of the opening, which a forger off the path cannot know.
+    /// Asks the client to repeat its `Init` with a cookie. `echo` is the start of its handshake
+    /// message, which a forger who is not on the path cannot know.
     Retry {
         echo: Token,
         cookie: Token,
     },
-    Accept(&'a Answer),
+    Accept(&'a HandshakeResponse),
     Up {
         id: ConnectionId,
         number: u32,
-        sealed: &'a [u8],
+        ciphertext: &'a [u8],
     },
     Down {
         number: u32,
-        sealed: &'a [u8],
+        ciphertext: &'a [u8],
     },
     Reset(Token),
 }
@@ -77,14 +82,14 @@ impl<'a> Packet<'a> {
         let number = |rest: &mut &[u8]| take(rest).map(|bytes| u32::from_le_bytes(*bytes));
         Some(match kind {
             INIT if datagram.len() >= INIT_LEN => {
-                Packet::Init { hint: *take(rest)?, cookie: *take(rest)?, opening: take(rest)? }
+                Packet::Init { hint: *take(rest)?, cookie: *take(rest)?, request: take(rest)? }
             }
             RETRY => Packet::Retry { echo: *take(rest)?, cookie: *take(rest)? },
             ACCEPT => Packet::Accept(take(rest)?),
             UP if rest.len() > 12 + TAG_LEN => {
-                Packet::Up { id: *take(rest)?, number: number(rest)?, sealed: rest }
+                Packet::Up { id: *take(rest)?, number: number(rest)?, ciphertext: rest }
             }
-            DOWN => Packet::Down { number: number(rest)?, sealed: rest },
+            DOWN => Packet::Down { number: number(rest)?, ciphertext: rest },
             RESET => Packet::Reset(*take(rest)?),
             _ => return None,
         })
@@ -94,49 +99,57 @@ impl<'a> Packet<'a> {
         let start = out.len();
         let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
         match self {
-            Packet::Init { hint, cookie, opening } => {
-                put(&[&[INIT], hint, cookie, *opening]);
+            Packet::Init { hint, cookie, request } => {
+                put(&[&[INIT], hint, cookie, *request]);
                 out.resize(start + INIT_LEN, 0);
             }
             Packet::Retry { echo, cookie } => put(&[&[RETRY], echo, cookie]),
             Packet::Accept(answer) => put(&[&[ACCEPT], *answer]),
-            Packet::Up { id, number, sealed } => put(&[&[UP], id, &number.to_le_bytes(), sealed]),
-            Packet::Down { number, sealed } => put(&[&[DOWN], &number.to_le_bytes(), sealed]),
+            Packet::Up { id, number, ciphertext } => {
+                put(&[&[UP], id, &number.to_le_bytes(), ciphertext])
+            }
+            Packet::Down { number, ciphertext } => {
+                put(&[&[DOWN], &number.to_le_bytes(), ciphertext])
+            }
             Packet::Reset(token) => put(&[&[RESET], token]),
         }
     }
 }
 
+/// The first `N` of `bytes`, which must have that many.
 pub fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
     std::array::from_fn(|i| bytes[i])
 }
 
-/// What is sealed in an `Up` or a `Down`, as postcard. A segment's data fills the rest.
+/// The plaintext of an `Up` or a `Down` begins with this, in postcard. Any stream data fills the
+/// rest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
     /// An acknowledgement, and a piece of the stream.
-    Segment(Segment),
-    /// To a client's new address, which must echo it before anything else is sent there.
+    Stream(StreamHeader),
+    /// Sent to a client's new address, which must echo it before anything else is sent there.
     Challenge([u8; 8]),
     /// A client's echo of a `Challenge`.
     Response([u8; 8]),
 }
 
+/// What comes before a piece of the stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Segment {
+pub struct StreamHeader {
     pub flags: u8,
     pub ack: Ack,
     /// Where in the stream the data begins.
     pub offset: u64,
 }
 
-/// Acknowledge this at once.
+/// A flag that asks for an immediate acknowledgement.
 pub const URGENT: u8 = 1;
-/// The sender has lately missed a packet.
+/// A flag that says that the sender has recently missed a packet.
 pub const LOSSY: u8 = 1 << 1;
-/// The sender has forgotten the connection.
+/// A flag that says that the sender has closed, and sends nothing more.
 pub const LAST: u8 = 1 << 2;
 
+/// What one end has received from the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     /// The highest packet number received (they start at 1), and how long ago that was.
@@ -170,10 +183,10 @@ mod tests {
             unread: u32::MAX,
             ranges: vec![(1 << 20, 1 << 20)],
         };
-        let body = Body::Segment(Segment { flags: 0xff, ack, offset: u64::MAX });
-        let sealed = [postcard::to_stdvec(&body).unwrap(), vec![0; TAG_LEN]].concat();
+        let body = Body::Stream(StreamHeader { flags: 0xff, ack, offset: u64::MAX });
+        let ciphertext = [postcard::to_stdvec(&body).unwrap(), vec![0; TAG_LEN]].concat();
         let mut packet = Vec::new();
-        Packet::Up { id: [0; 8], number: 1, sealed: &sealed }.put(&mut packet);
+        Packet::Up { id: [0; 8], number: 1, ciphertext: &ciphertext }.put(&mut packet);
         assert!(packet.len() <= OVERHEAD_MAX + RANGE_LEN_MAX);
     }
 }

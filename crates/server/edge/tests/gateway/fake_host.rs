@@ -5,7 +5,9 @@ use ironfield_protocol::turn::{Event, Input, TurnWriter};
 use ironfield_protocol::upstream::{Epoch, FeedId, ToEdge, ToHost};
 use ironfield_protocol::*;
 use ironfield_server_membership::Membership;
-use ironfield_server_net::{Faults, Keys, LinkId, PeerConfig, PeerConnections, PeerEvent, clock};
+use ironfield_server_net::{
+    ConnectionId, Faults, Keys, PeerConfig, PeerConnections, PeerEvent, clock,
+};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +23,7 @@ pub struct FakeHost {
 
 struct Leader {
     peer_connections: PeerConnections,
-    feeds: Vec<(LinkId, FeedId)>,
+    feeds: Vec<(ConnectionId, FeedId)>,
     log: Vec<Vec<u8>>,
 }
 
@@ -66,31 +68,36 @@ impl Leader {
     fn step(&mut self) {
         let mut heard = Vec::new();
         self.peer_connections.poll(clock::now(), |event| match event {
-            PeerEvent::Up { link, .. } => heard.push((link, None)),
-            PeerEvent::Frame { link, body, .. } => heard.push((link, Some(body.to_vec()))),
+            PeerEvent::Up { connection, .. } => heard.push((connection, None)),
+            PeerEvent::Frame { connection, body, .. } => {
+                heard.push((connection, Some(body.to_vec())))
+            }
             PeerEvent::Down { .. } => {}
         });
-        for (link, body) in heard {
+        for (connection, body) in heard {
             match body {
-                None => self.say(link, &ToEdge::Leads { group: GROUP, term: 1 }),
-                Some(body) => self.answer(link, frame::decode(&body).unwrap()),
+                None => self.say(connection, &ToEdge::Leads { group: GROUP, term: 1 }),
+                Some(body) => self.answer(connection, frame::decode(&body).unwrap()),
             }
         }
         self.peer_connections.flush(clock::now());
     }
 
-    fn answer(&mut self, link: LinkId, message: ToHost) {
+    fn answer(&mut self, connection: ConnectionId, message: ToHost) {
         match message {
-            ToHost::Ping => self.say(link, &ToEdge::Pong { connected: true }),
+            ToHost::Ping => self.say(connection, &ToEdge::Pong { connected: true }),
             ToHost::Open { feed, .. } => {
-                self.feeds.push((link, feed));
+                self.feeds.push((connection, feed));
                 let (spec, head) = (MatchSpec::default(), self.log.len() as u32);
-                self.say(link, &ToEdge::Opened { feed, spec, head, from: head, ended: false });
+                self.say(
+                    connection,
+                    &ToEdge::Opened { feed, spec, head, from: head, ended: false },
+                );
             }
             ToHost::Attach { feed, seat, conn, .. } => {
                 let epoch = Epoch { term: 1, count: conn };
                 self.say(
-                    link,
+                    connection,
                     &ToEdge::Attached {
                         feed,
                         seat,
@@ -105,7 +112,7 @@ impl Leader {
                 let mut turns = Vec::new();
                 let page = self.log.iter().skip(from as usize).take(64);
                 page.for_each(|turn| frame::put_bytes(&mut turns, turn));
-                self.say(link, &ToEdge::Page { feed, from, turns: &turns });
+                self.say(connection, &ToEdge::Page { feed, from, turns: &turns });
             }
             ToHost::Act { seat, action: Action::Input { seq, payload }, .. } => {
                 self.save(|turn| turn.input(Input { seat, seq, payload }));
@@ -122,14 +129,14 @@ impl Leader {
         let mut turn = TurnWriter::new(&mut bytes, self.log.len() as u32);
         write(&mut turn);
         turn.finish(Link::default());
-        for (link, feed) in self.feeds.clone() {
-            self.say(link, &ToEdge::Turn { feed, bytes: &bytes });
+        for (connection, feed) in self.feeds.clone() {
+            self.say(connection, &ToEdge::Turn { feed, bytes: &bytes });
         }
         self.log.push(bytes);
     }
 
-    fn say(&mut self, link: LinkId, message: &ToEdge) {
-        if let Some(out) = self.peer_connections.out(link) {
+    fn say(&mut self, connection: ConnectionId, message: &ToEdge) {
+        if let Some(out) = self.peer_connections.out(connection) {
             frame::put(out, message);
         }
     }

@@ -1,5 +1,6 @@
-//! Switches with which a test makes one process lose its network, its disk or its power, on a
-//! machine where it may not do so for real. All are off unless a control socket was asked for.
+//! Fault injection: switches with which a test makes one process lose its network, its disk or its
+//! power, without the privileges to do so for real. They are all off unless the process was started
+//! with a control socket.
 //!
 //! Without the feature `fault-switches` there is no control socket, and every switch is off at
 //! compile time, so the optimiser removes the code that acts a fault out.
@@ -28,7 +29,8 @@ const DISK_FULL: u32 = 1 << 4;
 const ARCHIVE_DOWN: u32 = 1 << 5;
 const POWER_LOSS: u32 = 1 << 6;
 
-/// Sockets whose closing is being kept quiet. Past this many, the oldest is closed after all.
+/// The most closed sockets that are held open to hide their closing from the other end. Beyond this
+/// many, the oldest is really closed.
 const PARKED_MAX: usize = 8192;
 
 /// Who is at the other end of a socket.
@@ -38,12 +40,13 @@ pub enum Traffic {
     Client,
     /// Other servers, the registry and the archive.
     Peer,
-    /// An edge and its own host, which no network fault can part.
+    /// An edge and the host in the same process. No network fault separates them.
     Local,
 }
 
 type Hook = Box<dyn Fn() + Send>;
 
+/// A handle on one process's fault switches.
 #[derive(Clone, Default)]
 pub struct Faults(Arc<Shared>);
 
@@ -68,7 +71,8 @@ impl Faults {
         Faults::default()
     }
 
-    /// Whether there is a control socket. If not, nobody need prepare for a power cut.
+    /// Whether there is a control socket. If there is none, no code needs to prepare for a
+    /// simulated power cut.
     pub fn is_listening(&self) -> bool {
         IS_COMPILED_IN && self.0.listening
     }
@@ -105,29 +109,32 @@ impl Faults {
         self.any(POWER_LOSS)
     }
 
-    /// Never returns once the power is off.
+    /// Blocks this thread for ever if the power has been cut.
     pub fn freeze_if_powered_off(&self) {
         while self.powered_off() {
             std::thread::park();
         }
     }
 
-    /// `hook` runs once every socket is silent, and before `power_loss` is answered.
+    /// Has `hook` run at a power cut, after every socket has gone silent and before the command is
+    /// answered.
     pub fn on_power_loss(&self, hook: impl Fn() + Send + 'static) {
         lock(&self.0.on_power_loss).push(Box::new(hook));
     }
 
-    /// `hook` runs after every command.
+    /// Has `hook` run after every command.
     pub fn on_change(&self, hook: impl Fn() + Send + 'static) {
         lock(&self.0.on_change).push(Box::new(hook));
     }
 
-    /// Rises with every command. A healed stream gets no new event, so try each again when it does.
+    /// A number that rises with every command. A stream that a fault no longer cuts gets no new
+    /// event, so a driver must try all its streams again when this changes.
     pub fn version(&self) -> u64 {
         self.0.version.load(SeqCst)
     }
 
-    /// Closes `socket`, but not before the other end may hear of it.
+    /// Closes `socket` once the network is no longer cut, so that the other end does not notice
+    /// sooner.
     pub(crate) fn close_quietly(&self, traffic: Traffic, socket: mio::net::TcpStream) {
         if self.can_send(traffic) {
             return;

@@ -1,4 +1,5 @@
-//! Makes keys, and replaces them in three steps so that no server meets a key it does not know.
+//! Makes keys, and rotates them in three steps so that no server is ever shown a key that it does
+//! not know.
 
 use super::*;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa};
@@ -11,14 +12,15 @@ const KEY_TAG: &str = "PRIVATE KEY";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The cluster's authority, and with it the nodes' certificate.
+    /// The cluster's certificate authority, and with it the nodes' certificate.
     Authority,
     Ticket,
     Api,
     Datagram,
 }
 
-/// After each step, copy the directory to every server before going on to the next.
+/// One step of a rotation. After each, copy the directory to every server before going on to the
+/// next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RotationStep {
     /// Makes a new key, which is accepted but not yet used.
@@ -55,7 +57,8 @@ impl std::str::FromStr for RotationStep {
 }
 
 impl RotationStep {
-    /// The first of `keys` is in use. `Use` swaps two, so doing it again takes it back.
+    /// Applies this step to `keys`, of which the first is in use. `Use` swaps two keys, so
+    /// repeating it undoes it.
     fn apply<K>(
         self,
         keys: &mut Vec<K>,
@@ -127,7 +130,8 @@ pub fn add_names(dir: &Path, new_names: &[String]) -> Result<Vec<String>, KeysEr
     Ok(names)
 }
 
-/// A certificate can bear any text, but no client would match a name with a port or a scheme.
+/// Refuses names with a port or a scheme. A certificate could bear them, but no client would match
+/// them.
 fn check_names(names: &[String]) -> Result<(), String> {
     let is_valid = |name: &str| ServerName::try_from(name.trim_start_matches("*.")).is_ok();
     match names.iter().find(|name| !is_valid(name)) {
@@ -155,7 +159,8 @@ fn new_secret() -> Result<Secret, String> {
     getrandom::fill(&mut secret).map(|()| secret).map_err(|error| error.to_string())
 }
 
-/// rcgen's own choice is P-384, which ring takes over ten times as long to check.
+/// The certificates' signature algorithm. rcgen's default is P-384, which `ring` takes over ten
+/// times as long to check.
 const SIGNATURES: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 fn new_authority() -> Result<KeyPair, String> {
@@ -174,7 +179,8 @@ fn parse_authority(text: &str) -> Result<(Vec<KeyPair>, Vec<String>), Box<dyn st
     if keys.is_empty() { Err("it holds no key".into()) } else { Ok((keys, names)) }
 }
 
-/// An authority's certificate follows from its key alone, so it can be made again at any step.
+/// The contents of an authority's certificate. They follow from its key alone, so the certificate
+/// can be made again at any step.
 fn authority_params(key: &KeyPair) -> CertificateParams {
     let mut params = CertificateParams::default();
     let serial = hex::encode(&blake3::hash(key.public_key_raw()).as_bytes()[..8]);
@@ -184,8 +190,9 @@ fn authority_params(key: &KeyPair) -> CertificateParams {
     params
 }
 
-/// A certificate and its key in one file, so that they are replaced together. It does not expire:
-/// a forgotten date would stop a whole cluster, and rotation is what takes a key out of use.
+/// Makes the nodes' certificate and key, as one file so that they are replaced together. The
+/// certificate does not expire, since a forgotten date would stop a whole cluster. Rotation is what
+/// takes a key out of use.
 fn node_pem(authority: &KeyPair, names: &[String]) -> Result<String, rcgen::Error> {
     let usual = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from);
     let mut params = CertificateParams::new([&usual[..], names].concat())?;

@@ -52,7 +52,7 @@ pub struct KeysError {
     why: String,
 }
 
-/// For `map_err`: blames `path`.
+/// Returns a function for `map_err` that names `path` in the error.
 fn at<E: ToString>(path: &Path) -> impl Fn(E) -> KeysError {
     move |why| KeysError { path: path.into(), why: why.to_string() }
 }
@@ -63,7 +63,7 @@ fn read(path: &Path) -> Result<String, KeysError> {
 
 type Secret = [u8; 32];
 
-/// At least one secret.
+/// Reads a file of secrets, and fails if it has none.
 fn read_secrets(path: &Path) -> Result<Vec<Secret>, KeysError> {
     let parse = |line| {
         let mut secret = [0; 32];
@@ -96,7 +96,8 @@ struct Loaded {
 
 impl Loaded {
     fn read(dir: &Path) -> Result<Loaded, KeysError> {
-        // Taken first, so that a file that changes while we read is read again.
+        // The fingerprint is taken first, so that a file that changes while it is being read is
+        // read again.
         let fingerprint = fingerprint(dir);
         let tickets = read_secrets(&dir.join(TICKET_FILE))?;
         Ok(Loaded {
@@ -157,7 +158,7 @@ impl Keys {
         Ok(())
     }
 
-    /// Rises with every reload. Never 0.
+    /// A number that rises with every reload, and is never 0.
     pub fn version(&self) -> u64 {
         self.0.version.load(Ordering::Acquire)
     }
@@ -177,8 +178,8 @@ impl Keys {
             .is_ok_and(|offered| lock(&self.0.loaded).api.iter().any(|key| offered == *key))
     }
 
-    /// What servers present to each other's HTTP API. It follows from the ticket key, which only
-    /// they have, and so it is rotated with that one.
+    /// The key that servers present to each other's HTTP API. It is derived from the ticket key,
+    /// which only servers have, and so it is rotated with that key.
     pub fn peer_key(&self) -> String {
         hex::encode(lock(&self.0.loaded).peer[0])
     }
@@ -198,7 +199,8 @@ impl Keys {
         lock(&self.0.loaded).tls.public.clone()
     }
 
-    /// The same for the SDK's clients, in TLS 1.3 only, with sessions that any server can resume.
+    /// The TLS settings for the SDK's clients: TLS 1.3 only, with sessions that any server can
+    /// resume.
     pub fn resumable_tls(&self) -> Arc<ServerConfig> {
         lock(&self.0.loaded).tls.resumable.clone()
     }

@@ -1,7 +1,7 @@
 //! Lets a TLS session that began at one server be resumed at any other.
 //!
-//! When a machine dies all its clients call the others at once, and resuming spares both ends the
-//! certificate's signatures. Each connection still makes a fresh key exchange.
+//! When a machine dies, all its clients connect to the others at once. Resuming a session spares
+//! both ends the certificate's signatures. Each connection still makes a fresh key exchange.
 //!
 //! TLS resumes a session only under the name that it began with. So this works between edges that are
 //! dialled by address or by one name, and any other gets a full handshake.
@@ -13,12 +13,13 @@ use rustls::server::ProducesTickets;
 
 const KEY_CONTEXT: &str = "Ironfield 2027-01 key for resuming TLS sessions";
 
-/// Longer than a match.
+/// How long a session can be resumed, which is longer than any match.
 const LIFETIME_S: u32 = 12 * 3600;
 
 const SALT_BYTES: usize = 24;
 
-/// Its keys follow from the cluster's ticket keys, and so are rotated with them.
+/// Encrypts and decrypts session tickets. Its keys are derived from the cluster's ticket keys, and
+/// so are rotated with them.
 pub(super) struct Resumption(Vec<Secret>);
 
 impl Resumption {
@@ -26,27 +27,28 @@ impl Resumption {
         Resumption(ticket_keys.iter().map(|key| blake3::derive_key(KEY_CONTEXT, key)).collect())
     }
 
-    fn seal(&self, unix_s: u64, session: &[u8]) -> Option<Vec<u8>> {
+    fn encrypt_at(&self, unix_s: u64, session: &[u8]) -> Option<Vec<u8>> {
         let mut salt = [0; SALT_BYTES];
         getrandom::fill(&mut salt).ok()?;
-        let mut sealed = [&(unix_s + u64::from(LIFETIME_S)).to_le_bytes(), session].concat();
+        let mut encrypted = [&(unix_s + u64::from(LIFETIME_S)).to_le_bytes(), session].concat();
         let (key, nonce) = cipher(self.0.first()?, &salt)?;
-        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed).ok()?;
-        Some([&salt[..], &sealed].concat())
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut encrypted).ok()?;
+        Some([&salt[..], &encrypted].concat())
     }
 
     fn open(&self, unix_s: u64, bytes: &[u8]) -> Option<Vec<u8>> {
-        let (salt, sealed) = bytes.split_first_chunk()?;
+        let (salt, encrypted) = bytes.split_first_chunk()?;
         self.0.iter().find_map(|secret| {
-            let ((key, nonce), mut sealed) = (cipher(secret, salt)?, sealed.to_vec());
-            let opened = key.open_in_place(nonce, Aad::empty(), &mut sealed).ok()?;
+            let ((key, nonce), mut encrypted) = (cipher(secret, salt)?, encrypted.to_vec());
+            let opened = key.open_in_place(nonce, Aad::empty(), &mut encrypted).ok()?;
             let (expires, session) = opened.split_first_chunk()?;
             (unix_s < u64::from_le_bytes(*expires)).then(|| session.to_vec())
         })
     }
 }
 
-/// Every session has a key of its own, so no nonce can repeat however long a secret is in use.
+/// Derives the key and nonce for one session. Every session has a key of its own, so no nonce
+/// repeats however long a secret is in use.
 fn cipher(secret: &Secret, salt: &[u8; SALT_BYTES]) -> Option<(LessSafeKey, Nonce)> {
     let key = UnboundKey::new(&CHACHA20_POLY1305, blake3::keyed_hash(secret, salt).as_bytes());
     Some((LessSafeKey::new(key.ok()?), Nonce::assume_unique_for_key([0; NONCE_LEN])))
@@ -62,7 +64,7 @@ impl ProducesTickets for Resumption {
     }
 
     fn encrypt(&self, session: &[u8]) -> Option<Vec<u8>> {
-        self.seal(clock::unix_s(), session)
+        self.encrypt_at(clock::unix_s(), session)
     }
 
     fn decrypt(&self, bytes: &[u8]) -> Option<Vec<u8>> {
@@ -82,15 +84,15 @@ mod tests {
 
     #[test]
     fn a_session_opens_only_unchanged_in_time_and_while_its_key_is_accepted() {
-        let sealed = Resumption::new(&[[1; 32]]).encrypt(b"session").unwrap();
+        let encrypted = Resumption::new(&[[1; 32]]).encrypt(b"session").unwrap();
         let rotated = Resumption::new(&[[2; 32], [1; 32]]);
-        assert_eq!(rotated.decrypt(&sealed).unwrap(), b"session");
-        assert_eq!(Resumption::new(&[[2; 32]]).decrypt(&sealed), None);
-        assert_eq!(rotated.open(clock::unix_s() + u64::from(LIFETIME_S), &sealed), None);
-        for at in 0..sealed.len() {
-            let mut forged = sealed.clone();
+        assert_eq!(rotated.decrypt(&encrypted).unwrap(), b"session");
+        assert_eq!(Resumption::new(&[[2; 32]]).decrypt(&encrypted), None);
+        assert_eq!(rotated.open(clock::unix_s() + u64::from(LIFETIME_S), &encrypted), None);
+        for at in 0..encrypted.len() {
+            let mut forged = encrypted.clone();
             forged[at] ^= 1;
-            assert_eq!((rotated.decrypt(&forged), rotated.decrypt(&sealed[..at])), (None, None));
+            assert_eq!((rotated.decrypt(&forged), rotated.decrypt(&encrypted[..at])), (None, None));
         }
     }
 }

@@ -80,7 +80,7 @@ fn server(
         .with_client_cert_verifier(clients)
         .with_single_cert(chain, key)
         .map_err(at(chain_file))?;
-    // A client that reconnects goes to another server, so it is no use to keep sessions here.
+    // A client that reconnects goes to another server, so there is no use in keeping sessions here.
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     Ok(config)

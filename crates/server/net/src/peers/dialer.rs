@@ -1,7 +1,8 @@
-//! When to call one host again. Soon, since a failover may be waiting on the link, and never
-//! slower than four times a second, which a dead address can well afford.
+//! Decides when to dial one host again. The first retry comes soon, since a failover may be waiting
+//! for the connection. Retries slow down to four a second, which costs little even if the host is
+//! dead.
 
-use super::LinkId;
+use super::ConnectionId;
 use crate::Lookup;
 use ironfield_protocol::Time;
 use mio::net::TcpStream;
@@ -14,23 +15,24 @@ const LOOKUP_POLL: Duration = Duration::from_millis(5);
 
 pub(super) struct Dialer {
     pub address: String,
-    /// The attempt under way, or the link that it became.
-    pub link: Option<LinkId>,
+    /// The connection that is being made, or that is up.
+    pub connection: Option<ConnectionId>,
     lookup: Option<Lookup>,
     due: Time,
-    /// Since the link was last up.
+    /// How many attempts have failed since the connection was last up.
     failures: u32,
-    complaint: String,
+    /// The last error that was logged, so that a repeated error is logged once.
+    last_error: String,
 }
 
 impl Dialer {
     pub fn new(address: String) -> Dialer {
-        let complaint = String::new();
-        Dialer { address, link: None, lookup: None, due: Time::ZERO, failures: 0, complaint }
+        let last_error = String::new();
+        Dialer { address, connection: None, lookup: None, due: Time::ZERO, failures: 0, last_error }
     }
 
     pub fn deadline(&self) -> Time {
-        if self.link.is_some() { Time::NEVER } else { self.due }
+        if self.connection.is_some() { Time::NEVER } else { self.due }
     }
 
     /// Starts a connection if one is due and the address is known.
@@ -38,7 +40,8 @@ impl Dialer {
         if now < self.deadline() {
             return None;
         }
-        // The name is looked up afresh each time: a replaced host keeps it, but not its address.
+        // The name is resolved afresh each time, because a replaced host keeps its name but not its
+        // address.
         let Some(found) = self.lookup.get_or_insert_with(|| Lookup::start(&self.address)).poll()
         else {
             self.due = now + LOOKUP_POLL;
@@ -50,16 +53,16 @@ impl Dialer {
 
     pub fn succeeded(&mut self) {
         self.failures = 0;
-        self.complaint.clear();
+        self.last_error.clear();
     }
 
     pub fn failed(&mut self, now: Time, error: &io::Error) {
-        let complaint = error.to_string();
-        if complaint != self.complaint {
-            tracing::warn!(address = self.address, %error, "no trunk to this host; dialing on");
-            self.complaint = complaint;
+        let last_error = error.to_string();
+        if last_error != self.last_error {
+            tracing::warn!(address = self.address, %error, "cannot connect to this host; still trying");
+            self.last_error = last_error;
         }
-        self.link = None;
+        self.connection = None;
         self.due = now + (PAUSE_MIN * (1 << self.failures.min(8))).min(PAUSE_MAX);
         self.failures = self.failures.wrapping_add(1);
     }

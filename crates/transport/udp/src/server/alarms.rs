@@ -1,12 +1,15 @@
-//! When each connection next needs attention. Nearly every packet moves a deadline and nearly none
-//! is reached, so setting one is a store, and finding those that are due is a scan of the lot.
+//! The time at which each connection next needs attention.
+//!
+//! Nearly every packet moves a deadline, and very few deadlines are reached. So they are kept in a
+//! plain array, where setting one is a single store, and the whole array is scanned when one is
+//! due.
 
 use ironfield_protocol::Time;
 
 #[derive(Default)]
 pub struct Alarms {
     by_slot: Vec<Time>,
-    /// No later than any of them.
+    /// A time that is no later than any alarm.
     earliest: Time,
 }
 
@@ -21,8 +24,8 @@ impl Alarms {
         self.earliest
     }
 
-    /// Clears the alarms that are due, and names their slots.
-    pub fn ring(&mut self, now: Time, mut due: impl FnMut(usize)) {
+    /// Clears the alarms that are due, and calls `due` with the slot of each.
+    pub fn take_due(&mut self, now: Time, mut due: impl FnMut(usize)) {
         if now < self.earliest {
             return;
         }

@@ -1,6 +1,7 @@
-//! What a server does with a packet, once it has keys for it. `callers` has the packets before that.
+//! What a server does with an incoming packet. Those for which it has no keys go on to
+//! `unauthenticated`.
 
-use super::callers::Request;
+use super::unauthenticated::Wanted;
 use super::{Connection, Server};
 use crate::Closed;
 use crate::channel::{Channel, Side};
@@ -8,20 +9,21 @@ use crate::wire::{Body, ConnectionId, Packet};
 use ironfield_protocol::{Time, frame};
 use std::net::SocketAddr;
 
-/// The most handshake answers, resets and challenges that wait to be sent.
-/// Any more are dropped, as the network might have.
+/// The most handshake responses, resets and challenges that may wait to be sent. Any more are
+/// dropped, which is no worse than losing them in the network.
 const REPLIES_MAX: usize = 4096;
 
 impl Server {
     /// Handles one datagram. Anything that is not a valid packet is ignored.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         match Packet::parse(datagram) {
-            Some(Packet::Up { id, number, sealed }) => self.sealed(now, from, id, number, sealed),
-            Some(Packet::Init { hint, cookie, opening }) if self.hints.contains(&hint) => {
+            Some(Packet::Up { id, number, ciphertext }) => {
+                self.on_encrypted(now, from, id, number, ciphertext)
+            }
+            Some(Packet::Init { hint, cookie, request }) if self.hints.contains(&hint) => {
                 let has_cookie = cookie != [0; 16];
-                let is_verified = has_cookie && self.tokens.is_cookie(now, from, opening, cookie);
-                self.callers
-                    .note(from, Request::Handshake { hint, opening: *opening, is_verified });
+                let is_verified = has_cookie && self.tokens.is_cookie(now, from, request, cookie);
+                self.callers.note(from, Wanted::Handshake { hint, request: *request, is_verified });
             }
             _ => {}
         }
@@ -35,46 +37,52 @@ impl Server {
         }
     }
 
-    fn sealed(
+    fn on_encrypted(
         &mut self,
         now: Time,
         from: SocketAddr,
         id: ConnectionId,
         number: u32,
-        sealed: &[u8],
+        ciphertext: &[u8],
     ) {
         let (slot, len) = if let Some(&slot) = self.slots.get(&id) {
             let cipher = &mut self.connections[slot].cipher;
-            let Some(plain) = cipher.open(number, sealed, &mut self.opened) else { return };
+            let Some(plain) = cipher.decrypt(number, ciphertext, &mut self.plaintext) else {
+                return;
+            };
             (slot, plain.len())
-        } else if let Some(offer) = self.offers.get_mut(id) {
-            let Some(plain) = offer.cipher.open(number, sealed, &mut self.opened) else { return };
+        } else if let Some(pending) = self.half_open.get_mut(id) {
+            let Some(plain) = pending.cipher.decrypt(number, ciphertext, &mut self.plaintext)
+            else {
+                return;
+            };
             let len = plain.len();
             let Some(slot) = self.admit(now, id) else { return };
             (slot, len)
         } else {
-            // Another lane's connection may well be alive.
-            if id[0] == self.config.lane || id[0] >= self.config.lanes {
-                self.callers.note(from, Request::UnknownConnection(id));
+            // A connection of another shard may well be alive, so it must not be reset.
+            if id[0] == self.config.shard || id[0] >= self.config.shards {
+                self.callers.note(from, Wanted::UnknownConnection(id));
             }
             return;
         };
         self.deliver(now, from, slot, number, len);
     }
 
-    /// The caller has used the keys, so it did receive the answer at the address that it gave.
+    /// Opens a connection whose client has used its keys. That proves that the client received the
+    /// response at the address which it gave.
     fn admit(&mut self, now: Time, id: ConnectionId) -> Option<usize> {
-        let offer = self.offers.take(id)?;
+        let pending = self.half_open.take(id)?;
         if self.connections.len() >= self.config.connections_max {
-            self.reply(offer.address, Packet::Reset(self.tokens.reset(id)));
+            self.reply(pending.address, Packet::Reset(self.tokens.reset(id)));
             return None;
         }
         let slot = self.connections.insert(Connection {
             id,
-            address: offer.address,
+            address: pending.address,
             moves: 0,
-            cipher: offer.cipher,
-            channel: Channel::new(now, Side::Server, now - offer.made),
+            cipher: pending.cipher,
+            channel: Channel::new(now, Side::Server, now - pending.made),
             announced: false,
             in_events: false,
             in_senders: false,
@@ -85,15 +93,16 @@ impl Server {
         Some(slot)
     }
 
-    /// Acts on an authentic packet, whose `len` bytes are in `self.opened`.
+    /// Acts on an authenticated packet, whose plaintext is the first `len` bytes of
+    /// `self.plaintext`.
     fn deliver(&mut self, now: Time, from: SocketAddr, slot: usize, number: u32, len: usize) {
         let connection = &mut self.connections[slot];
         let Connection { id, address, moves, channel, cipher, .. } = connection;
         let unread = channel.readable().len();
-        match Body::parse(&self.opened[..len]) {
-            Some((Body::Segment(segment), data)) => channel.receive(now, number, &segment, data),
+        match Body::parse(&self.plaintext[..len]) {
+            Some((Body::Stream(header), data)) => channel.receive(now, number, &header, data),
             Some((Body::Response(response), _)) => {
-                channel.heard(now, number);
+                channel.note_arrival(now, number);
                 if response == self.tokens.challenge(*id, from, *moves) {
                     channel.moved(from.ip() == address.ip());
                     (*address, *moves) = (from, *moves + 1);
@@ -107,7 +116,7 @@ impl Server {
                 &mut plain,
                 &Body::Challenge(self.tokens.challenge(*id, from, *moves)),
             );
-            if cipher.seal(None, &plain, &mut packet) {
+            if cipher.encrypt(None, &plain, &mut packet) {
                 self.replies.push_back((from, packet));
             }
         }
@@ -115,6 +124,6 @@ impl Server {
         if more || !connection.announced || connection.wants_room && connection.channel.room() > 0 {
             self.notify(slot);
         }
-        self.stir(slot);
+        self.queue_to_send(slot);
     }
 }

@@ -1,38 +1,39 @@
-//! The answering end of every connection on one socket.
+//! The server's end of every connection on one socket.
 
 mod alarms;
-mod callers;
+mod half_open;
 mod incoming;
-mod offers;
 mod tokens;
+mod unauthenticated;
 
 use crate::Closed;
 use crate::channel::Channel;
 use crate::cipher::{self, Cipher, Scratch};
 use crate::wire::{self, ConnectionId, KeyHint, PACKET_MAX};
 use alarms::Alarms;
-use callers::Callers;
+use half_open::HalfOpenConnections;
 use ironfield_protocol::Time;
-use offers::Offers;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use tokens::Tokens;
+use unauthenticated::Unauthenticated;
 
-pub use callers::Caller;
+pub use unauthenticated::Caller;
 
 /// The keys and limits of a [`Server`].
 pub struct ServerConfig {
-    /// The private keys that clients may address. There must be one.
+    /// The private keys that clients may address. There must be at least one.
     pub secrets: Vec<[u8; 32]>,
-    /// Different for each server that has those keys, and the same after a restart.
+    /// A number that differs between servers with the same keys, and stays the same after a
+    /// restart.
     pub node: u64,
-    /// Servers that share a port are its lanes, from 0. Each must be given the packets that carry
-    /// its number: see [`ROUTED_KIND`](crate::ROUTED_KIND).
-    pub lane: u8,
+    /// This server's number, from 0, among the shards that share one port. Each shard must be given
+    /// the packets that carry its number: see [`ROUTED_KIND`](crate::ROUTED_KIND).
+    pub shard: u8,
     /// How many servers share the port.
-    pub lanes: u8,
+    pub shards: u8,
     /// The most connections that this server holds at once.
     pub connections_max: usize,
 }
@@ -44,19 +45,21 @@ pub struct Handle(pub usize);
 /// Something that has happened to one of a server's connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// Also means `Ready`.
+    /// The connection is new. It may have bytes to read already.
     Opened(Handle),
-    /// It has more to read, or room again after a short write, or it has closed.
+    /// The connection has more to read, or has room again after a short write, or has closed.
     Ready(Handle),
 }
 
 struct Connection {
     id: ConnectionId,
-    /// The only address that is sent data: the last one that proved it can receive.
+    /// The last address at which the client has proved that it receives. Data goes nowhere else.
     address: SocketAddr,
+    /// How often the address has changed. A challenge includes it, so that none can be replayed.
     moves: u64,
     cipher: Cipher,
     channel: Channel,
+    /// Whether [`Event::Opened`] has been reported.
     announced: bool,
     in_events: bool,
     in_senders: bool,
@@ -65,25 +68,28 @@ struct Connection {
     released: bool,
 }
 
-/// After anything is handed to it, drain [`next_event`](Server::next_event),
+/// The server's end of every connection on one socket.
+///
+/// After giving it a packet or bytes, drain [`next_event`](Server::next_event),
 /// [`next_caller`](Server::next_caller) and [`transmit`](Server::transmit).
 pub struct Server {
     config: ServerConfig,
     hints: Vec<KeyHint>,
     tokens: Tokens,
-    callers: Callers,
-    offers: Offers,
+    callers: Unauthenticated,
+    half_open: HalfOpenConnections,
     connections: Slab<Connection>,
-    /// The keys are ours and random, so a fast hash is safe.
+    /// The slot of each connection. The server draws the ids at random, so a fast hash is safe.
     slots: FxHashMap<ConnectionId, usize>,
     events: VecDeque<usize>,
     /// Connections that may have something to send.
     senders: VecDeque<usize>,
-    /// Those that have sent one packet and have more.
+    /// Connections that have sent one packet and have more to send.
     bulk: VecDeque<usize>,
     alarms: Alarms,
+    /// Packets that belong to no stream: handshake responses, resets and challenges.
     replies: VecDeque<(SocketAddr, Vec<u8>)>,
-    opened: Box<Scratch>,
+    plaintext: Box<Scratch>,
     plain: Vec<u8>,
 }
 
@@ -95,8 +101,8 @@ impl Server {
             tokens: Tokens::new(secret, config.node)?,
             hints: hints(&config.secrets),
             config,
-            callers: Callers::default(),
-            offers: Offers::default(),
+            callers: Unauthenticated::default(),
+            half_open: HalfOpenConnections::default(),
             connections: Slab::new(),
             slots: FxHashMap::default(),
             events: VecDeque::new(),
@@ -104,12 +110,12 @@ impl Server {
             bulk: VecDeque::new(),
             alarms: Alarms::default(),
             replies: VecDeque::new(),
-            opened: Box::new([0; PACKET_MAX]),
+            plaintext: Box::new([0; PACKET_MAX]),
             plain: Vec::new(),
         })
     }
 
-    /// Open connections have their own keys, and carry on.
+    /// Replaces the private keys. Open connections have keys of their own, and carry on.
     pub fn set_secrets(&mut self, secrets: Vec<[u8; 32]>) {
         (self.hints, self.config.secrets) = (hints(&secrets), secrets);
     }
@@ -119,6 +125,7 @@ impl Server {
         self.connections.len()
     }
 
+    /// Queues an event for this connection, unless one is queued already.
     fn notify(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         if !connection.released && !std::mem::replace(&mut connection.in_events, true) {
@@ -127,7 +134,8 @@ impl Server {
         }
     }
 
-    fn stir(&mut self, slot: usize) {
+    /// Queues this connection to be asked for a packet, unless it is queued already.
+    fn queue_to_send(&mut self, slot: usize) {
         if !std::mem::replace(&mut self.connections[slot].in_senders, true) {
             self.senders.push_back(slot);
         }
@@ -146,7 +154,8 @@ impl Server {
         }
     }
 
-    /// What has arrived in order. The client is held back until it is [`consume`](Self::consume)d.
+    /// The bytes that have arrived in order. They take up the client's window until they are
+    /// [`consume`](Self::consume)d.
     pub fn readable(&self, handle: Handle) -> &[u8] {
         self.connections[handle.0].channel.readable()
     }
@@ -154,15 +163,16 @@ impl Server {
     /// Discards the first `len` readable bytes of a connection.
     pub fn consume(&mut self, handle: Handle, len: usize) {
         self.connections[handle.0].channel.consume(len);
-        self.stir(handle.0);
+        self.queue_to_send(handle.0);
     }
 
-    /// Takes as much of `bytes` as there is room for. If that is not all, `Ready` will follow.
+    /// Queues as much of `bytes` as there is room for, and returns how much that was. If it was not
+    /// all, [`Event::Ready`] follows when there is room.
     pub fn write(&mut self, handle: Handle, bytes: &[u8]) -> usize {
         let connection = &mut self.connections[handle.0];
         let taken = connection.channel.write(bytes);
         connection.wants_room |= taken < bytes.len();
-        self.stir(handle.0);
+        self.queue_to_send(handle.0);
         taken
     }
 
@@ -179,7 +189,7 @@ impl Server {
     /// Ends the connection once all that was written has arrived. `Ready` then follows.
     pub fn finish(&mut self, now: Time, handle: Handle) {
         self.connections[handle.0].channel.close(now);
-        self.stir(handle.0);
+        self.queue_to_send(handle.0);
     }
 
     /// Gives the handle back. What was written is still delivered, for a while.
@@ -189,7 +199,7 @@ impl Server {
         self.finish(now, handle);
     }
 
-    /// Appends one packet to `out` and says where it goes, if there is one to send.
+    /// Appends one packet to `out` and returns where it goes, if there is one to send.
     pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
         if let Some(to) = self.transmit_prompt(now, out) {
             return Some(to);
@@ -202,9 +212,10 @@ impl Server {
         }
     }
 
-    /// The same, but only each connection's first packet: a snapshot holds up nobody's turn.
+    /// Like [`transmit`](Self::transmit), but gives only the first packet of each connection, so
+    /// that one client's snapshot does not delay another's turn.
     pub fn transmit_prompt(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
-        self.alarms.ring(now, |slot| {
+        self.alarms.take_due(now, |slot| {
             if !std::mem::replace(&mut self.connections[slot].in_senders, true) {
                 self.senders.push_back(slot);
             }
@@ -214,7 +225,7 @@ impl Server {
                 return Some(to);
             }
         }
-        self.offers.expire(now);
+        self.half_open.expire(now);
         let (to, packet) = self.replies.pop_front()?;
         out.extend_from_slice(&packet);
         Some(to)
@@ -228,18 +239,19 @@ impl Server {
     fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<SocketAddr> {
         let Connection { channel, cipher, address, .. } = &mut self.connections[slot];
         let sent = channel.transmit(now, cipher.next_number(), &mut self.plain)
-            && cipher.seal(None, &self.plain, out);
+            && cipher.encrypt(None, &self.plain, out);
         let to = sent.then_some(*address);
         if sent && channel.has_more() {
             self.bulk.push_back(slot);
         } else {
-            self.rest(slot);
+            self.go_idle(slot);
         }
         to
     }
 
-    /// The connection has nothing more to send for now.
-    fn rest(&mut self, slot: usize) {
+    /// Sets the alarm of a connection that has nothing more to send for now, or finishes it if it
+    /// has closed.
+    fn go_idle(&mut self, slot: usize) {
         let connection = &mut self.connections[slot];
         connection.in_senders = false;
         self.alarms.set(slot, connection.channel.deadline());
@@ -253,7 +265,7 @@ impl Server {
     /// When [`transmit`](Self::transmit) is next needed, if it has just returned `None`.
     pub fn deadline(&self) -> Time {
         let timer = self.alarms.earliest();
-        if self.events.is_empty() { timer.min(self.offers.deadline()) } else { Time::ZERO }
+        if self.events.is_empty() { timer.min(self.half_open.deadline()) } else { Time::ZERO }
     }
 }
 

@@ -1,17 +1,19 @@
-//! Three things that a server can recognise without having stored them. Each is a keyed BLAKE3.
+//! Reset tokens, cookies and address challenges. Each is a keyed BLAKE3 hash, so the server can
+//! check one without having stored it.
 
-use crate::wire::{self, ConnectionId, Opening, Token};
+use crate::wire::{self, ConnectionId, HandshakeRequest, Token};
 use ironfield_protocol::Time;
 use std::net::{IpAddr, SocketAddr};
 use subtle::ConstantTimeEq;
 
-/// A cookie is good in the period in which it was made and in the next.
+/// A cookie is valid in the period in which it was made, and in the next.
 const COOKIE_PERIOD_NANOS: u64 = 5_000_000_000;
 
 pub struct Tokens {
-    /// The same after a restart, and different on every node: or else any node would hand out the
-    /// token that ends another's connection.
+    /// The key of reset tokens. It is the same after a restart. It differs between nodes, or else
+    /// any node would hand out the token that ends another's connection.
     lasting: [u8; 32],
+    /// The key of cookies and challenges, which is new at every start.
     fresh: [u8; 32],
 }
 
@@ -24,7 +26,8 @@ impl Tokens {
         Ok(Tokens { lasting, fresh })
     }
 
-    /// Lets a server that has lost a connection's keys still convince the client that it is gone.
+    /// The token with which a server that has lost a connection's keys convinces the client that
+    /// the connection is gone.
     pub fn reset(&self, id: ConnectionId) -> Token {
         wire::prefix(blake3::keyed_hash(&self.lasting, &id).as_bytes())
     }
@@ -39,17 +42,24 @@ impl Tokens {
         wire::prefix(hasher.update(&serial.to_le_bytes()).update(of).finalize().as_bytes())
     }
 
-    /// Shows that whoever sends `opening` can receive at `from`.
-    pub fn cookie(&self, now: Time, from: SocketAddr, opening: &Opening) -> Token {
-        self.for_address(0, from, now.as_nanos() / COOKIE_PERIOD_NANOS, opening)
+    /// The cookie whose echo proves that the sender of this handshake request receives at `from`.
+    pub fn cookie(&self, now: Time, from: SocketAddr, request: &HandshakeRequest) -> Token {
+        self.for_address(0, from, now.as_nanos() / COOKIE_PERIOD_NANOS, request)
     }
 
-    pub fn is_cookie(&self, now: Time, from: SocketAddr, opening: &Opening, cookie: Token) -> bool {
+    pub fn is_cookie(
+        &self,
+        now: Time,
+        from: SocketAddr,
+        request: &HandshakeRequest,
+        cookie: Token,
+    ) -> bool {
         let earlier = Time::from_nanos(now.as_nanos().saturating_sub(COOKIE_PERIOD_NANOS));
-        [now, earlier].iter().any(|&made| self.cookie(made, from, opening).ct_eq(&cookie).into())
+        [now, earlier].iter().any(|&made| self.cookie(made, from, request).ct_eq(&cookie).into())
     }
 
-    /// Shows that a connection which has moved `moves` times can receive at `to`.
+    /// The challenge whose echo proves that a connection, which has changed its address `moves`
+    /// times, receives at `to`.
     pub fn challenge(&self, id: ConnectionId, to: SocketAddr, moves: u64) -> [u8; 8] {
         wire::prefix(&self.for_address(1, to, moves, &id))
     }

@@ -24,7 +24,7 @@ pub fn address(host: u8, port: u16) -> SocketAddr {
 
 pub fn server(node: u64) -> Server {
     let secrets = vec![SECRET];
-    Server::new(ServerConfig { secrets, node, lane: 0, lanes: 1, connections_max: 1 << 20 })
+    Server::new(ServerConfig { secrets, node, shard: 0, shards: 1, connections_max: 1 << 20 })
         .unwrap()
 }
 
@@ -232,9 +232,9 @@ impl<C: ClientEnd, S: ServerEnd> Wire<C, S> {
         }
     }
 
-    /// Runs until `done`, and says whether that came within `patience`.
-    pub fn until(&mut self, patience: Duration, done: impl Fn(&Self) -> bool) -> bool {
-        let limit = self.now + patience;
+    /// Runs until `done`, and says whether that came within `timeout`.
+    pub fn until(&mut self, timeout: Duration, done: impl Fn(&Self) -> bool) -> bool {
+        let limit = self.now + timeout;
         while !done(self) && self.now < limit {
             self.step(limit);
         }

@@ -1,42 +1,53 @@
-//! Reads a link: admits the other end by its hello, and hands on its messages once it is in.
+//! The handshake between two servers. Each sends a hello, and accepts or refuses the other's. After
+//! that, messages are passed on to the driver.
 
-use super::link::{Control, Hello, Incoming, Link, Remote};
+use super::connection::{Connection, Control, Hello, Incoming, Remote};
 use super::{PeerEvent, Purpose};
 use ironfield_protocol::NodeId;
 use ironfield_server_membership::Membership;
 use std::io;
 
+/// This node's hello, for a connection with this purpose.
 pub(super) fn hello(membership: &Membership, purpose: Purpose) -> Control {
     let (in_use, newest) = (membership.versions().in_use(), membership.versions().newest());
     Control::Hello(Box::new(Hello { in_use, newest, purpose, node: membership.me().clone() }))
 }
 
-/// Deals with every whole frame that `link` has read.
+/// Handles every whole frame that the connection has read.
 pub(super) fn deliver(
-    link: &mut Link,
+    connection: &mut Connection,
     membership: &Membership,
     handle: &mut impl FnMut(PeerEvent),
 ) -> io::Result<()> {
     loop {
-        let max = link.frame_max();
-        let incoming = link.format.scope(|| link.inbox.next(max));
-        match (incoming.map_err(io::Error::other)?, link.remote) {
+        let max = connection.frame_max();
+        let incoming = connection.format.scope(|| connection.inbox.next(max));
+        match (incoming.map_err(io::Error::other)?, connection.remote) {
             (None, _) => return Ok(()),
             (Some(Incoming::Message(body)), Some(Remote { node, purpose })) => {
-                handle(PeerEvent::Frame { link: link.id, node, purpose, body });
+                handle(PeerEvent::Frame { connection: connection.id, node, purpose, body });
             }
             (Some(Incoming::Control(Control::KeepAlive)), Some(_)) => {}
             (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => {
                 membership.update(|view| view.hear_of(nodes))
             }
             (Some(Incoming::Control(Control::Hello(hello))), None) => {
-                admit(link, membership, &hello)?;
+                admit(connection, membership, &hello)?;
                 let Hello { node, purpose, .. } = &*hello;
-                let (dialed, format) = (link.dialed.is_some(), link.format);
-                handle(PeerEvent::Up { link: link.id, node, purpose: *purpose, dialed, format });
+                let (dialed, format) = (connection.dialed.is_some(), connection.format);
+                handle(PeerEvent::Up {
+                    connection: connection.id,
+                    node,
+                    purpose: *purpose,
+                    dialed,
+                    format,
+                });
             }
             (Some(Incoming::Control(Control::UnversionedHello)), None) => {
-                return refuse(link, "builds from before format 1 cannot join this cluster".into());
+                return refuse(
+                    connection,
+                    "builds from before format 1 cannot join this cluster".into(),
+                );
             }
             (Some(Incoming::Control(Control::Refused(why))), _) => {
                 return Err(io::Error::other(format!("refused: {why}")));
@@ -46,14 +57,18 @@ pub(super) fn deliver(
     }
 }
 
-fn refuse(link: &mut Link, why: String) -> io::Result<()> {
-    link.say(&Control::Refused(why.clone()));
+fn refuse(connection: &mut Connection, why: String) -> io::Result<()> {
+    connection.send_control(&Control::Refused(why.clone()));
     Err(io::Error::other(why))
 }
 
-/// Whether the other node, which is of this cell, and this one both speak the cell's format.
-/// Whichever does not learns so from the other's hello, and stops.
-fn check_formats(link: &mut Link, membership: &Membership, theirs: &Hello) -> io::Result<()> {
+/// Checks that this node and the other, which is in the same cell, both speak the cell's format. A
+/// node that does not learns so from the other's hello, and stops.
+fn check_formats(
+    connection: &mut Connection,
+    membership: &Membership,
+    theirs: &Hello,
+) -> io::Result<()> {
     let (versions, id) = (membership.versions(), theirs.node.id);
     versions.advance_to(theirs.in_use);
     if let Some(unreadable) = versions.halted() {
@@ -61,18 +76,19 @@ fn check_formats(link: &mut Link, membership: &Membership, theirs: &Hello) -> io
     }
     let in_use = versions.in_use();
     if theirs.newest < in_use {
-        if link.dialed.is_none() {
-            link.say(&hello(membership, theirs.purpose));
+        if connection.dialed.is_none() {
+            connection.send_control(&hello(membership, theirs.purpose));
         }
         return refuse(
-            link,
+            connection,
             format!("node {id} does not speak format {in_use}, which its cell uses"),
         );
     }
     Ok(())
 }
 
-fn admit(link: &mut Link, membership: &Membership, theirs: &Hello) -> io::Result<()> {
+/// Accepts or refuses the other end's hello.
+fn admit(connection: &mut Connection, membership: &Membership, theirs: &Hello) -> io::Result<()> {
     let (node, purpose) = (&theirs.node, theirs.purpose);
     let (me, remote) = (membership.me(), Remote { node: node.id, purpose });
     let objection = if node.cell != me.cell && purpose != Purpose::Edge {
@@ -80,28 +96,28 @@ fn admit(link: &mut Link, membership: &Membership, theirs: &Hello) -> io::Result
     } else if node.id == NodeId(0) || node.id == me.id && (purpose != Purpose::Edge || node != me) {
         Some(format!("node id {} is reserved or taken", node.id))
     } else {
-        let meant = link.dialed.filter(|&meant| meant != remote);
+        let meant = connection.dialed.filter(|&meant| meant != remote);
         meant.map(|meant| format!("node {} answered in place of node {}", node.id, meant.node))
     };
     if let Some(why) = objection {
-        return refuse(link, why);
+        return refuse(connection, why);
     }
     if node.cell == me.cell {
-        check_formats(link, membership, theirs)?;
+        check_formats(connection, membership, theirs)?;
     }
     if node.id == me.id {
-        link.stream.mark_local();
+        connection.stream.mark_local();
     }
-    link.remote = Some(remote);
-    link.is_foreign = node.cell != me.cell;
-    if link.dialed.is_none() {
-        link.say(&hello(membership, purpose));
+    connection.remote = Some(remote);
+    connection.is_foreign = node.cell != me.cell;
+    if connection.dialed.is_none() {
+        connection.send_control(&hello(membership, purpose));
     }
-    link.format = theirs.newest.min(membership.versions().newest());
-    if !link.is_foreign {
+    connection.format = theirs.newest.min(membership.versions().newest());
+    if !connection.is_foreign {
         membership.update(|view| view.on_connected(node));
-        if link.dialed.is_none() {
-            link.say(&Control::Nodes(membership.view().connected()));
+        if connection.dialed.is_none() {
+            connection.send_control(&Control::Nodes(membership.view().connected()));
         }
     }
     Ok(())

@@ -1,18 +1,20 @@
-//! Callers are senders of packets for which the server has no keys.
+//! Packets for which the server has no keys: handshake requests, and packets of unknown
+//! connections.
 //!
-//! Answering one may cost as much as a thousand ordinary packets, so the server only notes what
-//! each wants. The driver decides whom to answer, and when. A socket has one request noted at a
-//! time, so a flood from one socket costs little more than receiving it.
+//! A handshake costs as much as a thousand ordinary packets, so the server only notes what each
+//! sender wants. The driver decides whom to answer, and when. Only one request is noted for each
+//! address and port, so a flood from one socket costs little more than receiving it.
 
 use super::Server;
 use crate::cipher::{self, Cipher};
-use crate::wire::{self, Answer, ConnectionId, KeyHint, Opening, Packet};
+use crate::wire::{self, ConnectionId, HandshakeRequest, HandshakeResponse, KeyHint, Packet};
 use ironfield_protocol::Time;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 
-/// A socket that waits until it is given to [`Server::answer`] or [`Server::ignore`].
+/// A sender that has no connection. It waits until it is given to [`Server::answer`] or
+/// [`Server::ignore`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {
     /// The address that the handshake came from.
@@ -21,31 +23,31 @@ pub struct Caller {
     pub is_verified: bool,
 }
 
-pub enum Request {
+pub enum Wanted {
     Handshake {
         hint: KeyHint,
-        opening: Opening,
+        request: HandshakeRequest,
         is_verified: bool,
     },
-    /// It uses a connection that this server does not know, and is owed a reset.
+    /// The sender uses a connection that this server does not know, and is owed a reset.
     UnknownConnection(ConnectionId),
 }
 
-impl Request {
+impl Wanted {
     fn is_verified(&self) -> bool {
-        matches!(self, Request::Handshake { is_verified: true, .. })
+        matches!(self, Wanted::Handshake { is_verified: true, .. })
     }
 }
 
 #[derive(Default)]
-pub struct Callers {
-    requests: HashMap<SocketAddr, Request>,
+pub struct Unauthenticated {
+    requests: HashMap<SocketAddr, Wanted>,
     unreported: VecDeque<Caller>,
 }
 
-impl Callers {
-    /// Notes a socket's newest request. One that may be forged never replaces one that cannot be.
-    pub fn note(&mut self, address: SocketAddr, request: Request) {
+impl Unauthenticated {
+    /// Notes a sender's newest request. A request that may be forged never replaces a verified one.
+    pub fn note(&mut self, address: SocketAddr, request: Wanted) {
         match self.requests.entry(address) {
             Entry::Occupied(noted) if noted.get().is_verified() && !request.is_verified() => {}
             Entry::Occupied(mut noted) => _ = noted.insert(request),
@@ -58,36 +60,36 @@ impl Callers {
 }
 
 impl Server {
-    /// The next socket that has begun to wait for an answer.
+    /// Takes the next sender that has begun to wait for an answer.
     pub fn next_caller(&mut self) -> Option<Caller> {
         self.callers.unreported.pop_front()
     }
 
-    /// Forgets a caller, as if the network had lost its packet.
+    /// Forgets a sender, as if the network had lost its packet.
     pub fn ignore(&mut self, caller: Caller) {
         self.callers.requests.remove(&caller.address);
     }
 
-    /// Answers a caller, and returns whether that took a handshake.
+    /// Answers a sender, and returns whether that took a handshake.
     pub fn answer(&mut self, now: Time, caller: Caller) -> bool {
         let from = caller.address;
         match self.callers.requests.remove(&from) {
-            Some(Request::Handshake { hint, opening, is_verified }) => {
-                if let Some(answer) = self.offers.earlier_answer(&(from, opening)) {
+            Some(Wanted::Handshake { hint, request, is_verified }) => {
+                if let Some(answer) = self.half_open.earlier_response(&(from, request)) {
                     answer.iter().for_each(|answer| self.reply(from, Packet::Accept(answer)));
-                } else if self.offers.needs_cookie() && !is_verified {
-                    let cookie = self.tokens.cookie(now, from, &opening);
-                    self.reply(from, Packet::Retry { echo: wire::prefix(&opening), cookie });
+                } else if self.half_open.needs_cookie() && !is_verified {
+                    let cookie = self.tokens.cookie(now, from, &request);
+                    self.reply(from, Packet::Retry { echo: wire::prefix(&request), cookie });
                 } else {
-                    let outcome = self.handshake(hint, &opening);
+                    let outcome = self.handshake(hint, &request);
                     if let Some((_, _, answer)) = &outcome {
                         self.reply(from, Packet::Accept(answer));
                     }
-                    self.offers.record(now, (from, opening), is_verified, outcome);
+                    self.half_open.record(now, (from, request), is_verified, outcome);
                     return true;
                 }
             }
-            Some(Request::UnknownConnection(id)) => {
+            Some(Wanted::UnknownConnection(id)) => {
                 self.reply(from, Packet::Reset(self.tokens.reset(id)));
             }
             None => {}
@@ -98,15 +100,15 @@ impl Server {
     fn handshake(
         &mut self,
         hint: KeyHint,
-        opening: &Opening,
-    ) -> Option<(ConnectionId, Cipher, Answer)> {
+        request: &HandshakeRequest,
+    ) -> Option<(ConnectionId, Cipher, HandshakeResponse)> {
         let secret = &self.config.secrets[self.hints.iter().position(|&known| known == hint)?];
-        let mut id = [self.config.lane; 8];
+        let mut id = [self.config.shard; 8];
         getrandom::fill(&mut id[1..]).ok()?;
-        if self.slots.contains_key(&id) || self.offers.get_mut(id).is_some() {
+        if self.slots.contains_key(&id) || self.half_open.get_mut(id).is_some() {
             return None;
         }
-        let (cipher, answer) = cipher::respond(secret, opening, id, self.tokens.reset(id))?;
+        let (cipher, answer) = cipher::respond(secret, request, id, self.tokens.reset(id))?;
         Some((id, cipher, answer))
     }
 }

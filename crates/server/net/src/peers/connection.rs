@@ -1,8 +1,8 @@
-//! One peer connection connection: its buffers, its hello, and the frames that it keeps for itself.
+//! One connection to another server: its buffers, and the control frames that are not passed on.
 //!
-//! No message is empty, so an empty frame is free to mean "the next frame is a [`Control`]".
+//! No message is empty, so an empty frame is used to mean that the next frame is a [`Control`].
 
-use super::{LinkId, Purpose};
+use super::{ConnectionId, Purpose};
 use crate::Stream;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
@@ -10,27 +10,28 @@ use ironfield_protocol::{NodeId, NodeInfo, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
 
-/// A frame between two hosts, the largest of which are a group's log and a segment.
+/// The largest frame between two hosts. The largest messages are a group's log and a segment.
 pub const PEER_FRAME_MAX: usize = 256 << 20;
 
-/// Unsent bytes at which a link is given up: several seconds of the busiest peer connection, on top of
-/// one frame of the largest size.
+/// A connection is closed when this many bytes are unsent, on top of one frame of the largest size.
+/// That is several seconds of the busiest connection's traffic.
 const BACKLOG_MAX: usize = 64 << 20;
 
-/// All that a stranger can make us hold before it has said who it is.
+/// The most that an unauthenticated peer can make this node buffer.
 const HELLO_MAX: usize = 8 << 10;
 
-/// What one link may read before the others, and the timers, get their turn.
+/// The most that one connection reads before the other connections and the timers are served.
 const READ_BUDGET: usize = 1 << 20;
 
-/// A buffer that a burst has grown past this is given back once it is empty.
+/// The capacity to which a buffer shrinks once a burst has left it.
 const BUFFER_KEPT: usize = 1 << 20;
 
+/// A frame about the connection itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Control {
     /// How builds from before format 1 said hello. They are refused.
     UnversionedHello,
-    /// Sent instead of the answer.
+    /// Sent in place of a hello, with the reason.
     Refused(String),
     /// The nodes that a host is in touch with.
     Nodes(Vec<NodeInfo>),
@@ -38,7 +39,7 @@ pub(super) enum Control {
     Hello(Box<Hello>),
 }
 
-/// The dialer's first words, answered in kind. They are always in the first format.
+/// The first frame from each end. It is always in the first format.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Hello {
     /// The format that the sender's cell uses, as far as it knows.
@@ -54,39 +55,40 @@ pub(super) enum Incoming<'a> {
     Message(&'a [u8]),
 }
 
-/// Who is at the other end, and why.
+/// The node at the other end of a connection, and what the connection is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Remote {
     pub node: NodeId,
     pub purpose: Purpose,
 }
 
-pub(super) struct Link {
-    pub id: LinkId,
+pub(super) struct Connection {
+    pub id: ConnectionId,
     pub stream: Stream,
-    /// Whom we meant to reach, if it was we who dialed.
+    /// The node that this side meant to reach, if this side dialed.
     pub dialed: Option<Remote>,
-    /// Known once the hellos have been exchanged.
+    /// The node at the other end, once the hellos have been exchanged.
     pub remote: Option<Remote>,
     /// The newest format that both ends speak, or the first until the hellos have been exchanged.
     pub format: Format,
-    /// It joins two cells, which are to learn nothing of each other's nodes from it.
+    /// Whether the other end is in another cell. The two then tell each other nothing about their
+    /// cells' nodes.
     pub is_foreign: bool,
     pub opened: Time,
     pub heard: Time,
-    /// When it was last read from, whether or not that gave anything.
+    /// When the connection was last read from, whether or not that gave anything.
     pub read_at: Time,
-    pub spoke: Time,
-    /// Why the link is to be closed at the next poll.
+    pub last_sent: Time,
+    /// Why the connection is to be closed at the next poll.
     pub failure: Option<io::Error>,
     pub outbox: Vec<u8>,
     sent: usize,
     pub inbox: Inbox,
 }
 
-impl Link {
-    pub fn new(id: LinkId, stream: Stream, dialed: Option<Remote>, now: Time) -> Link {
-        Link {
+impl Connection {
+    pub fn new(id: ConnectionId, stream: Stream, dialed: Option<Remote>, now: Time) -> Connection {
+        Connection {
             id,
             stream,
             dialed,
@@ -96,7 +98,7 @@ impl Link {
             opened: now,
             heard: now,
             read_at: now,
-            spoke: now,
+            last_sent: now,
             failure: None,
             outbox: Vec::new(),
             sent: 0,
@@ -104,12 +106,12 @@ impl Link {
         }
     }
 
-    /// Whether it has called us, and has yet to say who it is.
-    pub fn is_stranger(&self) -> bool {
+    /// Whether the other end dialed, and has not yet finished its handshake.
+    pub fn is_unauthenticated(&self) -> bool {
         self.dialed.is_none() && self.remote.is_none()
     }
 
-    pub fn say(&mut self, control: &Control) {
+    pub fn send_control(&mut self, control: &Control) {
         frame::put_bytes(&mut self.outbox, &[]);
         self.format.scope(|| frame::put(&mut self.outbox, control));
     }
@@ -126,12 +128,12 @@ impl Link {
         }
     }
 
-    /// Reads what has come, and says whether it had to leave some for later.
+    /// Reads what has arrived, and returns whether some had to be left for later.
     pub fn fill(&mut self, now: Time, scratch: &mut [u8]) -> io::Result<bool> {
         self.read_at = now;
         self.inbox.compact();
-        if self.is_stranger() {
-            return self.fill_from_stranger(now, scratch);
+        if self.is_unauthenticated() {
+            return self.fill_unauthenticated(now, scratch);
         }
         let mut budget = self.frame_max().min(READ_BUDGET);
         while budget > 0 {
@@ -149,8 +151,9 @@ impl Link {
         Ok(true)
     }
 
-    /// A stranger's budget counts raw bytes, since it may send TLS records that carry nothing.
-    fn fill_from_stranger(&mut self, now: Time, scratch: &mut [u8]) -> io::Result<bool> {
+    /// Reads from an unauthenticated peer. Its budget counts raw bytes, since it may send TLS
+    /// records that carry nothing.
+    fn fill_unauthenticated(&mut self, now: Time, scratch: &mut [u8]) -> io::Result<bool> {
         let room = HELLO_MAX.min(scratch.len());
         match self.stream.read_counted(&mut scratch[..room]) {
             (Ok(0), _) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed")),
@@ -169,11 +172,12 @@ impl Link {
             return Ok(());
         }
         self.sent += self.stream.send(&self.outbox[self.sent..])?;
-        self.spoke = now;
+        self.last_sent = now;
         if self.backlog() > BACKLOG_MAX + self.frame_max() {
             return Err(io::Error::other("the other end is too far behind"));
         }
-        // Moving the rest only once it is the smaller part keeps a long backlog linear.
+        // The unsent bytes are moved to the front only once they are the smaller part, so that a
+        // long backlog takes linear time.
         if self.sent >= self.backlog() {
             discard(&mut self.outbox, &mut self.sent);
         }
@@ -188,6 +192,7 @@ fn discard(buffer: &mut Vec<u8>, done: &mut usize) {
     }
 }
 
+/// The bytes that have been read and not yet delivered as frames.
 #[derive(Default)]
 pub(super) struct Inbox {
     bytes: Vec<u8>,
@@ -207,7 +212,7 @@ impl Inbox {
             None => return Ok(None),
             Some([]) => match frame::take(&mut rest, max)? {
                 None => return Ok(None),
-                // What follows the fields that we know is a later version's, and is skipped.
+                // Anything after the known fields was added by a later version, and is skipped.
                 Some(mut body) => Incoming::Control(frame::take_value(&mut body)?),
             },
             Some(body) => Incoming::Message(body),
