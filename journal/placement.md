@@ -61,14 +61,14 @@ Any two sets of hosts that may found must have two hosts in common, so that one 
 | Found only when every host is up | A new cell with any host absent takes no keyed create. |
 | A flag that says "this cell is new" | It stays in the unit file, and is still there when the disk is wiped. |
 | A pledge that two hosts save and gossip | It needs a new format, and a cell that lacks a host stays in the first. |
-| **Two witnesses, and an opening entry in the log** | Chosen. It changes no format. |
+| **Two anchors, and an opening entry in the log** | Chosen. It changes no format. |
 
-The witnesses are the two lowest-numbered hosts. Founding needs both of them, and all other hosts but one. That
-alone is not enough: a witness may be heard at the founding and die before it saves anything, and the other two
-then commit without it. So the group takes its first key only when both witnesses, or three hosts, have it on
+The anchors are the two lowest-numbered hosts. Founding needs both of them, and all other hosts but one. That
+alone is not enough: an anchor may be heard at the founding and die before it saves anything, and the other two
+then commit without it. So the group takes its first key only when both anchors, or three hosts, have it on
 disk. After that it needs only a majority, like any group.
 
-The price is that a new cell which lacks a witness, or two other hosts, refuses keyed creates with a 503. It is
+The price is that a new cell which lacks an anchor, or two other hosts, refuses keyed creates with a 503. It is
 ready, and creates without a key work. The way out is `accept-loss` and not `give-up`, because the absent host
 may be the only one that has the keys, and only `accept-loss` says that an operator knows this.
 

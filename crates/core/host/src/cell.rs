@@ -1,12 +1,12 @@
 //! What this host knows of the others in its cell. All of it is gossip, and none of it decides what
 //! is saved: it only says where to place things and whom to ask.
 
+pub mod anchors;
 pub mod contact;
 pub mod decisions;
 pub mod formats;
 pub mod placement;
 pub mod tombstones;
-pub mod witnesses;
 
 use crate::cell::contact::{Contact, Probe, Stamp};
 use crate::cell::decisions::{Decisions, Verdict};

@@ -206,7 +206,7 @@ impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
         self.close_turns();
-        self.open_key_group_if_witnessed();
+        self.open_key_group_if_anchored();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);
     }

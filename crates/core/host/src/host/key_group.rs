@@ -1,10 +1,10 @@
 //! Founding the key group, which holds the cell's idempotency keys, and passing calls to it.
 //!
-//! [`crate::cell::witnesses`] has the rule that keeps a cell from using two key groups.
+//! [`crate::cell::anchors`] has the rule that keeps a cell from using two key groups.
 
 use super::Host;
 use super::replicas::Replica;
-use crate::cell::witnesses;
+use crate::cell::anchors;
 use crate::raft::log::Log;
 use crate::{Health, Refusal};
 use ironfield_protocol::{GroupId, NodeId};
@@ -44,7 +44,7 @@ impl Host {
     pub(super) fn is_key_group_ready_or_excused(&self) -> bool {
         let cell = &self.cx.cell;
         let Some(id) = cell.key_group else {
-            return self.has_waited_for_all() && !witnesses::may_found(cell, self.cx.now);
+            return self.has_waited_for_all() && !anchors::may_found(cell, self.cx.now);
         };
         let own = self.replicas.get(id).and_then(Replica::active);
         let is_open = own.is_none_or(|group| group.state.takes_keys());
@@ -71,7 +71,7 @@ impl Host {
         if self.hosts_up().next() != Some(cell.me) || !(are_all_up || self.has_waited_for_all()) {
             return;
         }
-        if !witnesses::may_found(cell, now) {
+        if !anchors::may_found(cell, now) {
             cov_mark::hit!(key_group_awaited_from_silent_hosts);
         } else if self.a_recovering_replica_may_be_the_key_group() {
             cov_mark::hit!(key_group_awaited_from_damaged_logs);

@@ -135,7 +135,7 @@ impl Leading<'_> {
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
         };
         if matches!(operation, Operation::Key) && !self.state.takes_keys() {
-            cov_mark::hit!(key_refused_until_witnessed);
+            cov_mark::hit!(key_refused_until_anchored);
             return Err(Refusal::Unavailable);
         }
         let waiter =

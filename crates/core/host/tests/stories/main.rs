@@ -1,5 +1,6 @@
 //! One story for each thing that a cell must survive. The simulator mixes them at random.
 
+mod anchors;
 mod answers;
 mod cell;
 mod damage;
@@ -8,7 +9,6 @@ mod disbanding;
 mod feeds;
 mod placement;
 mod relays;
-mod witnesses;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX};
 use ironfield_core_host::{Call, Input, Refusal, Reply};

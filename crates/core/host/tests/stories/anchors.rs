@@ -48,8 +48,8 @@ fn a_wiped_host_and_one_that_never_ran_do_not_pass_for_a_new_cell() {
 }
 
 #[test]
-fn a_key_group_takes_no_key_while_a_witness_that_was_heard_at_its_founding_lacks_it() {
-    cov_mark::check!(key_refused_until_witnessed);
+fn a_key_group_takes_no_key_while_an_anchor_that_was_heard_at_its_founding_lacks_it() {
+    cov_mark::check!(key_refused_until_anchored);
     let [first, second, third] = [1, 2, 3].map(NodeId);
     let mut cell = new_cell(&[first, second, third]);
     cell.run_ms(50);
@@ -60,7 +60,7 @@ fn a_key_group_takes_no_key_while_a_witness_that_was_heard_at_its_founding_lacks
 }
 
 #[test]
-fn a_new_cell_that_lacks_a_witness_is_ready_and_takes_keys_once_its_loss_is_accepted() {
+fn a_new_cell_that_lacks_an_anchor_is_ready_and_takes_keys_once_its_loss_is_accepted() {
     let running = [NodeId(2), NodeId(3)];
     let mut cell = new_cell(&running);
     cell.run_ms(5000);
@@ -71,4 +71,17 @@ fn a_new_cell_that_lacks_a_witness_is_ready_and_takes_keys_once_its_loss_is_acce
     cell.call(running[0], Call::AcceptLoss(NodeId(1))).unwrap();
     cell.run_ms(1000);
     assert!(claim(&mut cell, &running, 1).is_some());
+}
+
+#[test]
+fn anchors_that_know_nothing_found_no_key_group_while_two_other_hosts_are_silent() {
+    let mut cell = Cell::new(7);
+    let holders = cell.overview(NodeId(1)).groups.remove(0).replicas;
+    assert!(!holders.contains(&NodeId(2)), "the second anchor must not hold the key group");
+    (1..=7).for_each(|host| cell.stop(NodeId(host)));
+    cell.disks.insert(NodeId(1), Disk::default());
+    let early = (1..=7).map(NodeId).filter(|host| *host == NodeId(1) || !holders.contains(host));
+    early.for_each(|host| cell.start(host));
+    cell.run_ms(10_000);
+    assert!(cell.overview(NodeId(1)).groups.is_empty());
 }
