@@ -49,7 +49,7 @@ fn resume(replay: &Replay) {
     for _ in 0..8 {
         now += Duration::from_millis(500);
         record.clear();
-        if sequencer.close(now, &mut record)
+        if sequencer.close(now, 0, &mut record)
             && let Some(turn) = room.apply(&record).unwrap()
         {
             let turn = ironfield_protocol::turn::Turn::parse(turn).expect("a room's own turn");

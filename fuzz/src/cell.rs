@@ -141,7 +141,7 @@ impl Cell {
 
     fn join(&mut self, grant: Grant) {
         let seat = if let Grant::Seat(seat) = grant { Some(seat) } else { None };
-        let ticket = keys().sign(&Ticket { match_id: self.room, grant, expires_unix_s: u64::MAX });
+        let ticket = keys().sign(&Ticket { match_id: self.room, grant, expires_unix_s: u64::MAX, generation: Default::default() });
         let pass = Pass { match_id: self.room, seat, ticket, edges: vec![EdgeAddress::default()] };
         self.players.push(Player::new(self.now, pass, self.players.len() == 4));
     }
@@ -273,7 +273,7 @@ impl Cell {
                     start_timeout_s: 1,
                     ..MatchSpec::default()
                 };
-                let create = Call::Create { id, spec, label: String::new(), recorded: false };
+                let create = Call::Create { id, spec, label: String::new(), recorded: false , registration: Default::default()};
                 self.room = id;
                 self.give(from, Input::Call(CallId(1), create));
             }

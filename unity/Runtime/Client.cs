@@ -84,6 +84,13 @@ namespace Ironfield
         /// <summary>Says that the game is over. The match ends when the other players say so too.</summary>
         public void Finish() => Native.ironfield_finish(handle);
 
+        /// <summary>
+        /// Says that the whole game is decided, and how. The match's result shows the outcome, which
+        /// may be 1,024 bytes long, and whether the other players gave the same bytes.
+        /// </summary>
+        public SendResult FinishWith(byte[] outcome) =>
+            Native.ironfield_finish_with(handle, outcome, (UIntPtr)outcome.Length);
+
         /// <summary>Gives up the seat for good, or stops watching. Keep polling until it is over.</summary>
         public void Leave() => Native.ironfield_leave(handle);
 

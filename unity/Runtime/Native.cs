@@ -102,6 +102,10 @@ namespace Ironfield
         public static extern void ironfield_finish(ClientHandle client);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
+        public static extern SendResult ironfield_finish_with(
+            ClientHandle client, byte[] outcome, UIntPtr length);
+
+        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern void ironfield_leave(ClientHandle client);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]

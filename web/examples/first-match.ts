@@ -8,7 +8,7 @@ const tug: Game<{ rope: number; pulls: number; clock: number }> = {
     for (const { seat, payload } of inputsOf(turn)) {
       // An input is whatever bytes a player chose to send, so check it.
       const [strength = 0] = payload;
-      if (payload.length !== 1 || strength < 1 || strength > 3) continue;
+      if (payload.length !== 1 || strength < 1 || strength > 3 || world.pulls >= 100) continue;
       world.rope += seat % 2 === 0 ? -strength : strength;
       world.pulls += 1;
     }
@@ -40,7 +40,8 @@ async function play(pass: Pass): Promise<bigint> {
     }
     if (!runner.world || !client.canSend || client.playedTurns === 0) continue;
     // This stands in for a player's hands. Only the world must be deterministic.
-    if (runner.world.pulls >= 100) client.finish();
+    const winner = runner.world.rope < 0 ? "left wins" : "right wins";
+    if (runner.world.pulls >= 100) client.finishWith(new TextEncoder().encode(winner));
     else if (Math.random() < 0.08) client.send(Uint8Array.of(1 + Math.floor(3 * Math.random())));
   }
   if (client.finalHash === null) throw new Error("this client left before the end");

@@ -94,6 +94,33 @@ test("the button that makes a bot diverge gets it flagged", async (t) => {
   await page.locator(".divergence").first().waitFor();
 });
 
+test("an official pauses a match, reissues a seat and removes another, and sees the result", async (t) => {
+  const { api } = (await startHosts(t))[0]!;
+  const body = { spec: { seats: 3 }, players: ["ann", "bob", "cat"] };
+  const { passes } = await api.json<{ passes: Pass[] }>("/v1/matches", body);
+  const [ann, bob, cat] = passes.map((pass) => join(t, api, pass).client);
+  const page = await openPage(t, `${api.url}/#key=${api.key}`);
+  await page.goto(`${api.url}/#/matches/${passes[0]!.match_id}`);
+  const order = (player: string, name: string) =>
+    page.getByRole("row", { name: player }).getByRole("button", { name }).click();
+
+  await press(page, "Pause match");
+  await page.getByText("paused by: official").waitFor();
+  await order("bob", "Reissue");
+  const pass = JSON.parse(await page.getByLabel("Give this pass").inputValue());
+  const substitute = join(t, api, pass).client;
+  await order("cat", "Remove");
+  await until("the old passes are refused", () => bob!.isOver && cat!.isOver);
+  await press(page, "Resume match");
+  for (const client of [ann!, substitute]) client.finishWith(new TextEncoder().encode("ann won"));
+
+  await page.getByText("Agreed", { exact: true }).waitFor();
+  assert.equal(await page.getByText('"ann won"').count(), 2);
+  await page.getByText("Removed", { exact: true }).waitFor();
+  assert.notEqual(await fact(page, "Ended"), "–");
+  if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
+});
+
 test("over https and wss, the console asks for the key, finds a match and watches it", async (t) => {
   const { api } = (await startHosts(t))[0]!;
   const create = (label: string) => api.json<{ passes: Pass[] }>("/v1/matches", { label });

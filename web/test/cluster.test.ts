@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { referenceGame } from "../game/game.js";
 import { checkDeterminism, formatHash, hasEvent, inputsOf } from "../sdk/src/index.js";
-import { readReplay, type Pass } from "../sdk/src/index.js";
+import { adjudicate, readReplay, type Pass } from "../sdk/src/index.js";
 import { join } from "./support/player.js";
 import { startHosts, until } from "./support/server.js";
 
@@ -68,4 +68,28 @@ test("players live through a frozen leader, and a latecomer joins from their sna
       sent,
     );
   });
+});
+
+test("a replay of version 2 has the result, and names the duellist who lied", async (t) => {
+  const { api } = (await startHosts(t))[0]!;
+  const body = { spec: { turn_hz: 30 }, players: ["ann", "bob"] };
+  const { passes } = await api.json<{ passes: Pass[] }>("/v1/matches", body);
+  const clients = passes.map((pass) => join(t, api, pass).client);
+  await until("they play", () => clients.every((client) => client.playedTurns > 0));
+  assert.throws(() => clients[0]!.finishWith(new Uint8Array(1025)), { why: "too_large" });
+  clients.forEach((client, seat) => client.finishWith(Uint8Array.of(7 + seat)));
+  await until("the end", () => clients.every((client) => client.isOver));
+
+  const id = passes[0]!.match_id;
+  const replay = readReplay(await api.bytes(`/v1/matches/${id}/replay?codec=plain&version=2`));
+  const { agreement, endedUnixS, seats } = replay.result!;
+  assert.deepEqual(
+    [agreement, endedUnixS, seats.map(({ player }) => player)],
+    ["disagreed", (await api.match(id)).result!.ended_unix_s, ["ann", "bob"]],
+  );
+  const outcome = Uint8Array.of(7);
+  const ruling = adjudicate(referenceGame, replay, () => outcome);
+  assert.deepEqual(ruling, { outcome, honest: [0], dishonest: [1] });
+  const otherGame = { ...referenceGame, hash: () => 0n };
+  assert.deepEqual(adjudicate(otherGame, replay, () => outcome).honest, []);
 });

@@ -1,6 +1,8 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
-use crate::format::Format;
+use crate::MatchResult;
+use crate::format::{Format, OptionalSince};
+use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, Seat, StateHash, TurnNumber};
 use crate::{MatchSpec, NodeInfo};
@@ -27,6 +29,12 @@ pub struct MatchStatus {
     pub turns_lost: bool,
     /// How far the match has got, and who is in it.
     pub room: RoomStatus,
+    /// How the match treats players who are not there.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub policy: Policy,
+    /// The players, times and outcomes so far. It is `None` if an older server wrote this status.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub result: Option<MatchResult>,
 }
 
 /// The part of a match's status that follows from its saved turns.
@@ -46,6 +54,21 @@ pub struct RoomStatus {
     pub end_reason: Option<EndReason>,
     /// Each seat's hash after the turn that holds `Ending`. It is empty until the match has ended.
     pub final_hashes: Vec<(Seat, StateHash)>,
+    /// Why the match is paused, while it is.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub paused_by: Option<PauseCause>,
+}
+
+/// Why a match is paused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PauseCause {
+    /// Its players all asked for a pause.
+    Players,
+    /// An official paused it.
+    Official,
+    /// It is waiting for a player, as its `disconnect_pause_s` allows.
+    Disconnection,
 }
 
 /// The stages of a match.
@@ -101,6 +124,12 @@ pub struct CreateMatch {
     pub spec: MatchSpec,
     /// The matchmaker's own name for the match.
     pub label: String,
+    /// The backend's id for each seat's player, in order, to be repeated in the result.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub players: Vec<String>,
+    /// How the match treats players who are not there.
+    #[serde(skip_serializing_if = "Policy::is_default")]
+    pub policy: Policy,
     /// The cell to create the match in. By default, any cell that has capacity.
     pub cell: Option<CellId>,
     /// For how many seconds the passes can be used to connect.
@@ -116,10 +145,28 @@ pub struct ResumeMatch {
     /// How many of the replay's turns to keep. By default, all that come before the match began to
     /// end.
     pub turns: Option<TurnNumber>,
+    /// As in a [`Policy`].
+    pub end_on_no_show: Option<bool>,
+    /// As in a [`Policy`].
+    pub disconnect_pause_s: Option<u32>,
+    /// As in a [`Policy`].
+    pub finish_timeout_s: Option<u32>,
     /// The cell to create the match in. By default, any cell that has capacity.
     pub cell: Option<CellId>,
     /// For how many seconds the passes can be used to connect.
     pub ticket_ttl_s: Option<u32>,
+}
+
+impl ResumeMatch {
+    /// The new match's policy.
+    pub fn policy(&self) -> Policy {
+        let usual = Policy::default();
+        Policy {
+            end_on_no_show: self.end_on_no_show.unwrap_or(usual.end_on_no_show),
+            disconnect_pause_s: self.disconnect_pause_s.unwrap_or(usual.disconnect_pause_s),
+            finish_timeout_s: self.finish_timeout_s.unwrap_or(usual.finish_timeout_s),
+        }
+    }
 }
 
 /// The answer to a request that creates a match.
@@ -153,11 +200,44 @@ pub struct Passes {
     pub passes: Vec<Pass>,
 }
 
+/// The body of `POST /v1/matches/{id}/pause`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PauseRequest {
+    /// After this many seconds the match resumes by itself, so a forgotten one still ends.
+    pub limit_s: u32,
+}
+
+impl Default for PauseRequest {
+    fn default() -> PauseRequest {
+        PauseRequest { limit_s: 3600 }
+    }
+}
+
+/// The body of `POST /v1/matches/{id}/seats/{seat}/reissue`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReissueRequest {
+    /// The id of the substitute. By default the seat keeps its player's id.
+    pub player: Option<String>,
+    /// For how many seconds the new pass can be used to connect.
+    pub ticket_ttl_s: Option<u32>,
+}
+
+/// The answer to a [`ReissueRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reissued {
+    /// The match, with the seat's earlier passes revoked.
+    pub status: MatchStatus,
+    /// The seat's new pass.
+    pub pass: Pass,
+}
+
 /// The query of `GET /v1/matches`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct MatchQuery {
-    /// Only matches whose id or label contains this text.
+    /// Only matches whose id, label or player's id contains this text.
     pub search: Option<String>,
     /// Only matches in this phase.
     pub phase: Option<Phase>,
@@ -310,6 +390,7 @@ pub struct FeedPage {
 /// One event of the results feed. Each is delivered at least once, so a reader must deduplicate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a result")]
 pub enum FeedEvent {
     /// The match is over, and its replay is in the archive.
     Result {

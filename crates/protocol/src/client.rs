@@ -41,6 +41,9 @@ pub enum ClientMessage<'a> {
         /// The first turn that is not.
         until: TurnNumber,
     },
+    /// What a player says that the match's outcome was. It comes just before `Finish` or `Leave`,
+    /// and only a seat's first one counts.
+    Outcome(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// Where a client's stream of turns should begin.

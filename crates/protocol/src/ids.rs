@@ -84,6 +84,11 @@ number! {
     /// A player's place in a match, from 0.
     Seat(u8)
 }
+number! {
+    /// Which of a seat's passes are valid. It starts at 0, and rises when an official reissues or
+    /// removes the seat. A pass of a lower generation than its seat's is revoked.
+    PassGeneration(u32)
+}
 bytes! {
     /// The id of a Raft group: a set of rooms that share three replicas. It is drawn at random, so
     /// no id is ever used twice.

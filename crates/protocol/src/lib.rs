@@ -19,6 +19,7 @@ pub mod limits;
 mod node;
 mod pass;
 pub mod replay;
+mod result;
 mod spec;
 mod time;
 pub mod turn;
@@ -30,17 +31,22 @@ mod edge_order;
 #[cfg(feature = "internal")]
 pub mod format;
 #[cfg(feature = "internal")]
+pub mod registration;
+#[cfg(feature = "internal")]
 pub mod ticket;
 #[cfg(feature = "internal")]
 pub mod upstream;
 
 #[cfg(feature = "internal")]
 pub use edge_order::{EdgeOrder, alternate_machines};
-pub use ids::{CellId, Digest, GroupId, Link, MatchId, NodeId, Seat, SeatSet, StateHash};
+pub use ids::{
+    CellId, Digest, GroupId, Link, MatchId, NodeId, PassGeneration, Seat, SeatSet, StateHash,
+};
 pub use node::EdgeAddress;
 #[cfg(feature = "internal")]
 pub use node::NodeInfo;
 pub use pass::Pass;
+pub use result::{Agreement, MatchResult, Outcome, SeatResult};
 pub use spec::{MatchSpec, SpecError};
 pub use time::Time;
 

@@ -24,6 +24,9 @@ pub const TURN_BYTES_MAX: usize = 320 * 1024;
 /// The longest piece of a snapshot. It is small, so that an input never waits long behind one.
 pub const CHUNK_BYTES_MAX: usize = 16 * 1024;
 
+/// The longest outcome that a seat may finish with.
+pub const OUTCOME_BYTES_MAX: usize = 1024;
+
 /// The longest `setup`, which is the game's own description of a match.
 pub const SETUP_BYTES_MAX: usize = 4096;
 

@@ -2,7 +2,8 @@
 //! that match, until a set time. To a client it is an opaque string.
 
 use crate::client::CloseReason;
-use crate::{MatchId, Seat, frame};
+use crate::format::{Format, Since};
+use crate::{MatchId, PassGeneration, Seat, frame};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ pub struct Ticket {
     pub grant: Grant,
     /// The time from which it opens no new connection.
     pub expires_unix_s: u64,
+    /// The generation of its seat's passes when it was issued. A spectator's is always 0.
+    #[serde(default, with = "Since::<2>")]
+    pub generation: PassGeneration,
 }
 
 /// What a ticket allows.
@@ -49,7 +53,10 @@ impl TicketKeys {
     /// The string that a client is given for `ticket`.
     pub fn sign(&self, ticket: &Ticket) -> String {
         let mut bytes = Vec::new();
-        frame::put_value(&mut bytes, ticket);
+        // The oldest format that can say it, so that older edges read every ticket that they can.
+        let is_first = ticket.generation == PassGeneration::default();
+        let format = if is_first { Format::FIRST } else { Format(2) };
+        format.scope(|| frame::put_value(&mut bytes, ticket));
         let mac = blake3::keyed_hash(&self.signing, &bytes);
         bytes.extend_from_slice(mac.as_bytes());
         BASE64.encode(bytes)
@@ -64,7 +71,9 @@ impl TicketKeys {
         if !keys.any(|key| blake3::keyed_hash(key, claims) == *mac) {
             return Err(CloseReason::BadTicket);
         }
-        let ticket: Ticket = frame::decode(claims).map_err(|_| CloseReason::BadTicket)?;
+        // A ticket has no format tag. Its fields fill it exactly in only one layout.
+        let ticket = Format::all().find_map(|format| format.decode::<Ticket>(claims).ok());
+        let ticket = ticket.ok_or(CloseReason::BadTicket)?;
         if now_unix_s < ticket.expires_unix_s {
             Ok(ticket)
         } else {
@@ -77,8 +86,12 @@ impl TicketKeys {
 mod tests {
     use super::*;
 
-    const TICKET: Ticket =
-        Ticket { match_id: MatchId([3; 16]), grant: Grant::Seat(Seat(1)), expires_unix_s: 100 };
+    const TICKET: Ticket = Ticket {
+        match_id: MatchId([3; 16]),
+        grant: Grant::Seat(Seat(1)),
+        expires_unix_s: 100,
+        generation: PassGeneration(0),
+    };
 
     #[test]
     fn a_ticket_holds_until_it_expires_or_its_key_is_retired() {
@@ -87,6 +100,15 @@ mod tests {
         assert_eq!(rotated.verify(&text, 99), Ok(TICKET));
         assert_eq!(rotated.verify(&text, 100), Err(CloseReason::ExpiredTicket));
         assert_eq!(TicketKeys::new([2; 32], vec![]).verify(&text, 0), Err(CloseReason::BadTicket));
+    }
+
+    #[test]
+    fn a_first_ticket_has_the_first_layout_and_a_reissued_one_keeps_its_generation() {
+        let keys = TicketKeys::new([1; 32], vec![]);
+        let first = BASE64.decode(keys.sign(&TICKET)).unwrap();
+        assert_eq!(Format::FIRST.decode(&first[..first.len() - 32]), Ok(TICKET));
+        let reissued = Ticket { generation: PassGeneration(3), ..TICKET };
+        assert_eq!(keys.verify(&keys.sign(&reissued), 0), Ok(reissued));
     }
 
     #[test]

@@ -10,8 +10,8 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
-use crate::format::Needs;
-use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, Seat, TurnNumber};
+use crate::format::{Needs, Since};
+use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, PassGeneration, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -60,7 +60,15 @@ pub enum ToHost<'a> {
     /// Gives a seat to a connection, and is answered by `Attached` or `Displaced`. It may follow
     /// `Open` at once. `conn` is the edge's id for the connection. `epoch` is `None` unless an
     /// earlier leader gave the connection one.
-    Attach { feed: FeedId, seat: Seat, conn: u64, epoch: Option<Epoch> },
+    /// If the ticket's `generation` is revoked there is no answer but the feed's `Revoked`.
+    Attach {
+        feed: FeedId,
+        seat: Seat,
+        conn: u64,
+        epoch: Option<Epoch>,
+        #[serde(default, with = "Since::<2>")]
+        generation: PassGeneration,
+    },
     /// Says that a seat's connection has closed.
     Detach { feed: FeedId, seat: Seat, conn: u64 },
     /// Asks for old turns, and is answered by one `Page`.
@@ -89,11 +97,21 @@ pub enum ToHost<'a> {
         feed: FeedId,
         /// The player's seat.
         seat: Seat,
+        /// The generation of the standby's ticket. If that is revoked, the input is ignored.
+        generation: PassGeneration,
         /// The input's number.
         seq: InputSeq,
         /// The input's bytes.
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
+    },
+    /// What a player says that the match's outcome was. It is ignored unless this feed holds the seat.
+    Outcome {
+        needs: Needs<2>,
+        feed: FeedId,
+        seat: Seat,
+        #[serde(with = "serde_bytes")]
+        outcome: &'a [u8],
     },
 }
 
@@ -159,6 +177,9 @@ pub enum ToEdge<'a> {
     },
     /// The group is gone for good, and all its matches with it.
     Disbanded { group: GroupId },
+    /// The seat's passes of generations below this one are revoked, and that is saved. A feed is
+    /// told when it happens, or else just after its `Opened`, before any turn.
+    Revoked { needs: Needs<2>, feed: FeedId, seat: Seat, below: PassGeneration },
 }
 
 /// Why a host closed a feed.

@@ -26,7 +26,27 @@ export interface MatchStatus {
     divergences: Divergence[];
     end_reason: string | null;
     final_hashes: [seat: number, hash: string][];
+    paused_by: "players" | "official" | "disconnection" | null;
   };
+  /** It is `null` for a match that an older server archived. */
+  result: {
+    agreement: Agreement | null;
+    created_unix_s: number | null;
+    started_unix_s: number | null;
+    ended_unix_s: number | null;
+    seats: SeatResult[];
+  } | null;
+}
+
+export type Agreement = "agreed" | "disagreed" | "no_show" | "unconfirmed";
+
+export interface SeatResult {
+  player: string | null;
+  no_show: boolean;
+  finished: boolean;
+  /** The game's own bytes, in hexadecimal. */
+  outcome: string | null;
+  removed: boolean;
 }
 
 export interface SeatStatus {

@@ -2,6 +2,7 @@
 // it inputs and hashes. `session.ts` is the half that faces the network.
 
 import { dialDefault, type Dial } from "./connection.js";
+import { OUTCOME_BYTES_MAX } from "./limits.js";
 import type { EdgeAddress } from "./messages.js";
 import { SendError, type Notice } from "./notice.js";
 import { claimOf } from "./packing.js";
@@ -186,6 +187,20 @@ export class Client {
   finish(): void {
     this.session.outbox.setIntent({ kind: "finish" });
     this.session.flush();
+  }
+
+  /**
+   * Says that the whole game is decided, and how, or throws a `SendError`. The match's result shows
+   * `outcome`, which may be 1,024 bytes long, and whether the other players gave the same bytes. Only
+   * the first one counts.
+   *
+   * Once half of the players have called this, the match ends after its `finish_timeout_s`.
+   */
+  finishWith(outcome: Uint8Array): void {
+    if (this.seat === null) throw new SendError("spectator");
+    if (outcome.length > OUTCOME_BYTES_MAX) throw new SendError("too_large");
+    this.session.outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) });
+    this.finish();
   }
 
   /** Gives up the seat for good, or stops watching. The notice `ended` says when that is done. */

@@ -38,6 +38,7 @@ export type Action =
 export type ClientMessage =
   | { kind: "hello"; version: number; ticket: string; start: Start }
   | { kind: "ping"; token: number }
+  | { kind: "outcome"; outcome: Uint8Array }
   | Action;
 
 export interface Welcome {
@@ -114,6 +115,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     else to.u32(1).u32(start.before);
   } else if (message.kind === "ping") {
     to.u32(2).u32(message.token);
+  } else if (message.kind === "outcome") {
+    to.u32(5).bytes(message.outcome);
   } else {
     writeAction(to.u32(1), message);
   }

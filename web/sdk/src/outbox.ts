@@ -36,7 +36,7 @@ interface Pending {
 }
 
 /** A standing statement by the player, which is sent again on every new connection. */
-type Intent = "ready" | "want_pause" | "finish" | "leave";
+type Intent = "ready" | "want_pause" | "outcome" | "finish" | "leave";
 
 export class Outbox {
   private nextSeq = 0;
@@ -45,7 +45,7 @@ export class Outbox {
   private lastTurnAt = 0;
   private flowingSince = 0;
   private reports: { action: Action; due: number; sentAt: number | null }[] = [];
-  private readonly intents = new Map<Intent, { action: Action; sent: boolean }>();
+  private readonly intents = new Map<Intent, { action: ClientMessage; sent: boolean }>();
 
   constructor(private readonly notify: Notify) {}
 
@@ -77,7 +77,7 @@ export class Outbox {
     if (this.reports.push({ action, due, sentAt: null }) > REPORTS_MAX) this.reports.shift();
   }
 
-  setIntent(action: Action & { kind: Intent }): void {
+  setIntent(action: ClientMessage & { kind: Intent }): void {
     // A game may call `finish` on every frame, and the repeats need not be sent.
     if (action.kind !== "want_pause" && this.intents.has(action.kind)) return;
     this.intents.set(action.kind, { action, sent: false });

@@ -3,6 +3,7 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { equalBytes, Malformed, Reader } from "./postcard.js";
+import { readResult, type MatchResult } from "./result.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 import { follows, genesis, hasEvent, parseTurn, type Turn } from "./turn.js";
 
@@ -16,10 +17,13 @@ export interface Replay {
   spec: MatchSpec;
   /** Every turn from turn 0, each verified against the hash chain that starts at the seed. */
   turns: Turn[];
+  /** The players, times and outcomes, if the file was downloaded with `?version=2`. */
+  result: MatchResult | null;
 }
 
 const MAGIC = "IFREPLAY";
 const VERSION = 1;
+const VERSION_WITH_RESULT = 2;
 const CODEC_PLAIN = 0;
 const CHECKSUM_BYTES = 32;
 
@@ -28,13 +32,14 @@ const CHECKSUM_BYTES = 32;
  * Browsers have no Zstandard, so download the file with `?codec=plain`.
  */
 export function readReplay(file: Uint8Array): Replay {
-  const body = open(file);
+  const { body, result } = open(file);
   const header = new Reader(body.bytes());
   const replay: Replay = header.finish({
     matchId: bytesToHex(header.fixed(16)),
     label: header.string(),
     spec: readSpec(header),
     turns: [],
+    result,
   });
   let [link, ended] = [genesis(replay.spec), false];
   while (body.remaining > 0) {
@@ -48,7 +53,7 @@ export function readReplay(file: Uint8Array): Replay {
   return replay;
 }
 
-function open(file: Uint8Array): Reader {
+function open(file: Uint8Array): { body: Reader; result: MatchResult | null } {
   if (String.fromCharCode(...file.subarray(0, MAGIC.length)) !== MAGIC) {
     throw new Malformed("this is not a replay file");
   }
@@ -58,9 +63,13 @@ function open(file: Uint8Array): Reader {
   }
   const from = new Reader(content.subarray(MAGIC.length));
   const [version, codec] = [from.u8(), from.u8()];
-  if (version !== VERSION) throw new Malformed(`this SDK cannot read replay version ${version}`);
+  if (version !== VERSION && version !== VERSION_WITH_RESULT) {
+    throw new Malformed(`this SDK cannot read replay version ${version}`);
+  }
   if (codec !== CODEC_PLAIN) {
     throw new Malformed("the replay is compressed: download it with ?codec=plain");
   }
-  return from;
+  if (version === VERSION) return { body: from, result: null };
+  const len = new DataView(Uint8Array.from(from.fixed(4)).buffer).getUint32(0, true);
+  return { result: readResult(new Reader(from.fixed(len))), body: from };
 }

@@ -18,6 +18,7 @@ fn archiver() -> Archiver<()> {
 /// An ended match on hosts 1, 4 and 5, which diverged once.
 fn status(id: u8) -> MatchStatus {
     let room = RoomStatus {
+        paused_by: None,
         phase: Phase::Ended,
         turns: 10,
         seats: vec![],
@@ -27,6 +28,8 @@ fn status(id: u8) -> MatchStatus {
         final_hashes: vec![],
     };
     MatchStatus {
+        policy: Default::default(),
+        result: None,
         id: MatchId([id; 16]),
         label: String::new(),
         spec: MatchSpec::default(),

@@ -69,6 +69,8 @@ pub struct Player {
     /// How much more of a snapshot it may upload without being charged for the bytes.
     pub upload_bytes: usize,
     pub unsaved: Unsaved,
+    /// What it says that the outcome was. No turn acknowledges this, so every new leader is sent it.
+    pub outcome: Option<Box<[u8]>>,
 }
 
 /// What a guest is to be sent next.

@@ -10,7 +10,7 @@ use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::upstream::{FeedId, Urgency};
 use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId};
-use ironfield_protocol::{Seat, Time, TurnNumber};
+use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,6 +92,9 @@ pub struct Feed {
     pub players: [Option<ConnId>; SEATS],
     /// Standbys that have lately asked for turns.
     pub standbys: [Option<ConnId>; SEATS],
+    /// For each seat, the newest generation of passes that this edge has heard of. The seat's player
+    /// and standby here, if it has them, have tickets of exactly that generation.
+    pub pass_generations: [PassGeneration; SEATS],
     pub views: FxHashMap<u64, ConnId>,
     /// Clients that can go no further until the host answers.
     pub waiters: BTreeSet<ConnId>,
@@ -120,6 +123,7 @@ impl Feed {
             lateness: Duration::ZERO,
             players: [None; SEATS],
             standbys: [None; SEATS],
+            pass_generations: Default::default(),
             views: FxHashMap::default(),
             waiters: BTreeSet::new(),
             searches: Searches::default(),

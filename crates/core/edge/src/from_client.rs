@@ -11,7 +11,7 @@ use crate::{ConnId, Edge};
 use ironfield_protocol::client::{
     Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION,
 };
-use ironfield_protocol::limits::{CLIENT_FRAME_MAX, SEATS_MAX};
+use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX, SEATS_MAX};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{EdgeAddress, MatchId, Time, frame};
@@ -116,7 +116,13 @@ impl Edge {
                 self.on_action(now, id, action);
                 Ok(())
             }
-            (Ok(ClientMessage::Act(_)), _) => Err((CloseReason::Malformed, "only players act")),
+            (
+                Ok(ClientMessage::Outcome(outcome)),
+                Stage::Admitted(Guest { role: Role::Player(_), .. }),
+            ) => self.on_outcome(id, outcome),
+            (Ok(ClientMessage::Act(_) | ClientMessage::Outcome(_)), _) => {
+                Err((CloseReason::Malformed, "only players act"))
+            }
             (Ok(_), _) => Err((CloseReason::Malformed, "only a standby sends that message")),
         }
     }
@@ -143,6 +149,23 @@ impl Edge {
         }
     }
 
+    fn on_outcome(&mut self, id: ConnId, outcome: &[u8]) -> Result<(), Dismissal> {
+        if outcome.len() > OUTCOME_BYTES_MAX {
+            return Err((CloseReason::Malformed, "an outcome is over 1,024 bytes"));
+        }
+        let guest = self.conns.guest(id).expect("its bytes are being read");
+        let (route, player) = (self.feeds[guest.feed].route(), guest.role.player());
+        let player = player.expect("only players have an outcome");
+        if player.outcome.is_none() {
+            player.outcome = Some(outcome.into());
+            let seat = player.seat;
+            if let Some(route) = route {
+                self.upstream(route).send_outcome(route.id, seat, outcome);
+            }
+        }
+        Ok(())
+    }
+
     fn on_hello(
         &mut self,
         now: Time,
@@ -155,6 +178,10 @@ impl Edge {
             _ => now,
         };
         let ticket = self.authenticate(now, id, ticket)?;
+        if let (Grant::Seat(seat), Some(key)) = (ticket.grant, self.feeds.of_room(ticket.match_id))
+        {
+            self.check_generation(now, key, seat, ticket.generation)?;
+        }
         self.displace_holder(now, ticket)?;
         let kind =
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };
@@ -166,8 +193,15 @@ impl Edge {
         let role = match ticket.grant {
             Grant::Seat(seat) => {
                 feed.players[seat.index()] = Some(id);
+                feed.pass_generations[seat.index()] = ticket.generation;
                 let unsaved = Unsaved::default();
-                Role::Player(Box::new(Player { seat, epoch: None, upload_bytes: 0, unsaved }))
+                Role::Player(Box::new(Player {
+                    seat,
+                    epoch: None,
+                    upload_bytes: 0,
+                    unsaved,
+                    outcome: None,
+                }))
             }
             Grant::View { serial: view } => {
                 feed.views.insert(view, id);

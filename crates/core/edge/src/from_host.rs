@@ -52,6 +52,7 @@ impl Edge {
             | ToEdge::Closed { feed, .. }
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
+            | ToEdge::Revoked { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::Snapshot { feed, .. }
             | ToEdge::SnapshotPart { feed, .. }
@@ -98,6 +99,7 @@ impl Edge {
                     self.dismiss(now, id, CloseReason::Displaced, "");
                 }
             }
+            ToEdge::Revoked { seat, below, .. } => self.revoke_below(now, key, seat, below),
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).asks.answered(Ask::Page { feed, from });

@@ -25,6 +25,7 @@ mod gate;
 mod interface;
 mod meter;
 mod pages;
+mod revocation;
 mod ring;
 mod routing;
 mod scheduler;
@@ -41,7 +42,7 @@ mod upstream;
 pub use interface::{Carrier, ConnId, Job, Settings, Source, Stats, Task, UpstreamEffect, refusal};
 
 use ironfield_protocol::ticket::{Grant, TicketKeys};
-use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, Time};
+use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, PassGeneration, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Edge {
@@ -58,7 +59,7 @@ pub struct Edge {
     lingering: BTreeSet<(Time, ConnId)>,
     capacity: capacity::Capacity,
     /// A ticket is good for one standby at a time.
-    standbys: BTreeMap<(MatchId, Grant), ConnId>,
+    standbys: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
     next_serial: u64,
 
     feeds: feed::Feeds,

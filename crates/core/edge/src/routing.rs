@@ -4,7 +4,7 @@ use crate::feed::{FeedKey, Route, Supply};
 use crate::second_path::Asked;
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, UpstreamEffect};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
@@ -118,12 +118,20 @@ impl Edge {
         let (Some(player), Some(route)) = (guest.role.player(), feed.route()) else { return };
         let upstream = self.upstreams.get_mut(&route.host).expect("a route ends with its trunk");
         let (seat, epoch) = (player.seat, player.epoch);
+        // A host that speaks only format 1 leads no match with a reissued seat, so it loses nothing.
+        let generation = Needs::<2>::met_by(upstream.format)
+            .map(|_| feed.pass_generations[seat.index()])
+            .unwrap_or_default();
         upstream.send_now(&ToHost::Attach {
             feed: route.id,
             seat,
             conn: guest.claim.serial,
             epoch,
+            generation,
         });
+        if let Some(outcome) = &player.outcome {
+            upstream.send_outcome(route.id, seat, outcome);
+        }
         player.unsaved.resend(now, feed.seen(seat), |action| {
             upstream.send(&ToHost::Act { feed: route.id, seat, action });
         });

@@ -18,7 +18,7 @@ use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessa
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{MatchId, Seat, Time, TurnNumber};
+use ironfield_protocol::{MatchId, PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
 
 /// How long a standby stays on its room's feed after its last `Fetch`. By then the player has its
@@ -29,6 +29,7 @@ pub struct Standby {
     pub claim: Claim,
     room: MatchId,
     grant: Grant,
+    generation: PassGeneration,
     /// The first turn that has not been sent. It never falls, so asking twice costs nothing.
     next: TurnNumber,
     active: Option<Box<Active>>,
@@ -53,14 +54,16 @@ impl Edge {
         id: ConnId,
         ticket: &str,
     ) -> Result<(), Dismissal> {
-        let Ticket { match_id: room, grant, .. } = self.authenticate(now, id, ticket)?;
-        if let Some(&older) = self.standbys.get(&(room, grant)) {
+        let Ticket { match_id: room, grant, generation, .. } =
+            self.authenticate(now, id, ticket)?;
+        if let Some(&older) = self.standbys.get(&(room, grant, generation)) {
             self.dismiss(now, older, CloseReason::Displaced, "");
         }
         let claim = self.claim_place(now, id, Kind::Standby)?;
-        self.standbys.insert((room, grant), id);
+        self.standbys.insert((room, grant, generation), id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        conn.stage = Stage::Standby(Standby { claim, room, grant, next: 0, active: None });
+        conn.stage =
+            Stage::Standby(Standby { claim, room, grant, generation, next: 0, active: None });
         conn.notify(&ServerMessage::Alive);
         self.scheduler.push(Class::Spectator, Work::Write(id), now);
         Ok(())
@@ -76,7 +79,7 @@ impl Edge {
         let standby = self.conns.standby(id).expect("its bytes are being read");
         match (message, standby.grant) {
             (ClientMessage::Fetch { from, until }, Grant::Seat(seat)) => {
-                self.on_fetch(now, id, seat, from, until);
+                self.on_fetch(now, id, seat, from, until)?;
             }
             (ClientMessage::Act(input @ Action::Input { .. }), Grant::Seat(_)) => {
                 // The first connection has a copy too, so this one is dropped and never refused.
@@ -91,24 +94,33 @@ impl Edge {
         Ok(())
     }
 
-    fn on_fetch(&mut self, now: Time, id: ConnId, seat: Seat, from: TurnNumber, until: TurnNumber) {
+    fn on_fetch(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        seat: Seat,
+        from: TurnNumber,
+        until: TurnNumber,
+    ) -> Result<(), Dismissal> {
         self.counts.standby_fetches += 1;
         self.scheduler.push(Class::Turn, Work::Write(id), now);
         let standby = self.conns.standby(id).expect("its bytes are being read");
         standby.next = standby.next.max(from);
         if let Some(active) = &mut standby.active {
             (active.until, active.asked_at) = (until, now);
-            return;
+            return Ok(());
         }
-        let room = standby.room;
+        let (room, generation) = (standby.room, standby.generation);
         let is_new_feed = self.feeds.of_room(room).is_none();
         let feed = self.feed_for(now, room, Start::Turn(from));
+        self.check_generation(now, feed, seat, generation)?;
         self.feeds[feed].standbys[seat.index()] = Some(id);
         let active = Active { feed, seat, until, asked_at: now, unsaved: Unsaved::default() };
         self.conns.standby(id).expect("it was one just now").active = Some(Box::new(active));
         if is_new_feed {
             self.open_feed(now, feed);
         }
+        Ok(())
     }
 
     /// A host that speaks only the first format takes no inputs but from the seat's holder. Those
@@ -118,9 +130,17 @@ impl Edge {
         else {
             return;
         };
+        let generation = self.feeds[key].pass_generations[seat.index()];
         let upstream = self.upstream(route);
         if let Some(needs) = Needs::met_by(upstream.format) {
-            upstream.send(&ToHost::Forward { needs, feed: route.id, seat, seq, payload });
+            upstream.send(&ToHost::Forward {
+                needs,
+                feed: route.id,
+                seat,
+                generation,
+                seq,
+                payload,
+            });
         }
     }
 
@@ -179,7 +199,7 @@ impl Edge {
     pub(crate) fn release_standby(&mut self, id: ConnId) {
         self.leave_feed(id);
         if let Some(standby) = self.conns.standby(id) {
-            self.standbys.remove(&(standby.room, standby.grant));
+            self.standbys.remove(&(standby.room, standby.grant, standby.generation));
             self.capacity.remove(standby.claim);
         }
     }

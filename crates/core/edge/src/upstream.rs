@@ -1,9 +1,9 @@
 //! The edge's end of one upstream connection: what is waiting to go up it, and whether its host still answers.
 
 use crate::asks::Asks;
-use ironfield_protocol::format::Format;
-use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{CellId, MatchId, Time, frame};
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::upstream::{FeedId, ToHost};
+use ironfield_protocol::{CellId, MatchId, Seat, Time, frame};
 use std::time::Duration;
 
 const PING_EVERY: Duration = Duration::from_millis(150);
@@ -56,6 +56,14 @@ impl Upstream {
     pub fn send_now(&mut self, message: &ToHost) {
         self.send(message);
         self.urgent = true;
+    }
+
+    /// Sends a player's outcome with the next batch. Format 1 has no outcomes, so a host that speaks
+    /// only that hears just the `Finish` which follows.
+    pub fn send_outcome(&mut self, feed: FeedId, seat: Seat, outcome: &[u8]) {
+        if let Some(needs) = Needs::met_by(self.format) {
+            self.send(&ToHost::Outcome { needs, feed, seat, outcome });
+        }
     }
 
     /// Swaps the batch into `out`, if it is due.

@@ -38,6 +38,8 @@ const TRANSFERS_MAX: usize = 3;
 /// The state that all of a host's replicas share. It is passed to nearly every function as `cx`.
 pub struct Context {
     pub now: Time,
+    /// The wall clock, which dates matches and decides nothing.
+    pub unix_s: u64,
     pub config: Config,
     pub rng: Rng,
     pub out: Outbox,
@@ -71,6 +73,7 @@ impl Context {
     pub fn new(config: Config, segments: BTreeSet<SegmentId>, now: Time) -> Context {
         Context {
             now,
+            unix_s: 0,
             rng: Rng::with_seed(config.seed),
             out: Outbox::default(),
             wal: Wal::default(),

@@ -130,6 +130,11 @@ impl Host {
         self.in_format(|host| host.route(now, input));
     }
 
+    /// Sets the wall clock. It gives matches their dates, and nothing depends on it.
+    pub fn set_unix_s(&mut self, unix_s: u64) {
+        self.cx.unix_s = unix_s;
+    }
+
     /// Runs `work` with the cell's format as the current one, so that everything it proposes, logs
     /// or sends to peers is encoded in that format.
     fn in_format(&mut self, work: impl FnOnce(&mut Host)) {

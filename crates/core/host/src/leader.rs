@@ -5,6 +5,7 @@ mod calls;
 mod feeds;
 mod handover;
 mod maintenance;
+mod officials;
 mod opening;
 pub mod pace;
 mod pending;
@@ -27,7 +28,7 @@ use feeds::Subscribers;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
-use ironfield_protocol::{MatchId, NodeId, Time};
+use ironfield_protocol::{MatchId, NodeId, Seat, Time};
 use maintenance::{Maintenance, Retirement};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -48,6 +49,8 @@ pub struct Leader {
     /// The index of each entry with turns that is not yet saved, and when it was closed.
     unsaved: VecDeque<(u64, Time)>,
     waiters: Waiters,
+    /// The entries that revoke a seat's passes and are not yet saved.
+    revocations: VecDeque<(u64, Slot, Seat)>,
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     reserved: BTreeMap<MatchId, Time>,
     maintenance: Maintenance,
@@ -96,6 +99,7 @@ impl Leader {
             paces: BTreeMap::new(),
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),
+            revocations: VecDeque::new(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
             is_opening: false,
@@ -213,7 +217,7 @@ impl Leading<'_> {
 
     /// Closes the next turn of every room whose time has come, all in one entry.
     fn close_turns(&mut self) {
-        let now = self.cx.now;
+        let (now, unix_s) = (self.cx.now, self.cx.unix_s);
         if self.leader.deadline(self.consensus, self.cx) > now {
             return;
         }
@@ -232,7 +236,7 @@ impl Leading<'_> {
                 && let Some(sequencer) =
                     self.leader.led(slot).and_then(|led| led.sequencer.as_mut())
             {
-                command::put_record(&mut records, slot, |out| sequencer.close(now, out));
+                command::put_record(&mut records, slot, |out| sequencer.close(now, unix_s, out));
                 self.perform_room_effects(slot);
                 rooms_by_rate[usize::from(turn_hz)] += 1;
             }
@@ -273,6 +277,7 @@ impl Leading<'_> {
             }
             _ => {}
         }
+        self.announce_revocations(index);
         self.answer_waiters(index, outcome);
     }
 }

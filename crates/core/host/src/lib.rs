@@ -32,6 +32,7 @@ pub use api::creation::{Creation, NewMatch, Recipient, Step};
 pub use group::idempotency::{KeyRequest, OtherKeys};
 pub use host::Host;
 pub use interface::*;
+pub use ironfield_core_room::Order;
 pub use recovery::restart::Marker;
 pub use storage::late_reports_job::{LateReportsError, LateReportsJob};
 pub use storage::restored::Restored;

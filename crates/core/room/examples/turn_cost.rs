@@ -36,7 +36,7 @@ fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
                 }
             }
             record.clear();
-            sequencer.close(now, &mut record);
+            sequencer.close(now, 0, &mut record);
             assert_eq!(sequencer.poll(now, &replicas[0]), None);
             for room in replicas {
                 assert!(room.apply(&record).unwrap().is_some());

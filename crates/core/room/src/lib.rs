@@ -12,14 +12,17 @@
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod officials;
 mod record;
 mod report_log;
+mod results;
 mod room;
 mod sequencer;
 mod snapshot;
 mod snapshot_vote;
 mod state;
 
+pub use officials::{Order, OrderError};
 pub use room::{PreloadError, Room};
 pub use sequencer::{ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};
 pub use snapshot::check_snapshot;

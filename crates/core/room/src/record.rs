@@ -6,15 +6,16 @@
 //!
 //! **The order of the variants below is the disk format.**
 
+use crate::officials::ImposedPause;
 use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame::Malformed;
-use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber, frame};
+use ironfield_protocol::{Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
 /// A fact that the replicas must keep and that clients must not see.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
     /// An entry for the report log.
     Reported(ReportEntry),
@@ -28,6 +29,27 @@ pub(crate) enum Note {
     Attendance(Attendance),
     /// This much more time has gone by without turns, before the start or in a pause.
     Idled { ms: u32 },
+    /// A fact that came with format 2.
+    League(Needs<2>, LeagueNote),
+}
+
+/// A fact about a match's result, or about what its officials have done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LeagueNote {
+    /// Play began at this time by the leader's wall clock.
+    Started { unix_s: u64 },
+    /// Play stopped at this time by the leader's wall clock.
+    Ended { unix_s: u64 },
+    /// A seat said what the outcome was.
+    Outcome(Seat, Outcome),
+    /// An imposed pause begins, changes or ends.
+    Pause(Option<ImposedPause>),
+    /// An official resumed the match without these seats, and it will not pause for them again.
+    NoLongerAwaited(SeatSet),
+    /// An official removed this seat.
+    Removed(Seat),
+    /// An official revoked the seat's passes below `generation`, perhaps for a new player.
+    Reissued { seat: Seat, generation: PassGeneration, player: Option<String> },
 }
 
 /// An entry of the report log. Entries are kept for as long as the match, so that a report can be

@@ -1,14 +1,18 @@
 //! The replicated half of a match. It holds no turns, so its size does not depend on the match's
 //! age.
 
+use crate::officials::ImposedPause;
 use crate::record::Note;
 use crate::report_log::ReportLog;
 use crate::state::MatchState;
-use ironfield_protocol::api::{Phase, RoomStatus, SeatStatus};
+use ironfield_protocol::api::{PauseCause, Phase, RoomStatus, SeatStatus};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
+use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Item, Turn};
-use ironfield_protocol::{Link, MatchSpec, SeatSet, TurnNumber, frame};
+use ironfield_protocol::{
+    Link, MatchResult, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber, frame,
+};
 use serde::{Deserialize, Serialize};
 
 /// How many divergences a match's status shows. The turns hold all of them.
@@ -60,6 +64,14 @@ impl Room {
     pub fn new(spec: MatchSpec, loading: bool) -> Room {
         let state = MatchState::new(&spec, if loading { Phase::Loading } else { Phase::Waiting });
         Room { spec, state, report_log: ReportLog::default(), divergences: Vec::new() }
+    }
+
+    /// Records a new match's players and policy, and when it was created.
+    pub fn register(&mut self, registration: Registration, created_unix_s: Option<u64>) {
+        let seats = SeatSet::all(self.spec.seats).iter();
+        self.state.results.players = seats.zip(registration.players).collect();
+        self.state.results.created_unix_s = created_unix_s;
+        self.state.policy = registration.policy;
     }
 
     /// Adds the next turn of a recorded log. On an error nothing changes.
@@ -190,6 +202,35 @@ impl Room {
         self.state.phase == Phase::Ended
     }
 
+    /// How the match treats players who are not there.
+    pub fn policy(&self) -> Policy {
+        self.state.policy
+    }
+
+    /// The backend's ids for the match's players.
+    pub fn players(&self) -> impl Iterator<Item = &str> {
+        self.state.results.players.values().map(String::as_str)
+    }
+
+    /// The players, times and outcomes that are saved so far.
+    pub fn result(&self) -> MatchResult {
+        self.state.result(self.spec.seats)
+    }
+
+    /// The generation below which the seat's passes are revoked.
+    pub fn pass_generation(&self, seat: Seat) -> PassGeneration {
+        self.state.officials.pass_generation(seat)
+    }
+
+    /// Whether an official's order to pause or resume is saved, but the turn that shows it is not.
+    pub fn has_pending_order(&self) -> bool {
+        match (self.state.officials.pause, self.state.phase) {
+            (Some(ImposedPause::Official { .. }), Phase::Playing) => true,
+            (Some(ImposedPause::Official { left_ms }), Phase::Paused) => left_ms == 0,
+            _ => false,
+        }
+    }
+
     /// The match's status, as the HTTP API shows it.
     pub fn status(&self) -> RoomStatus {
         let state = &self.state;
@@ -212,6 +253,11 @@ impl Room {
             // The hashes stay hidden until the last turn shows them, or one seat could copy
             // another's.
             final_hashes: if self.is_ended() { state.final_hashes.clone() } else { Vec::new() },
+            paused_by: (state.phase == Phase::Paused).then_some(match state.officials.pause {
+                None => PauseCause::Players,
+                Some(ImposedPause::Official { .. }) => PauseCause::Official,
+                Some(ImposedPause::Disconnection(_)) => PauseCause::Disconnection,
+            }),
         }
     }
 }

@@ -8,6 +8,7 @@
 mod divergence;
 mod inputs;
 mod lifecycle;
+mod orders;
 mod record_builder;
 mod report_scan;
 mod scan_schedule;
@@ -16,14 +17,15 @@ mod uploads;
 
 pub use report_scan::{ReportScan, ScanResult};
 
-use crate::record::Note;
+use crate::record::{LeagueNote, Note};
 use crate::{Room, snapshot_vote};
 use divergence::DivergenceDetector;
 use inputs::Inputs;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
+use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, MatchSpec, Outcome, Seat, SeatSet, Time, TurnNumber};
 use lifecycle::Lifecycle;
 use record_builder::RecordBuilder;
 use serde::{Deserialize, Serialize};
@@ -161,6 +163,19 @@ impl Sequencer {
         }
     }
 
+    /// Takes what a seat says that the outcome was. Only its first counts, so that it cannot change
+    /// its story.
+    pub fn report_outcome(&mut self, seat: Seat, outcome: &[u8]) {
+        let state = &self.record.state;
+        if (self.lifecycle.attached() - state.left).contains(seat)
+            && state.phase != Phase::Ended
+            && outcome.len() <= OUTCOME_BYTES_MAX
+            && !state.results.outcomes.contains_key(&seat)
+        {
+            self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
+        }
+    }
+
     /// Whether `seat` has had an input with the highest number, and so can have no more.
     pub fn is_out_of_input_numbers(&self, seat: Seat) -> bool {
         self.record.state.last_seq.get(seat.index()) == Some(&Some(InputSeq::MAX))
@@ -181,16 +196,21 @@ impl Sequencer {
     }
 
     /// Closes a tick: appends one record to `out`, or returns `false` if there is nothing to save.
-    /// Call it once a period, in every phase.
-    pub fn close(&mut self, now: Time, out: &mut Vec<u8>) -> bool {
+    /// Call it once a period, in every phase. `unix_s` is the wall clock, which dates the match's
+    /// start and end and decides nothing.
+    pub fn close(&mut self, now: Time, unix_s: u64, out: &mut Vec<u8>) -> bool {
         if matches!(self.record.state.phase, Phase::Loading | Phase::Ended) {
             return false;
         }
         self.detector.record_reports(&mut self.record);
         self.close_snapshot_votes();
-        let took_inputs = self.record.state.phase != Phase::Ending;
+        let phase = self.record.state.phase;
+        let took_inputs = phase != Phase::Ending;
         let has_turn =
             self.lifecycle.review(now, &self.spec, self.inputs.waiting(), &mut self.record);
+        if self.record.state.phase != phase {
+            self.note_times(phase, unix_s);
+        }
         if has_turn {
             self.detector.flag(&mut self.record);
             self.announce_snapshot();
@@ -205,6 +225,16 @@ impl Sequencer {
             }
         });
         true
+    }
+
+    /// Dates the start or the end of play, in a match that has just left phase `before`.
+    fn note_times(&mut self, before: Phase, unix_s: u64) {
+        if before == Phase::Waiting {
+            self.record.league_note(LeagueNote::Started { unix_s });
+        }
+        if self.record.state.phase == Phase::Ending {
+            self.record.league_note(LeagueNote::Ended { unix_s });
+        }
     }
 
     fn announce_snapshot(&mut self) {

@@ -3,11 +3,17 @@
 //! The state follows from the saved records alone, so it is the same on every replica.
 
 use crate::SEATS;
-use crate::record::{Note, ReportEntry};
+use crate::officials::Officials;
+use crate::record::{LeagueNote, Note, ReportEntry};
+use crate::results::Results;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_protocol::api::{Phase, Presence};
+use ironfield_protocol::format::Since;
+use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event};
-use ironfield_protocol::{InputSeq, Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{
+    InputSeq, Link, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, TurnNumber,
+};
 use serde::{Deserialize, Serialize};
 
 /// Which seats are connected, and what each has asked for. This is saved, so that players need not
@@ -65,6 +71,12 @@ pub(crate) struct MatchState {
     /// Each seat's hash after the turn that holds `Ending`, in the order of the seats.
     pub final_hashes: Vec<(Seat, StateHash)>,
     pub snapshot_votes: SnapshotVotes,
+    #[serde(default, with = "Since::<2>")]
+    pub policy: Policy,
+    #[serde(default, with = "Since::<2>")]
+    pub officials: Officials,
+    #[serde(default, with = "Since::<2>")]
+    pub results: Results,
 }
 
 impl MatchState {
@@ -88,6 +100,9 @@ impl MatchState {
             left_at: Vec::new(),
             final_hashes: Vec::new(),
             snapshot_votes: SnapshotVotes::default(),
+            policy: Policy::default(),
+            officials: Officials::default(),
+            results: Results::default(),
         }
     }
 
@@ -100,11 +115,35 @@ impl MatchState {
             Note::Vouched(seat, claim) => self.snapshot_votes.vouch(seat, claim),
             Note::SnapshotVoteClosed(turn) => self.snapshot_votes.close(turn),
             Note::Attendance(attendance) => self.attendance = attendance,
+            Note::Idled { ms } if self.officials.pause.is_some() => self.officials.spend_pause(ms),
             Note::Idled { ms } if self.phase == Phase::Paused => {
                 self.paused_ms = self.paused_ms.saturating_add(ms);
             }
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
             Note::Reported(ReportEntry::Flagged { .. }) | Note::Uncompared(_) => {}
+            Note::League(_, note) => self.league_note(note),
+        }
+    }
+
+    fn league_note(&mut self, note: LeagueNote) {
+        let MatchState { officials, results, .. } = self;
+        match note {
+            LeagueNote::Started { unix_s } => results.started_unix_s = Some(unix_s),
+            LeagueNote::Ended { unix_s } => results.ended_unix_s = Some(unix_s),
+            LeagueNote::Outcome(seat, outcome) => _ = results.outcomes.insert(seat, outcome),
+            LeagueNote::Pause(pause) => officials.pause = pause,
+            LeagueNote::NoLongerAwaited(seats) => officials.charge(seats, u32::MAX),
+            LeagueNote::Removed(seat) => {
+                let next = PassGeneration(officials.pass_generation(seat).0.saturating_add(1));
+                officials.revoke_passes_below(seat, next);
+                officials.removed.insert(seat);
+                results.outcomes.remove(&seat);
+            }
+            LeagueNote::Reissued { seat, generation, player } => {
+                officials.revoke_passes_below(seat, generation);
+                results.players.extend(player.map(|id| (seat, id)));
+                results.outcomes.remove(&seat);
+            }
         }
     }
 

@@ -43,7 +43,7 @@ fn a_turn_with_inputs_allocates_nothing() {
         now += room.spec().period();
         sequencer.act(now, Seat(seq as u8 % 8), Action::Input { seq, payload: &[0; 24] });
         record.clear();
-        assert!(sequencer.close(now, &mut record) && room.apply(&record).unwrap().is_some());
+        assert!(sequencer.close(now, 0, &mut record) && room.apply(&record).unwrap().is_some());
         assert_eq!(sequencer.poll(now, &room), None);
     }
     assert_eq!(ALLOCATIONS.get(), 0);

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! "IFREPLAY" | version: 1 | codec: 0 or 1 | body | BLAKE3 of all that came before (32 bytes)
+//! "IFREPLAY" | version: 2 | codec: 0 or 1 | length (4 bytes) | result | body | BLAKE3
 //! body, once unpacked: a frame with the Header, then a frame for each turn from 0
 //! ```
 //!
@@ -15,7 +16,7 @@ pub mod stream;
 use crate::frame::{self, Malformed};
 use crate::limits::TURN_BYTES_MAX;
 use crate::turn::Turn;
-use crate::{Link, MatchId, MatchSpec, SpecError, TurnNumber};
+use crate::{Link, MatchId, MatchResult, MatchSpec, SpecError, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
@@ -30,7 +31,11 @@ pub const BODY_BYTES_MAX: usize = 512 << 20;
 pub const MATCH_BYTES_MAX: usize = 320 << 20;
 
 const MAGIC: &[u8; 8] = b"IFREPLAY";
+/// The version of a file that has no result, and of one that has.
 const VERSION: u8 = 1;
+const VERSION_WITH_RESULT: u8 = 2;
+/// The longest result. Eight seats with the longest ids and outcomes take about 9 KiB.
+const RESULT_BYTES_MAX: u32 = 64 << 10;
 /// The length of the magic, the version and the codec together.
 const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 const ZSTD_LEVEL: i32 = 3;
@@ -74,6 +79,9 @@ pub enum ReplayError {
     /// The file is damaged or cut short.
     #[error("the replay's checksum is wrong: it is damaged or cut short")]
     Checksum,
+    /// The match's result is too long, or cannot be decoded.
+    #[error("the replay's result cannot be read")]
+    Result,
     /// The body does not decompress.
     #[error("the replay does not unpack")]
     Packing,
@@ -135,6 +143,7 @@ impl Chain {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Replay {
     header: Header,
+    result: Option<MatchResult>,
     framed: Vec<u8>,
     chain: Chain,
 }
@@ -142,7 +151,7 @@ pub struct Replay {
 impl Replay {
     /// A replay with no turns yet.
     pub fn new(header: Header) -> Replay {
-        Replay { chain: Chain::new(&header.spec), header, framed: Vec::new() }
+        Replay { chain: Chain::new(&header.spec), header, result: None, framed: Vec::new() }
     }
 
     /// Adds the next turn. After an error nothing has changed.
@@ -159,7 +168,7 @@ impl Replay {
 
     /// Checks a whole file, and unpacks no more than `body_bytes_max` in doing so.
     pub fn read(file: &[u8], body_bytes_max: usize) -> Result<Replay, ReplayError> {
-        let (codec, packed) = open(file)?;
+        let (Preamble { codec, encoded_result }, packed) = open(file)?;
         let mut unpacked = Vec::new();
         let mut body = match codec {
             Codec::Plain => packed,
@@ -178,6 +187,7 @@ impl Replay {
         let header: Header = frame::decode(header)?;
         header.spec.check()?;
         let mut replay = Replay::new(header);
+        replay.result = parse_result(encoded_result.as_deref())?;
         replay.push_framed(body)?;
         Ok(replay)
     }
@@ -190,7 +200,7 @@ impl Replay {
         if codec == Codec::Zstd {
             body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("the level is a valid one");
         }
-        let mut file = [&MAGIC[..], &[VERSION, codec as u8], &body].concat();
+        let mut file = [Preamble::new(codec, self.result()).to_bytes(), body].concat();
         file.extend_from_slice(blake3::hash(&file).as_bytes());
         file
     }
@@ -198,6 +208,16 @@ impl Replay {
     /// What the replay says about its match.
     pub fn header(&self) -> &Header {
         &self.header
+    }
+
+    /// The match's players, times and outcomes. Only a file of version 2 has them.
+    pub fn result(&self) -> Option<&MatchResult> {
+        self.result.as_ref()
+    }
+
+    /// Adds the match's result, as from its status, or takes it away.
+    pub fn set_result(&mut self, result: Option<MatchResult>) {
+        self.result = result;
     }
 
     /// Every turn, from turn 0.
@@ -226,23 +246,76 @@ impl Replay {
     }
 }
 
-/// Reads the preamble at the start of `file`.
-fn codec_of(file: &[u8]) -> Result<Codec, ReplayError> {
-    let rest = file.strip_prefix(MAGIC).ok_or(ReplayError::NotAReplay)?;
-    match *rest.first_chunk().ok_or(ReplayError::Checksum)? {
-        [VERSION, 0] => Ok(Codec::Plain),
-        [VERSION, 1] => Ok(Codec::Zstd),
-        [version, codec] => Err(ReplayError::Unsupported { version, codec }),
+/// Everything in a file that comes before its body.
+struct Preamble {
+    codec: Codec,
+    encoded_result: Option<Vec<u8>>,
+}
+
+impl Preamble {
+    fn new(codec: Codec, result: Option<&MatchResult>) -> Preamble {
+        let encode = |result| {
+            let mut bytes = Vec::new();
+            frame::put_value(&mut bytes, result);
+            bytes
+        };
+        Preamble { codec, encoded_result: result.map(encode) }
+    }
+
+    /// Reads a preamble with `read`, which gives the file's next bytes: fewer than asked at its end.
+    fn read<E: From<ReplayError>>(
+        mut read: impl FnMut(usize) -> Result<Vec<u8>, E>,
+    ) -> Result<Preamble, E> {
+        let fixed = read(PREAMBLE_BYTES)?;
+        let rest = fixed.strip_prefix(MAGIC).ok_or(ReplayError::NotAReplay)?;
+        let [version, codec] = *rest.first_chunk().ok_or(ReplayError::Checksum)?;
+        let codec = match (version, codec) {
+            (VERSION | VERSION_WITH_RESULT, 0) => Codec::Plain,
+            (VERSION | VERSION_WITH_RESULT, 1) => Codec::Zstd,
+            _ => return Err(ReplayError::Unsupported { version, codec }.into()),
+        };
+        if version == VERSION {
+            return Ok(Preamble { codec, encoded_result: None });
+        }
+        let len = u32::from_le_bytes(read(4)?.try_into().map_err(|_| ReplayError::Checksum)?);
+        if len > RESULT_BYTES_MAX {
+            return Err(ReplayError::Result.into());
+        }
+        let result = Some(read(len as usize)?).filter(|result| result.len() == len as usize);
+        Ok(Preamble { codec, encoded_result: Some(result.ok_or(ReplayError::Checksum)?) })
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let codec = self.codec as u8;
+        match &self.encoded_result {
+            None => [&MAGIC[..], &[VERSION, codec]].concat(),
+            Some(result) => {
+                let len = (result.len() as u32).to_le_bytes();
+                [&MAGIC[..], &[VERSION_WITH_RESULT, codec], &len, result].concat()
+            }
+        }
     }
 }
 
-fn open(file: &[u8]) -> Result<(Codec, &[u8]), ReplayError> {
-    let (codec, rest) = (codec_of(file)?, &file[PREAMBLE_BYTES..]);
+/// Bytes that follow the result are ignored, so that a later version can add to it.
+fn parse_result(bytes: Option<&[u8]>) -> Result<Option<MatchResult>, ReplayError> {
+    bytes
+        .map(|mut bytes| frame::take_value(&mut bytes))
+        .transpose()
+        .map_err(|_| ReplayError::Result)
+}
+
+/// Checks a whole file's checksum, and returns its preamble and its packed body.
+fn open(file: &[u8]) -> Result<(Preamble, &[u8]), ReplayError> {
+    let mut rest = file;
+    let preamble = Preamble::read(|len| {
+        Ok::<_, ReplayError>(rest.split_off(..len.min(rest.len())).unwrap_or_default().to_vec())
+    })?;
     let (packed, sum) = rest.split_last_chunk::<32>().ok_or(ReplayError::Checksum)?;
     if blake3::hash(&file[..file.len() - sum.len()]) != *sum {
         return Err(ReplayError::Checksum);
     }
-    Ok((codec, packed))
+    Ok((preamble, packed))
 }
 
 #[cfg(test)]
@@ -268,8 +341,12 @@ mod tests {
 
     #[test]
     fn a_file_reads_back_unless_it_is_changed_or_cut() {
-        let replay = recorded(20);
-        for codec in [Codec::Plain, Codec::Zstd] {
+        let mut replay = recorded(20);
+        let result = MatchResult { created_unix_s: Some(7), ..MatchResult::default() };
+        for (codec, result) in
+            [(Codec::Plain, None), (Codec::Zstd, None), (Codec::Zstd, Some(result))]
+        {
+            replay.set_result(result);
             let file = replay.write(codec);
             assert_eq!(Replay::read(&file, BODY_BYTES_MAX).as_ref(), Ok(&replay));
             for at in 0..file.len() {

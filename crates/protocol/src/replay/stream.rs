@@ -1,6 +1,7 @@
 //! Reads and writes replay files of any size in a fixed amount of memory.
 
-use super::{Chain, Codec, Header, MAGIC, PREAMBLE_BYTES, ReplayError, VERSION, ZSTD_LEVEL};
+use super::{Chain, Codec, Header, Preamble, ReplayError, ZSTD_LEVEL};
+use crate::MatchResult;
 use crate::frame::{self, Malformed};
 use crate::limits::TURN_BYTES_MAX;
 use crate::turn::Turn;
@@ -25,8 +26,8 @@ pub enum StreamError {
 
 /// Checks that a file of `len` bytes is a replay, and is whole.
 pub fn check_sum(mut file: impl Read, len: u64) -> Result<(), StreamError> {
-    let (preamble, _) = read_preamble(&mut file)?;
-    let covered = Cursor::new(preamble).chain((&mut file).take(packed_len(len)?));
+    let (preamble, packed) = split(&mut file, len)?;
+    let covered = Cursor::new(preamble.to_bytes()).chain(packed);
     let hash = blake3::Hasher::new().update_reader(covered)?.finalize();
     let mut written = [0; blake3::OUT_LEN];
     file.read_exact(&mut written)?;
@@ -34,42 +35,56 @@ pub fn check_sum(mut file: impl Read, len: u64) -> Result<(), StreamError> {
 }
 
 /// The body of a file of `len` bytes, whose checksum the caller has checked.
-pub fn unpack(mut file: impl Read + Send + 'static, len: u64) -> Result<Body, StreamError> {
-    let (_, codec) = read_preamble(&mut file)?;
-    let packed = file.take(packed_len(len)?);
-    Ok(match codec {
+pub fn unpack(file: impl Read + Send + 'static, len: u64) -> Result<Body, StreamError> {
+    let (preamble, packed) = split(file, len)?;
+    Ok(match preamble.codec {
         Codec::Plain => Box::new(packed),
         Codec::Zstd => Box::new(zstd::Decoder::new(packed)?),
     })
 }
 
+/// The result in a file of `len` bytes, whose checksum the caller has checked.
+pub fn result(file: impl Read, len: u64) -> Result<Option<MatchResult>, StreamError> {
+    Ok(super::parse_result(split(file, len)?.0.encoded_result.as_deref())?)
+}
+
+/// A file of `len` bytes, whose checksum the caller has checked, with this result in it. The body is
+/// copied as it is.
+pub fn with_result<R: Read>(
+    file: R,
+    len: u64,
+    result: &MatchResult,
+) -> Result<impl Read + use<R>, StreamError> {
+    let (preamble, packed) = split(file, len)?;
+    Ok(file_of(Preamble::new(preamble.codec, Some(result)), packed))
+}
+
 /// The file that holds `body` unpacked.
-pub fn plain_file(body: impl Read) -> impl Read {
-    file_of(Codec::Plain, body)
+pub fn plain_file<R: Read>(body: R, result: Option<&MatchResult>) -> impl Read + use<R> {
+    file_of(Preamble::new(Codec::Plain, result), body)
 }
 
 /// The file that holds `body` packed. Its length goes in the Zstandard frame, as some readers need.
 pub fn packed_file(body: impl Read, body_len: u64) -> io::Result<impl Read> {
     let mut packed = zstd::stream::read::Encoder::new(body, ZSTD_LEVEL)?;
     packed.set_pledged_src_size(Some(body_len))?;
-    Ok(file_of(Codec::Zstd, packed))
+    Ok(file_of(Preamble::new(Codec::Zstd, None), packed))
 }
 
-fn file_of(codec: Codec, packed: impl Read) -> impl Read {
-    let preamble = [&MAGIC[..], &[VERSION, codec as u8]].concat();
-    let covered = Cursor::new(preamble).chain(packed);
+fn file_of(preamble: Preamble, packed: impl Read) -> impl Read {
+    let covered = Cursor::new(preamble.to_bytes()).chain(packed);
     WithChecksum { covered, hasher: blake3::Hasher::new(), checksum: None }
 }
 
-fn read_preamble(file: &mut impl Read) -> Result<(Vec<u8>, Codec), StreamError> {
-    let mut preamble = Vec::new();
-    file.take(PREAMBLE_BYTES as u64).read_to_end(&mut preamble)?;
-    let codec = super::codec_of(&preamble)?;
-    Ok((preamble, codec))
-}
-
-fn packed_len(file_len: u64) -> Result<u64, ReplayError> {
-    file_len.checked_sub(PREAMBLE_BYTES as u64 + CHECKSUM_BYTES).ok_or(ReplayError::Checksum)
+/// Reads the preamble of a file of `len` bytes, and returns it with a reader of the packed body.
+fn split<R: Read>(mut file: R, len: u64) -> Result<(Preamble, io::Take<R>), StreamError> {
+    let preamble = Preamble::read(|count| {
+        let mut bytes = Vec::new();
+        (&mut file).take(count as u64).read_to_end(&mut bytes)?;
+        Ok::<_, StreamError>(bytes)
+    })?;
+    let packed_len = len.checked_sub(preamble.to_bytes().len() as u64 + CHECKSUM_BYTES);
+    Ok((preamble, file.take(packed_len.ok_or(ReplayError::Checksum)?)))
 }
 
 /// Yields `covered`, and then its BLAKE3.
@@ -153,7 +168,7 @@ impl Frames {
 #[cfg(test)]
 mod tests {
     use super::super::tests::recorded;
-    use super::super::{BODY_BYTES_MAX, Replay};
+    use super::super::{BODY_BYTES_MAX, PREAMBLE_BYTES, Replay};
     use super::*;
 
     fn all(mut reader: impl Read) -> Vec<u8> {
@@ -178,7 +193,7 @@ mod tests {
     fn streamed_files_are_the_files_that_are_made_in_memory() {
         let replay = recorded(20_000);
         let body = all(body_of(&replay.write(Codec::Zstd)));
-        assert_eq!(all(plain_file(&body[..])), replay.write(Codec::Plain));
+        assert_eq!(all(plain_file(&body[..], None)), replay.write(Codec::Plain));
         let file = all(packed_file(&body[..], body.len() as u64).unwrap());
         assert_eq!(Replay::read(&file, BODY_BYTES_MAX), Ok(replay));
         let stated = zstd::zstd_safe::get_frame_content_size(&file[PREAMBLE_BYTES..]);
@@ -187,6 +202,19 @@ mod tests {
         assert_eq!(count_turns(body_of(&file), 99_000), Err(ReplayError::TooLong(99_000)));
         let cut = Box::new(Cursor::new(body[..body.len() - 1].to_vec()));
         assert_eq!(count_turns(cut, body.len()), Err(Malformed::BadLength.into()));
+    }
+
+    #[test]
+    fn a_result_is_added_to_a_file_without_unpacking_it() {
+        let (mut replay, added) =
+            (recorded(20), MatchResult { ended_unix_s: Some(9), ..MatchResult::default() });
+        let first = replay.write(Codec::Zstd);
+        let second = all(with_result(&first[..], first.len() as u64, &added).unwrap());
+        replay.set_result(Some(added.clone()));
+        assert_eq!(second, replay.write(Codec::Zstd));
+        assert!(check_sum(&second[..], second.len() as u64).is_ok());
+        assert_eq!(result(&second[..], second.len() as u64).unwrap(), Some(added));
+        assert_eq!(all(body_of(&second)), all(body_of(&first)));
     }
 
     #[test]

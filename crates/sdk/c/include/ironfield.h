@@ -273,6 +273,16 @@ void ironfield_want_pause(struct IronfieldClient *client, bool paused);
 // Says that the game is over. The match ends when the other players say so too.
 void ironfield_finish(struct IronfieldClient *client);
 
+// Says that the whole game is decided, and how. The match's result shows `outcome`, which may be
+// 1,024 bytes long, and whether the other players gave the same bytes. Only the first one counts.
+//
+// # Safety
+//
+// `outcome` must point to `len` bytes.
+enum IronfieldSend ironfield_finish_with(struct IronfieldClient *client,
+                                         const uint8_t *outcome,
+                                         size_t len);
+
 // Gives up the seat for good, or stops watching. Keep polling until the status says `over`.
 void ironfield_leave(struct IronfieldClient *client);
 

@@ -263,6 +263,28 @@ pub extern "C" fn ironfield_finish(client: &mut IronfieldClient) {
     client.client.finish();
 }
 
+/// Says that the whole game is decided, and how. The match's result shows `outcome`, which may be
+/// 1,024 bytes long, and whether the other players gave the same bytes. Only the first one counts.
+///
+/// # Safety
+///
+/// `outcome` must point to `len` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ironfield_finish_with(
+    client: &mut IronfieldClient,
+    outcome: *const u8,
+    len: usize,
+) -> IronfieldSend {
+    // SAFETY: as the caller promises.
+    match client.client.finish_with(unsafe { read_bytes(outcome, len) }) {
+        Ok(()) => IronfieldSend::Queued,
+        Err(error) => {
+            set_error(error);
+            error.into()
+        }
+    }
+}
+
 /// Gives up the seat for good, or stops watching. Keep polling until the status says `over`.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_leave(client: &mut IronfieldClient) {

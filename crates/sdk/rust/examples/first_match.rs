@@ -9,10 +9,18 @@ use std::error::Error;
 use std::time::Duration;
 
 #[derive(Default)]
-struct Tug {
+pub struct Tug {
     rope: i32,
     pulls: u32,
     clock: u32,
+}
+
+impl Tug {
+    /// Who won, once a hundred pulls have decided it. Every player gets the same bytes.
+    pub fn outcome(&self) -> Option<Vec<u8>> {
+        let winner = if self.rope < 0 { "left wins" } else { "right wins" };
+        (self.pulls >= 100).then(|| winner.into())
+    }
 }
 
 impl Game for Tug {
@@ -24,9 +32,9 @@ impl Game for Tug {
         self.clock += 1;
         for input in turn.inputs() {
             // An input is whatever bytes a player chose to send, so check it.
-            if let [strength @ 1..=3] = *input.payload {
+            if let ([strength @ 1..=3], None) = (input.payload, self.outcome()) {
                 let side = if input.seat.0 % 2 == 0 { -1 } else { 1 };
-                self.rope += side * i32::from(strength);
+                self.rope += side * i32::from(*strength);
                 self.pulls += 1;
             }
         }
@@ -83,10 +91,10 @@ pub fn play(pass: Pass) -> Result<StateHash, Box<dyn Error>> {
 
 /// Stands in for a player's hands. It may use chance: only the world must be deterministic.
 fn decide(client: &mut Client, world: &Tug) {
-    if world.pulls >= 100 {
-        client.finish();
+    // These calls fail for a spectator, and once the match is over.
+    if let Some(outcome) = world.outcome() {
+        client.finish_with(&outcome).ok();
     } else if fastrand::bool() {
-        // This fails for a spectator, and once the match is over.
         client.send(&[fastrand::u8(1..=3)]).ok();
     }
 }

@@ -133,6 +133,15 @@ impl Client {
         self.call(Session::finish);
     }
 
+    /// Says that the whole game is decided, and how. The match's result shows `outcome`, which may
+    /// be 1,024 bytes long, and whether the other players gave the same bytes. Only the first one
+    /// counts.
+    ///
+    /// Once half of the players have called this, the match ends after its `finish_timeout_s`.
+    pub fn finish_with(&mut self, outcome: &[u8]) -> Result<(), SendError> {
+        self.call(|session, now| session.finish_with(now, outcome))
+    }
+
     /// Gives up the seat for good, or stops watching. [`Notice::Ended`] says when that is done.
     pub fn leave(&mut self) {
         self.call(Session::leave);

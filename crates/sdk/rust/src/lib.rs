@@ -10,6 +10,7 @@
 // Only `client` and `socket` may use a clock, I/O or a thread. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod adjudication;
 #[expect(clippy::disallowed_types, reason = "it drives the session")]
 mod client;
 mod determinism;
@@ -31,6 +32,7 @@ mod standby;
 mod trace;
 mod upload;
 
+pub use adjudication::{AdjudicationError, Ruling, adjudicate};
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
 pub use ironfield_transport_tls::trust::Trust;

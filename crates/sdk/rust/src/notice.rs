@@ -83,8 +83,8 @@ pub enum SendError {
     /// A spectator cannot send inputs.
     #[error("a spectator cannot send inputs")]
     Spectator,
-    /// The input is over 1,024 bytes.
-    #[error("the input is over 1,024 bytes")]
+    /// The input or outcome is over 1,024 bytes.
+    #[error("the input or outcome is over 1,024 bytes")]
     TooLarge,
     /// Too many inputs are already waiting for a turn. Try again after the next turn.
     #[error("too many inputs are waiting for a turn")]

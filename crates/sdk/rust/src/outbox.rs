@@ -48,6 +48,7 @@ pub(crate) enum Report {
 pub(crate) struct Intents {
     pub ready: bool,
     pub pause: Option<bool>,
+    pub has_outcome: bool,
     pub finish: bool,
     pub leave: bool,
 }
@@ -68,6 +69,7 @@ pub(crate) struct Outbox {
     flowing_since: Time,
     pub intents: Intents,
     intents_sent: Intents,
+    outcome: Box<[u8]>,
 }
 
 impl Outbox {
@@ -86,6 +88,7 @@ impl Outbox {
             flowing_since: Time::ZERO,
             intents: Intents::default(),
             intents_sent: Intents::default(),
+            outcome: Box::default(),
         }
     }
 
@@ -125,6 +128,13 @@ impl Outbox {
         }
         self.reports.push_back((report, Time::NEVER));
         self.reports_due = self.reports_due.min(due);
+    }
+
+    /// Keeps the game's first outcome. A game may give it again on every frame.
+    pub fn set_outcome(&mut self, outcome: &[u8]) {
+        if !std::mem::replace(&mut self.intents.has_outcome, true) {
+            self.outcome = outcome.into();
+        }
     }
 
     pub fn set_pause_vote(&mut self, vote: Option<bool>) {
@@ -285,6 +295,9 @@ impl Outbox {
         }
         if let Some(pause) = intents.pause.filter(|&pause| sent.pause.replace(pause).is_none()) {
             out.act(now, conn, Action::WantPause(pause));
+        }
+        if intents.has_outcome && !std::mem::replace(&mut sent.has_outcome, true) {
+            out.send(now, conn, ClientMessage::Outcome(&self.outcome));
         }
         // `Finish` and `Leave` may end the seat's play, so they must not overtake an input.
         if self.inputs_sent == self.inputs.len() {

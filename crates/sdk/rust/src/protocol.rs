@@ -4,8 +4,8 @@
 
 pub use ironfield_protocol::client::{CloseReason, Refusal};
 pub use ironfield_protocol::{
-    EdgeAddress, InputSeq, Link, MatchId, MatchSpec, NodeId, Pass, Seat, SeatSet, StateHash, Time,
-    TurnNumber,
+    Agreement, EdgeAddress, InputSeq, Link, MatchId, MatchResult, MatchSpec, NodeId, Outcome, Pass,
+    PassGeneration, Seat, SeatResult, SeatSet, StateHash, Time, TurnNumber,
 };
 
 /// Turns, and the inputs and events in them.
@@ -21,6 +21,6 @@ pub mod replay {
 /// The limits that a game must keep to.
 pub mod limits {
     pub use ironfield_protocol::limits::{
-        INPUT_BYTES_MAX, SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX,
+        INPUT_BYTES_MAX, OUTCOME_BYTES_MAX, SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX,
     };
 }

@@ -11,7 +11,8 @@ use ironfield_core_host::{
     Call, Creation, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply, Step,
 };
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
-use ironfield_protocol::{CellId, Digest, Seat, frame};
+use ironfield_protocol::registration::Registration;
+use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, frame};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +33,11 @@ impl Node {
             )));
         }
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
-        let key = key.map(|key| (Digest::of(key), fingerprint(&request, seed, &log)));
+        let registration =
+            Registration { players: request.players.clone(), policy: request.policy };
+        registration.check(&request.spec).map_err(Error::bad_request)?;
+        let key =
+            key.map(|key| (Digest::of(key), fingerprint(&request, &registration, seed, &log)));
         match request.cell {
             Some(cell) => self.ensure_cell_exists(cell).await?,
             None if key.is_some() => self.ensure_cells_known()?,
@@ -40,9 +45,11 @@ impl Node {
         }
         request.spec.seed = seed.choose(request.spec.seed);
         let CreateMatch { spec, label, cell, .. } = request;
-        let wanted = NewMatch { spec, label, recorded: log.is_some(), key, cell };
+        let wanted = NewMatch { spec, label, registration, recorded: log.is_some(), key, cell };
         let status = self.preload(self.run_creation(wanted).await?, log).await?;
-        let seats = (0..status.spec.seats).map(Seat);
+        // These are the first players' passes. A late retry must not hand one of them a pass for a
+        // seat that has since been reissued or removed.
+        let seats = (0..status.spec.seats).map(|seat| (Seat(seat), PassGeneration::default()));
         let passes = self.seat_passes(&status, seats, lifetime).await?;
         Ok(Created { status, passes })
     }
@@ -108,10 +115,19 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
 
 /// A digest of the request, which tells a retry from a different request with the same idempotency
 /// key. It leaves out the lifetime of the tickets, which may differ between retries.
-fn fingerprint(request: &CreateMatch, seed: Seed, log: &Option<Recorded>) -> Digest {
+fn fingerprint(
+    request: &CreateMatch,
+    registration: &Registration,
+    seed: Seed,
+    log: &Option<Recorded>,
+) -> Digest {
     let mut bytes = Vec::new();
     let last_piece = log.as_ref().map(|log| &log.last_piece);
     frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
+    // A request that an older server could also take must have the fingerprint that it would give.
+    if *registration != Registration::default() {
+        frame::put_value(&mut bytes, registration);
+    }
     Digest::of(&bytes)
 }
 

@@ -83,7 +83,7 @@ impl Rpc for AtLeader {
                     target = hint.and_then(|id| node.own_host(id));
                     Error::unavailable("the group's leader cannot be found just now")
                 }
-                Ok(Err(refusal @ Refusal::Unavailable)) => refusal.into(),
+                Ok(Err(refusal @ (Refusal::Unavailable | Refusal::OldFormat(_)))) => refusal.into(),
                 Err(error) => error,
                 Ok(result) => {
                     if let (Some(group), Ok(_)) = (group, &result) {
@@ -108,7 +108,9 @@ impl Rpc for AtLeader {
 fn group_of(call: &Call) -> Option<GroupId> {
     match call {
         Call::Create { id, .. } | Call::Preload { id, .. } => Some(id.group()),
-        Call::Inspect(id) | Call::End(id) | Call::Recording(id) => Some(id.group()),
+        Call::Officiate(_, id, _) | Call::Inspect(id) | Call::End(id) | Call::Recording(id) => {
+            Some(id.group())
+        }
         _ => None,
     }
 }

@@ -16,6 +16,7 @@ mod http;
 mod leader;
 mod matches;
 mod members;
+mod officials;
 mod passes;
 mod recorded;
 mod replays;

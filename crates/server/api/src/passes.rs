@@ -7,7 +7,7 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
-use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, Seat};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
 use ironfield_server_membership::Member;
 use ironfield_server_net::clock;
 use std::collections::HashMap;
@@ -62,6 +62,16 @@ pub fn lifetime(ticket_ttl_s: Option<u32>) -> Result<Duration> {
     }
 }
 
+/// A seat's part of a match's result. A status from an older server has none.
+pub fn seat_result(status: &MatchStatus, seat: Seat) -> Option<&SeatResult> {
+    status.result.as_ref()?.seats.get(seat.index())
+}
+
+/// The generation of a seat's valid passes.
+pub fn generation(status: &MatchStatus, seat: Seat) -> PassGeneration {
+    seat_result(status, seat).map(|it| it.pass_generation).unwrap_or_default()
+}
+
 impl Node {
     pub(crate) async fn passes(&self, id: MatchId, request: PassRequest) -> Result<Passes> {
         let lifetime = lifetime(request.ticket_ttl_s)?;
@@ -80,7 +90,11 @@ impl Node {
             let seats = status.spec.seats;
             return Err(Error::bad_request(format_args!("the match has {seats} seats, from 0")));
         }
-        let mut passes = self.seat_passes(&status, request.seat, lifetime).await?;
+        if request.seat.and_then(|seat| seat_result(&status, seat)).is_some_and(|it| it.removed) {
+            return Err(Error::conflict("an official has removed that seat from the match"));
+        }
+        let seat = request.seat.map(|seat| (seat, generation(&status, seat)));
+        let mut passes = self.seat_passes(&status, seat, lifetime).await?;
         if request.spectators > 0 {
             let audience = self.audiences.grow(id, request.spectators).max(request.audience);
             passes.extend(self.view_passes(id, request.spectators, audience, lifetime).await?);
@@ -91,12 +105,14 @@ impl Node {
     pub(crate) async fn seat_passes(
         &self,
         status: &MatchStatus,
-        seats: impl IntoIterator<Item = Seat>,
+        seats: impl IntoIterator<Item = (Seat, PassGeneration)>,
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
         let members = self.members_for_players_of(status).await?;
         let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
-        let pass = |seat| self.pass(status.id, Grant::Seat(seat), lifetime, edges.clone());
+        let pass = |(seat, generation)| {
+            self.pass(status.id, Grant::Seat(seat), generation, lifetime, edges.clone())
+        };
         Ok(seats.into_iter().map(pass).collect())
     }
 
@@ -120,7 +136,8 @@ impl Node {
             {
                 edges.insert(0, gateway.clone());
             }
-            self.pass(id, Grant::View { serial: fastrand::u64(..) }, lifetime, edges)
+            let grant = Grant::View { serial: fastrand::u64(..) };
+            self.pass(id, grant, PassGeneration::default(), lifetime, edges)
         };
         Ok((0..count).map(pass).collect())
     }
@@ -146,9 +163,16 @@ impl Node {
         cells.iter().flatten().flat_map(|members| of_cell(members)).take(wanted).collect()
     }
 
-    fn pass(&self, id: MatchId, grant: Grant, lifetime: Duration, edges: Vec<EdgeAddress>) -> Pass {
-        let ticket =
-            Ticket { match_id: id, grant, expires_unix_s: clock::unix_s() + lifetime.as_secs() };
+    fn pass(
+        &self,
+        id: MatchId,
+        grant: Grant,
+        generation: PassGeneration,
+        lifetime: Duration,
+        edges: Vec<EdgeAddress>,
+    ) -> Pass {
+        let expires_unix_s = clock::unix_s() + lifetime.as_secs();
+        let ticket = Ticket { match_id: id, grant, expires_unix_s, generation };
         let seat = match grant {
             Grant::Seat(seat) => Some(seat),
             Grant::View { .. } => None,

@@ -33,11 +33,17 @@ pub struct Piece {
     pub is_last: bool,
 }
 
+/// The ids of the players in a replay whose checksum is right: none, unless every seat has one.
+pub fn players_in(file: &Blob) -> Result<Vec<String>> {
+    let result = stream::result(file.reader(), file.size()).map_err(refused)?.unwrap_or_default();
+    Ok(result.seats.into_iter().map(|seat| seat.player).collect::<Option<_>>().unwrap_or_default())
+}
+
 impl Recorded {
     /// Checks the whole file, and blocks meanwhile. It gives `None` if there is no turn to resume.
-    pub fn check(file: Blob, wanted: Option<TurnNumber>) -> Result<(Header, Option<Recorded>)> {
+    pub fn check(file: &Blob, wanted: Option<TurnNumber>) -> Result<(Header, Option<Recorded>)> {
         stream::check_sum(file.reader(), file.size()).map_err(refused)?;
-        let mut pieces = Pieces::new(&file, wanted.unwrap_or(TurnNumber::MAX))?;
+        let mut pieces = Pieces::new(file, wanted.unwrap_or(TurnNumber::MAX))?;
         let (mut last, mut bytes) = (None, 0);
         while let Some(piece) = pieces.cut()? {
             bytes += piece.turns.len();
@@ -56,7 +62,8 @@ impl Recorded {
                 format!("a match holds {most} MiB of turns at most; ask for fewer `turns`");
             return Err(Error::new(ProblemCode::TooLarge, message));
         }
-        let recorded = last.map(|last| Recorded { file, turns: count, last_piece: last.turns });
+        let recorded =
+            last.map(|last| Recorded { file: file.clone(), turns: count, last_piece: last.turns });
         Ok((pieces.turns.header().clone(), recorded))
     }
 

@@ -6,9 +6,9 @@ use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{Phase, ProblemCode};
 use ironfield_protocol::replay::{Codec, stream};
+use ironfield_protocol::{MatchId, MatchResult};
 use ironfield_server_archive::{Blob, Name};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -19,14 +19,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A replay file that is ready to be sent. Reading it may block.
 pub struct ReplayFile {
     pub reader: Box<dyn Read + Send>,
-    /// This is `None` for a file that is decompressed as it is sent.
+    /// This is `None` for a file that is rewritten as it is sent.
     pub len: Option<u64>,
 }
 
 impl Node {
     /// Fetches a match's replay from anywhere in the cluster. All of it is on this node before any
     /// is sent, so a peer that dies meanwhile causes an error and not a truncated file.
-    pub(crate) async fn replay(&self, id: MatchId, codec: Codec) -> Result<ReplayFile> {
+    pub(crate) async fn replay(
+        &self,
+        id: MatchId,
+        codec: Codec,
+        with_result: bool,
+    ) -> Result<ReplayFile> {
         let download = &Download(id);
         let found = if self.is_host_of(id.cell()) {
             download.clone().handle(self, None).await
@@ -35,19 +40,37 @@ impl Node {
             self.at_any_host_of(id.cell(), at).await
         };
         let blob = found?.ok_or_else(unexpected)?;
-        if codec == Codec::Zstd {
+        if codec == Codec::Zstd && !with_result {
             return Ok(ReplayFile { reader: Box::new(blob.reader()), len: Some(blob.size()) });
         }
-        // The uncompressed file gets a new checksum, so the old one is checked first. Otherwise the
-        // new one would hide any damage.
-        let body = tokio::task::spawn_blocking(move || {
-            stream::check_sum(blob.reader(), blob.size())?;
-            stream::unpack(blob.reader(), blob.size())
-        });
-        let body = body.await.map_err(Error::unavailable)?;
-        let body = body.map_err(|error| Error::caused_by("the stored replay", error))?;
-        Ok(ReplayFile { reader: Box::new(stream::plain_file(body)), len: None })
+        // The archive keeps the result in the match's status, beside a file of version 1.
+        let result = match with_result {
+            true => Some(self.call_cell(id.cell(), &Inspect(id)).await?.result.unwrap_or_default()),
+            false => None,
+        };
+        let reader = tokio::task::spawn_blocking(move || rewrite(&blob, codec, result));
+        let reader = reader.await.map_err(Error::unavailable)?;
+        let reader = reader.map_err(|error| Error::caused_by("the stored replay", error))?;
+        Ok(ReplayFile { reader, len: None })
     }
+}
+
+/// A stored replay, unpacked or with a result added. It blocks while it checks the stored checksum,
+/// because the new file's own checksum must not vouch for damaged bytes.
+fn rewrite(
+    blob: &Blob,
+    codec: Codec,
+    result: Option<MatchResult>,
+) -> Result<Box<dyn Read + Send>, stream::StreamError> {
+    let (file, len) = (blob.reader(), blob.size());
+    stream::check_sum(blob.reader(), len)?;
+    Ok(match (codec, result) {
+        (Codec::Plain, result) => {
+            Box::new(stream::plain_file(stream::unpack(file, len)?, result.as_ref()))
+        }
+        (Codec::Zstd, Some(result)) => Box::new(stream::with_result(file, len, &result)?),
+        (Codec::Zstd, None) => Box::new(file),
+    })
 }
 
 /// Asks a host for a whole replay, from wherever in its cell it is.

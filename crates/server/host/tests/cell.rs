@@ -106,7 +106,13 @@ fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
     let _three = start(root.path(), 3, &[&one, &two]);
     let Reply::Id(id) = one.call(Call::Allocate) else { panic!("not an id") };
     let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..MatchSpec::default() };
-    one.call(Call::Create { id, spec, label: String::new(), recorded: false });
+    one.call(Call::Create {
+        id,
+        spec,
+        label: String::new(),
+        recorded: false,
+        registration: Default::default(),
+    });
     until(|| (one.handle.stats().turns_saved > 30).then_some(()));
     let Reply::Status(ended) = one.call(Call::End(id)) else { panic!("not a status") };
 

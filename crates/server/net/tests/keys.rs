@@ -50,8 +50,12 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
         }
         keys.reload().unwrap();
     };
-    let ticket =
-        Ticket { match_id: MatchId([1; 16]), grant: Grant::Seat(Seat(0)), expires_unix_s: 9 };
+    let ticket = Ticket {
+        match_id: MatchId([1; 16]),
+        grant: Grant::Seat(Seat(0)),
+        expires_unix_s: 9,
+        generation: Default::default(),
+    };
     let in_use = || (keys.api_key(), keys.tickets().sign(&ticket), keys.trust().datagram_key());
     let old = in_use();
     let old_accepted = || (keys.accepts_api_key(&old.0), keys.tickets().verify(&old.1, 0).is_ok());

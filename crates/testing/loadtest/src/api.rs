@@ -104,7 +104,7 @@ impl Api {
     /// get the same match.
     pub fn create(&self, label: &str, spec: &MatchSpec) -> Result<Created, ApiError> {
         let (spec, cell) = (spec.clone(), Some(self.cell()?));
-        let body = CreateMatch { spec, label: label.into(), cell, ticket_ttl_s: None };
+        let body = CreateMatch { spec, label: label.into(), cell, ..CreateMatch::default() };
         self.json(Method::POST, "/v1/matches", |it| it.header("Idempotency-Key", label).json(&body))
     }
 

@@ -229,6 +229,7 @@ impl HostDriver {
                 }
             }
         }
+        self.core.set_unix_s(crate::edge::UNIX_S + (now - Time::ZERO).as_secs());
         self.core.tick(now);
         world.oracle.on_pass(self.process.machine, &self.core, &mut self.checked);
         if let Some(unreadable) = self.core.halted() {

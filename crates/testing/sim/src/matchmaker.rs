@@ -166,6 +166,7 @@ impl Matchmaker {
             spec: world.scenario.matches[self.room].spec.clone(),
             label: String::new(),
             recorded: !self.recorded.is_empty(),
+            registration: Default::default(),
             key: Some((key, key)),
             cell: None,
         };
@@ -323,7 +324,12 @@ impl Matchmaker {
     pub fn pass(&self, seat: Option<Seat>, world: &mut World) -> Option<Pass> {
         let (room, rng) = (self.id?, &mut world.events.rng);
         let grant = seat.map_or_else(|| Grant::View { serial: rng.u64(..) }, Grant::Seat);
-        let ticket = Ticket { match_id: room, grant, expires_unix_s: UNIX_S + 86_400 };
+        let ticket = Ticket {
+            match_id: room,
+            grant,
+            expires_unix_s: UNIX_S + 86_400,
+            generation: Default::default(),
+        };
         let mut edges: Vec<_> = world.scenario.edges.iter().copied().map(edge::address).collect();
         rng.shuffle(&mut edges);
         Some(Pass { match_id: room, seat, ticket: edge::ticket_keys().sign(&ticket), edges })

@@ -7,6 +7,7 @@ import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/basics.js";
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
 import { MatchFaults } from "../parts/dev.js";
+import { PauseOrResume, Players, Times } from "../parts/officials.js";
 import type { Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
 
 const REFRESH_MS = 1000;
@@ -41,7 +42,7 @@ export function MatchPage({ id }: { id: string }) {
           </Metric>
         </Card>
         <Card>
-          <Metric name="Length" note={room.end_reason ? `ended: ${room.end_reason}` : "so far"}>
+          <Metric name="Length" note={lengthNote(match)}>
             {clock(room.turns / spec.turn_hz)}
           </Metric>
         </Card>
@@ -58,16 +59,23 @@ export function MatchPage({ id }: { id: string }) {
       </div>
       <div class="columns aside">
         <div class="stack">
+          <Players match={match} />
           <Seats match={match} />
           <Divergences divergences={room.divergences} />
         </div>
         <div class="stack">
+          <Times match={match} />
           <Snapshots match={match} />
           <Settings match={match} />
         </div>
       </div>
     </>
   );
+}
+
+function lengthNote({ room }: MatchStatus): string {
+  if (room.end_reason) return `ended: ${room.end_reason}`;
+  return room.paused_by ? `paused by: ${room.paused_by}` : "so far";
 }
 
 export function EndMatch({ match }: { match: MatchStatus }) {
@@ -81,6 +89,7 @@ function LiveActions({ match }: { match: MatchStatus }) {
   return (
     <>
       <MatchFaults id={match.id} leader={match.leader} />
+      <PauseOrResume match={match} />
       <EndMatch match={match} />
       <a class="button primary" href={`#/matches/${match.id}/watch`}>
         Watch live
@@ -91,7 +100,9 @@ function LiveActions({ match }: { match: MatchStatus }) {
 
 function EndedActions({ id }: { id: string }) {
   const save = async () => {
-    const href = URL.createObjectURL(new Blob([await download(`/v1/matches/${id}/replay`)]));
+    const href = URL.createObjectURL(
+      new Blob([await download(`/v1/matches/${id}/replay?version=2`)]),
+    );
     Object.assign(document.createElement("a"), { href, download: `${id}.replay` }).click();
     URL.revokeObjectURL(href);
   };

@@ -134,3 +134,23 @@ fn an_edge_that_was_itself_frozen_blames_nobody() {
     rig.play(20);
     assert_eq!((rig.clients[player].turns(), rig.clients[player].bye()), (run(0..23), None));
 }
+
+#[test]
+fn a_players_first_outcome_goes_to_every_leader_ahead_of_its_finish() {
+    let mut rig = Rig::new();
+    let client = rig.player(0, 0);
+    rig.says(client, &ClientMessage::Outcome(b"0 won"));
+    rig.says(client, &ClientMessage::Outcome(b"1 won"));
+    rig.acts(client, Action::Finish);
+    rig.play(30);
+    rig.elect(1);
+    rig.wait_ms(20);
+    for host in &rig.hosts {
+        let said = host.received().into_iter().filter_map(|message| match message {
+            ToHost::Outcome { outcome, .. } => Some(outcome),
+            ToHost::Act { action: Action::Finish, .. } => Some(&b"finish"[..]),
+            _ => None,
+        });
+        assert_eq!(said.collect::<Vec<_>>(), [&b"0 won"[..], b"finish"]);
+    }
+}

@@ -5,6 +5,7 @@ mod failover;
 mod garbage;
 mod inputs;
 mod load;
+mod revocation;
 mod rig;
 mod second_path;
 mod spectators;

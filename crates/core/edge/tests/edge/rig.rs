@@ -156,7 +156,7 @@ impl Rig {
 
     pub fn host_says(&mut self, host: usize, message: &ToEdge) {
         let mut body = Vec::new();
-        frame::put_value(&mut body, message);
+        Format::NEWEST.scope(|| frame::put_value(&mut body, message));
         self.edge.upstream_frame(self.now, node(host), &body).unwrap();
     }
 
@@ -196,7 +196,12 @@ impl Rig {
     }
 
     pub fn hello(&mut self, room: MatchId, grant: Grant, start: Start) -> usize {
-        let ticket = keys().sign(&Ticket { match_id: room, grant, expires_unix_s: 1000 });
+        let ticket = keys().sign(&Ticket {
+            match_id: room,
+            grant,
+            expires_unix_s: 1000,
+            generation: Default::default(),
+        });
         let client = self.connect();
         self.says(client, &ClientMessage::Hello { version: VERSION, ticket: &ticket, start });
         client
@@ -283,7 +288,7 @@ impl Rig {
                     self.log.last().is_some_and(|turn| Turn::parse(turn).unwrap().is_last());
                 ToEdge::Opened { feed, spec: self.spec.clone(), head, from: head, ended }
             }
-            ToHost::Attach { feed, seat, conn, epoch } => {
+            ToHost::Attach { feed, seat, conn, epoch, .. } => {
                 let epoch = epoch.unwrap_or(Epoch { term: self.term, count: conn });
                 ToEdge::Attached {
                     feed,
@@ -312,6 +317,7 @@ impl Rig {
                 ToEdge::SnapshotPart { feed, turn, offset, bytes: &bytes }
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
+            ToHost::Outcome { .. } => return,
             ToHost::Forward { .. } | ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
         };
         self.host_says(host, &answer);

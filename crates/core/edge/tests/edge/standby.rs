@@ -1,7 +1,12 @@
 use crate::rig::*;
 
 fn standby(rig: &mut Rig, grant: Grant) -> usize {
-    let ticket = keys().sign(&Ticket { match_id: room(), grant, expires_unix_s: 1000 });
+    let ticket = keys().sign(&Ticket {
+        match_id: room(),
+        grant,
+        expires_unix_s: 1000,
+        generation: Default::default(),
+    });
     let client = rig.connect();
     rig.says(client, &ClientMessage::Standby { version: VERSION, ticket: &ticket });
     rig.wait_ms(5);
@@ -60,7 +65,12 @@ fn hello_makes_a_standby_an_ordinary_connection() {
     let mut rig = Rig::new();
     let client = standby(&mut rig, seat(0));
     rig.says(client, &ClientMessage::Fetch { from: 0, until: 1 });
-    let ticket = keys().sign(&Ticket { match_id: room(), grant: seat(0), expires_unix_s: 1000 });
+    let ticket = keys().sign(&Ticket {
+        match_id: room(),
+        grant: seat(0),
+        expires_unix_s: 1000,
+        generation: Default::default(),
+    });
     rig.says(
         client,
         &ClientMessage::Hello { version: VERSION, ticket: &ticket, start: Start::Turn(0) },

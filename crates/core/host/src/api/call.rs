@@ -5,7 +5,10 @@
 use crate::SegmentNumber;
 use crate::group::idempotency::{KeyRequest, OtherKeys};
 use bytes::Bytes;
+use ironfield_core_room::Order;
 use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::format::{Needs, Since};
+use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -42,7 +45,14 @@ pub enum Call {
     FindKey(KeyRequest),
     /// Creates a match, and answers `Reply::Status`. If `recorded` is set, the match is `Loading`
     /// until its last `Preload`.
-    Create { id: MatchId, spec: MatchSpec, label: String, recorded: bool },
+    Create {
+        id: MatchId,
+        spec: MatchSpec,
+        label: String,
+        recorded: bool,
+        #[serde(default, with = "Since::<2>")]
+        registration: Registration,
+    },
     /// Appends the next framed turns of a recorded log to a loading match, skipping any that it has
     /// already. The answer is `Reply::Status`.
     Preload { id: MatchId, turns: Bytes, last: bool },
@@ -76,6 +86,9 @@ pub enum Call {
     /// Lets this group go on without the part of its data that is damaged on every disk. The caller
     /// sends this to every host. The answer is `Reply::Done`.
     AcceptDamage(GroupId),
+    /// Gives an official's order about a match. The answer is `Reply::Status`, once the order's
+    /// effect is saved.
+    Officiate(Needs<2>, MatchId, Order),
 }
 
 /// The answer to a [`Call`] that succeeded.
@@ -136,6 +149,11 @@ pub enum Refusal {
     /// An operator's order changed nothing on this host, for the reason given.
     #[error("{0}")]
     NoEffect(String),
+    /// The call needs format 2. It may succeed shortly, since a new cell moves to that by itself.
+    #[error(
+        "players' ids, policies and officials' orders need format 2, and the cell still uses format 1; it moves on once every node is upgraded and running"
+    )]
+    OldFormat(Needs<2>),
 }
 
 /// Where the turns of an ended match are: first its block in each of `segments` on this host, then

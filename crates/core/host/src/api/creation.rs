@@ -12,6 +12,7 @@ use crate::group::idempotency::{self, KeyRequest, OtherKeys};
 use crate::{Call, Refusal, Reply};
 use fastrand::Rng;
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,7 @@ const RETRIES_WHEN_FULL: u32 = 2;
 pub struct NewMatch {
     pub spec: MatchSpec,
     pub label: String,
+    pub registration: Registration,
     /// Whether recorded turns will be loaded into it.
     pub recorded: bool,
     /// The digests of the idempotency key and of the request's body.
@@ -300,8 +302,12 @@ impl Creation {
                 ask(candidate.cell(), Recipient::Leader, Call::Claim { key, request, candidate })
             }
             Awaiting::Create(id) => {
-                let NewMatch { spec, label, recorded, .. } = self.wanted.clone();
-                ask(id.cell(), Recipient::Leader, Call::Create { id, spec, label, recorded })
+                let NewMatch { spec, label, recorded, registration, .. } = self.wanted.clone();
+                ask(
+                    id.cell(),
+                    Recipient::Leader,
+                    Call::Create { id, spec, label, recorded, registration },
+                )
             }
         }
     }

@@ -1,8 +1,9 @@
 //! The commands that a leader puts in its group's log.
 
 use crate::group::idempotency::{KeyRequest, OtherKeys};
-use ironfield_protocol::format::{Needs, REHEARSAL};
+use ironfield_protocol::format::{Needs, REHEARSAL, Since};
 use ironfield_protocol::frame::Malformed;
+use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -22,6 +23,10 @@ pub enum Command<'a> {
         spec: MatchSpec,
         label: &'a str,
         recorded: bool,
+        #[serde(default, with = "Since::<2>")]
+        registration: Registration,
+        #[serde(default, with = "Since::<2>")]
+        created_unix_s: Option<u64>,
     },
     Preload {
         id: MatchId,

@@ -10,7 +10,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::format::{REHEARSAL, Since};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{MatchId, MatchSpec, frame};
+use ironfield_protocol::{MatchId, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -154,7 +154,12 @@ impl State {
                 }
                 Outcome::Closed { rates }
             }
-            Command::Create { id, spec, label, recorded } => self.create(id, spec, label, recorded),
+            Command::Create { spec, .. } if spec.check().is_err() => Outcome::Nothing,
+            Command::Create { id, spec, label, recorded, registration, created_unix_s } => {
+                let mut room = Room::new(spec, recorded);
+                room.register(registration, created_unix_s);
+                self.create(id, label, room)
+            }
             Command::Preload { id, turns, last } => {
                 self.preload(id, turns, last).unwrap_or_else(Outcome::Refused)
             }
@@ -180,16 +185,16 @@ impl State {
         })
     }
 
-    fn create(&mut self, id: MatchId, spec: MatchSpec, label: &str, loading: bool) -> Outcome {
+    fn create(&mut self, id: MatchId, label: &str, room: Room) -> Outcome {
         let is_new = matches!(self.find(id), Err(Refusal::NoSuchMatch));
-        if !is_new || self.disbanded || spec.check().is_err() {
+        if !is_new || self.disbanded {
             return Outcome::Nothing;
         }
         let free = self.rooms.iter().position(Option::is_none).unwrap_or_else(|| {
             self.rooms.push(None);
             self.rooms.len() - 1
         });
-        let (room, history) = (Room::new(spec, loading), History::default());
+        let (loading, history) = (room.phase() == Phase::Loading, History::default());
         self.rooms[free] = Some(Hosted { id, label: label.into(), room, history, loading });
         self.slots.insert(id, Slot(free as u32));
         Outcome::Grown(Slot(free as u32))

@@ -23,6 +23,7 @@ impl Host {
             | Call::Preload { id: room, .. }
             | Call::Inspect(room)
             | Call::End(room)
+            | Call::Officiate(_, room, _)
             | Call::Recording(room) => return self.call_group(room.group(), id, call),
             Call::List { after, search, phase, limit } => {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))
@@ -72,7 +73,10 @@ impl Host {
         let hint = cx.cell.last_leader(group);
         // Only these calls can name a group that never existed. An id that is being created came
         // from a real group, although the news of that group may still be on its way.
-        let may_be_bogus = matches!(call, Call::Inspect(_) | Call::End(_) | Call::Recording(_));
+        let may_be_bogus = matches!(
+            call,
+            Call::Inspect(_) | Call::End(_) | Call::Recording(_) | Call::Officiate(..)
+        );
         if may_be_bogus && !is_held && hint.is_none() {
             if !cx.cell.is_connected(cx.now) {
                 cov_mark::hit!(isolated_host_asked_about_an_unknown_group);
@@ -99,7 +103,9 @@ impl Host {
             .filter(|hosted| Some(hosted.id) > after)
             .filter(|hosted| phase.is_none_or(|phase| hosted.room.phase() == phase))
             .filter(|hosted| {
-                hosted.label.contains(search) || may_be_id && hosted.id.to_string().contains(search)
+                hosted.label.contains(search)
+                    || hosted.room.players().any(|id| id.contains(search))
+                    || may_be_id && hosted.id.to_string().contains(search)
             })
             .map(|hosted| hosted.id)
             .collect();

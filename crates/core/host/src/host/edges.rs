@@ -55,6 +55,7 @@ impl Host {
             Ok(
                 message @ (ToHost::Act { feed, .. }
                 | ToHost::Forward { feed, .. }
+                | ToHost::Outcome { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Attach { feed, .. }
                 | ToHost::Detach { feed, .. }

@@ -3,11 +3,14 @@
 
 use super::Leading;
 use super::feeds::Feed;
+use super::officials::require_format_2;
 use crate::context::Context;
 use crate::group::command::{Command, Slot};
 use crate::group::state::{Hosted, Outcome};
 use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::registration::Registration;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
@@ -26,6 +29,10 @@ enum Operation {
     Status(MatchId),
     Ended(MatchId),
     Recording(MatchId),
+    /// The status, once the turn that follows from an official's order is saved.
+    Ordered(MatchId),
+    /// This refusal. It rests on the leader's own state, so only a confirmed leader may give it.
+    Refuse(Refusal),
     /// The call is about an idempotency key, and applying its command gives the answer.
     Key,
 }
@@ -51,7 +58,7 @@ pub struct Waiters {
     unconfirmed: Vec<Waiter>,
     /// Those that wait for an entry, in the order of its index.
     by_index: VecDeque<(u64, Waiter)>,
-    /// Those that wait for a match's last turn.
+    /// Those that wait for a later turn: a match's last, or the one that shows an official's order.
     ending: Vec<Waiter>,
 }
 
@@ -111,18 +118,27 @@ impl Leading<'_> {
                 (Some(Command::ClaimAtHome { asking, candidate, asked }), Operation::Key)
             }
             Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
-            Call::Create { id, ref spec, ref label, recorded } => {
+            Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
                 if label.len() > LABEL_BYTES_MAX {
                     return Err(Refusal::Invalid(format!(
                         "`label` is over {LABEL_BYTES_MAX} bytes"
                     )));
                 }
-                (
-                    Some(Command::Create { id, spec: spec.clone(), label, recorded }),
-                    Operation::Status(id),
-                )
+                registration.check(spec).map_err(|why| Refusal::Invalid(why.to_string()))?;
+                if *registration != Registration::default() {
+                    require_format_2()?;
+                }
+                let created_unix_s = Needs::<2>::met_by(Format::current()).map(|_| self.cx.unix_s);
+                let (spec, registration) = (spec.clone(), registration.clone());
+                let create =
+                    Command::Create { id, spec, label, recorded, registration, created_unix_s };
+                (Some(create), Operation::Status(id))
             }
+            Call::Officiate(_, id, ref order) => match self.officiate(id, order) {
+                Ok(()) => (None, Operation::Ordered(id)),
+                Err(refusal) => (None, Operation::Refuse(refusal)),
+            },
             Call::Preload { id, ref turns, last } => {
                 (Some(Command::Preload { id, turns, last }), Operation::Status(id))
             }
@@ -247,6 +263,11 @@ impl Leading<'_> {
                 hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
                 _ => return Err(Refusal::NotEnded),
             },
+            Operation::Ordered(id) => match find(id)? {
+                hosted if hosted.room.has_pending_order() => return Ok(None),
+                hosted => status(hosted),
+            },
+            Operation::Refuse(ref refusal) => return Err(refusal.clone()),
             Operation::Key => return Err(Refusal::Unavailable),
         }))
     }
@@ -261,6 +282,8 @@ impl Leading<'_> {
             replicas: self.consensus.members.voters.clone(),
             turns_lost: self.cx.segments.loss(hosted.id).is_some(),
             room: hosted.room.status(),
+            policy: hosted.room.policy(),
+            result: Some(hosted.room.result()),
         }
     }
 

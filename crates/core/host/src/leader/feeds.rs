@@ -7,10 +7,12 @@ use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::history::{self, Found, History};
 use crate::group::state::SavedTurn;
+use ironfield_core_room::Room;
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
-use ironfield_protocol::{GroupId, MatchId, Seat, TurnNumber, frame};
+use ironfield_protocol::{GroupId, MatchId, PassGeneration, Seat, SeatSet, TurnNumber, frame};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 
@@ -26,6 +28,18 @@ const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 pub struct Feed {
     pub edge: EdgeId,
     pub id: FeedId,
+}
+
+impl Feed {
+    /// Tells the edge which of the seat's passes are revoked, if any are.
+    pub fn tell_of_revocation(self, room: &Room, seat: Seat, cx: &mut Context) {
+        let below = room.pass_generation(seat);
+        if below > PassGeneration::default()
+            && let Some(needs) = Needs::met_by(cx.out.edge_format(self.edge))
+        {
+            cx.out.edge(self.edge, &ToEdge::Revoked { needs, feed: self.id, seat, below });
+        }
+    }
 }
 
 /// All the edges that are connected to this host, and all their open feeds.
@@ -65,6 +79,17 @@ impl Feeds {
 struct Holder {
     feed: Feed,
     conn: u64,
+}
+
+impl Holder {
+    /// Turns away a connection whose pass is revoked, if its edge speaks only format 1 and so cannot
+    /// be sent `Revoked`. Such an edge can only be a gateway of another cell.
+    fn turn_away_at_an_old_edge(self, seat: Seat, cx: &mut Context) {
+        let Holder { feed, conn } = self;
+        if Needs::<2>::met_by(cx.out.edge_format(feed.edge)).is_none() {
+            cx.out.edge(feed.edge, &ToEdge::Displaced { feed: feed.id, seat, conn });
+        }
+    }
 }
 
 /// Who holds one seat.
@@ -114,6 +139,17 @@ impl Subscribers {
                 feed.edge,
                 &ToEdge::Closed { feed: feed.id, why: FeedCloseReason::Overloaded },
             );
+        }
+    }
+
+    pub fn feeds(&self) -> impl Iterator<Item = Feed> {
+        self.feeds.iter().map(|&(feed, _)| feed)
+    }
+
+    /// Takes the seat from the connection that holds it, because its pass is revoked.
+    pub fn unseat(&mut self, seat: Seat, cx: &mut Context) {
+        if let Some(holder) = self.places[seat.index()].holder.take() {
+            holder.turn_away_at_an_old_edge(seat, cx);
         }
     }
 
@@ -168,6 +204,9 @@ impl Leading<'_> {
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
         let from = head - missed.len() as TurnNumber;
         self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended });
+        for seat in SeatSet::all(hosted.room.spec().seats).iter() {
+            feed.tell_of_revocation(&hosted.room, seat, self.cx);
+        }
         for bytes in missed {
             self.cx.out.edge(edge, &ToEdge::Turn { feed: id, bytes });
         }
@@ -187,6 +226,18 @@ impl Leading<'_> {
                 if matches!(action, Action::Input { .. } | Action::Report { .. }) {
                     return;
                 }
+            }
+            ToHost::Outcome { seat, outcome, .. } if subscribers.holder(seat) == Some(feed) => {
+                sequencer.report_outcome(seat, outcome);
+            }
+            ToHost::Forward { seat, generation, .. } if sequencer.is_revoked(seat, generation) => {
+                cov_mark::hit!(leader_ignores_an_input_of_a_revoked_standby);
+            }
+            ToHost::Attach { seat, conn, generation, .. }
+                if sequencer.is_revoked(seat, generation) =>
+            {
+                cov_mark::hit!(leader_ignores_a_revoked_pass);
+                Holder { feed, conn }.turn_away_at_an_old_edge(seat, self.cx);
             }
             ToHost::Forward { seat, seq, payload, .. } => {
                 return sequencer.hedged_input(seat, seq, payload);
@@ -232,6 +283,7 @@ impl Leading<'_> {
                 self.cx.out.edge(edge, &ToEdge::SnapshotPart { feed: id, turn, offset, bytes });
             }
             ToHost::Act { .. }
+            | ToHost::Outcome { .. }
             | ToHost::Open { .. }
             | ToHost::Ping
             | ToHost::Relay { .. }

@@ -34,7 +34,16 @@ fn an_unknown_match_is_denied_only_when_every_host_has_answered_or_is_lost() {
 }
 
 fn attach(cell: &mut Cell, host: NodeId, feed: FeedId) {
-    cell.tell(host, &ToHost::Attach { feed, seat: Seat(0), conn: 1, epoch: None });
+    cell.tell(
+        host,
+        &ToHost::Attach {
+            feed,
+            seat: Seat(0),
+            conn: 1,
+            epoch: None,
+            generation: Default::default(),
+        },
+    );
 }
 
 #[test]

@@ -129,7 +129,13 @@ impl Cell {
     pub fn play(&mut self) -> (MatchId, [NodeId; 3]) {
         let Ok(Reply::Id(id)) = self.call(NodeId(1), Call::Allocate) else { panic!("no id") };
         let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
-        let create = Call::Create { id, spec, label: String::new(), recorded: false };
+        let create = Call::Create {
+            id,
+            spec,
+            label: String::new(),
+            recorded: false,
+            registration: Default::default(),
+        };
         let Ok(Reply::Status(status)) = self.call(NodeId(1), create) else { panic!("no match") };
         self.watched = Some(id);
         self.open(NodeId(1));
@@ -193,7 +199,7 @@ impl Cell {
 
     pub fn tell(&mut self, host: NodeId, message: &ToHost) {
         let mut body = Vec::new();
-        frame::put_value(&mut body, message);
+        Format::NEWEST.scope(|| frame::put_value(&mut body, message));
         self.give(host, Input::Edge { from: EDGE, frame: &body });
     }
 

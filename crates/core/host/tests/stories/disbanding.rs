@@ -10,7 +10,13 @@ const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const RELEASED_AFTER_MS: u32 = 65_000;
 
 fn create(id: MatchId) -> Call {
-    Call::Create { id, spec: MatchSpec::default(), label: String::new(), recorded: false }
+    Call::Create {
+        id,
+        spec: MatchSpec::default(),
+        label: String::new(),
+        recorded: false,
+        registration: Default::default(),
+    }
 }
 
 fn groups_held(cell: &mut Cell) -> [usize; 3] {

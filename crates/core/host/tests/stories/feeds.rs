@@ -6,7 +6,13 @@ use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, Seat};
 
 fn attach(feed: u64, seat: u8) -> ToHost<'static> {
-    ToHost::Attach { feed: FeedId(feed), seat: Seat(seat), conn: feed, epoch: None }
+    ToHost::Attach {
+        feed: FeedId(feed),
+        seat: Seat(seat),
+        conn: feed,
+        epoch: None,
+        generation: Default::default(),
+    }
 }
 
 #[test]

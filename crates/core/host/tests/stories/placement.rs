@@ -11,7 +11,17 @@ fn create(cell: &mut Cell, asked: NodeId) -> MatchId {
     let Ok(Reply::Host(host)) = cell.call(asked, Call::Place) else { panic!("no host") };
     let Ok(Reply::Id(id)) = cell.call(host, Call::Allocate) else { panic!("no id") };
     let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
-    cell.call(host, Call::Create { id, spec, label: String::new(), recorded: false }).unwrap();
+    cell.call(
+        host,
+        Call::Create {
+            id,
+            spec,
+            label: String::new(),
+            recorded: false,
+            registration: Default::default(),
+        },
+    )
+    .unwrap();
     id
 }
 

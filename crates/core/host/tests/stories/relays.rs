@@ -106,5 +106,15 @@ fn start_fast_match(cell: &mut Cell, leader: NodeId, after: MatchId) {
     let Ok(Reply::Id(id)) = cell.call(leader, Call::Allocate) else { panic!("no id") };
     assert_eq!(id.group(), after.group());
     let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..MatchSpec::default() };
-    cell.call(leader, Call::Create { id, spec, label: String::new(), recorded: false }).unwrap();
+    cell.call(
+        leader,
+        Call::Create {
+            id,
+            spec,
+            label: String::new(),
+            recorded: false,
+            registration: Default::default(),
+        },
+    )
+    .unwrap();
 }

@@ -5,7 +5,8 @@
 
 use super::record_builder::RecordBuilder;
 use crate::SEATS;
-use crate::record::Note;
+use crate::officials::ImposedPause;
+use crate::record::{LeagueNote, Note};
 use crate::state::{Attendance, MatchState};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::{EndReason, Event};
@@ -59,6 +60,8 @@ pub(super) struct Lifecycle {
     lag_from: TurnNumber,
     next_review: Time,
     end_requested: bool,
+    /// When the match will end without the seats that have not finished.
+    finish_deadline: Time,
 }
 
 fn seconds(count: u32) -> Duration {
@@ -79,6 +82,7 @@ impl Lifecycle {
             lag_from: state.turns,
             next_review: now,
             end_requested: false,
+            finish_deadline: Time::NEVER,
         }
     }
 
@@ -113,6 +117,20 @@ impl Lifecycle {
         self.next_review = Time::ZERO;
     }
 
+    pub fn review_at_next_tick(&mut self) {
+        self.next_review = Time::ZERO;
+    }
+
+    /// Forgets what a seat's player has asked for, because that player no longer has the seat.
+    pub fn forget_requests(&mut self, seat: Seat, state: &MatchState) {
+        self.leaving_after_inputs.remove(seat);
+        self.attendance.want_pause.remove(seat);
+        self.attendance.finished.remove(seat);
+        if !state.playing.contains(seat) {
+            self.attendance.ready.remove(seat);
+        }
+    }
+
     pub fn request_end(&mut self) {
         self.end_requested = true;
         self.next_review = Time::ZERO;
@@ -144,6 +162,7 @@ impl Lifecycle {
         self.next_review =
             if self.leaving_after_inputs.is_empty() { now + REVIEW_EVERY } else { now };
         self.attendance.connected = self.attendance.connected - self.away_for(now, RECONNECT_GRACE);
+        self.time_the_finish(now, &record.state);
         let has_turn = match record.state.phase {
             Phase::Waiting => self.start(now, spec, record),
             Phase::Paused => self.resume(now, spec, record),
@@ -154,10 +173,49 @@ impl Lifecycle {
             Phase::Ending => self.conclude(now, spec, record),
             _ => {}
         }
+        self.save_attendance(record);
+        has_turn
+    }
+
+    pub fn save_attendance(&self, record: &mut RecordBuilder) {
         if self.attendance != record.state.attendance {
             record.note(Note::Attendance(self.attendance));
         }
-        has_turn
+    }
+
+    /// Starts the wait for the other seats once half of them have finished with an outcome.
+    ///
+    /// So no single seat can hold a match open, and in a match of three or more no single seat can
+    /// end it. A plain `Finish` does not count, because a game may send that when only its own
+    /// player is out.
+    fn time_the_finish(&mut self, now: Time, state: &MatchState) {
+        let declared = self.attendance.finished & state.results.seats_with_outcomes();
+        let is_decided = !declared.is_empty()
+            && 2 * declared.len() >= (state.playing | declared).len()
+            && state.phase != Phase::Waiting
+            && !state.officials.has_paused();
+        self.finish_deadline = match is_decided {
+            true => self.finish_deadline.min(now + seconds(state.policy.finish_timeout_s)),
+            false => Time::NEVER,
+        };
+    }
+
+    /// The seats that the match should pause for: those that are away or far behind, and have some of
+    /// their `disconnect_pause_s` left. Nobody is waited for once the game is decided.
+    pub fn awaited(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
+        let allowance_s = state.policy.disconnect_pause_s;
+        if allowance_s == 0 || self.finish_deadline != Time::NEVER {
+            return SeatSet::EMPTY;
+        }
+        let missing = (self.lagging(spec, state) & self.staying(state)) - self.attendance.finished;
+        missing.iter().filter(|&seat| state.officials.may_wait_for(seat, allowance_s)).collect()
+    }
+
+    /// Charges the time of the present pause, if there is one, before its cause changes.
+    pub fn save_paused_time(&mut self, now: Time, record: &mut RecordBuilder) {
+        if record.state.phase == Phase::Paused {
+            self.save_idle_time(now, Duration::ZERO, record);
+        }
     }
 
     /// The seats that have had no connection for at least `span`.
@@ -190,11 +248,15 @@ impl Lifecycle {
     fn start(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) -> bool {
         self.save_idle_time(now, IDLE_STEP, record);
         let expected = SeatSet::all(spec.seats) & self.staying(&record.state);
-        let present = expected & self.attached & self.attendance.ready;
+        let mut present = expected & self.attached & self.attendance.ready;
         let waited = Duration::from_millis(record.state.waited_ms.into()) + (now - self.since);
         let timed_out = waited >= seconds(spec.start_timeout_s) && now >= self.settled_at;
         let starts = present == expected || timed_out || self.end_requested;
         if starts {
+            if record.state.policy.end_on_no_show {
+                // A seat that is reconnecting at this very moment must not forfeit the match.
+                present = expected & self.attendance.ready;
+            }
             record.event(Event::Started { present });
             self.abandoned_from = self.abandoned_from.max(now);
         }
@@ -204,17 +266,32 @@ impl Lifecycle {
     /// Ends the pause if it is time to, and returns whether it did.
     fn resume(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) -> bool {
         self.save_idle_time(now, IDLE_STEP, record);
-        let active = self.active(&record.state);
-        let agreed = !active.is_empty() && (active & self.attendance.want_pause).is_empty();
-        let resumes = agreed
-            || now - self.since >= pause_left(spec, &record.state)
-            || self.end_reason(now, spec, &record.state).is_some();
-        if resumes {
-            self.save_idle_time(now, Duration::ZERO, record);
+        let (state, unsaved) = (&record.state, now - self.since);
+        let ends = self.end_reason(now, spec, state).is_some();
+        let is_over = match state.officials.pause {
+            Some(ImposedPause::Official { left_ms }) => unsaved.as_millis() >= left_ms.into(),
+            Some(ImposedPause::Disconnection(seats)) => self.awaited(spec, state) != seats,
+            None => {
+                let active = self.active(state);
+                let agreed = !active.is_empty() && (active & self.attendance.want_pause).is_empty();
+                agreed || unsaved >= pause_left(spec, state)
+            }
+        };
+        if !is_over && !ends {
+            return false;
+        }
+        self.save_paused_time(now, record);
+        if record.state.officials.has_paused() {
+            // Players may walk away while an official holds the match. That is no abandonment.
+            self.abandoned_from = self.abandoned_from.max(now);
+        }
+        let awaited = if ends { SeatSet::EMPTY } else { self.awaited(spec, &record.state) };
+        wait_for(awaited, record);
+        if awaited.is_empty() {
             self.attendance.want_pause = SeatSet::EMPTY;
             record.event(Event::Resumed);
         }
-        resumes
+        awaited.is_empty()
     }
 
     fn play(&mut self, now: Time, spec: &MatchSpec, sending: SeatSet, record: &mut RecordBuilder) {
@@ -231,9 +308,12 @@ impl Lifecycle {
         if pause_left(spec, &record.state).is_zero() {
             self.attendance.want_pause = SeatSet::EMPTY;
         }
+        if !record.state.officials.has_paused() {
+            wait_for(self.awaited(spec, &record.state), record);
+        }
         let active = self.active(&record.state);
         let asking = active & self.attendance.want_pause;
-        if asking == active && asking.len() >= 2 {
+        if record.state.officials.pause.is_some() || (asking == active && asking.len() >= 2) {
             self.since = now;
             record.event(Event::Paused);
         } else if asking != record.state.pause_asked {
@@ -275,13 +355,20 @@ impl Lifecycle {
     fn end_reason(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Option<EndReason> {
         let staying = SeatSet::all(spec.seats) - state.left;
         let limit = seconds(spec.abandon_after_s);
+        let has_no_shows = || !state.officials.removed.covers(state.no_shows(spec.seats));
         if self.end_requested {
             Some(EndReason::Requested)
+        } else if state.policy.end_on_no_show && has_no_shows() {
+            Some(EndReason::Abandoned)
         } else if staying.is_empty()
+            || now >= self.finish_deadline
             || (!state.playing.is_empty() && self.attendance.finished.covers(state.playing))
         {
             Some(EndReason::Finished)
-        } else if self.away_for(now, limit).covers(staying) && now >= self.abandoned_from + limit {
+        } else if !state.officials.has_paused()
+            && self.away_for(now, limit).covers(staying)
+            && now >= self.abandoned_from + limit
+        {
             Some(EndReason::Abandoned)
         } else {
             None
@@ -297,6 +384,14 @@ impl Lifecycle {
         if heard.covers(self.active(&record.state)) || is_overdue {
             record.event(Event::Ended { hashes: hashes.clone() });
         }
+    }
+}
+
+/// Makes the imposed pause one that waits for `seats`, or ends it if there are none.
+fn wait_for(seats: SeatSet, record: &mut RecordBuilder) {
+    let pause = (!seats.is_empty()).then_some(ImposedPause::Disconnection(seats));
+    if pause != record.state.officials.pause {
+        record.league_note(LeagueNote::Pause(pause));
     }
 }
 

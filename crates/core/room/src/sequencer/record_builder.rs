@@ -3,8 +3,9 @@
 //! Everything that goes into the record is applied at once to the sequencer's copy of the match, by
 //! the same code that the replicas will run, so the two cannot drift apart.
 
-use crate::record::Note;
+use crate::record::{LeagueNote, Note};
 use crate::state::MatchState;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::{Event, TurnWriter};
 use ironfield_protocol::{MatchSpec, frame};
 
@@ -28,6 +29,13 @@ impl RecordBuilder {
     pub fn note(&mut self, note: Note) {
         frame::put_value(&mut self.notes, &note);
         self.state.note(note);
+    }
+
+    /// Adds a note of format 2, unless the cell still uses format 1, which has no place for it.
+    pub fn league_note(&mut self, note: LeagueNote) {
+        if let Some(needs) = Needs::met_by(Format::current()) {
+            self.note(Note::League(needs, note));
+        }
     }
 
     pub fn event(&mut self, event: Event) {

@@ -178,7 +178,7 @@ fn a_room_is_no_larger_after_two_hours_than_after_six_minutes() {
     let mut size_at = |turn| {
         table.run_through(turn);
         let mut checkpoint = Vec::new();
-        frame::put_value(&mut checkpoint, &table.room);
+        table.format.scope(|| frame::put_value(&mut checkpoint, &table.room));
         (checkpoint.len(), format!("{:?}", table.sequencer).len())
     };
     let (young, old) = (size_at(3599), size_at(71_999));

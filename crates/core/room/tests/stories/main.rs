@@ -3,6 +3,8 @@
 mod divergence;
 mod inputs;
 mod lifecycle;
+mod officials;
 mod recorded;
+mod results;
 mod snapshots;
 mod table;

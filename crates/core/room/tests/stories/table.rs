@@ -1,14 +1,23 @@
 //! One room with its sequencer, and as little of a host around them as the stories need.
 
-use ironfield_core_room::{ReportScan, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot};
+use ironfield_core_room::{
+    Order, OrderError, ReportScan, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot,
+};
 use ironfield_protocol::client::{Action, SnapshotClaim};
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
 use std::sync::Arc;
 
 pub const COMPACT_EVERY_TICKS: u32 = 300;
 
+/// The wall clock when a story begins.
+pub const EPOCH_S: u64 = 1_800_000_000;
+
 pub struct Table {
+    /// The format that the cell uses.
+    pub format: Format,
     pub room: Room,
     pub sequencer: Sequencer,
     pub now: Time,
@@ -46,6 +55,7 @@ pub fn claim(turn: TurnNumber, hash: u64, state: &[u8]) -> SnapshotClaim {
 impl Table {
     pub fn around(room: Room, policy: UploadPolicy) -> Table {
         Table {
+            format: Format::NEWEST,
             sequencer: Sequencer::new(&room, Time::ZERO, policy),
             room,
             now: Time::ZERO,
@@ -65,6 +75,14 @@ impl Table {
 
     pub fn waiting(spec: MatchSpec) -> Table {
         Table::around(Room::new(spec, false), UploadPolicy::OnDemand)
+    }
+
+    /// A waiting match with this policy, whose players have ids.
+    pub fn registered(spec: MatchSpec, policy: Policy) -> Table {
+        let players = (0..spec.seats).map(|seat| format!("player {seat}")).collect();
+        let mut room = Room::new(spec, false);
+        room.register(Registration { players, policy }, Some(EPOCH_S));
+        Table::around(room, UploadPolicy::OnDemand)
     }
 
     /// Everyone is in, and turn 0 is saved.
@@ -98,11 +116,31 @@ impl Table {
         self.act(seat, Action::Report { turn, hash: hash.into() });
     }
 
+    pub fn say_outcome(&mut self, seat: u8, outcome: &[u8]) {
+        self.format.scope(|| self.sequencer.report_outcome(Seat(seat), outcome));
+    }
+
+    pub fn finish_with(&mut self, seat: u8, outcome: &[u8]) {
+        self.say_outcome(seat, outcome);
+        self.act(seat, Action::Finish);
+    }
+
+    /// Gives an official's order, and saves its record.
+    pub fn order(&mut self, order: Order) -> Result<(), OrderError> {
+        let (needs, mut record) = (Needs::met_by(self.format).unwrap(), Vec::new());
+        self.format.scope(|| {
+            if self.sequencer.obey(self.now, needs, &order, &mut record)? {
+                assert_eq!(self.room.apply(&record), Ok(None));
+            }
+            Ok(())
+        })
+    }
+
     /// A new leader, from a checkpoint of the room. Nobody is attached to it yet.
     pub fn fail_over(&mut self) {
         let mut checkpoint = Vec::new();
-        frame::put_value(&mut checkpoint, &self.room);
-        self.room = frame::decode(&checkpoint).unwrap();
+        self.format.scope(|| frame::put_value(&mut checkpoint, &self.room));
+        self.room = self.format.decode(&checkpoint).unwrap();
         self.sequencer = Sequencer::new(&self.room, self.now, UploadPolicy::OnDemand);
     }
 
@@ -110,8 +148,9 @@ impl Table {
         for _ in 0..ticks {
             self.now += self.room.spec().period();
             let mut record = Vec::new();
-            if self.sequencer.close(self.now, &mut record)
-                && let Some(turn) = self.room.apply(&record).unwrap()
+            let unix_s = EPOCH_S + (self.now - Time::ZERO).as_secs();
+            if self.format.scope(|| self.sequencer.close(self.now, unix_s, &mut record))
+                && let Some(turn) = self.format.scope(|| self.room.apply(&record)).unwrap()
             {
                 self.turns.push(turn.to_vec());
                 let turn = self.room.turns() - 1;

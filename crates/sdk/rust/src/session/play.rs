@@ -7,6 +7,7 @@ use crate::saved_states::claim;
 use crate::trace::Trace;
 use crate::{Notice, Request, SavedState, SendError};
 use ironfield_protocol::client::{SnapshotClaim, Start};
+use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::time::Duration;
 
@@ -173,6 +174,25 @@ impl Session {
     pub fn finish(&mut self, now: Time) {
         self.outbox.intents.finish = true;
         self.flush(now);
+    }
+
+    /// Says that the whole game is decided, and how. The match's result shows `outcome`, which may be
+    /// 1,024 bytes long, and whether the other players gave the same bytes. Only the first one counts.
+    ///
+    /// Once half of the players have called this, the match ends after its `finish_timeout_s`.
+    pub fn finish_with(&mut self, now: Time, outcome: &[u8]) -> Result<(), SendError> {
+        if self.seat.is_none() {
+            return Err(SendError::Spectator);
+        }
+        if outcome.len() > OUTCOME_BYTES_MAX {
+            return Err(SendError::TooLarge);
+        }
+        if self.stage != Stage::Receiving {
+            return Err(SendError::Over);
+        }
+        self.outbox.set_outcome(outcome);
+        self.finish(now);
+        Ok(())
     }
 
     /// Gives up the seat for good, or stops watching. `Notice::Ended` says when that is done.

@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::{MatchId, Seat};
 use ironfield_server_archive::{Blob, streaming};
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
@@ -96,6 +97,19 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Id<T> {
         let text = axum::extract::Path::<String>::from_request_parts(parts, state).await;
         let text = text.map_err(|error| Error::bad_request(error.body_text()))?.0;
         text.parse().map(Id).map_err(|why| Error::bad_request(format_args!("not an id: {why}")))
+    }
+}
+
+/// The `{id}` and `{seat}` of a route.
+pub struct SeatOfMatch(pub MatchId, pub Seat);
+
+impl<S: Send + Sync> FromRequestParts<S> for SeatOfMatch {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        let path = axum::extract::Path::<(MatchId, u8)>::from_request_parts(parts, state).await;
+        let (id, seat) = path.map_err(|error| Error::bad_request(error.body_text()))?.0;
+        Ok(SeatOfMatch(id, Seat(seat)))
     }
 }
 

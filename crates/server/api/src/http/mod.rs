@@ -15,7 +15,7 @@ use crate::archive::peers;
 use crate::rpc::{self, Rpc};
 use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
-use crate::{admin, cluster, create, leader, matches, members, replays, results};
+use crate::{admin, cluster, create, leader, matches, members, officials, replays, results};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, State};
@@ -110,6 +110,7 @@ fn rpcs() -> Vec<Route> {
         route::<matches::List>(),
         route::<Heartbeat>(),
         route::<members::ListMembers>(),
+        route::<officials::Officiate>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
         route::<peers::Probe>(),

@@ -1,12 +1,12 @@
 //! The routes under `/v1`. `docs/openapi.json` describes them, and a test holds the two together.
 
 use super::Shared;
-use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query};
+use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query, SeatOfMatch};
 use crate::admin::AdminCommand;
 use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::{End, Inspect};
-use crate::recorded::{Recorded, blocking};
+use crate::recorded::{Recorded, blocking, players_in};
 use crate::results::ReadResults;
 use crate::rpc::Rpc;
 use crate::seed::Seed;
@@ -17,6 +17,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
 use axum::{Json as Reply, Router};
+use ironfield_core_host::Order;
 use ironfield_protocol::api::*;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
@@ -41,6 +42,10 @@ pub fn routes() -> Router<Arc<Node>> {
         .route("/v1/matches/{id}", get(inspect))
         .route("/v1/matches/{id}/passes", post(passes))
         .route("/v1/matches/{id}/end", post(end))
+        .route("/v1/matches/{id}/pause", post(pause))
+        .route("/v1/matches/{id}/resume", post(end_pause))
+        .route("/v1/matches/{id}/seats/{seat}/remove", post(remove))
+        .route("/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
         .route("/v1/matches/{id}/replay", get(download))
         .route("/v1/feed", get(results))
         .route("/v1/cluster", get(cluster))
@@ -92,10 +97,12 @@ async fn resume(
 ) -> Result<impl IntoResponse> {
     let _slot = slot_of(&node.limits.uploads).await?;
     let file = extract::file(body, BODY_BYTES_MAX, &node.scratch).await?;
-    let ResumeMatch { turns, label, cell, ticket_ttl_s } = request;
-    let (header, log) = blocking(move || Recorded::check(file, turns)).await?;
+    let policy = request.policy();
+    let ResumeMatch { turns, label, cell, ticket_ttl_s, .. } = request;
+    let ((header, log), players) =
+        blocking(move || Ok((Recorded::check(&file, turns)?, players_in(&file)?))).await?;
     let label = label.unwrap_or(header.label);
-    let request = CreateMatch { spec: header.spec, label, cell, ticket_ttl_s };
+    let request = CreateMatch { spec: header.spec, label, players, policy, cell, ticket_ttl_s };
     Ok((StatusCode::CREATED, Reply(node.create(key.as_deref(), request, Seed::Given, log).await?)))
 }
 
@@ -111,6 +118,33 @@ async fn end(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStat
     node.call_cell(id.cell(), &End(id)).await.map(Reply)
 }
 
+async fn pause(
+    State(node): Shared,
+    Id(id): Id<MatchId>,
+    Json(PauseRequest { limit_s }): Json<PauseRequest>,
+) -> Result<Reply<MatchStatus>> {
+    node.officiate(id, Order::Pause { limit_s }).await.map(Reply)
+}
+
+async fn end_pause(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {
+    node.officiate(id, Order::Resume).await.map(Reply)
+}
+
+async fn remove(
+    State(node): Shared,
+    SeatOfMatch(id, seat): SeatOfMatch,
+) -> Result<Reply<MatchStatus>> {
+    node.officiate(id, Order::Remove(seat)).await.map(Reply)
+}
+
+async fn reissue(
+    State(node): Shared,
+    SeatOfMatch(id, seat): SeatOfMatch,
+    Json(request): Json<ReissueRequest>,
+) -> Result<Reply<Reissued>> {
+    node.reissue(id, seat, request).await.map(Reply)
+}
+
 async fn passes(
     State(node): Shared,
     Id(id): Id<MatchId>,
@@ -124,6 +158,8 @@ async fn passes(
 struct Packing {
     #[serde(default)]
     codec: Codec,
+    /// Version 2 has the match's result. The default is 1, which every reader knows.
+    version: Option<u8>,
 }
 
 async fn download(
@@ -131,8 +167,13 @@ async fn download(
     Id(id): Id<MatchId>,
     Query(packing): Query<Packing>,
 ) -> Result<impl IntoResponse> {
+    let with_result = match packing.version {
+        None | Some(1) => false,
+        Some(2) => true,
+        Some(_) => return Err(Error::bad_request("`version` must be 1 or 2")),
+    };
     let slot = slot_of(&node.limits.downloads).await?;
-    Ok(super::download::respond(node.replay(id, packing.codec).await?, slot))
+    Ok(super::download::respond(node.replay(id, packing.codec, with_result).await?, slot))
 }
 
 #[derive(Deserialize)]
@@ -141,6 +182,7 @@ struct ResultsQuery {
     cell: Option<CellId>,
     #[serde(default)]
     cursor: String,
+    search: Option<String>,
 }
 
 async fn results(
@@ -148,7 +190,10 @@ async fn results(
     Query(query): Query<ResultsQuery>,
 ) -> Result<impl IntoResponse> {
     let request = ReadResults::from_cursor(&query.cursor)?;
-    let page = node.call_cell(query.cell.unwrap_or(node.info.cell), &request).await?;
+    let mut page = node.call_cell(query.cell.unwrap_or(node.info.cell), &request).await?;
+    if let Some(search) = query.search {
+        page = crate::results::narrow(&page, &search)?;
+    }
     Ok(([(header::CONTENT_TYPE, "application/json")], page))
 }
 

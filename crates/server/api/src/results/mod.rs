@@ -9,4 +9,4 @@
 
 mod read;
 
-pub use read::{ListBatches, ReadResults};
+pub use read::{ListBatches, ReadResults, narrow};

@@ -65,6 +65,20 @@ impl Rpc for ReadResults {
     }
 }
 
+/// Keeps the events of a page whose match has `search` in its label or in a player's id.
+pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
+    let mut page: FeedPage = serde_json::from_slice(page).map_err(Error::unavailable)?;
+    page.events.retain(|event| match event {
+        FeedEvent::Divergence { label, .. } => label.contains(search),
+        FeedEvent::Result { status } => {
+            let seats = status.result.iter().flat_map(|result| &result.seats);
+            let mut names = seats.flat_map(|seat| &seat.player).chain([&status.label]);
+            names.any(|name| name.contains(search))
+        }
+    });
+    Ok(serde_json::to_vec(&page).expect("events serialise").into())
+}
+
 /// Finds one batch in the archive, or returns `None` if it has expired.
 async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Batch>> {
     let archive = &node.host()?.archive;

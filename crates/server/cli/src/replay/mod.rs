@@ -23,6 +23,9 @@ pub enum Command {
         /// [default: ID.replay]
         #[arg(long, short)]
         out: Option<PathBuf>,
+        /// Include the players, times and outcomes. That makes a file of version 2
+        #[arg(long)]
+        with_result: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -45,8 +48,9 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Fetch { id, out, remote } => {
-            let path = format!("/v1/matches/{id}/replay");
+        Command::Fetch { id, out, with_result, remote } => {
+            let query = if with_result { "?version=2" } else { "" };
+            let path = format!("/v1/matches/{id}/replay{query}");
             let file = Client::bytes(remote.client()?.request(reqwest::Method::GET, &path)).await?;
             let turns = Replay::read(&file, BODY_BYTES_MAX)?.turn_count();
             let out = out.unwrap_or_else(|| format!("{id}.replay").into());
@@ -79,6 +83,9 @@ fn inspect(replay: &Replay, with_inputs: bool, out: &mut impl Write) -> io::Resu
     let (turns, inputs) = (replay.turn_count(), replay.turns().flat_map(|t| t.inputs()).count());
     let seconds = turns / u32::from(spec.turn_hz);
     writeln!(out, "match {match_id} {label:?}\n{}", serde_json::to_string(spec)?)?;
+    if let Some(result) = replay.result() {
+        writeln!(out, "{}", serde_json::to_string(result)?)?;
+    }
     writeln!(out, "{turns} turns ({}:{:02}), {inputs} inputs\n", seconds / 60, seconds % 60)?;
     for turn in replay.turns() {
         for item in turn.items() {

@@ -74,8 +74,13 @@ impl Lab {
     }
 
     /// Hosts 1 to 3, with a static list of peers.
-    pub fn with_cell(mut self, flags: &str) -> Lab {
-        (1..=3).for_each(|id| self.plan(id, "host", flags));
+    pub fn with_cell(self, flags: &str) -> Lab {
+        self.with_hosts([flags; 3])
+    }
+
+    /// The same, with flags of its own for each host.
+    pub fn with_hosts(mut self, flags: [&str; 3]) -> Lab {
+        (1..).zip(flags).for_each(|(id, flags)| self.plan(id, "host", flags));
         let peers: Vec<_> = (1..=3).map(|id| self.as_peer(id)).collect();
         self.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));
         (1..=3).for_each(|id| self.start(id));

@@ -14,5 +14,6 @@ mod openapi;
 mod operator;
 mod passes;
 mod player;
+mod season;
 mod settings;
 mod upgrades;

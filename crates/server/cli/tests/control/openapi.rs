@@ -72,7 +72,8 @@ impl Api {
         let fallback = &DESCRIPTION["components"]["responses"]["Problem"];
         conform(if listed.is_null() { fallback } else { listed }, &answer.body);
         if answer.status < 300 {
-            conform(&operation["requestBody"], &body);
+            // The server takes an empty body for an empty object.
+            conform(&operation["requestBody"], if body.is_empty() { b"{}" } else { &body });
             self.covered.borrow_mut().insert(operation["operationId"].as_str().unwrap().into());
         }
         Some(answer)
@@ -127,7 +128,7 @@ fn operation(line: &str) -> &'static Value {
             && pattern
                 .split('/')
                 .zip(&parts)
-                .all(|(wanted, part)| wanted == "{id}" || wanted == *part)
+                .all(|(wanted, part)| wanted.starts_with('{') || wanted == *part)
     };
     let paths =
         DESCRIPTION["paths"].as_object().unwrap().iter().filter(|(pattern, _)| fits(pattern));

@@ -1,6 +1,7 @@
 //! A host on real sockets with no replicas: it leads one match, and puts each input in a turn.
 
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::{Event, Input, TurnWriter};
 use ironfield_protocol::upstream::{Epoch, FeedId, ToEdge, ToHost};
 use ironfield_protocol::*;
@@ -77,7 +78,7 @@ impl Leader {
         for (connection, body) in heard {
             match body {
                 None => self.say(connection, &ToEdge::Leads { group: GROUP, term: 1 }),
-                Some(body) => self.answer(connection, frame::decode(&body).unwrap()),
+                Some(body) => self.answer(connection, Format::NEWEST.decode(&body).unwrap()),
             }
         }
         self.peer_connections.flush(clock::now());

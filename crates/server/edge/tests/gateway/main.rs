@@ -58,8 +58,12 @@ impl Site {
     }
 
     fn join(&self, mut peer: Peer, room: MatchId, grant: Grant, from: u32) -> Peer {
-        let ticket =
-            &self.config.keys.tickets().sign(&Ticket { match_id: room, grant, expires_unix_s: !0 });
+        let ticket = &self.config.keys.tickets().sign(&Ticket {
+            match_id: room,
+            grant,
+            expires_unix_s: !0,
+            generation: Default::default(),
+        });
         peer.say(&ClientMessage::Hello { version: VERSION, ticket, start: Start::Turn(from) });
         peer
     }

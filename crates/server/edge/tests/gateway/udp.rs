@@ -98,7 +98,12 @@ fn the_sdk_joins_over_udp_and_over_tls_where_udp_is_dropped_refused_or_flooded()
     for (seat, (udp, tls)) in (0..).map(Seat).zip(paths) {
         let [udp, tls] = [udp, tls].map(|address| address.map(|address| address.to_string()));
         let room = site.host.room();
-        let ticket = Ticket { match_id: room, grant: Grant::Seat(seat), expires_unix_s: !0 };
+        let ticket = Ticket {
+            match_id: room,
+            grant: Grant::Seat(seat),
+            expires_unix_s: !0,
+            generation: Default::default(),
+        };
         let pass = Pass {
             match_id: room,
             seat: Some(seat),

@@ -34,7 +34,14 @@ impl Cluster {
     fn begin(&self, key: u32, cells: Vec<CellId>) -> Try {
         let (label, digest) = (key.to_string(), Digest::of(&key.to_le_bytes()));
         let (spec, key) = (MatchSpec::default(), Some((digest, digest)));
-        let wanted = NewMatch { spec, label, recorded: false, key, cell: None };
+        let wanted = NewMatch {
+            spec,
+            label,
+            recorded: false,
+            registration: Default::default(),
+            key,
+            cell: None,
+        };
         let (creation, step) = Creation::begin(wanted, cells, Time::ZERO, &mut Rng::with_seed(0));
         Try { creation, step }
     }

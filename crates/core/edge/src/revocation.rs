@@ -1,0 +1,54 @@
+//! Closes the connections whose pass an official has revoked.
+//!
+//! The leader alone decides who holds a seat, and ignores whatever comes with a revoked pass. The
+//! edge's part is to stop sending such a connection turns, and to keep it from displacing the
+//! seat's new player here. It learns of a revocation from the leader, or from a newer ticket: one is
+//! signed only after the revocation of those before it is saved.
+
+use crate::Edge;
+use crate::feed::FeedKey;
+use crate::from_client::Dismissal;
+use ironfield_protocol::client::CloseReason;
+use ironfield_protocol::{PassGeneration, Seat, Time};
+
+/// Clients that are already shipped know no other reason that means "get a new pass".
+const REVOKED: Dismissal = (CloseReason::BadTicket, "an official has revoked this pass");
+
+impl Edge {
+    /// Checks a seat's ticket against what the feed knows, and lets the feed learn from it.
+    pub(crate) fn check_generation(
+        &mut self,
+        now: Time,
+        key: FeedKey,
+        seat: Seat,
+        generation: PassGeneration,
+    ) -> Result<(), Dismissal> {
+        if generation < self.feeds[key].pass_generations[seat.index()] {
+            cov_mark::hit!(edge_refuses_a_revoked_pass);
+            return Err(REVOKED);
+        }
+        self.revoke_below(now, key, seat, generation);
+        Ok(())
+    }
+
+    /// Notes that the seat's passes below `generation` are revoked. Whoever is on the feed for that
+    /// seat came with a ticket of the generation known until now, and is sent away.
+    pub(crate) fn revoke_below(
+        &mut self,
+        now: Time,
+        key: FeedKey,
+        seat: Seat,
+        generation: PassGeneration,
+    ) {
+        let (feed, at) = (&mut self.feeds[key], seat.index());
+        let Some(known) = feed.pass_generations.get_mut(at).filter(|known| **known < generation)
+        else {
+            return;
+        };
+        *known = generation;
+        for conn in [feed.players[at], feed.standbys[at]].into_iter().flatten() {
+            cov_mark::hit!(edge_closes_a_revoked_connection);
+            self.dismiss(now, conn, REVOKED.0, REVOKED.1);
+        }
+    }
+}

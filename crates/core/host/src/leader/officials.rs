@@ -1,0 +1,73 @@
+//! Takes an official's order to a match's sequencer, and tells edges of the passes that it revokes.
+//!
+//! The leader is the one place where a pass is checked against its seat, so a revoked pass is dead
+//! at every edge from the moment of the order. Edges are told once that is saved. They then close
+//! the connections that use such a pass, which would otherwise go on receiving turns.
+
+use super::{Leading, Led};
+use crate::Refusal;
+use crate::group::command::{self, Command};
+use ironfield_core_room::{Order, OrderError};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::format::{Format, Needs};
+
+/// Refuses what needs format 2 while the cell still uses format 1.
+pub(super) fn require_format_2() -> Result<Needs<2>, Refusal> {
+    Needs::met_by(Format::current()).ok_or_else(|| {
+        cov_mark::hit!(league_call_refused_in_format_1);
+        // Only an API that speaks format 2 can have made the call, so it can read this answer.
+        Needs::met_by(Format::NEWEST).map_or(Refusal::Unavailable, Refusal::OldFormat)
+    })
+}
+
+impl Leading<'_> {
+    /// Carries out an order, and proposes the record that it makes.
+    pub(super) fn officiate(&mut self, id: MatchId, order: &Order) -> Result<(), Refusal> {
+        let (needs, (slot, _), now) = (require_format_2()?, self.state.find(id)?, self.cx.now);
+        // The sequencer cannot take an order back, so its record must be sure of a place in the log.
+        if !self.consensus.can_propose() {
+            return Err(Refusal::NotLeader { hint: None });
+        }
+        let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
+        else {
+            return Err(refusal(OrderError::NotStarted));
+        };
+        let (mut records, mut obeyed) = (Vec::new(), Ok(false));
+        command::put_record(&mut records, slot, |out| {
+            obeyed = sequencer.obey(now, needs, order, out);
+            obeyed == Ok(true)
+        });
+        if !obeyed.map_err(refusal)? {
+            return Ok(());
+        }
+        let index = self.consensus.propose(&Command::Records(&records), now);
+        let index = index.expect("a leader that may propose");
+        if let Order::Remove(seat) | Order::Reissue { seat, .. } = *order {
+            subscribers.unseat(seat, self.cx);
+            self.leader.revocations.push_back((index, slot, seat));
+        }
+        Ok(())
+    }
+
+    /// Tells a match's feeds of the revocations that are saved, now that entry `index` is.
+    pub(super) fn announce_revocations(&mut self, index: u64) {
+        while let Some((_, slot, seat)) =
+            self.leader.revocations.pop_front_if(|(at, ..)| *at <= index)
+        {
+            if let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) {
+                for feed in led.subscribers.feeds() {
+                    feed.tell_of_revocation(&hosted.room, seat, self.cx);
+                }
+            }
+        }
+    }
+}
+
+fn refusal(error: OrderError) -> Refusal {
+    match error {
+        OrderError::Invalid(_) | OrderError::NoSuchSeat(_) => Refusal::Invalid(error.to_string()),
+        OrderError::NotStarted | OrderError::Over | OrderError::SeatGone(_) => {
+            Refusal::NoEffect(error.to_string())
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What an official can order, and the saved state that orders and imposed pauses leave behind.
+//!
+//! Clients learn of an order only through events that they have always known: `Paused`, `Resumed`
+//! and `Left`. A client that is already shipped would take any new event for a malformed turn.
+
+use crate::SEATS;
+use ironfield_protocol::registration::RegistrationError;
+use ironfield_protocol::{PassGeneration, Seat, SeatSet};
+use serde::{Deserialize, Serialize};
+
+/// An official's order about one match. Repeating one is harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Pause the match until `Resume`, or for `limit_s` at most. The players cannot end this pause.
+    Pause { limit_s: u32 },
+    /// End the present pause, whatever its cause.
+    Resume,
+    /// Take this seat out of the match for good, and revoke its passes.
+    Remove(Seat),
+    /// Revoke the seat's passes below `generation`, and name its new player if there is one. The
+    /// order names the generation so that a late copy of it cannot revoke the new pass.
+    Reissue { seat: Seat, generation: PassGeneration, player: Option<String> },
+}
+
+/// Why an [`Order`] was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrderError {
+    /// A value in the order is outside its limits.
+    #[error(transparent)]
+    Invalid(#[from] RegistrationError),
+    /// The order names a seat beyond this number of seats.
+    #[error("the match has {0} seats, from 0")]
+    NoSuchSeat(u8),
+    /// There is nothing to pause or resume yet.
+    #[error("the match has not started")]
+    NotStarted,
+    /// The match is ending, or has ended.
+    #[error("the match is over")]
+    Over,
+    /// The seat cannot be given to anyone.
+    #[error("seat {0} has left the match for good")]
+    SeatGone(Seat),
+}
+
+/// A pause that the players did not ask for. Its time does not count against `pause_limit_s`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ImposedPause {
+    /// An official's pause. An order to resume sets `left_ms` to 0.
+    Official { left_ms: u32 },
+    /// The match is waiting for these seats.
+    Disconnection(SeatSet),
+}
+
+/// What has been done to a match other than by its players.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Officials {
+    /// The pause that is under way, or that the next turn will begin.
+    pub pause: Option<ImposedPause>,
+    pub removed: SeatSet,
+    pass_generations: [PassGeneration; SEATS],
+    /// For each seat, how much of its `disconnect_pause_s` is used up.
+    waited_for_ms: [u32; SEATS],
+}
+
+impl Officials {
+    pub fn pass_generation(&self, seat: Seat) -> PassGeneration {
+        self.pass_generations.get(seat.index()).copied().unwrap_or_default()
+    }
+
+    pub fn revoke_passes_below(&mut self, seat: Seat, generation: PassGeneration) {
+        if let Some(current) = self.pass_generations.get_mut(seat.index()) {
+            *current = generation;
+        }
+    }
+
+    pub fn has_paused(&self) -> bool {
+        matches!(self.pause, Some(ImposedPause::Official { .. }))
+    }
+
+    /// Whether the match has waited for `seat` for less than `allowance_s` so far.
+    pub fn may_wait_for(&self, seat: Seat, allowance_s: u32) -> bool {
+        self.waited_for_ms[seat.index()] / 1000 < allowance_s
+    }
+
+    /// Counts time against the imposed pause that is under way.
+    pub fn spend_pause(&mut self, ms: u32) {
+        match &mut self.pause {
+            Some(ImposedPause::Official { left_ms }) => *left_ms = left_ms.saturating_sub(ms),
+            &mut Some(ImposedPause::Disconnection(seats)) => self.charge(seats, ms),
+            None => {}
+        }
+    }
+
+    /// Uses up this much of the time for which the match will wait for each of `seats`.
+    pub fn charge(&mut self, seats: SeatSet, ms: u32) {
+        for seat in seats.iter() {
+            let waited_ms = &mut self.waited_for_ms[seat.index()];
+            *waited_ms = waited_ms.saturating_add(ms);
+        }
+    }
+}

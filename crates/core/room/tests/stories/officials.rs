@@ -1,0 +1,244 @@
+use crate::table::{Table, seats, spec};
+use ironfield_core_room::{Order, OrderError};
+use ironfield_protocol::api::{PauseCause, Phase, Presence};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::registration::Policy;
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{MatchSpec, PassGeneration, Seat};
+
+const PAUSE: Order = Order::Pause { limit_s: 600 };
+
+fn reissue(seat: u8, generation: u32, player: &str) -> Order {
+    let (seat, generation) = (Seat(seat), PassGeneration(generation));
+    Order::Reissue { seat, generation, player: Some(player.into()) }
+}
+
+fn input(seq: u32) -> Action<'static> {
+    Action::Input { seq, payload: b"move" }
+}
+
+/// A duel whose players report their hashes, and that waits this long for one who does not.
+fn duel(disconnect_pause_s: u32) -> Table {
+    let mut table = Table::registered(spec(2), Policy { disconnect_pause_s, ..Policy::default() });
+    table.seat_everyone();
+    table.reporting = seats(&[0, 1]);
+    table.run(20);
+    table
+}
+
+fn paused_by(table: &Table) -> Option<PauseCause> {
+    table.room.status().paused_by
+}
+
+/// Runs until the match is paused or is not, and returns how many ticks that took.
+fn ticks_until(table: &mut Table, paused: bool) -> u32 {
+    let reached = |_: &u32| {
+        table.run(1);
+        paused_by(table).is_some() == paused
+    };
+    (1..10_000).find(reached).unwrap()
+}
+
+/// Reconnects a seat, which then catches up.
+fn come_back(table: &mut Table, seat: u8) {
+    table.join(seat);
+    table.reporting.insert(Seat(seat));
+    table.report(seat, (table.room.turns() - 1) / 10 * 10, crate::table::TRUE);
+}
+
+#[test]
+fn a_new_leader_carries_out_a_saved_order_and_the_players_cannot_undo_it() {
+    let mut table = duel(0);
+    table.order(PAUSE).unwrap();
+    assert!(table.room.has_pending_order());
+    table.fail_over();
+    table.seat_everyone();
+    table.run(1);
+    assert!(!table.room.has_pending_order());
+    [0, 1].into_iter().for_each(|seat| table.act(seat, Action::WantPause(false)));
+    table.act(0, input(1));
+    // This is longer than the players' own `pause_limit_s`.
+    table.run(4000);
+    assert_eq!((paused_by(&table), table.room.turns()), (Some(PauseCause::Official), 21));
+
+    table.order(Order::Resume).unwrap();
+    assert!(table.room.has_pending_order());
+    table.run(1);
+    assert_eq!(table.events()[1..], [(20, Event::Paused), (21, Event::Resumed)]);
+    assert_eq!(table.inputs(), [(21, 0, 1)]);
+    [0, 1].into_iter().for_each(|seat| table.act(seat, Action::WantPause(true)));
+    table.run(100);
+    assert_eq!(paused_by(&table), Some(PauseCause::Players), "their allowance is untouched");
+}
+
+#[test]
+fn an_officials_pause_ends_at_its_limit_and_until_then_no_timer_ends_the_match() {
+    let mut table = duel(0);
+    table.finish_with(0, b"0 won");
+    table.order(PAUSE).unwrap();
+    [0, 1].into_iter().for_each(|seat| table.vanish(seat));
+    table.run(3000);
+    table.fail_over();
+    assert!((3000..3020).contains(&ticks_until(&mut table, false)));
+    table.run(50);
+    assert_eq!(table.room.phase(), Phase::Playing);
+}
+
+#[test]
+fn an_official_can_end_the_players_own_pause() {
+    let mut table = duel(0);
+    [0, 1].into_iter().for_each(|seat| table.act(seat, Action::WantPause(true)));
+    table.run(5);
+    table.order(Order::Resume).unwrap();
+    table.run(50);
+    assert_eq!(table.events()[1..], [(20, Event::Paused), (21, Event::Resumed)]);
+}
+
+#[test]
+fn a_removed_seat_leaves_without_its_waiting_inputs_or_its_outcome() {
+    let mut table = Table::playing(spec(3));
+    table.act(2, input(1));
+    table.finish_with(2, b"2 won");
+    table.order(Order::Remove(Seat(2))).unwrap();
+    table.sequencer.hedged_input(Seat(2), 1, b"move");
+    table.run(1);
+    table.order(Order::Remove(Seat(2))).unwrap();
+    assert_eq!(
+        (table.events().pop(), table.inputs()),
+        (Some((1, Event::Left { seat: Seat(2) })), vec![])
+    );
+    let seat = &table.room.result().seats[2];
+    assert_eq!(
+        (seat.removed, &seat.outcome, seat.pass_generation),
+        (true, &None, PassGeneration(1))
+    );
+    assert_eq!(table.room.status().seats[2].presence, Presence::Left);
+    assert_eq!(table.order(reissue(2, 1, "late")), Err(OrderError::SeatGone(Seat(2))));
+}
+
+#[test]
+fn a_match_starts_without_a_seat_that_was_removed_and_does_not_end_for_it() {
+    let mut table =
+        Table::registered(spec(3), Policy { end_on_no_show: true, ..Policy::default() });
+    [0, 1].into_iter().for_each(|seat| table.join(seat));
+    table.order(Order::Remove(Seat(2))).unwrap();
+    table.fail_over();
+    [0, 1].into_iter().for_each(|seat| table.join(seat));
+    table.run(5);
+    let started = Event::Started { present: seats(&[0, 1]) };
+    assert_eq!(table.events(), [(0, started), (0, Event::Left { seat: Seat(2) })]);
+}
+
+#[test]
+fn a_substitute_inherits_nothing_that_the_old_player_said() {
+    let mut table = duel(0);
+    table.finish_with(1, b"1 won");
+    table.act(1, Action::WantPause(true));
+    table.run(1);
+    table.act(1, input(1));
+    table.act(1, Action::Leave);
+    table.order(reissue(1, 1, "substitute")).unwrap();
+    table.act(1, input(2));
+    table.join(1);
+    table.act(0, Action::WantPause(true));
+    table.run(200);
+    assert_eq!((table.room.phase(), table.inputs()), (Phase::Playing, vec![]));
+    let seat = &table.room.result().seats[1];
+    assert_eq!(
+        (seat.player.as_deref(), seat.finished, &seat.outcome),
+        (Some("substitute"), false, &None)
+    );
+    assert_eq!(table.room.status().seats[1].presence, Presence::Connected);
+}
+
+#[test]
+fn a_revocation_outlives_the_leader_and_a_late_copy_of_its_order_changes_nothing() {
+    let mut table = duel(0);
+    table.order(reissue(1, 1, "second")).unwrap();
+    table.order(reissue(1, 2, "third")).unwrap();
+    table.fail_over();
+    table.join(1);
+    table.order(reissue(1, 1, "second")).unwrap();
+    table.order(reissue(1, 2, "third")).unwrap();
+    let revoked = [0, 1, 2].map(|it| table.sequencer.is_revoked(Seat(1), PassGeneration(it)));
+    assert_eq!(revoked, [true, true, false]);
+    table.act(1, input(1));
+    table.run(1);
+    assert_eq!(table.inputs(), [(20, 1, 1)]);
+}
+
+#[test]
+fn an_order_that_makes_no_sense_is_refused_and_changes_nothing() {
+    let mut table = Table::waiting(spec(2));
+    let before = table.room.clone();
+    assert_eq!(table.order(PAUSE), Err(OrderError::NotStarted));
+    assert_eq!(table.order(Order::Remove(Seat(9))), Err(OrderError::NoSuchSeat(2)));
+    assert!(matches!(table.order(reissue(0, 1, "")), Err(OrderError::Invalid(_))));
+    assert!(matches!(table.order(Order::Pause { limit_s: u32::MAX }), Err(OrderError::Invalid(_))));
+    assert_eq!(table.room, before);
+    table.sequencer.request_end();
+    table.run(1);
+    assert_eq!(table.order(reissue(0, 1, "late")), Err(OrderError::Over));
+}
+
+#[test]
+fn a_match_waits_for_a_disconnected_player_until_it_has_caught_up() {
+    let mut table = duel(20);
+    table.vanish(1);
+    assert!((30..=36).contains(&ticks_until(&mut table, true)));
+    let last = table.room.turns() - 1;
+    let events = [(last, Event::Lagging { seats: seats(&[1]) }), (last, Event::Paused)];
+    assert_eq!(table.events()[1..], events);
+    table.join(1);
+    table.run(20);
+    assert_eq!(paused_by(&table), Some(PauseCause::Disconnection));
+    come_back(&mut table, 1);
+    assert_eq!(ticks_until(&mut table, false), 1);
+    table.run(100);
+    assert_eq!(table.when(|event| *event == Event::Paused), [last]);
+}
+
+#[test]
+fn each_seat_has_its_own_limited_time_whatever_leaders_come_and_go() {
+    let mut table = duel(20);
+    table.vanish(1);
+    ticks_until(&mut table, true);
+    table.run(150);
+    come_back(&mut table, 1);
+    table.run(10);
+    table.fail_over();
+    table.join(0);
+    table.reporting.remove(Seat(1));
+    ticks_until(&mut table, true);
+    assert!((45..=55).contains(&ticks_until(&mut table, false)));
+    table.run(100);
+    assert_eq!(table.when(|event| *event == Event::Paused).len(), 2);
+
+    // This one keeps its connection and falls silent, as when a cable is pulled.
+    table.reporting.remove(Seat(0));
+    ticks_until(&mut table, true);
+    assert!((195..=205).contains(&ticks_until(&mut table, false)));
+}
+
+#[test]
+fn nobody_is_waited_for_once_an_official_resumes_or_the_game_is_decided() {
+    let resumed = |table: &mut Table| table.order(Order::Resume).unwrap();
+    let decided = |table: &mut Table| table.finish_with(0, b"0 won");
+    for give_up_waiting in [resumed, decided] {
+        let mut table = duel(60);
+        table.vanish(1);
+        ticks_until(&mut table, true);
+        give_up_waiting(&mut table);
+        assert_eq!(ticks_until(&mut table, false), 1);
+        table.run(90);
+        assert_eq!(table.when(|event| *event == Event::Paused).len(), 1);
+    }
+}
+
+#[test]
+fn by_default_a_match_waits_for_nobody() {
+    let mut table = Table::playing(MatchSpec::default());
+    table.vanish(1);
+    table.run(400);
+    assert_eq!(table.room.turns(), 401);
+}

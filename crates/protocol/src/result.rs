@@ -1,0 +1,82 @@
+//! The result of a match: who played, when, and what each seat says that the outcome was.
+//!
+//! The server never runs the game, so it cannot know who won. It records what the seats say, and
+//! whether they say the same. `docs/season.md` explains how a league settles a dispute.
+
+use crate::PassGeneration;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// What a match's status, the results feed and a replay say about how the match went.
+///
+/// The order of the fields is part of a replay's layout. The times are seconds since 1970, by the clock of the host that led the match at that moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MatchResult {
+    /// Whether the seats say the same. It is `None` until the match has ended.
+    pub agreement: Option<Agreement>,
+    /// When the match was created.
+    pub created_unix_s: Option<u64>,
+    /// When play began.
+    pub started_unix_s: Option<u64>,
+    /// When play stopped.
+    pub ended_unix_s: Option<u64>,
+    /// One entry for each seat, in order.
+    pub seats: Vec<SeatResult>,
+}
+
+/// One seat's part of a [`MatchResult`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SeatResult {
+    /// The backend's id for the seat's player, if it gave one.
+    pub player: Option<String>,
+    /// Whether the match has started, and the seat has never been in play.
+    pub no_show: bool,
+    /// Whether the seat has said that the game is over.
+    pub finished: bool,
+    /// What the seat says that the outcome was.
+    pub outcome: Option<Outcome>,
+    /// Whether an official removed the seat from the match.
+    pub removed: bool,
+    /// How many times an official has revoked the seat's passes, by reissuing or removing it.
+    pub pass_generation: PassGeneration,
+}
+
+/// Whether the seats of an ended match say the same. If several apply, the first one counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Agreement {
+    /// Two seats gave different outcomes, or different final hashes.
+    Disagreed,
+    /// Some seat never came, and no official had removed it.
+    NoShow,
+    /// At least two seats gave an outcome, among them every seat that was in play at the end.
+    Agreed,
+    /// Nobody disputes anything, but too few seats gave an outcome.
+    Unconfirmed,
+}
+
+/// A game's own description of how a match ended, such as the winner and the score.
+///
+/// The server only compares outcomes, so every honest player must produce the same bytes: "seat 1
+/// won", and not "I won". It is a hexadecimal string in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome(pub Vec<u8>);
+
+impl Serialize for Outcome {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match to.is_human_readable() {
+            true => to.serialize_str(&hex::encode(&self.0)),
+            false => to.serialize_bytes(&self.0),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Outcome {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Outcome, D::Error> {
+        match from.is_human_readable() {
+            true => hex::decode(String::deserialize(from)?).map(Outcome).map_err(de::Error::custom),
+            false => serde_bytes::deserialize(from).map(Outcome),
+        }
+    }
+}

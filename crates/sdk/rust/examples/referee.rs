@@ -1,0 +1,109 @@
+//! A referee for the guide's tug of war. It follows the results feed, and rules on every match.
+//!
+//! It reads `IRONFIELD_URL` and `IRONFIELD_KEY`, and `IRONFIELD_TRUST` if the cluster has its own
+//! `trust.pem`. `docs/season.md` explains what it does.
+
+#[expect(dead_code, reason = "only the game's rules are needed")]
+#[path = "first_match.rs"]
+pub mod first_match;
+
+use first_match::Tug;
+use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_client::protocol::{Agreement, MatchId, MatchResult, Outcome};
+use ironfield_client::{Trust, adjudicate};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::time::Duration;
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+pub struct Referee {
+    http: reqwest::blocking::Client,
+    url: String,
+    key: String,
+    /// A real referee saves these two in its database, in one transaction.
+    cursor: String,
+    pub rulings: BTreeMap<MatchId, String>,
+}
+
+impl Referee {
+    pub fn new(url: &str, key: &str, trust: &Trust) -> Result<Referee> {
+        let http = reqwest::blocking::Client::builder();
+        let http = http.tls_backend_preconfigured((*trust.tls()).clone()).build()?;
+        let (url, key) = (url.into(), key.into());
+        Ok(Referee { http, url, key, cursor: String::new(), rulings: BTreeMap::new() })
+    }
+
+    /// Rules on the next page of the feed. After an error, the next call reads that page again.
+    pub fn read_feed(&mut self) -> Result<()> {
+        let page: Value = self.get(&format!("/v1/feed?cursor={}", self.cursor))?.json()?;
+        let events = page["events"].as_array().ok_or("the feed has no events")?;
+        for status in events.iter().filter_map(|event| event.get("status")) {
+            let id = serde_json::from_value(status["id"].clone())?;
+            let result: Option<_> = serde_json::from_value(status["result"].clone())?;
+            // The feed may repeat an event.
+            if let Some(result) = result.filter(|_| !self.rulings.contains_key(&id)) {
+                let ruling = self.rule(id, &result)?;
+                println!("{id}: {ruling}");
+                self.rulings.insert(id, ruling);
+            }
+        }
+        self.cursor = page["cursor"].as_str().ok_or("the feed has no cursor")?.into();
+        Ok(())
+    }
+
+    fn rule(&self, id: MatchId, result: &MatchResult) -> Result<String> {
+        let name =
+            |seat: usize| result.seats[seat].player.clone().unwrap_or(format!("seat {seat}"));
+        let names = |seats: Vec<usize>| seats.into_iter().map(name).collect::<Vec<_>>();
+        let text = |outcome: Option<&Outcome>| {
+            outcome.map_or("undecided".into(), |it| String::from_utf8_lossy(&it.0).into_owned())
+        };
+        Ok(match result.agreement {
+            Some(Agreement::Agreed) => {
+                format!(
+                    "{}, as agreed",
+                    text(result.seats.iter().find_map(|it| it.outcome.as_ref()))
+                )
+            }
+            Some(Agreement::NoShow) => {
+                let absent = (0..result.seats.len()).filter(|&seat| result.seats[seat].no_show);
+                format!("forfeited by {:?}", names(absent.collect()))
+            }
+            // The seats disagree, or too few have spoken. Only the game itself can say who won.
+            _ => {
+                let file = self.get(&format!("/v1/matches/{id}/replay?version=2"))?.bytes()?;
+                let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
+                let [honest, dishonest] = [ruling.honest, ruling.dishonest]
+                    .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));
+                let outcome = text(ruling.outcome.as_ref());
+                format!("{outcome}, by replay; honest: {honest:?}, dishonest: {dishonest:?}")
+            }
+        })
+    }
+
+    fn get(&self, path: &str) -> reqwest::Result<reqwest::blocking::Response> {
+        self.http
+            .get(format!("{}{path}", self.url))
+            .bearer_auth(&self.key)
+            .send()?
+            .error_for_status()
+    }
+}
+
+fn main() -> Result<()> {
+    let variable = |name| std::env::var(name).map_err(|_| format!("set {name}"));
+    let trust = match std::env::var_os("IRONFIELD_TRUST") {
+        Some(path) => Trust::load(path.as_ref())?,
+        None => Trust::default(),
+    };
+    let mut referee =
+        Referee::new(&variable("IRONFIELD_URL")?, &variable("IRONFIELD_KEY")?, &trust)?;
+    loop {
+        if let Err(error) = referee.read_feed() {
+            eprintln!("{error}; trying again");
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}

@@ -1,0 +1,96 @@
+//! Settles a disputed match by playing its replay with the real game.
+//!
+//! In a duel there is no majority, so the server can say only that the seats disagree. But the turns
+//! decide the game, and nobody can alter those. A backend that plays them learns the truth.
+
+use crate::Game;
+use ironfield_protocol::replay::Replay;
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{Outcome, Seat, SeatSet, StateHash, TurnNumber};
+use std::collections::BTreeMap;
+
+/// What really happened in a match, and which seats said so.
+///
+/// A seat of which the replay shows no outcome and no hash is in neither set.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ruling {
+    /// The true outcome, or `None` if the match ended before the game was decided.
+    pub outcome: Option<Outcome>,
+    /// The seats whose outcome and hashes were all true.
+    pub honest: SeatSet,
+    /// The seats that gave a false outcome or a false hash. That may be a bug in the game, and no
+    /// lie: [`check_determinism`](crate::check_determinism) finds some of those.
+    pub dishonest: SeatSet,
+}
+
+/// Why a replay cannot settle its match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdjudicationError {
+    /// The replay does not have the seats' outcomes.
+    #[error("the replay has no result: download it with `?version=2`")]
+    NoResult,
+    /// The replay stops before the match's last turn.
+    #[error("the replay does not reach the end of the match")]
+    Incomplete,
+}
+
+/// Plays `replay` from its seed, and compares what each seat said with what really happened.
+///
+/// `outcome_of` is the function that the game's players use for `finish_with`. It gives `None` while
+/// the game is undecided. Its first answer other than `None` is the true outcome.
+///
+/// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
+pub fn adjudicate<G: Game>(
+    replay: &Replay,
+    outcome_of: impl Fn(&G) -> Option<Vec<u8>>,
+) -> Result<Ruling, AdjudicationError> {
+    let result = replay.result().ok_or(AdjudicationError::NoResult)?;
+    if !replay.is_complete() {
+        return Err(AdjudicationError::Incomplete);
+    }
+    let reported = reported_hashes(replay);
+    let mut world = G::begin(&replay.header().spec);
+    let (mut outcome, mut spoke, mut dishonest) = (None, SeatSet::EMPTY, SeatSet::EMPTY);
+    for turn in replay.turns() {
+        world.step(&turn);
+        outcome = outcome.or_else(|| outcome_of(&world).map(Outcome));
+        if let Some(hashes) = reported.get(&turn.number()) {
+            let truth = world.hash();
+            for &(seat, hash) in hashes {
+                spoke.insert(seat);
+                if hash != truth {
+                    dishonest.insert(seat);
+                }
+            }
+        }
+    }
+    for (seat, said) in (0..).map(Seat).zip(&result.seats) {
+        if said.outcome.is_some() {
+            spoke.insert(seat);
+            if said.outcome != outcome {
+                dishonest.insert(seat);
+            }
+        }
+    }
+    Ok(Ruling { outcome, honest: spoke - dishonest, dishonest })
+}
+
+/// The hashes that a replay shows for each turn: those of its divergences, and the final ones.
+fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, StateHash)>> {
+    let (mut reported, mut ending) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    for turn in replay.turns() {
+        for event in turn.events() {
+            match event {
+                // What came before is a recorded log, which other players may have played.
+                Event::Started { .. } => reported.clear(),
+                Event::Diverged(found) => {
+                    reported.entry(found.turn).or_default().extend(found.hashes);
+                }
+                Event::Ending { .. } => ending = turn.number(),
+                Event::Ended { hashes } => reported.entry(ending).or_default().extend(hashes),
+                _ => {}
+            }
+        }
+    }
+    reported
+}

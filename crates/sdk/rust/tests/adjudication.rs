@@ -1,0 +1,102 @@
+use ironfield_client::{AdjudicationError, Game, Ruling, adjudicate};
+use ironfield_protocol::replay::{Header, Replay};
+use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
+use ironfield_protocol::{MatchResult, MatchSpec, Outcome, Seat, SeatResult, SeatSet, StateHash};
+
+/// A game that counts turns, and is decided by its fifth. Its outcome keeps changing after that.
+struct Clock(u8);
+
+impl Game for Clock {
+    fn begin(_: &MatchSpec) -> Clock {
+        Clock(0)
+    }
+
+    fn step(&mut self, _: &Turn) {
+        self.0 += 1;
+    }
+
+    fn hash(&self) -> StateHash {
+        u64::from(self.0).into()
+    }
+
+    fn save(&self) -> Vec<u8> {
+        vec![self.0]
+    }
+
+    fn load(state: &[u8]) -> Option<Clock> {
+        state.first().copied().map(Clock)
+    }
+}
+
+fn rule(replay: &Replay) -> Result<Ruling, AdjudicationError> {
+    adjudicate(replay, |clock: &Clock| (clock.0 >= 5).then(|| vec![clock.0]))
+}
+
+fn hashes(of_seats: &[u64]) -> Vec<(Seat, StateHash)> {
+    (0..).map(Seat).zip(of_seats.iter().map(|&hash| hash.into())).collect()
+}
+
+/// A replay with one event in each turn, whose seats finished with these outcomes.
+fn replay(events: impl IntoIterator<Item = Event>, outcomes: [Option<u8>; 2]) -> Replay {
+    let mut replay = Replay::new(Header::default());
+    for (number, event) in (0..).zip(events) {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        turn.event(event);
+        turn.finish(replay.link());
+        replay.push(&bytes).unwrap();
+    }
+    let seat = |outcome: Option<u8>| SeatResult {
+        outcome: outcome.map(|byte| Outcome(vec![byte])),
+        ..SeatResult::default()
+    };
+    replay.set_result(Some(MatchResult {
+        seats: outcomes.map(seat).into(),
+        ..MatchResult::default()
+    }));
+    replay
+}
+
+/// A match whose `Ending` is in its turn number `turns` - 1, so that its true final hash is `turns`.
+fn played(turns: usize, first: &[Event], final_hashes: &[u64]) -> Vec<Event> {
+    let mut events = first.to_vec();
+    events.resize(turns - 1, Event::SnapshotDue);
+    events.push(Event::Ending { reason: EndReason::Finished });
+    events.push(Event::Ended { hashes: hashes(final_hashes) });
+    events
+}
+
+#[test]
+fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
+    let diverged =
+        Event::Diverged(Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: hashes(&[9, 1]) });
+    let in_play = [Event::SnapshotDue, diverged.clone()];
+    let in_recorded_log = [Event::SnapshotDue, diverged, Event::Started { present: SeatSet(3) }];
+    let cases = [
+        (played(8, &[], &[8, 8]), [Some(5), Some(5)], (0b11, 0)),
+        (played(8, &[], &[8, 8]), [Some(5), Some(6)], (0b01, 0b10)),
+        (played(8, &[], &[7, 8]), [Some(5), Some(5)], (0b10, 0b01)),
+        (played(8, &[], &[8]), [Some(5), None], (0b01, 0)),
+        (played(8, &in_play, &[8, 8]), [Some(5), Some(5)], (0b10, 0b01)),
+        (played(8, &in_recorded_log, &[8, 8]), [Some(5), Some(5)], (0b11, 0)),
+    ];
+    for (case, (events, outcomes, (honest, dishonest))) in cases.into_iter().enumerate() {
+        let (honest, dishonest) = (SeatSet(honest), SeatSet(dishonest));
+        let expected = Ruling { outcome: Some(Outcome(vec![5])), honest, dishonest };
+        assert_eq!(rule(&replay(events, outcomes)), Ok(expected), "case {case}");
+    }
+}
+
+#[test]
+fn claiming_an_outcome_before_the_game_is_decided_is_dishonest() {
+    let expected = Ruling { outcome: None, honest: SeatSet(0b01), dishonest: SeatSet(0b10) };
+    assert_eq!(rule(&replay(played(3, &[], &[3, 3]), [None, Some(5)])), Ok(expected));
+}
+
+#[test]
+fn a_replay_without_its_result_or_its_end_settles_nothing() {
+    let mut unfinished = replay([Event::SnapshotDue], [None; 2]);
+    assert_eq!(rule(&unfinished), Err(AdjudicationError::Incomplete));
+    unfinished.set_result(None);
+    assert_eq!(rule(&unfinished), Err(AdjudicationError::NoResult));
+}

@@ -1,0 +1,282 @@
+//! A small ranked season on real processes: results, officials and the example referee.
+
+#[expect(dead_code, reason = "its `main` only reads the environment")]
+#[path = "../../../../sdk/rust/examples/referee.rs"]
+mod referee;
+
+use crate::lab::{Lab, until};
+use crate::openapi::Api;
+use crate::upgrades::await_format;
+use ironfield_client::{Client, Failure, Game, Notice, Options, Request};
+use ironfield_protocol::api::ProblemCode::*;
+use ironfield_protocol::api::*;
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start, VERSION};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_protocol::{Agreement, MatchId, frame};
+use referee::Referee;
+use referee::first_match::Tug;
+use serde_json::{Value, json};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime};
+
+/// How many times a player pulls before it waits for the test. It takes 100 to decide a match.
+const OPENING_PULLS: u32 = 10;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Conduct {
+    Honest,
+    Liar,
+    NeverFinishes,
+}
+
+/// Plays the guide's tug of war, in which seat 0 pulls harder and so wins. It returns why it was
+/// sent away, if it was.
+fn play(pass: &Pass, conduct: Conduct, play_on: &Arc<AtomicBool>) -> JoinHandle<Option<Failure>> {
+    let mut client = Client::connect(pass.clone(), Options::default()).unwrap();
+    let (strength, play_on) = (if pass.seat.unwrap().0 == 0 { 3 } else { 1 }, play_on.clone());
+    std::thread::spawn(move || {
+        let (mut world, mut pulls) = (Tug::default(), 0);
+        while !client.is_over() {
+            match client.next_request() {
+                Some(Request::Play(saved)) => {
+                    world.step(&saved.turn());
+                    let _ = match (world.outcome(), conduct) {
+                        (Some(outcome), Conduct::Honest) => client.finish_with(&outcome),
+                        (Some(_), Conduct::Liar) => client.finish_with(b"right wins"),
+                        (None, _)
+                            if pulls < OPENING_PULLS || strength == 3 && play_on.load(Relaxed) =>
+                        {
+                            pulls += 1;
+                            client.send(&[strength]).map(drop)
+                        }
+                        _ => Ok(()),
+                    };
+                }
+                Some(Request::Hash { turn }) => client.report(turn, world.hash()),
+                Some(Request::Begin { .. }) => {}
+                Some(other) => panic!("these matches have no snapshots, but got {other:?}"),
+                None => client.wait(Duration::from_millis(50)),
+            }
+        }
+        std::iter::from_fn(|| client.next_notice()).find_map(|notice| match notice {
+            Notice::Failed(failure) => Some(failure),
+            _ => None,
+        })
+    })
+}
+
+/// Gives an order as a backend should, again after a 503.
+fn order<T: serde::de::DeserializeOwned>(api: &Api, id: MatchId, what: &str, body: Value) -> T {
+    let attempt = || api.post(&format!("/v1/matches/{id}/{what}"), body.clone());
+    until("the order is answered", || Some(attempt()).filter(|it| it.status != 503)).json()
+}
+
+/// Tries a pass at each edge, as a player and as a standby. Every one must refuse it for good, and
+/// send it no turn.
+fn assert_dead_at_every_edge(pass: &Pass) {
+    let ticket = &pass.ticket[..];
+    let hello = [ClientMessage::Hello { version: VERSION, ticket, start: Start::Turn(0) }];
+    let fetch = ClientMessage::Fetch { from: 0, until: u32::MAX };
+    let standby = [ClientMessage::Standby { version: VERSION, ticket }, fetch];
+    assert_eq!(pass.edges.len(), 3);
+    for (edge, messages) in pass.edges.iter().flat_map(|it| [(it, &hello[..]), (it, &standby)]) {
+        let why = until("the edge gives a final answer", || {
+            let mut stream = TcpStream::connect(edge.tcp.as_ref()?).ok()?;
+            stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+            let mut bytes = Vec::new();
+            messages.iter().for_each(|message| frame::put(&mut bytes, message));
+            stream.write_all(&bytes).ok()?;
+            read_until_bye(stream).filter(|why| !why.is_temporary())
+        });
+        assert_eq!(why, CloseReason::BadTicket, "at node {}", edge.node);
+    }
+}
+
+fn read_until_bye(mut stream: TcpStream) -> Option<CloseReason> {
+    let mut frame_so_far = Vec::new();
+    loop {
+        let mut byte = [0];
+        stream.read_exact(&mut byte).ok()?;
+        frame_so_far.extend(byte);
+        let Some(body) = frame::take(&mut &frame_so_far[..], usize::MAX).unwrap() else { continue };
+        match frame::decode(body).unwrap() {
+            ServerMessage::Alive => frame_so_far.clear(),
+            ServerMessage::Bye { why, .. } => return Some(why),
+            other => panic!("a revoked pass was sent {other:?}"),
+        }
+    }
+}
+
+fn unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+#[test]
+fn a_season_is_played_and_refereed_through_the_failure_of_every_host() {
+    use Conduct::*;
+    let mut lab = Lab::new(false).with_cell("");
+    let (api, began, play_on) = (lab.api(1), unix_s(), Arc::new(AtomicBool::new(false)));
+    let create = |label: &str, players: [&str; 2], policy: Value, start_timeout_s: u32| {
+        let spec =
+            json!({ "turn_hz": 50, "snapshot_every_turns": 0, "start_timeout_s": start_timeout_s });
+        api.create(
+            label,
+            json!({ "label": label, "players": players, "policy": policy, "spec": spec }),
+        )
+    };
+    let fixtures = [
+        ("agreed", ["ann", "bob"], Honest, 60),
+        ("lied", ["cat", "dan"], Liar, 60),
+        ("stalled", ["eve", "fay"], NeverFinishes, 1),
+        ("paused", ["gus", "hal"], Honest, 60),
+        ("substituted", ["ida", "jon"], Honest, 60),
+    ];
+    let mut players = Vec::new();
+    let [agreed, lied, stalled, paused, substituted] =
+        fixtures.map(|(label, names, second, finish_timeout_s)| {
+            let created =
+                create(label, names, json!({ "finish_timeout_s": finish_timeout_s }), 600);
+            players.push(play(&created.passes[0], Honest, &play_on));
+            players.push(play(&created.passes[1], second, &play_on));
+            api.status_once(created.status.id, |status| status.room.turns > 2 * OPENING_PULLS);
+            created
+        });
+    let no_show = create("no-show", ["kim", "lee"], json!({ "end_on_no_show": true }), 10);
+    let replaced = players.pop().unwrap();
+    players.push(play(&no_show.passes[0], Honest, &play_on));
+
+    let held: MatchStatus = order(&api, paused.status.id, "pause", json!({}));
+    assert_eq!((held.room.phase, held.room.paused_by), (Phase::Paused, Some(PauseCause::Official)));
+    let Reissued { pass, .. } =
+        order(&api, substituted.status.id, "seats/1/reissue", json!({ "player": "max" }));
+    assert_eq!(replaced.join().unwrap(), Some(Failure::Closed(CloseReason::BadTicket)));
+    assert_dead_at_every_edge(&substituted.passes[1]);
+    players.push(play(&pass, Honest, &play_on));
+
+    // Whichever host leads a match, that match loses its leader.
+    for host in 1..=3 {
+        lab.kill(host);
+        for created in [&agreed, &lied, &stalled, &paused, &substituted] {
+            let has_moved = |status: &MatchStatus| status.leader.is_some_and(|it| it.0 != host);
+            lab.api(host % 3 + 1).status_once(created.status.id, has_moved);
+        }
+        lab.start(host);
+        lab.await_members(host, 3);
+    }
+    assert_dead_at_every_edge(&substituted.passes[1]);
+    let retried = create("substituted", ["ida", "jon"], json!({ "finish_timeout_s": 60 }), 600);
+    assert_dead_at_every_edge(&retried.passes[1]);
+    let still_held = api.status_once(paused.status.id, |_| true).room;
+    assert_eq!((still_held.paused_by, still_held.turns), (held.room.paused_by, held.room.turns));
+    let resumed: MatchStatus = order(&api, paused.status.id, "resume", json!({}));
+    assert_eq!(resumed.room.phase, Phase::Playing);
+
+    play_on.store(true, Relaxed);
+    players.into_iter().for_each(|player| assert_eq!(player.join().unwrap(), None));
+    let mut referee = Referee::new(&lab.url(2), &api.key, &lab.keys.trust()).unwrap();
+    until("the referee has ruled on every match", || {
+        referee.read_feed().ok().filter(|()| referee.rulings.len() == 6)
+    });
+    let expected = [
+        (&agreed, Agreement::Agreed, "left wins, as agreed"),
+        (
+            &lied,
+            Agreement::Disagreed,
+            r#"left wins, by replay; honest: ["cat"], dishonest: ["dan"]"#,
+        ),
+        (&stalled, Agreement::Unconfirmed, r#"left wins, by replay; honest: ["eve""#),
+        (&paused, Agreement::Agreed, "left wins, as agreed"),
+        (&substituted, Agreement::Agreed, "left wins, as agreed"),
+        (&no_show, Agreement::NoShow, r#"forfeited by ["lee"]"#),
+    ];
+    for (Created { status: MatchStatus { id, .. }, .. }, agreement, ruling) in expected {
+        assert!(referee.rulings[id].starts_with(ruling), "{}", referee.rulings[id]);
+        let result = api.status_once(*id, |_| true).result.unwrap();
+        assert_eq!(result.agreement, Some(agreement), "{ruling}");
+        let times = [result.created_unix_s, result.started_unix_s, result.ended_unix_s];
+        assert!([&[Some(began)], &times[..], &[Some(unix_s())]].concat().is_sorted(), "{times:?}");
+        for (query, in_file) in [("", None), ("?version=2&codec=plain", Some(&result))] {
+            let file = api.call(&format!("GET /v1/matches/{id}/replay{query}")).bytes();
+            assert_eq!(Replay::read(&file, BODY_BYTES_MAX).unwrap().result(), in_file);
+        }
+    }
+    let FeedPage { events, .. } = api.call("GET /v1/feed?search=max").json();
+    let is_substituted = |event: &FeedEvent| matches!(event, FeedEvent::Result { status } if status.id == substituted.status.id);
+    assert!(!events.is_empty() && events.iter().all(is_substituted), "{events:?}");
+}
+
+#[test]
+fn a_removed_player_is_out_for_good_and_bad_orders_are_refused_in_words() {
+    let lab = Lab::new(false).with_cell("");
+    let (api, play_on) = (lab.api(1), Arc::default());
+    let spec = json!({ "seats": 3, "snapshot_every_turns": 0, "start_timeout_s": 600 });
+    let created = api.create("a", json!({ "spec": spec, "players": ["ann", "bob", "cat"] }));
+    let id = created.status.id;
+    let post = |what: &str, body| api.post(&format!("/v1/matches/{id}/{what}"), body);
+    post("pause", json!({})).assert_refused(409, Conflict, "has not started");
+    let mut players: Vec<_> =
+        created.passes.iter().map(|pass| play(pass, Conduct::Honest, &play_on)).collect();
+    api.status_once(id, |status| status.room.turns > 0);
+
+    let _: MatchStatus = order(&api, id, "seats/2/remove", json!({}));
+    let sent_away = players.pop().unwrap().join().unwrap();
+    assert_eq!(sent_away, Some(Failure::Closed(CloseReason::BadTicket)));
+    assert_dead_at_every_edge(&created.passes[2]);
+    api.status_once(id, |status| status.room.seats[2].presence == Presence::Left);
+    post("passes", json!({ "seat": 2 })).assert_refused(409, Conflict, "removed");
+    post("seats/2/reissue", json!({})).assert_refused(409, Conflict, "for good");
+    post("seats/3/remove", json!({})).assert_refused(400, BadRequest, "3 seats");
+    post("seats/x/remove", json!({})).assert_refused(400, BadRequest, "x");
+    post("seats/0/reissue", json!({ "player": "" })).assert_refused(400, BadRequest, "player's id");
+    post("pause", json!({ "limit_s": 0 })).assert_refused(400, BadRequest, "`limit_s`");
+    api.post("/v1/matches", json!({ "players": ["ann"] }))
+        .assert_refused(400, BadRequest, "2 seats");
+    let other_players = json!({ "spec": spec, "players": ["ann", "bob", "dan"] }).to_string();
+    api.send("POST /v1/matches", Some("a"), other_players.into()).assert_refused(
+        409,
+        Conflict,
+        "different",
+    );
+    let unknown = MatchId::new(id.cell(), id.group(), 1);
+    api.call(&format!("POST /v1/matches/{unknown}/pause")).assert_refused(404, NotFound, "no such");
+    until("the list finds the match by a player's id", || {
+        api.try_get::<MatchPage>("/v1/matches?search=bob")?.matches.pop()
+    });
+
+    post("end", json!({})).bytes();
+    players.into_iter().for_each(|player| assert_eq!(player.join().unwrap(), None));
+    post("resume", json!({})).assert_refused(409, Conflict, "over");
+    let file = api.call(&format!("GET /v1/matches/{id}/replay?version=2")).bytes();
+    let Created { status, .. } =
+        api.send("POST /v1/matches/from-replay?disconnect_pause_s=9", None, file).json();
+    let first_player = status.result.unwrap().seats.remove(0).player;
+    assert_eq!((first_player.as_deref(), status.policy.disconnect_pause_s), (Some("ann"), 9));
+}
+
+#[test]
+fn a_cell_in_format_1_refuses_players_and_orders_until_it_is_upgraded() {
+    let mut lab = Lab::new(false).with_hosts(["", "", "--format-max=1"]);
+    let id = lab.api(1).create_running("old");
+    let (pause, create) = (format!("/v1/matches/{id}/pause"), "/v1/matches".to_owned());
+    let calls = [(pause, json!({})), (create, json!({ "players": ["ann", "bob"] }))];
+    std::thread::scope(|threads| {
+        for (path, body) in calls.clone() {
+            let api = lab.api(1);
+            threads
+                .spawn(move || api.post(&path, body).assert_refused(503, Unavailable, "format 1"));
+        }
+    });
+
+    lab.kill(3);
+    lab.server(3).arguments.retain(|argument| !argument.starts_with("--format-max"));
+    lab.start(3);
+    await_format(&lab, 1..=3, Format(2));
+    for (path, body) in calls {
+        until("it succeeds", || (lab.api(1).post(&path, body.clone()).status < 300).then_some(()));
+    }
+}

@@ -1,0 +1,100 @@
+// An official's controls on a match's page, and the card that shows the players and the result.
+
+import { useState } from "preact/hooks";
+import { post } from "../api.js";
+import { matchName, sentence } from "../format.js";
+import type { Agreement, MatchStatus, SeatResult } from "../wire.js";
+import { Action, Badge, Card, Facts, SeatName, Table, type Tone } from "./basics.js";
+
+const AGREEMENT_TONES: Record<Agreement, Tone> = {
+  agreed: "good",
+  disagreed: "bad",
+  no_show: "warn",
+  unconfirmed: "idle",
+};
+
+/** The button that pauses a running match, or resumes a paused one. */
+export function PauseOrResume({ match: { id, room } }: { match: MatchStatus }) {
+  const order = (name: string) => () => post(`/v1/matches/${id}/${name}`);
+  if (room.phase === "playing") return <Action run={order("pause")}>Pause match</Action>;
+  return room.phase === "paused" ? <Action run={order("resume")}>Resume match</Action> : null;
+}
+
+export function Players({ match }: { match: MatchStatus }) {
+  const [reissued, setReissued] = useState<{ seat: number } | null>(null);
+  const { id, result, room } = match;
+  if (!result) return null;
+  const isOver = room.end_reason !== null;
+  const remove = async (seat: number) => {
+    if (!confirm(`Remove seat ${seat} from ${matchName(match)} for good?`)) return;
+    await post(`/v1/matches/${id}/seats/${seat}/remove`);
+  };
+  const reissue = async (seat: number) => {
+    const question = `Seat ${seat}'s pass will stop working. What is its player's id from now on?`;
+    const player = prompt(question, result.seats[seat]?.player ?? "");
+    if (player === null) return;
+    const path = `/v1/matches/${id}/seats/${seat}/reissue`;
+    setReissued((await post<{ pass: { seat: number } }>(path, player ? { player } : {})).pass);
+  };
+  const { agreement } = result;
+  const note = agreement && <Badge tone={AGREEMENT_TONES[agreement]}>{sentence(agreement)}</Badge>;
+  return (
+    <Card title={isOver ? "Result" : "Players"} note={note}>
+      <Table columns={["Seat", "Player", "Outcome", ...(isOver ? [] : ["Orders"])]}>
+        {result.seats.map((seat, index) => (
+          <tr key={index}>
+            <td>
+              <SeatName seat={index} />
+            </td>
+            <td>{seat.player ?? "–"}</td>
+            <td class={seat.outcome === null ? "" : "mono"}>{describeOutcome(seat)}</td>
+            {!isOver && (
+              <td>
+                {!seat.removed && room.seats[index]?.presence !== "left" && (
+                  <div class="actions">
+                    <Action run={() => reissue(index)}>Reissue</Action>
+                    <Action run={() => remove(index)}>Remove</Action>
+                  </div>
+                )}
+              </td>
+            )}
+          </tr>
+        ))}
+      </Table>
+      {reissued && !isOver && (
+        <label class="pass">
+          Give this pass to the player of seat {reissued.seat}
+          <input
+            readOnly
+            value={JSON.stringify(reissued)}
+            onFocus={(e) => e.currentTarget.select()}
+          />
+        </label>
+      )}
+    </Card>
+  );
+}
+
+export function Times({ match: { result } }: { match: MatchStatus }) {
+  if (!result) return null;
+  const date = (unixS: number | null) => (unixS ? new Date(unixS * 1000).toLocaleString() : "–");
+  const facts = {
+    Created: date(result.created_unix_s),
+    Started: date(result.started_unix_s),
+    Ended: date(result.ended_unix_s),
+  };
+  return (
+    <Card title="Times">
+      <Facts facts={facts} />
+    </Card>
+  );
+}
+
+/** Shows an outcome as text if it is printable ASCII, and otherwise in hexadecimal. */
+function describeOutcome({ outcome, removed, no_show, finished }: SeatResult): string {
+  if (outcome === null) {
+    return removed ? "Removed" : no_show ? "Never came" : finished ? "Finished" : "–";
+  }
+  const text = outcome.replace(/../g, (byte) => String.fromCharCode(parseInt(byte, 16)));
+  return /^[ -~]*$/.test(text) ? `"${text}"` : outcome;
+}

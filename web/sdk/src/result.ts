@@ -1,0 +1,124 @@
+// A match's result, as a replay of version 2 holds it, and the function that settles a dispute.
+
+import { equalBytes, type Reader } from "./postcard.js";
+import type { Replay } from "./replay.js";
+import type { Game } from "./runner.js";
+import { hasEvent, type SeatHash, type Turn } from "./turn.js";
+
+/** An entry's index is its tag in a replay. */
+const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
+
+/** Who played a match, when, and what each seat says that the outcome was. */
+export interface MatchResult {
+  /** Whether the seats say the same. */
+  agreement: (typeof AGREEMENTS)[number] | null;
+  /** When the match was created, in seconds since 1970. */
+  createdUnixS: number | null;
+  /** When play began, in seconds since 1970. */
+  startedUnixS: number | null;
+  /** When play stopped, in seconds since 1970. */
+  endedUnixS: number | null;
+  /** One entry for each seat, in order. */
+  seats: SeatResult[];
+}
+
+/** One seat's part of a match's result. */
+export interface SeatResult {
+  /** The backend's id for the seat's player, if it gave one. */
+  player: string | null;
+  /** Whether the seat was never in play. */
+  noShow: boolean;
+  /** Whether the seat said that the game was over. */
+  finished: boolean;
+  /** What the seat says that the outcome was. */
+  outcome: Uint8Array | null;
+  /** Whether an official removed the seat from the match. */
+  removed: boolean;
+  /** How many times an official revoked the seat's passes. */
+  passGeneration: number;
+}
+
+/** What really happened in a match, and which seats said so. A silent seat is in neither list. */
+export interface Ruling {
+  /** The true outcome, or `null` if the match ended before the game was decided. */
+  outcome: Uint8Array | null;
+  /** The seats whose outcome and hashes were all true. */
+  honest: number[];
+  /** The seats that gave a false outcome or a false hash, by a lie or by a bug in the game. */
+  dishonest: number[];
+}
+
+export function readResult(from: Reader): MatchResult {
+  const time = () => from.option(() => Number(from.u64()));
+  return {
+    agreement: from.option(() => from.oneOf(AGREEMENTS)),
+    createdUnixS: time(),
+    startedUnixS: time(),
+    endedUnixS: time(),
+    seats: from.list(() => ({
+      player: from.option(() => from.string()),
+      noShow: from.bool(),
+      finished: from.bool(),
+      outcome: from.option(() => from.bytes()),
+      removed: from.bool(),
+      passGeneration: from.u32(),
+    })),
+  };
+}
+
+/**
+ * Plays `replay` from its seed, and compares what each seat said with what really happened.
+ *
+ * `outcomeOf` is the function that the game's players use for `finishWith`. It returns `null` while
+ * the game is undecided, and its first other answer is the true outcome.
+ *
+ * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
+ */
+export function adjudicate<World>(
+  game: Pick<Game<World>, "begin" | "step" | "hash">,
+  { spec, turns, result }: Replay,
+  outcomeOf: (world: World) => Uint8Array | null,
+): Ruling {
+  if (!result) throw new Error("the replay has no result: download it with ?version=2");
+  const last = turns.at(-1);
+  if (!last || !hasEvent(last, "ended")) {
+    throw new Error("the replay does not reach the end of the match");
+  }
+  const [world, reported] = [game.begin(spec), reportedHashes(turns)];
+  const [spoke, lied] = [new Set<number>(), new Set<number>()];
+  let outcome: Uint8Array | null = null;
+  for (const turn of turns) {
+    game.step(world, turn);
+    outcome ??= outcomeOf(world);
+    for (const { seat, hash } of reported.get(turn.number) ?? []) {
+      spoke.add(seat);
+      if (hash !== game.hash(world)) lied.add(seat);
+    }
+  }
+  for (const [seat, { outcome: said }] of result.seats.entries()) {
+    if (said === null) continue;
+    spoke.add(seat);
+    if (outcome === null || !equalBytes(said, outcome)) lied.add(seat);
+  }
+  const seats = [...spoke].sort();
+  const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
+  return { outcome, honest, dishonest };
+}
+
+/** The hashes that the turns show for each turn: those of divergences, and the final ones. */
+function reportedHashes(turns: Turn[]): Map<number, SeatHash[]> {
+  const reported = new Map<number, SeatHash[]>();
+  const add = (turn: number, hashes: SeatHash[]) =>
+    reported.set(turn, [...(reported.get(turn) ?? []), ...hashes]);
+  let ending = 0;
+  for (const { number, items } of turns) {
+    for (const item of items) {
+      // What came before is a recorded log, which other players may have played.
+      if (item.kind === "started") reported.clear();
+      else if (item.kind === "diverged") add(item.turn, item.hashes);
+      else if (item.kind === "ending") ending = number;
+      else if (item.kind === "ended") add(ending, item.hashes);
+    }
+  }
+  return reported;
+}
