@@ -15,6 +15,16 @@ use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, PassGeneration, Seat,
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// A group's leader that has had nothing to append for this long sends a Raft heartbeat. It is just
+/// over a period at the usual rate, so a busy group needs none. The timeouts that hosts and edges
+/// keep for one group are multiples of it.
+pub const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(120);
+
+/// A follower stands for election at the latest after this much silence from its group's leader,
+/// which is three missed heartbeats. If the leader's whole host is silent, it stands much sooner.
+pub const ELECTION_TIMEOUT: Duration =
+    GROUP_HEARTBEAT_INTERVAL.saturating_mul(3).saturating_add(Duration::from_millis(10));
+
 /// How long a host goes on relaying after it was last asked to.
 pub const RELAY_LEASE: Duration = Duration::from_millis(1500);
 

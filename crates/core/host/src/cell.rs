@@ -4,6 +4,7 @@
 pub mod anchors;
 pub mod contact;
 pub mod decisions;
+pub mod failure_detector;
 pub mod formats;
 pub mod placement;
 pub mod tombstones;
@@ -15,6 +16,7 @@ use crate::outbox::Outbox;
 use crate::raft::members::Members;
 use crate::wire::PeerMessage;
 use crate::{Config, Health, HostView, Member};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -24,7 +26,7 @@ pub const STATUS_EVERY: Duration = Duration::from_millis(100);
 pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 
 /// A host that has only just come back is given no work: it may be about to fail again.
-const SETTLED_AFTER: Duration = Duration::from_secs(3);
+pub const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
 /// A host this far from every other cannot lead: edges take a host for dead after 500 ms, and a
 /// leader stops closing turns when one has waited as long.
@@ -55,6 +57,9 @@ pub struct Status {
     pub key_group: Option<GroupId>,
     /// The lowest directory that it has a replica of, though that may still be being founded.
     pub holds_key_group: Option<GroupId>,
+    /// It sends heartbeats often enough to be suspected after this much silence.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub failure_timeout: Option<Duration>,
 }
 
 pub struct Peer {
@@ -196,8 +201,11 @@ impl Cell {
 
     /// How long that host takes to save something that this host sends it, and to say so.
     pub fn response_time(&self, host: NodeId) -> Duration {
-        let round_trip = self.get(host).map_or(Duration::ZERO, |peer| peer.contact.round_trip());
-        round_trip + self.sync_time(host)
+        self.round_trip(host) + self.sync_time(host)
+    }
+
+    pub fn round_trip(&self, host: NodeId) -> Duration {
+        self.get(host).map_or(Duration::ZERO, |peer| peer.contact.round_trip())
     }
 
     fn others_heard(&self, now: Time) -> impl Iterator<Item = &Peer> {

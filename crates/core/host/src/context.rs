@@ -1,6 +1,7 @@
 //! What all the groups of a host share.
 
 use crate::cell::Cell;
+use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
 use crate::leader::stagger::Stagger;
 use crate::leader::{Feeds, Pending};
@@ -45,6 +46,7 @@ pub struct Context {
     pub out: Outbox,
     pub wal: Wal,
     pub cell: Cell,
+    pub failure_detector: FailureDetector,
     pub formats: Formats,
     pub segments: Segments,
     pub feeds: Feeds,
@@ -78,6 +80,7 @@ impl Context {
             out: Outbox::default(),
             wal: Wal::default(),
             cell: Cell::new(&config),
+            failure_detector: FailureDetector::new(config.failure_timeout, now),
             formats: Formats::new(config.format_max),
             segments: Segments::new(segments),
             feeds: Feeds::default(),

@@ -149,9 +149,7 @@ impl Host {
         }
         match input {
             Input::Peer { from, frame } => self.on_peer(from, frame),
-            Input::PeerClosed(peer) => {
-                self.replicas.each_active(|group| group.consensus.on_peer_closed(peer, now));
-            }
+            Input::PeerClosed(peer) => self.on_peer_lost(peer),
             Input::EdgeOpened { edge, format, foreign } => {
                 self.on_edge_opened(edge, format, foreign)
             }
@@ -184,6 +182,7 @@ impl Host {
         }
         self.cx.check_disk();
         self.run_periodic_tasks();
+        self.suspect_silent_hosts();
         self.replicas.tick(&mut self.cx);
         self.drop_disbanded_groups();
         self.allocate();
@@ -191,6 +190,7 @@ impl Host {
         self.tick_lookups();
         self.cx.segments.tick(now, &self.cx.cell, &mut self.cx.out);
         self.cx.wal.flush(now, &mut self.cx.out);
+        self.cx.failure_detector.send_heartbeats(now, &mut self.cx.out);
     }
 
     /// Takes the next effect that the driver must carry out.
@@ -214,7 +214,8 @@ impl Host {
         if let Some(departure) = &self.departure {
             return departure.next_deadline();
         }
-        self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline())
+        let heartbeats = self.cx.failure_detector.deadline(self.format());
+        self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline()).min(heartbeats)
     }
 
     /// The replicas that have finished recovery, for tests that check invariants. See

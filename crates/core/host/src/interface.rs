@@ -16,6 +16,13 @@ use std::time::Duration;
 /// The size limit of a frame between two hosts. The largest frames hold a whole log or segment.
 pub const PEER_FRAME_MAX: usize = 256 << 20;
 
+/// The least [`Config::failure_timeout`]. Below it, ordinary delays in scheduling cause elections.
+pub const FAILURE_TIMEOUT_MIN: Duration = Duration::from_millis(40);
+
+/// The greatest [`Config::failure_timeout`]. With it a host sends no more than its ten statuses a
+/// second, and each group notices a dead leader first, by its own election timeout.
+pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_millis(400);
+
 /// The settings of one host.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -28,6 +35,8 @@ pub struct Config {
     pub rooms_per_group: usize,
     /// No new match is placed on a host that holds this many replicas of rooms.
     pub rooms_max: usize,
+    /// A host that has been silent this long, and a round trip, loses the groups that it leads.
+    pub failure_timeout: Duration,
     /// A host that has been silent this long is given up, and its replicas are made elsewhere.
     pub replace_after: Duration,
     /// How long turns stay in the shared log before they are compacted into a segment.
@@ -61,6 +70,7 @@ impl Config {
             seed,
             rooms_per_group: 100,
             rooms_max: 30_000,
+            failure_timeout: Duration::from_millis(100),
             replace_after: Duration::from_secs(60),
             compact_every: Duration::from_secs(30),
             linger: Duration::from_secs(60),

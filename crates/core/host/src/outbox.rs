@@ -35,6 +35,11 @@ impl Outbox {
         frame::put_with(frames, |out| Format::current().put_tagged(out, message));
     }
 
+    /// Whether something is waiting to be sent to that host on the live channel.
+    pub fn has_live_frames(&self, to: NodeId) -> bool {
+        self.peers.contains_key(&(PeerChannel::Live, to))
+    }
+
     /// Queues a message for another host's replica of `group`.
     pub fn group(&mut self, to: NodeId, group: GroupId, message: GroupMessage) {
         self.peer(to, &PeerMessage::Group(group, message));

@@ -12,7 +12,7 @@ use crate::recovery::damage::Extent;
 use crate::recovery::repair::Remains;
 use crate::recovery::restart::{Incarnation, Receipt};
 use crate::storage::segments::Lack;
-use ironfield_protocol::format::{Format, FormatError};
+use ironfield_protocol::format::{Format, FormatError, Needs};
 use ironfield_protocol::{GroupId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,8 @@ pub enum PeerMessage<'a> {
         run: u64,
         receipt: Receipt,
     },
+    /// The sender is alive, and has had nothing else to say for a while.
+    Heartbeat(Needs<2>),
 }
 
 /// What each host tells the others every second, and whenever it changes.

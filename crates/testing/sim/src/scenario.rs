@@ -27,6 +27,9 @@ const GAP_BETWEEN_FAULTS: Duration = ms(5000);
 const STALL_MS: Range<u64> = 240..1300;
 const BETWEEN_STALLS_MS: Range<u64> = 300..3000;
 
+/// The default is the most common. With the longest, groups notice a dead leader by themselves.
+const FAILURE_TIMEOUTS_MS: [u64; 7] = [100, 100, 400, 100, 150, 400, 60];
+
 /// Of the runs with overlapping faults, one in this many has a fault that never heals. That is in
 /// addition to a machine that may be destroyed.
 const LASTING_ONE_IN: u32 = 5;
@@ -170,6 +173,8 @@ impl Scenario {
                 linger: ms(pick(rng, &[4000, 60_000])),
                 snapshot_cache_bytes: pick(rng, &[50_000, 1 << 20]),
                 periodic_uploads: rng.u32(..4) == 0,
+                // Not drawn, so that every seed keeps the faults that it had before this setting.
+                failure_timeout: ms(FAILURE_TIMEOUTS_MS[seed as usize % FAILURE_TIMEOUTS_MS.len()]),
                 ..Config::new(NodeId(1), CellId(0), 0)
             },
             upstream_delay: Duration::from_micros(pick(rng, &[100, 500, 2000, 8000])),

@@ -196,7 +196,7 @@ fn a_host_is_back_in_its_groups_soon_though_its_first_copied_log_is_lost() {
 fn a_host_is_back_in_its_groups_soon_though_its_first_segment_is_lost() {
     cov_mark::check!(segment_fetch_timed_out);
     for (at, target) in [(9500, LEADER), (10_500, OTHER_FOLLOWER)] {
-        sweep(3, 6, |cell, _| {
+        sweep(3, 40, |cell, _| {
             (cell.fault_mode, cell.config.compact_every) = (FaultMode::OneAtATime, ms(700));
             let blink = fault(5000, Fault::Damage(Damage::Wipe), LEADER, 1500);
             cell.faults = vec![blink, fault(at, Fault::Kill, target, 13_900 - at)];

@@ -17,6 +17,7 @@ impl Host {
     /// this host.
     pub(super) fn on_peer(&mut self, from: NodeId, body: &[u8]) {
         let cx = &mut self.cx;
+        cx.failure_detector.on_message(from, cx.now);
         match cx.formats.newest.read_tagged(body) {
             Ok((format, message)) => {
                 cx.formats.advance_to(format, &mut cx.wal);
@@ -36,6 +37,20 @@ impl Host {
         }
     }
 
+    /// Starts elections in the groups led by each host that has fallen silent.
+    pub(super) fn suspect_silent_hosts(&mut self) {
+        for host in self.cx.failure_detector.check(self.cx.now) {
+            cov_mark::hit!(host_suspected);
+            tracing::info!(%host, "suspecting a silent host");
+            self.on_peer_lost(host);
+        }
+    }
+
+    pub(super) fn on_peer_lost(&mut self, host: NodeId) {
+        let now = self.cx.now;
+        self.replicas.each_active(|group| group.consensus.on_peer_lost(host, now));
+    }
+
     fn on_peer_message(&mut self, from: NodeId, message: PeerMessage) {
         let cx = &mut self.cx;
         match message {
@@ -45,6 +60,8 @@ impl Host {
                     cx.cell.on_status(cx.now, from, status);
                 }
             }
+            // Its arrival has been noted, like that of any other message.
+            PeerMessage::Heartbeat(_) => {}
             PeerMessage::Bulletin(bulletin) => self.on_bulletin(from, bulletin),
             PeerMessage::Superseded(incarnation) => self.on_superseded(from, incarnation),
             PeerMessage::Goodbye { run } => self.on_goodbye(from, run),

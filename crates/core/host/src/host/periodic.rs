@@ -46,6 +46,7 @@ impl Host {
         self.periodic.next_status = now + STATUS_EVERY;
         self.cx.check_network();
         self.report_status();
+        self.cx.failure_detector.follow(&self.cx.cell, now);
         self.replace_lost_key_group();
         self.found_key_group_if_first();
         if now >= self.periodic.next_tidy {
@@ -115,6 +116,7 @@ impl Host {
             awaits_a_group: self.awaits_a_group(),
             key_group: self.cx.cell.key_group,
             holds_key_group: self.key_groups().map(|(id, _)| id).min(),
+            failure_timeout: Some(self.cx.config.failure_timeout),
         };
         let cx = &mut self.cx;
         cx.cell.on_status(cx.now, cx.config.id, status);

@@ -7,7 +7,7 @@
 
 use super::Leading;
 use crate::Health;
-use crate::cell::Cell;
+use crate::cell::{Cell, SETTLED_AFTER};
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
 
@@ -106,7 +106,10 @@ impl Leading<'_> {
 
     fn successor(&self, reason: Reason) -> Option<NodeId> {
         let (cell, now, members) = (&self.cx.cell, self.cx.now, &self.consensus.members);
-        let is_ready = |&host: &NodeId| host != cell.me && self.consensus.keeps_up(host, now);
+        let detector = &self.cx.failure_detector;
+        let is_ready = |&host: &NodeId| {
+            host != cell.me && self.consensus.keeps_up(host, now) && !detector.is_suspected(host)
+        };
         let is_slow =
             |host| cell.response_time(host) > cell.quorum_response_time(now, members) + NEGLIGIBLE;
         if reason == Reason::Homecoming {
@@ -115,7 +118,8 @@ impl Leading<'_> {
                 cov_mark::hit!(home_is_too_slow_to_lead);
                 return None;
             }
-            return cell.is_settled(now, home).then_some(home);
+            let has_stalled = detector.was_suspected_within(home, SETTLED_AFTER, now);
+            return (cell.is_settled(now, home) && !has_stalled).then_some(home);
         }
         // Hosts whose disks are all about as slow would otherwise pass the group round and round.
         let is_any_help = |&host: &NodeId| {

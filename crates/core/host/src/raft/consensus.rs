@@ -5,19 +5,25 @@ use crate::context::Context;
 use crate::group::command::Command;
 use crate::leader::HandoverBackoff;
 use crate::leader::pace::Arrivals;
-use crate::raft::election::{ElectionTimer, HEARTBEAT_EVERY, QUORUM_RESPONSES, QUORUM_TIMEOUT};
+use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
 use crate::raft::members::{Change, Members};
 use crate::recovery::restart::Standing;
 use crate::wire::{self, GroupMessage, Kind, RaftMessage};
+use ironfield_protocol::upstream::GROUP_HEARTBEAT_INTERVAL;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, StateRole};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// A follower that has answered this recently is in touch.
-const IN_TOUCH: Duration = Duration::from_millis(300);
+/// A leader steps down when no majority has answered it for this long and a few response times.
+const QUORUM_TIMEOUT: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(5);
+const QUORUM_RESPONSES: u32 = 3;
+
+/// A follower that has answered this recently is in touch. This is no lease: the follower may have
+/// helped to elect another leader since, so it only guides handovers and reports on health.
+const IN_TOUCH: Duration = QUORUM_TIMEOUT.checked_div(2).unwrap();
 
 const KEEPING_UP_ENTRIES: u64 = 16;
 
@@ -84,7 +90,7 @@ impl Consensus {
             last_change: config.applied,
             held: VecDeque::new(),
             newest_batch,
-            timer: ElectionTimer::new(cx.now),
+            timer: ElectionTimer::new(cx.now, cx.config.failure_timeout),
             last_leader: None,
             arrivals: Arrivals::new(cx.now),
             handed_over: false,
@@ -142,26 +148,41 @@ impl Consensus {
         if !self.admits(from, &mut message, cx) {
             return;
         }
-        let (term, last) = (self.term(), self.log().last());
+        let (term, vote, last) = (self.term(), self.node.raft.vote, self.log().last());
         // Errors are about senders that are no longer members.
         let _ = self.node.step(message.to_raft(from, cx.me()));
 
         let current = message.term == self.term();
         match message.kind {
             Kind::Append | Kind::Heartbeat if current => {
-                self.timer.heard_leader(cx.now);
+                self.timer.on_leader_heard(from, cx.now);
                 (self.last_leader, self.handed_over) = (Some(from), false);
             }
             Kind::Appended | Kind::HeartbeatHeard if current && self.is_leader() => {
                 self.on_answer(from, &message, cx);
             }
-            // The leader is gone and the asker cannot win, so there is no use in waiting our turn.
-            Kind::AskPreVote if message.at < last && !self.is_leader() => self.timer.expire(cx.now),
+            // The leader's last entry reached this replica but not the first in line.
+            Kind::AskPreVote if message.at < last && !self.is_leader() => {
+                cov_mark::hit!(stood_for_a_rival_with_a_shorter_log);
+                self.timer.on_hopeless_rival(cx.now);
+            }
+            // The leader had only stalled, and appended between the pre-vote and the vote. The new
+            // term has deposed it all the same, so somebody who can win must stand at once.
+            Kind::AskVote if message.at < last && self.term() > term => {
+                cov_mark::hit!(candidate_overtaken_by_the_old_leader);
+                self.handed_over = false;
+                self.timer.on_hopeless_rival(cx.now);
+            }
             _ if self.term() > term => {
                 self.handed_over = message.kind == Kind::TakeOver;
-                self.timer.voting(cx.now, &mut cx.rng);
+                self.timer.on_election(cx.now, &mut cx.rng);
             }
             _ => {}
+        }
+        let candidate = self.node.raft.vote;
+        if candidate != raft::INVALID_ID && (self.term(), candidate) != (term, vote) {
+            let response_time = cx.cell.quorum_response_time(cx.now, &self.members);
+            self.timer.on_vote_cast(NodeId(candidate as u32), cx.now, response_time);
         }
     }
 
@@ -186,10 +207,16 @@ impl Consensus {
                     message.commit.index.min(if matches { log.last_index() } else { 0 });
                 true
             }
-            Kind::AskPreVote => !self.is_leader() && !self.timer.sticks_to_leader(cx.now),
+            Kind::AskPreVote => !self.is_leader() && !self.sticks_to_another(cx),
             Kind::TakeOver => !cx.should_not_lead(),
             Kind::HeartbeatHeard | Kind::PreVote | Kind::AskVote | Kind::Vote => true,
         }
+    }
+
+    /// Whether this replica supports a leader or a candidate whose host still seems to be alive.
+    fn sticks_to_another(&self, cx: &Context) -> bool {
+        let supported = self.timer.supported(cx.now);
+        supported.is_some_and(|host| !cx.failure_detector.has_missed_a_heartbeat(host, cx.now))
     }
 
     fn on_answer(&mut self, from: NodeId, answer: &RaftMessage, cx: &mut Context) {
@@ -217,14 +244,15 @@ impl Consensus {
         }
     }
 
-    pub fn on_peer_closed(&mut self, peer: NodeId, now: Time) {
+    /// That host is suspected of having died, or its connection has been reset.
+    pub fn on_peer_lost(&mut self, peer: NodeId, now: Time) {
         if self.leader() == Some(peer) {
-            self.timer.expire(now);
+            self.timer.on_leader_lost(now);
         }
     }
 
     pub fn campaign(&mut self, cx: &mut Context) {
-        self.timer.asked_around(cx.now, &mut cx.rng);
+        self.timer.on_pre_vote_sent(cx.now, &mut cx.rng);
         self.handed_over = false;
         // Only a leader dismisses a replaced replica, and it may be no voter that this one knows.
         let leader = cx.cell.last_leader(self.group).filter(|&leader| leader != cx.me());
@@ -244,11 +272,11 @@ impl Consensus {
 
     pub fn deadline(&self, cx: &Context) -> Time {
         if self.is_leader() {
-            return self.last_sent + HEARTBEAT_EVERY;
+            return self.last_sent + GROUP_HEARTBEAT_INTERVAL;
         }
         // The time that an election is given follows measurements, which may fall meanwhile.
         let look_again =
-            if self.timer.is_voting() { cx.now + HEARTBEAT_EVERY } else { Time::NEVER };
+            if self.timer.is_voting() { cx.now + GROUP_HEARTBEAT_INTERVAL } else { Time::NEVER };
         self.campaign_due(cx).min(look_again)
     }
 
@@ -261,7 +289,7 @@ impl Consensus {
         let place = ahead.filter(|&&voter| Some(voter) != self.last_leader).count() as u32;
         let reluctance = if cx.should_not_lead() { RELUCTANCE } else { 0 };
         let response_time = || cx.cell.quorum_response_time(cx.now, &self.members);
-        self.timer.due(place + reluctance, response_time).max(cx.unsure_until)
+        self.timer.due(place, reluctance, response_time).max(cx.unsure_until)
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -279,7 +307,8 @@ impl Consensus {
         if self.has_lost_its_majority(since, cx) {
             tracing::warn!(group = %self.group, "stepping down: no majority answers");
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
-            (self.timer, self.leading_since) = (ElectionTimer::new(cx.now), None);
+            self.timer.reset(cx.now);
+            self.leading_since = None;
         } else if cx.now >= self.deadline(cx) || self.is_probing_in_vain(cx.now) {
             self.node.ping();
             self.last_sent = cx.now;
@@ -315,7 +344,7 @@ impl Consensus {
             followers.any(|(_, progress)| progress.is_paused() || progress.next_idx <= base);
         let due = stuck && now >= self.next_probe;
         if due {
-            self.next_probe = now + HEARTBEAT_EVERY / 2;
+            self.next_probe = now + GROUP_HEARTBEAT_INTERVAL / 2;
         }
         due
     }

@@ -1,62 +1,75 @@
-//! When a follower stands for election.
+//! When a follower stands for election, and when it helps another to do so.
 //!
 //! Raft's own timers are random, and their tail is over the 2 s that a failover may take. Ours are
-//! fixed and staggered by each replica's place in the line of succession, so the first try wins.
+//! fixed, and each replica waits according to its place in the line of succession, so the first
+//! attempt wins.
 //!
-//! The constants are for healthy hosts on a local network. Wherever a replica waits for others to
-//! answer, it also allows a multiple of their measured *response time*: a round trip and a sync. So
-//! no disk or link is too slow for an election to finish, whatever values the constants have.
+//! A follower usually learns that its leader is gone from the host's
+//! [failure detector](crate::cell::failure_detector), or because a connection is reset. The group's
+//! own timeout is the fallback. It covers a leader that has stopped leading on a host that is still
+//! alive, and a cell that is too old to send heartbeats between hosts.
+//!
+//! The fixed times suit healthy hosts on a local network. Wherever a replica waits for others to
+//! answer, it also allows a multiple of their measured *response time*, which is a round trip and a
+//! sync. So no disk or link is too slow for an election to finish.
 
 use fastrand::Rng;
-use ironfield_protocol::Time;
+use ironfield_protocol::upstream::{ELECTION_TIMEOUT, GROUP_HEARTBEAT_INTERVAL};
+use ironfield_protocol::{NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
 
-/// A leader that has had nothing to append for this long sends a heartbeat. It is just over a
-/// period at the usual rate, so a busy group needs none.
-pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(120);
-
-/// The first in line stands after three missed messages.
-const TIMEOUT: Duration = Duration::from_millis(370);
-const STAGGER: Duration = Duration::from_millis(100);
-
-/// A replica that has heard from its leader this recently helps nobody to unseat it.
-const LEADER_STICKINESS: Duration = Duration::from_millis(250);
-
-/// A leader that no majority has answered for this long, and a few response times, steps down.
-pub const QUORUM_TIMEOUT: Duration = Duration::from_millis(600);
-pub const QUORUM_RESPONSES: u32 = 3;
+/// A follower that has heard from its leader this recently ignores pre-votes, so one follower with a
+/// bad link cannot unseat a leader. It ends one heartbeat before the first in line stands.
+const LEADER_STICKINESS: Duration = ELECTION_TIMEOUT.saturating_sub(GROUP_HEARTBEAT_INTERVAL);
 
 /// An election is given this many response times, in percent. It takes a sync at the candidate and
 /// one at a voter, each perhaps behind another. The spread breaks ties between slow candidates.
 const ELECTION_RESPONSES_PERCENT: Range<u32> = 400..650;
 
+const STEP_MAX: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(3);
 
 pub struct ElectionTimer {
-    sticky_until: Time,
+    /// How much later than its predecessor in the line each replica stands.
+    step: Duration,
+    /// The leader or candidate that this replica supports against all others, and until when.
+    supports: Option<(NodeId, Time)>,
     /// When the first in line should stand.
     due: Time,
-    /// Real elections in a row that brought no leader.
+    /// Those ahead in the line are known to be unable to win.
+    goes_first: bool,
+    /// How many real elections in a row have brought no leader.
     failures: u32,
     /// While a real election is under way, the response times that it is given, in percent.
     responses_percent: Option<u32>,
 }
 
 impl ElectionTimer {
-    pub fn new(now: Time) -> ElectionTimer {
+    pub fn new(now: Time, failure_timeout: Duration) -> ElectionTimer {
         ElectionTimer {
-            sticky_until: now,
-            due: now + TIMEOUT,
+            // Two followers suspect a host at most a quarter of its timeout apart. With a longer
+            // step they never stand together, which would split the vote.
+            step: (failure_timeout / 2).min(STEP_MAX),
+            supports: None,
+            due: now + ELECTION_TIMEOUT,
+            goes_first: false,
             failures: 0,
             responses_percent: None,
         }
     }
 
-    /// `place` is how many replicas should get their chance before this one.
-    pub fn due(&self, place: u32, response_time: impl FnOnce() -> Duration) -> Time {
+    /// When this replica should stand. `place` is the number of replicas ahead of it in the line,
+    /// and it waits `extra_steps` longer still.
+    pub fn due(
+        &self,
+        place: u32,
+        extra_steps: u32,
+        response_time: impl FnOnce() -> Duration,
+    ) -> Time {
+        let steps = extra_steps + if self.goes_first { 0 } else { place };
         let allowance = self.responses_percent.map(|percent| response_time() * percent / 100);
-        self.due + STAGGER * place + allowance.unwrap_or_default()
+        self.due + self.step * steps + allowance.unwrap_or_default()
     }
 
     pub fn is_voting(&self) -> bool {
@@ -65,34 +78,55 @@ impl ElectionTimer {
 
     /// Whether an election is still under way after the time that healthy hosts would need.
     pub fn is_in_overtime(&self, now: Time) -> bool {
-        self.is_voting() && now > self.due + TIMEOUT
+        self.is_voting() && now > self.due + ELECTION_TIMEOUT
     }
 
-    pub fn sticks_to_leader(&self, now: Time) -> bool {
-        now < self.sticky_until
+    /// The leader or candidate for whose sake this replica ignores pre-votes, if there is one.
+    pub fn supported(&self, now: Time) -> Option<NodeId> {
+        self.supports.filter(|&(_, until)| now < until).map(|(host, _)| host)
     }
 
-    pub fn heard_leader(&mut self, now: Time) {
-        *self = ElectionTimer { sticky_until: now + LEADER_STICKINESS, ..ElectionTimer::new(now) };
+    /// Forgets all elections and leaders so far, and waits for a whole timeout.
+    pub fn reset(&mut self, now: Time) {
+        *self = ElectionTimer { step: self.step, ..ElectionTimer::new(now, Duration::ZERO) };
     }
 
-    /// There is no leader to wait for.
-    pub fn expire(&mut self, now: Time) {
-        self.sticky_until = now;
+    pub fn on_leader_heard(&mut self, leader: NodeId, now: Time) {
+        self.reset(now);
+        self.supports = Some((leader, now + LEADER_STICKINESS));
+    }
+
+    /// The leader is gone, so the replicas stand in their order without waiting for the timeout.
+    pub fn on_leader_lost(&mut self, now: Time) {
+        self.supports = None;
         self.due = self.due.min(now);
     }
 
-    /// A pre-vote disturbs nobody, so it can be repeated quickly.
-    pub fn asked_around(&mut self, now: Time, rng: &mut Rng) {
-        self.due = now + STAGGER + Duration::from_millis(rng.u64(..50));
-        self.responses_percent = None;
+    /// Another replica has stood with a shorter log than this one's, so it will not get this vote.
+    pub fn on_hopeless_rival(&mut self, now: Time) {
+        self.on_leader_lost(now);
+        (self.goes_first, self.responses_percent) = (true, None);
+    }
+
+    /// A pre-vote disturbs nobody, so it can be repeated soon.
+    pub fn on_pre_vote_sent(&mut self, now: Time, rng: &mut Rng) {
+        self.due = now + self.step + self.step * rng.u32(..50) / 100;
+        (self.goes_first, self.responses_percent) = (false, None);
     }
 
     /// A real election is under way, here or elsewhere.
-    pub fn voting(&mut self, now: Time, rng: &mut Rng) {
-        let wait = (TIMEOUT * (1 << self.failures.min(4))).min(BACKOFF_MAX);
-        self.due = now + wait + Duration::from_millis(rng.u64(..100));
+    pub fn on_election(&mut self, now: Time, rng: &mut Rng) {
+        let wait = (ELECTION_TIMEOUT * (1 << self.failures.min(4))).min(BACKOFF_MAX);
+        self.due = now + wait + self.step * rng.u32(..100) / 100;
+        self.goes_first = false;
         self.responses_percent = Some(rng.u32(ELECTION_RESPONSES_PERCENT));
         self.failures += 1;
+    }
+
+    /// This replica has voted, perhaps for itself. It gives that candidate the time to win, since
+    /// an old leader that wakes from a stall has the longest log, and would otherwise stand again.
+    pub fn on_vote_cast(&mut self, candidate: NodeId, now: Time, response_time: Duration) {
+        let to_win = self.step + response_time * ELECTION_RESPONSES_PERCENT.start / 100;
+        self.supports = Some((candidate, now + to_win));
     }
 }

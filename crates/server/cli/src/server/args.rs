@@ -2,6 +2,7 @@
 
 use super::advertise::AdvertiseArgs;
 use clap::value_parser;
+use ironfield_core_host::{FAILURE_TIMEOUT_MAX, FAILURE_TIMEOUT_MIN};
 use ironfield_protocol::{CellId, NodeId};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -139,6 +140,9 @@ pub struct ReplicaArgs {
     /// No new match is placed on a host that holds this many replicas [default: 30000]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Tuning")]
     pub rooms_max: Option<u32>,
+    /// A host that is silent this long loses the groups that it leads: 40 to 400 [default: 100]
+    #[arg(long, value_parser = failure_timeout, help_heading = "Tuning")]
+    pub failure_timeout_ms: Option<Duration>,
     /// A host that is silent this long has its replicas made elsewhere [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub replace_after_s: Option<Duration>,
@@ -214,6 +218,14 @@ fn span(text: &str, unit_s: f64) -> Result<Duration, String> {
 
 fn seconds(text: &str) -> Result<Duration, String> {
     span(text, 1.0)
+}
+
+fn failure_timeout(text: &str) -> Result<Duration, String> {
+    let (least, most) = (FAILURE_TIMEOUT_MIN, FAILURE_TIMEOUT_MAX);
+    let timeout = text.parse().ok().map(Duration::from_millis);
+    timeout.filter(|timeout| (least..=most).contains(timeout)).ok_or_else(|| {
+        format!("it must be a whole number from {} to {}", least.as_millis(), most.as_millis())
+    })
 }
 
 fn days(text: &str) -> Result<Duration, String> {

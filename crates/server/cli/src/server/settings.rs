@@ -140,6 +140,7 @@ impl ReplicaArgs {
         let mut config = ironfield_core_host::Config::new(node.id, node.cell, 0);
         set(&mut config.rooms_per_group, self.rooms_per_group.map(|count| count as usize));
         set(&mut config.rooms_max, self.rooms_max.map(|count| count as usize));
+        set(&mut config.failure_timeout, self.failure_timeout_ms);
         set(&mut config.replace_after, self.replace_after_s);
         set(&mut config.compact_every, self.compact_every_s);
         set(&mut config.linger, self.linger_s);

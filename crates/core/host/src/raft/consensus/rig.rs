@@ -6,7 +6,7 @@ use crate::group::state::State;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
 use crate::raft::members::Members;
 use crate::wire::{self, GroupMessage, Kind, PeerMessage, RaftMessage};
-use crate::{Config, Effect, Job, Member};
+use crate::{Config, Effect, FAILURE_TIMEOUT_MAX, Job, Member};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time, frame};
 use std::time::Duration;
 
@@ -45,7 +45,8 @@ pub fn message(kind: Kind, term: u64, at: Position) -> RaftMessage {
 /// Host `me` of a cell of three, in which nobody is ever given up.
 pub fn context(me: u32) -> Context {
     let config = Config::new(NodeId(me), CellId(0), 7);
-    let config = Config { replace_after: Duration::from_secs(3600), ..config };
+    let (replace_after, failure_timeout) = (Duration::from_secs(3600), FAILURE_TIMEOUT_MAX);
+    let config = Config { replace_after, failure_timeout, ..config };
     let mut cx = Context::new(config, Default::default(), Time::ZERO);
     let member = |id| Member { id: NodeId(id), machine: id.to_string(), zone: String::new() };
     cx.cell.set_roster(Time::ZERO, [1, 2, 3].map(member).into());

@@ -118,7 +118,7 @@ fn a_follower_stands_at_once_when_its_leaders_connection_closes() {
     for (closed, stands_after) in [(1, 1), (3, 370)] {
         let mut rig = Rig::follower(2, &[]);
         rig.hear(1, heartbeat(2, 1));
-        rig.consensus.on_peer_closed(NodeId(closed), rig.cx.now);
+        rig.consensus.on_peer_lost(NodeId(closed), rig.cx.now);
         assert_eq!(rig.ms_until(Kind::AskPreVote), Some(stands_after));
         assert!((100..=150).contains(&rig.ms_until(Kind::AskPreVote).unwrap()));
     }

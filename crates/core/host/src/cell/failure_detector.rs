@@ -1,0 +1,149 @@
+//! Notices that another host has died, sooner than any one group could.
+//!
+//! A group's leader speaks about once a turn, so its followers need several turns to be sure that
+//! it is gone. A host, however, leads many groups, and one stream of heartbeats can vouch for all of
+//! them. Each host therefore sends something to every other several times in each *failure
+//! timeout*. Any message will do, so a busy host sends few heartbeats or none.
+//!
+//! A host that has been silent for its timeout is *suspected*, and the groups that it leads hold
+//! elections. A suspicion may be wrong, since a machine can stall and then go on. That costs an
+//! election and never a turn: Raft is safe whenever elections are held, and nothing here is a lease.
+
+use crate::FAILURE_TIMEOUT_MAX;
+use crate::cell::Cell;
+use crate::outbox::Outbox;
+use crate::wire::PeerMessage;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{NodeId, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A host speaks this many times in each failure timeout. It can stall for the other three quarters
+/// of the timeout without being suspected.
+const HEARTBEATS_PER_TIMEOUT: u32 = 4;
+
+pub struct FailureDetector {
+    /// This host's own failure timeout.
+    timeout: Duration,
+    peers: BTreeMap<NodeId, Watched>,
+    last_check: Time,
+}
+
+struct Watched {
+    last_heard: Time,
+    last_sent: Time,
+    /// The silence after which it is suspected. This is `None` until it has promised heartbeats,
+    /// which no host does while the cell uses format 1.
+    timeout: Option<Duration>,
+    last_suspected: Option<Time>,
+    is_suspected: bool,
+}
+
+impl Watched {
+    fn new(now: Time) -> Watched {
+        let (timeout, last_suspected) = (None, None);
+        Watched { last_heard: now, last_sent: now, timeout, last_suspected, is_suspected: false }
+    }
+
+    fn suspicion_due(&self) -> Time {
+        let timeout = self.timeout.filter(|_| !self.is_suspected);
+        timeout.map_or(Time::NEVER, |timeout| self.last_heard + timeout)
+    }
+}
+
+impl FailureDetector {
+    pub fn new(timeout: Duration, now: Time) -> FailureDetector {
+        FailureDetector { timeout, peers: BTreeMap::new(), last_check: now }
+    }
+
+    fn heartbeat_interval(&self) -> Duration {
+        self.timeout / HEARTBEATS_PER_TIMEOUT
+    }
+
+    /// Takes the list of hosts, their timeouts and their round trips from the cell.
+    pub fn follow(&mut self, cell: &Cell, now: Time) {
+        self.peers.retain(|&host, _| cell.get(host).is_some());
+        let longest = FAILURE_TIMEOUT_MAX.max(self.timeout);
+        for host in cell.others() {
+            // Hosts may be configured differently, as they are while the setting is being changed.
+            // A slow link also spaces messages unevenly, so its round trip is added.
+            let theirs = cell.get(host).and_then(|peer| peer.status.failure_timeout);
+            let timeout =
+                theirs.map(|theirs| theirs.clamp(self.timeout, longest) + cell.round_trip(host));
+            self.peers.entry(host).or_insert(Watched::new(now)).timeout = timeout;
+        }
+    }
+
+    pub fn on_message(&mut self, from: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&from) {
+            (peer.last_heard, peer.is_suspected) = (now, false);
+        }
+    }
+
+    /// Returns the hosts that have become suspected since the last call.
+    pub fn check(&mut self, now: Time) -> Vec<NodeId> {
+        // This host wakes at least once in each interval, so it has not been running for the rest.
+        // That time is not held against the others: their messages may be waiting to be read.
+        let since_last_check = now - std::mem::replace(&mut self.last_check, now);
+        let stalled_for = since_last_check.saturating_sub(self.heartbeat_interval());
+        let mut suspects = Vec::new();
+        for (&host, peer) in &mut self.peers {
+            let was_overdue = now >= peer.suspicion_due();
+            peer.last_heard = now.min(peer.last_heard + stalled_for);
+            if now >= peer.suspicion_due() {
+                (peer.is_suspected, peer.last_suspected) = (true, Some(now));
+                suspects.push(host);
+            } else if was_overdue {
+                cov_mark::hit!(own_stall_not_held_against_a_peer);
+            }
+        }
+        suspects
+    }
+
+    /// Call this last in each pass, so that it sees what is about to be sent anyway.
+    pub fn send_heartbeats(&mut self, now: Time, out: &mut Outbox) {
+        let Some(format) = Needs::met_by(Format::current()) else { return };
+        let interval = self.heartbeat_interval();
+        for (_, peer) in self.peers.iter_mut().filter(|(host, _)| out.has_live_frames(**host)) {
+            peer.last_sent = now;
+        }
+        if self.peers.values().any(|peer| now - peer.last_sent >= interval) {
+            // Those that are due soon go too, so that one wake-up serves all of them.
+            for (&host, peer) in &mut self.peers {
+                if now - peer.last_sent >= interval / 2 {
+                    peer.last_sent = now;
+                    out.peer(host, &PeerMessage::Heartbeat(format));
+                }
+            }
+        }
+    }
+
+    /// When `check` and `send_heartbeats` must next be called, in a cell that uses `format`.
+    pub fn deadline(&self, format: Format) -> Time {
+        let due =
+            |peer: &Watched| peer.suspicion_due().min(peer.last_sent + self.heartbeat_interval());
+        let has_heartbeats = Needs::<2>::met_by(format).is_some();
+        self.peers.values().map(due).min().filter(|_| has_heartbeats).unwrap_or(Time::NEVER)
+    }
+
+    /// Whether that host has been silent for half of its timeout, and so has missed a heartbeat.
+    ///
+    /// Two followers may have last heard their leader an interval apart. So when the first suspects
+    /// it, the second may not do so yet, but this is already true there.
+    pub fn has_missed_a_heartbeat(&self, host: NodeId, now: Time) -> bool {
+        self.peers.get(&host).is_some_and(|peer| {
+            peer.timeout.is_some_and(|timeout| now - peer.last_heard >= timeout / 2)
+        })
+    }
+
+    /// Whether that host is suspected now, or became suspected less than `span` ago.
+    pub fn was_suspected_within(&self, host: NodeId, span: Duration, now: Time) -> bool {
+        self.peers.get(&host).is_some_and(|peer| {
+            peer.is_suspected || peer.last_suspected.is_some_and(|at| now - at < span)
+        })
+    }
+
+    pub fn is_suspected(&self, host: NodeId) -> bool {
+        self.peers.get(&host).is_some_and(|peer| peer.is_suspected)
+    }
+}
