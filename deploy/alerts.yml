@@ -62,6 +62,14 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot repair some of its old turns" }
 
+      - alert: IronfieldCellNearlyFull
+        expr: >
+          ironfield_cell_clients > 0.8 * ironfield_cell_clients_max
+            or ironfield_cell_rooms > 0.8 * ironfield_cell_rooms_max
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The cell of {{ $labels.instance }} is near what it could carry with a machine down" }
+
       - alert: IronfieldTurningClientsAway
         expr: rate(ironfield_edge_overloaded_total[2m]) > 0
         for: 5m

@@ -8,7 +8,7 @@ use crate::{ConnId, Settings};
 use std::collections::BTreeMap;
 
 /// Spectators and standbys stop at this share of a limit, which leaves room for players who fail over.
-const NON_PLAYERS_STOP_AT_PERCENT: usize = 85;
+pub const NON_PLAYERS_STOP_AT_PERCENT: usize = 85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -80,6 +80,11 @@ impl Capacity {
             // A client with a socket frees a place under both limits.
             (verdict, _) => verdict,
         }
+    }
+
+    /// How many players and spectators have a socket of their own.
+    pub fn socket_clients(&self) -> usize {
+        self.with_sockets.players + self.with_sockets.spectators.len()
     }
 
     pub fn insert(&mut self, claim: Claim, conn: ConnId) {

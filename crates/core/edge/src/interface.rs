@@ -112,6 +112,8 @@ impl Default for Settings {
 pub struct Stats {
     pub players: usize,
     pub spectators: usize,
+    /// How many of those players and spectators have a socket of their own.
+    pub socket_clients: usize,
     pub standbys: usize,
     pub unauthenticated: usize,
     pub feeds: usize,

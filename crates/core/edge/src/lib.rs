@@ -39,6 +39,7 @@ mod unsaved;
 mod upkeep;
 mod upstream;
 
+pub use capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use interface::{Carrier, ConnId, Job, Settings, Source, Stats, Task, UpstreamEffect, refusal};
 
 use ironfield_protocol::ticket::{Grant, TicketKeys};
@@ -136,6 +137,7 @@ impl Edge {
         Stats {
             players: self.capacity.all.players,
             spectators: self.capacity.all.spectators.len(),
+            socket_clients: self.capacity.socket_clients(),
             standbys: self.standbys.len(),
             unauthenticated: self.gate.len(),
             feeds: self.feeds.len(),

@@ -26,7 +26,7 @@ use crate::inspect::ActiveReplica;
 use crate::raft::log::Log;
 use crate::recovery::Recovery;
 use crate::recovery::restart::Receipts;
-use crate::{Config, Effect, Input, Restored, Stats};
+use crate::{Config, Effect, GroupSize, Input, Restored, Stats};
 use allocation::Allocations;
 use bulletin::UnsavedOrder;
 use founding::Founding;
@@ -237,5 +237,14 @@ impl Host {
     /// The host's metrics. The gauges are up to 100 ms old.
     pub fn stats(&self) -> Stats {
         self.cx.stats
+    }
+
+    /// The size of each group that this host leads.
+    pub fn led_groups(&self) -> Vec<GroupSize> {
+        let sizes = self.replicas.active().filter_map(|group| {
+            let (id, rooms) = (group.consensus.group, group.state.len() as u32);
+            Some(GroupSize { id, rooms, seats: group.leader()?.live_seats() })
+        });
+        sizes.collect()
     }
 }

@@ -295,3 +295,13 @@ pub struct Stats {
     pub matches_archived: u64,
     pub frames_malformed: u64,
 }
+
+/// How much one group holds, as its leader counts it.
+#[derive(Clone, Copy, Debug)]
+pub struct GroupSize {
+    pub id: GroupId,
+    /// All of its rooms, including those that have ended and wait for the archive.
+    pub rooms: u32,
+    /// The seats of its matches that have not ended.
+    pub seats: u32,
+}

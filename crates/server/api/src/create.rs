@@ -1,6 +1,7 @@
 //! Creates a match. [`Creation`] makes the decisions; this module checks the request, carries out
 //! each step over the network, and loads the recorded turns if there are any.
 
+use crate::admission::Demand;
 use crate::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::Inspect;
 use crate::recorded::{Piece, Recorded};
@@ -15,6 +16,7 @@ use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, frame};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 impl Node {
     /// Creates a match, or finds the one that an earlier request with the same `key` created. `log`
@@ -56,8 +58,9 @@ impl Node {
 
     async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
         let (cells, mut rng) = (self.membership.view().cells_for_matches(), fastrand::Rng::new());
+        let mut admission = Admission { seats: wanted.spec.seats, decided: BTreeMap::new() };
         let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
-        // The latest failure to reach a core, which says more to a caller than `Unavailable` does.
+        // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
         let mut failure = None;
         let mut keys_out_of_reach = None;
         loop {
@@ -66,9 +69,17 @@ impl Node {
                     if !after.is_zero() {
                         tokio::time::sleep(after).await;
                     }
+                    // Only a new match is allocated, so a retry gets its match from a full cell too.
+                    if matches!(call, Call::Allocate)
+                        && let Err(no_room) = admission.in_cell(self, cell).await
+                    {
+                        (failure, keys_out_of_reach) = (Some(no_room), None);
+                        step = creation.on_answer(Err(Refusal::Full), clock::now());
+                        continue;
+                    }
                     let is_look_up = matches!(call, Call::FindKey(_));
                     let answer = self.call_cell(cell, &Deliver { to, call }).await;
-                    failure = answer.as_ref().err().cloned();
+                    failure = answer.as_ref().err().map(Error::unavailable);
                     keys_out_of_reach = failure.as_ref().filter(|_| is_look_up).map(|_| cell);
                     creation.on_answer(answer.unwrap_or(Err(Refusal::Unavailable)), clock::now())
                 }
@@ -81,7 +92,7 @@ impl Node {
                     if let (Some(cell), Some(why)) = (keys_out_of_reach, &failure) {
                         return Err(no_key_group(cell, why));
                     }
-                    return Err(failure.map_or_else(|| refusal.into(), Error::unavailable));
+                    return Err(failure.unwrap_or_else(|| refusal.into()));
                 }
             };
         }
@@ -111,6 +122,22 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
          once its two lowest-numbered hosts and all others but one have run: start the absent \
          hosts, or accept their loss with `ironfield admin accept-loss`"
     ))
+}
+
+/// The admission of one new match. Each cell is asked once, however often allocation is retried.
+struct Admission {
+    seats: u8,
+    decided: BTreeMap<CellId, Result<()>>,
+}
+
+impl Admission {
+    async fn in_cell(&mut self, node: &Node, cell: CellId) -> Result<()> {
+        if let Some(decision) = self.decided.get(&cell) {
+            return decision.clone();
+        }
+        let decision = node.admit(cell, Demand::Match { seats: self.seats }).await;
+        self.decided.entry(cell).or_insert(decision).clone()
+    }
 }
 
 /// A digest of the request, which tells a retry from a different request with the same idempotency

@@ -5,6 +5,7 @@
 //! `rpc`), and a request about a match is forwarded to the match's leader (see `leader`).
 
 mod admin;
+mod admission;
 mod archive;
 mod client;
 mod cluster;
@@ -38,8 +39,8 @@ use ironfield_server_host::ArchiveJob;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 use tokio::sync::mpsc;
 
@@ -64,6 +65,8 @@ pub struct Config {
 /// The parts that only a host has.
 pub struct HostConfig {
     pub core: ironfield_server_host::Handle,
+    /// The most replicas of rooms that the core takes.
+    pub rooms_max: usize,
     pub archive: Archive,
     pub archive_jobs: mpsc::Receiver<ArchiveJob>,
 }
@@ -87,11 +90,13 @@ pub struct Node {
     /// Limits the rate at which recorded turns reach this host's core.
     preloading: Pacer,
     audiences: passes::Audiences,
+    reservations: Mutex<admission::Reservations>,
     limits: http::Limits,
 }
 
 struct Host {
     core: ironfield_server_host::Handle,
+    rooms_max: usize,
     archive: Archive,
 }
 
@@ -113,7 +118,9 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let (host, archive_jobs) = host
-        .map(|HostConfig { core, archive, archive_jobs }| (Host { core, archive }, archive_jobs))
+        .map(|HostConfig { core, rooms_max, archive, archive_jobs }| {
+            (Host { core, rooms_max, archive }, archive_jobs)
+        })
         .unzip();
     let node = Arc::new(Node {
         info: membership.me().clone(),
@@ -132,6 +139,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         leaders: Default::default(),
         preloading: Default::default(),
         audiences: Default::default(),
+        reservations: Default::default(),
         limits: Default::default(),
     });
     node.spawn(|node| http::serve(node, listener, tls));

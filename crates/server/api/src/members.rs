@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_membership::heartbeat::{Heartbeat, HeartbeatReply, LocalNode};
-use ironfield_server_membership::{Member, Status};
+use ironfield_server_membership::{Load, Member, Status};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,6 +103,10 @@ impl LocalNode for Node {
         Status { serving: self.is_serving(), edge_threads: self.edge.threads() }
     }
 
+    fn load(&self) -> Load {
+        self.own_load()
+    }
+
     async fn send(&self, url: &str, heartbeat: &Heartbeat) -> Result<HeartbeatReply> {
         self.call_at(url, heartbeat).await
     }
@@ -115,7 +119,7 @@ impl Rpc for Heartbeat {
     async fn handle(self, node: &Node) -> Result<HeartbeatReply> {
         let NodeInfo { id, cell, .. } = node.info;
         let wrong_cell = || Error::bad_request(format_args!("node {id} belongs to cell {cell}"));
-        node.membership.on_heartbeat(self, node.status()).ok_or_else(wrong_cell)
+        node.membership.on_heartbeat(node, self).ok_or_else(wrong_cell)
     }
 }
 

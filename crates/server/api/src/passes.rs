@@ -1,5 +1,6 @@
 //! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
 
+use crate::admission::Demand;
 use crate::edge_list::edges;
 use crate::matches::Inspect;
 use crate::rpc::rendezvous;
@@ -7,12 +8,15 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
-use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
+use ironfield_protocol::{
+    CellId, EdgeAddress, EdgeOrder, MatchId, NodeInfo, PassGeneration, Seat, SeatResult,
+};
 use ironfield_server_membership::Member;
 use ironfield_server_net::clock;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 use std::time::Duration;
+use tokio::time::timeout;
 
 const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
 const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
@@ -27,6 +31,9 @@ const SPECTATORS_PER_EDGE: u32 = 1000;
 const OVERFLOW_CELLS_MAX: usize = 8;
 const OVERFLOW_GATEWAYS_PER_CELL_MAX: usize = 4;
 
+/// Another cell that takes longer than this to admit spectators gets none of them.
+const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The most matches whose audiences one node keeps count of.
 const AUDIENCES_MAX: usize = 65_536;
 
@@ -35,8 +42,11 @@ const AUDIENCES_MAX: usize = 65_536;
 pub struct Audiences(Mutex<HashMap<MatchId, u32>>);
 
 impl Audiences {
-    /// Adds to a match's count, and returns the new count.
-    fn grow(&self, id: MatchId, by: u32) -> u32 {
+    fn of(&self, id: MatchId) -> u32 {
+        self.0.lock().unwrap().get(&id).copied().unwrap_or(0)
+    }
+
+    fn grow(&self, id: MatchId, by: u32) {
         let mut audiences = self.0.lock().unwrap();
         if audiences.len() >= AUDIENCES_MAX {
             // The counts are halved until half of the matches drop out. Only large audiences
@@ -48,7 +58,6 @@ impl Audiences {
         }
         let count = audiences.entry(id).or_default();
         *count = count.saturating_add(by);
-        *count
     }
 }
 
@@ -96,8 +105,10 @@ impl Node {
         let seat = request.seat.map(|seat| (seat, generation(&status, seat)));
         let mut passes = self.seat_passes(&status, seat, lifetime).await?;
         if request.spectators > 0 {
-            let audience = self.audiences.grow(id, request.spectators).max(request.audience);
+            let issued = self.audiences.of(id).saturating_add(request.spectators);
+            let audience = issued.max(request.audience);
             passes.extend(self.view_passes(id, request.spectators, audience, lifetime).await?);
+            self.audiences.grow(id, request.spectators);
         }
         Ok(Passes { passes })
     }
@@ -126,25 +137,43 @@ impl Node {
         let members = self.members(id.cell()).await?;
         let at_home = members.iter().filter(|member| member.status.serving).count();
         let wanted = (audience.div_ceil(SPECTATORS_PER_EDGE) as usize).saturating_sub(at_home);
-        let overflow_gateways = self.overflow_gateways(id, wanted).await;
-        let pass = |_| {
+        let gateways = self.overflow_gateways(id, wanted).await;
+        let draw = |_| gateways.get(fastrand::usize(..(gateways.len() + at_home).max(1)));
+        let overflow = self.admit_overflow((0..count).filter_map(draw).collect()).await;
+        let staying = count - overflow.len() as u32;
+        if staying > 0 {
+            self.admit(id.cell(), Demand::Spectators(staying)).await?;
+        }
+        let mut first_edges: Vec<_> = overflow.into_iter().map(Some).collect();
+        first_edges.resize(count as usize, None);
+        fastrand::shuffle(&mut first_edges);
+        let pass = |first: Option<&NodeInfo>| {
             // Many spectators on the leader's machine would slow the match, so that machine is not
             // preferred.
-            let mut edges = edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
-            if let Some(gateway) =
-                overflow_gateways.get(fastrand::usize(..(overflow_gateways.len() + at_home).max(1)))
-            {
-                edges.insert(0, gateway.clone());
-            }
+            let own = edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
+            let edges = first.map(|gateway| gateway.edge.clone()).into_iter().chain(own).collect();
             let grant = Grant::View { serial: fastrand::u64(..) };
             self.pass(id, grant, PassGeneration::default(), lifetime, edges)
         };
-        Ok((0..count).map(pass).collect())
+        Ok(first_edges.into_iter().map(pass).collect())
+    }
+
+    /// Takes one gateway of another cell for each spectator, and keeps those whose cells have room.
+    async fn admit_overflow<'a>(&self, mut gateways: Vec<&'a NodeInfo>) -> Vec<&'a NodeInfo> {
+        let mut counts = BTreeMap::<CellId, u32>::new();
+        gateways.iter().for_each(|gateway| *counts.entry(gateway.cell).or_default() += 1);
+        let admit = async |(cell, count)| {
+            let decision = timeout(OVERFLOW_TIMEOUT, self.admit(cell, Demand::Spectators(count)));
+            matches!(decision.await, Ok(Ok(()))).then_some(cell)
+        };
+        let willing = join_all(counts.into_iter().map(admit)).await;
+        gateways.retain(|gateway| willing.contains(&Some(gateway.cell)));
+        gateways
     }
 
     /// Up to `wanted` gateways of other cells, to share a large audience. Every node picks the same
     /// ones for a match, so their number stays bounded.
-    async fn overflow_gateways(&self, id: MatchId, wanted: usize) -> Vec<EdgeAddress> {
+    async fn overflow_gateways(&self, id: MatchId, wanted: usize) -> Vec<NodeInfo> {
         if wanted == 0 {
             return Vec::new();
         }
@@ -156,9 +185,9 @@ impl Node {
         let of_cell = |members: &[Member]| {
             let gateways =
                 members.iter().filter(|m| m.status.serving && m.info.peer_address.is_none());
-            let mut edges: Vec<_> = gateways.map(|member| member.info.edge.clone()).collect();
-            edges.sort_by_cached_key(|edge| rendezvous(&id.0, &edge.node.0.to_be_bytes()));
-            edges.into_iter().take(OVERFLOW_GATEWAYS_PER_CELL_MAX)
+            let mut gateways: Vec<_> = gateways.map(|member| member.info.clone()).collect();
+            gateways.sort_by_cached_key(|gateway| rendezvous(&id.0, &gateway.id.0.to_be_bytes()));
+            gateways.into_iter().take(OVERFLOW_GATEWAYS_PER_CELL_MAX)
         };
         cells.iter().flatten().flat_map(|members| of_cell(members)).take(wanted).collect()
     }

@@ -39,7 +39,7 @@ const RPC_TIMEOUT: Duration = Duration::from_secs(60);
 pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// The last part of its URL, which must never change.
     const NAME: &str;
-    /// The format that added this call. A node that does not speak it is not called.
+    /// The format that added this call. Calling an older node fails with `unavailable`.
     const SINCE: Format = Format::FIRST;
     type Response: Serialize + DeserializeOwned + Send;
 
@@ -112,6 +112,8 @@ impl Node {
             self.membership.liveness().on_call(url, sent.is_ok());
             let body =
                 sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
+            // A node that is older than this call has no route for it.
+            let body = body.ok_or_else(|| Error::unavailable(format_args!("{url} is too old")))?;
             match format.read_tagged(&body).map_err(|error| Error::caused_by(url, error))? {
                 (theirs, _) if theirs < format => format = theirs,
                 (_, answer) => return answer,
@@ -119,10 +121,14 @@ impl Node {
         }
     }
 
-    async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Bytes> {
+    /// Returns the body of the response, or `None` if the node has no such route.
+    async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Option<Bytes>> {
         let request = self.request_to_peer(url).await?.body(body);
-        let response = request.timeout(RPC_TIMEOUT).send().await?.error_for_status()?;
-        Ok(response.bytes().await?)
+        let response = request.timeout(RPC_TIMEOUT).send().await?;
+        if response.status() == reqwest::StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        Ok(Some(response.error_for_status()?.bytes().await?))
     }
 
     pub(crate) async fn request_to_peer(

@@ -53,6 +53,14 @@ pub struct Share {
 }
 
 impl Config {
+    /// The most clients of all threads together: in all, and with a socket of their own.
+    pub(crate) fn client_limits(&self) -> (usize, usize) {
+        let (Addresses { tcp, tls, websocket, udp }, thread) = (self.listen, self.share().edge);
+        let with_sockets = tcp.or(tls).or(websocket).map_or(0, |_| thread.socket_clients_max);
+        let in_all = udp.map_or(with_sockets, |_| thread.clients_max);
+        (in_all * self.threads, with_sockets * self.threads)
+    }
+
     pub(crate) fn share(&self) -> Share {
         let for_clients = Descriptors::shares().clients;
         let connections_max = self.tuning.connections_max.div_ceil(self.threads);

@@ -49,6 +49,7 @@ impl Shared {
 /// Dropping it stops the threads, and closes every client's connection without a word.
 pub struct Handle {
     addresses: Addresses,
+    client_limits: (usize, usize),
     shared: Vec<Arc<Shared>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     draining: AtomicBool,
@@ -66,6 +67,7 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,
+        client_limits: config.client_limits(),
         shared: Vec::new(),
         threads: Mutex::default(),
         draining: AtomicBool::new(false),
@@ -85,6 +87,11 @@ impl Handle {
     /// Where it listens, with real ports in place of any 0.
     pub fn addresses(&self) -> Addresses {
         self.addresses
+    }
+
+    /// The most players and spectators that it takes: in all, and with a socket of their own.
+    pub fn client_limits(&self) -> (usize, usize) {
+        self.client_limits
     }
 
     pub fn threads(&self) -> usize {

@@ -19,5 +19,6 @@ mod worker;
 
 pub use config::{Config, Tuning};
 pub use handle::{Handle, start};
+pub use ironfield_core_edge::NON_PLAYERS_STOP_AT_PERCENT;
 pub use ironfield_core_edge::Stats;
 pub use listeners::Addresses;

@@ -131,7 +131,7 @@ impl Driver {
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.membership.versions().advance_to(self.core.format());
-                self.helpers.board.publish(self.core.stats());
+                self.helpers.board.publish(self.core.stats(), self.core.led_groups());
             }
             self.wait(&mut events);
         }

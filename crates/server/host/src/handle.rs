@@ -3,7 +3,7 @@
 use crate::jobs::Scrubbed;
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use crate::stats::Board;
-use ironfield_core_host::{Call, Recording, Refusal, Reply, Stats};
+use ironfield_core_host::{Call, GroupSize, Recording, Refusal, Reply, Stats};
 use ironfield_server_storage::Blob;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -80,6 +80,11 @@ impl Handle {
     /// The host's statistics, at most a few tenths of a second old.
     pub fn stats(&self) -> Stats {
         self.board.latest()
+    }
+
+    /// The size of each group that the host leads, as fresh as its statistics.
+    pub fn led_groups(&self) -> Vec<GroupSize> {
+        self.board.led_groups()
     }
 
     /// Whether every segment on the disk has been read and checked since the host started. The core

@@ -1,13 +1,13 @@
 //! The heartbeats that the nodes of one cell exchange over their APIs.
 //!
-//! A heartbeat carries the sender's own entry, its [`Status`] and a digest of its view. If the
-//! receiver's digest differs, the reply carries all of the receiver's entries. Every node does this
-//! with every host, so the views of a cell converge within a round or two of any change.
+//! A heartbeat carries the sender's own entry, its [`Status`], its [`Load`] and a digest of its
+//! view. If the receiver's digest differs, the reply carries all of the receiver's entries. Every
+//! node does this with every host, so the views of a cell converge soon after any change.
 
-use crate::{Contacts, Entry, Membership, Status};
+use crate::{Contacts, Entry, Load, Membership, Status};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, OptionalSince};
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -20,8 +20,9 @@ const TICK: Duration = Duration::from_millis(200);
 /// How often a node sends a heartbeat although nothing has changed.
 const INTERVAL: Duration = Duration::from_secs(5);
 
-/// The same for a peer that did not answer the last one.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval for a peer that did not answer the last one, and for a host that has yet to hear
+/// of a change of load. A busy node's load changes all the time, so that is not sent at once.
+const SHORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the heartbeats need from the process that they run in.
 pub trait LocalNode: Sync {
@@ -29,6 +30,9 @@ pub trait LocalNode: Sync {
 
     /// What this node says about itself at present.
     fn status(&self) -> Status;
+
+    /// What this node carries at present.
+    fn load(&self) -> Load;
 
     /// Has the node at `url` call [`Membership::on_heartbeat`], and returns the reply.
     fn send(
@@ -38,13 +42,24 @@ pub trait LocalNode: Sync {
     ) -> impl Future<Output = Result<HeartbeatReply, Self::Error>> + Send;
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Heartbeat {
     from: Entry,
     digest: [u8; 32],
     status: Status,
     /// The sender has not yet read the registry, and asks for the list of cells.
     wants_cells: bool,
+    #[serde(default, with = "OptionalSince::<2>")]
+    load: Option<Load>,
+}
+
+impl Heartbeat {
+    /// Whether this says something that peers should hear at once, which `earlier` did not.
+    fn is_urgent_after(&self, earlier: &Heartbeat) -> bool {
+        // The digest covers the sender's own entry.
+        let urgent_parts = |it: &Heartbeat| (it.digest, it.status, it.wants_cells);
+        urgent_parts(self) != urgent_parts(earlier)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +71,8 @@ pub struct HeartbeatReply {
     /// This is empty if the two views agree.
     entries: Vec<Entry>,
     cells: BTreeMap<CellId, Contacts>,
+    #[serde(default, with = "OptionalSince::<2>")]
+    load: Option<Load>,
 }
 
 /// The outcome of [`Membership::introduce`].
@@ -77,13 +94,14 @@ impl Membership {
                 Some(id) = exchanges.next() => { awaited.remove(&id); continue }
                 _ = tick.tick() => {}
             }
-            let heartbeat = self.heartbeat(node.status());
+            let heartbeat = self.heartbeat(node);
             for peer in self.heartbeat_targets() {
-                let interval =
-                    if self.liveness().suspects(&peer) { RETRY_INTERVAL } else { INTERVAL };
-                let last = sent.get(&peer.id);
-                let is_due =
-                    last.is_none_or(|(at, said)| at.elapsed() > interval || *said != heartbeat);
+                let is_due = sent.get(&peer.id).is_none_or(|(at, said)| {
+                    let needs_load = peer.peer_address.is_some() && said.load != heartbeat.load;
+                    let is_soon = needs_load || self.liveness().suspects(&peer);
+                    let interval = if is_soon { SHORT_INTERVAL } else { INTERVAL };
+                    at.elapsed() > interval || heartbeat.is_urgent_after(said)
+                });
                 if is_due && awaited.insert(peer.id) {
                     sent.insert(peer.id, (Instant::now(), heartbeat.clone()));
                     exchanges.push(self.exchange(node, peer, heartbeat.clone()));
@@ -93,18 +111,23 @@ impl Membership {
     }
 
     /// Answers a peer's heartbeat, or returns `None` if the sender belongs to another cell.
-    pub fn on_heartbeat(&self, heartbeat: Heartbeat, own: Status) -> Option<HeartbeatReply> {
+    pub fn on_heartbeat(
+        &self,
+        node: &impl LocalNode,
+        heartbeat: Heartbeat,
+    ) -> Option<HeartbeatReply> {
         if heartbeat.from.info.cell != self.me().cell {
             return None;
         }
-        self.liveness().on_heartbeat(&heartbeat.from.info, heartbeat.status);
+        self.liveness().on_heartbeat(&heartbeat.from.info, heartbeat.status, heartbeat.load);
         self.update(|view| view.merge(heartbeat.from));
         let view = self.view();
         let agrees = view.digest() == heartbeat.digest;
         Some(HeartbeatReply {
             id: self.me().id,
             format_in_use: self.versions().in_use(),
-            status: own,
+            status: node.status(),
+            load: Some(node.load()),
             entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
             cells: if heartbeat.wants_cells { view.contacts.clone() } else { BTreeMap::new() },
         })
@@ -117,7 +140,7 @@ impl Membership {
         url: &str,
     ) -> Result<Introduction, N::Error> {
         let members = self.view().members();
-        let reply = node.send(url, &self.heartbeat(node.status())).await?;
+        let reply = node.send(url, &self.heartbeat(node)).await?;
         if reply.entries.is_empty() && members.iter().any(|member| member.id == reply.id) {
             return Ok(Introduction::AlreadyKnown(reply.id));
         }
@@ -125,10 +148,11 @@ impl Membership {
         Ok(Introduction::Made)
     }
 
-    fn heartbeat(&self, status: Status) -> Heartbeat {
+    fn heartbeat(&self, node: &impl LocalNode) -> Heartbeat {
         let view = self.view();
         let (from, wants_cells) = (view.me().clone(), !view.knows_cells());
-        Heartbeat { from, digest: view.digest(), status, wants_cells }
+        let (status, load) = (node.status(), Some(node.load()));
+        Heartbeat { from, digest: view.digest(), status, wants_cells, load }
     }
 
     /// A host sends to every member. A gateway sends only to hosts, as it never calls a gateway.
@@ -148,13 +172,13 @@ impl Membership {
         heartbeat: Heartbeat,
     ) -> NodeId {
         let sent_at = Instant::now();
-        let status = match self.send_to(node, &peer, &heartbeat).await {
+        let said = match self.send_to(node, &peer, &heartbeat).await {
             Ok(reply) => {
                 self.update(|view| {
                     view.merge_all(reply.entries) | view.adopt_contacts(reply.cells)
                 });
                 self.versions().advance_to(reply.format_in_use);
-                Some(reply.status)
+                Some((reply.status, reply.load))
             }
             Err(error) => {
                 if self.liveness().is_first_failure(peer.id) {
@@ -163,7 +187,7 @@ impl Membership {
                 None
             }
         };
-        self.liveness().on_reply(peer.id, sent_at, status);
+        self.liveness().on_reply(peer.id, sent_at, said);
         peer.id
     }
 

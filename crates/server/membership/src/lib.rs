@@ -20,6 +20,7 @@ mod cache;
 mod etcd;
 pub mod heartbeat;
 mod liveness;
+mod load;
 mod other_cells;
 mod registry;
 mod versions;
@@ -27,6 +28,7 @@ mod view;
 
 pub use etcd::Etcd;
 pub use liveness::{Liveness, Member, Status};
+pub use load::{GroupLoad, Load, NodeLimits, NodeLoad};
 pub use registry::Registry;
 pub use versions::Versions;
 pub use view::{Contacts, Entry, View};
@@ -109,6 +111,18 @@ impl Membership {
             Member { info, status }
         };
         self.view().members().into_iter().map(with_status).collect()
+    }
+
+    /// The members of this node's cell in order of id, each with its latest load. `status` and
+    /// `load` are this node's own.
+    pub fn loads(&self, status: Status, load: Load) -> Vec<NodeLoad> {
+        let own = Arc::new(load);
+        let with_load = |Member { info, status }: Member| {
+            let is_me = info.id == self.me().id;
+            let load = if is_me { Some(own.clone()) } else { self.liveness().load(info.id) };
+            NodeLoad { info, serving: status.serving, load }
+        };
+        self.members(status).into_iter().map(with_load).collect()
     }
 
     fn subscribe(&self) -> watch::Receiver<Arc<View>> {

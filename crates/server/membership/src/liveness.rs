@@ -3,11 +3,11 @@
 //! This only guides which node to try first and where to send clients. Nothing that is saved
 //! depends on it, so being out of date costs time and no more.
 
-use crate::lock;
+use crate::{Load, lock};
 use ironfield_protocol::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// How long an address is suspected after a call to it has failed, unless another succeeds.
@@ -40,6 +40,7 @@ pub struct Liveness {
 #[derive(Default)]
 struct Heard {
     status: Status,
+    load: Option<Arc<Load>>,
     /// When the node's own latest heartbeat arrived.
     heartbeat_at: Option<Instant>,
 }
@@ -72,13 +73,17 @@ impl Liveness {
         Status { serving: said.serving && !self.suspects(node), ..said }
     }
 
+    pub(crate) fn load(&self, node: NodeId) -> Option<Arc<Load>> {
+        lock(&self.statuses).get(&node)?.load.clone()
+    }
+
     /// Whether a failure to reach `node` is worth a line in the log, because it is a new one.
     pub(crate) fn is_first_failure(&self, node: NodeId) -> bool {
         lock(&self.statuses).get(&node).is_none_or(|heard| heard.status.serving)
     }
 
-    pub(crate) fn on_heartbeat(&self, from: &NodeInfo, status: Status) {
-        let heard = Heard { status, heartbeat_at: Some(Instant::now()) };
+    pub(crate) fn on_heartbeat(&self, from: &NodeInfo, status: Status, load: Option<Load>) {
+        let heard = Heard { status, load: load.map(Arc::new), heartbeat_at: Some(Instant::now()) };
         lock(&self.statuses).insert(from.id, heard);
         self.on_call(from.api.as_deref().unwrap_or_default(), true);
     }
@@ -88,12 +93,22 @@ impl Liveness {
     /// A reply and the peer's own heartbeat travel on different connections, so an older reply can
     /// arrive after a newer heartbeat. The heartbeat is believed then. If it is in fact the older
     /// one, no harm is done, because the peer sends another whenever its status changes.
-    pub(crate) fn on_reply(&self, from: NodeId, sent_at: Instant, status: Option<Status>) {
+    pub(crate) fn on_reply(
+        &self,
+        from: NodeId,
+        sent_at: Instant,
+        reply: Option<(Status, Option<Load>)>,
+    ) {
         let mut statuses = lock(&self.statuses);
         let heard = statuses.entry(from).or_default();
-        if heard.heartbeat_at.is_none_or(|at| at < sent_at) {
-            heard.status = status.unwrap_or(Status { serving: false, ..heard.status });
+        if heard.heartbeat_at.is_some_and(|at| at >= sent_at) {
+            return;
         }
+        let (status, load) = reply.unwrap_or_else(|| {
+            let idle = heard.load.as_ref().map(|it| Load { limits: it.limits, ..Load::default() });
+            (Status { serving: false, ..heard.status }, idle)
+        });
+        (heard.status, heard.load) = (status, load.map(Arc::new));
     }
 }
 
@@ -106,10 +121,10 @@ mod tests {
         let peer = NodeInfo { id: NodeId(2), api: Some("http://b".into()), ..NodeInfo::default() };
         let (starting, serving) =
             (Status::default(), Status { serving: true, ..Status::default() });
-        for late_reply in [Some(starting), None] {
+        for late_reply in [Some((starting, None)), None] {
             let (liveness, sent_at) = (Liveness::default(), Instant::now());
-            liveness.on_heartbeat(&peer, serving);
-            liveness.on_reply(peer.id, sent_at, late_reply);
+            liveness.on_heartbeat(&peer, serving, None);
+            liveness.on_reply(peer.id, sent_at, late_reply.clone());
             assert!(liveness.status(&peer).serving);
             liveness.on_reply(peer.id, Instant::now() + Duration::from_secs(1), late_reply);
             assert!(!liveness.status(&peer).serving);

@@ -15,7 +15,9 @@ use crate::archive::peers;
 use crate::rpc::{self, Rpc};
 use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
-use crate::{admin, cluster, create, leader, matches, members, officials, replays, results};
+use crate::{
+    admin, admission, cluster, create, leader, matches, members, officials, replays, results,
+};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, State};
@@ -97,6 +99,7 @@ fn rpcs() -> Vec<Route> {
     vec![
         route::<admin::Drain>(),
         route::<admin::AdminCommand>(),
+        route::<admission::Reserve>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),

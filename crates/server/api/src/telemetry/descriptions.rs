@@ -25,6 +25,10 @@ pub const TIME_LOST_SECONDS: Description = (
 );
 
 const COUNTERS: &[Description] = &[
+    (
+        "ironfield_admission_refusals_total",
+        "Requests for a match or for spectators that a cell had no room for, by kind",
+    ),
     ("ironfield_api_requests_total", "Requests under /v1, by status"),
     (
         "ironfield_edge_turns_overdue_total",
@@ -132,6 +136,20 @@ const GAUGES: &[Description] = &[
     ("process_resident_memory_bytes", "Resident memory"),
     ("ironfield_edge_players", "Players connected here"),
     ("ironfield_edge_spectators", "Spectators connected here"),
+    (
+        "ironfield_edge_socket_clients",
+        "Players and spectators here that have a socket of their own, as all but UDP clients do",
+    ),
+    (
+        "ironfield_cell_clients",
+        "Seats of the cell's live matches, plus its spectators, connected or just admitted",
+    ),
+    (
+        "ironfield_cell_clients_max",
+        "Clients that the cell could carry without one machine; matches stop at 95%, spectators at 85%",
+    ),
+    ("ironfield_cell_rooms", "Rooms in the cell"),
+    ("ironfield_cell_rooms_max", "Rooms that the cell could hold with one machine gone"),
     ("ironfield_edge_standbys", "Players' idle second connections here"),
     ("ironfield_edge_unauthenticated", "Connections that have not shown a ticket yet"),
     (

@@ -3,6 +3,7 @@
 mod descriptions;
 
 use crate::Node;
+use crate::admission::Demand;
 use crate::health::GetReport;
 use crate::rpc::Rpc;
 use descriptions::{COMMIT_SECONDS, CPU_SECONDS, Description, TIME_LOST_SECONDS};
@@ -12,16 +13,16 @@ use metrics_exporter_prometheus::formatting::{write_help_line, write_type_line};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use std::time::Duration;
 
-/// Histograms hold their samples until they are tidied or scraped.
+/// Histograms hold their samples until they are drained by an upkeep or a scrape.
 const UPKEEP_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Metrics(PrometheusHandle);
 
 impl Metrics {
-    /// Once in a process, before anything records.
+    /// Installs the process's recorder. Call it once, before anything records a metric.
     pub fn install() -> anyhow::Result<Metrics> {
-        // Every histogram is of seconds: from 50 µs to 8 s, five steps to a decade.
+        // Every histogram measures seconds. The buckets go from 40 µs to 6.3 s, five to a decade.
         let steps = [10, 16, 25, 40, 63];
         let bounds = (0..6).flat_map(|decade| steps.map(|step| step * 10u64.pow(decade)));
         let buckets: Vec<_> = bounds.skip(3).map(|micros| micros as f64 / 1e6).collect();
@@ -30,6 +31,9 @@ impl Metrics {
         metrics::counter!("ironfield_archive_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);
         metrics::counter!("ironfield_archive_copies_restored_total").absolute(0);
+        for kind in Demand::KINDS {
+            metrics::counter!("ironfield_admission_refusals_total", "kind" => kind).absolute(0);
+        }
         Ok(Metrics(handle))
     }
 
@@ -63,6 +67,7 @@ impl Node {
         gauge!("ironfield_format_in_use").set(version.format_in_use.0);
         gauge!("ironfield_clock_skew_seconds").set(ironfield_server_net::clock::skew_s() as f64);
         gauge!("process_resident_memory_bytes").set(usage.rss_bytes as f64);
+        self.publish_cell_capacity();
 
         let mut text = self.metrics.0.render();
         write_seconds_counter(&mut text, CPU_SECONDS, usage.cpu);

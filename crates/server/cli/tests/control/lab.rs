@@ -146,6 +146,14 @@ impl Lab {
         Api::new(&self.url(id), &self.keys.api_key(), &self.keys.trust())
     }
 
+    /// The value of a metric of node `id`. `name` includes the labels, if it has any.
+    pub fn metric(&self, id: u32, name: &str) -> Option<f64> {
+        let text = String::from_utf8(self.api(id).try_send("GET /metrics", None, vec![])?.body);
+        text.unwrap()
+            .lines()
+            .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
     /// Until the cell of node `id` has that many members, and nothing is wrong with it.
     #[track_caller]
     pub fn await_members(&self, id: u32, count: usize) {

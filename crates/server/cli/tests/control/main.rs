@@ -2,6 +2,7 @@
 //! Every answer that any of these tests gets is checked against `docs/openapi.json`.
 
 mod addresses;
+mod admission;
 mod archive;
 mod archive_faults;
 mod cells;

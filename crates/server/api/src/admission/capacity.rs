@@ -1,0 +1,135 @@
+//! Adds up the loads of a cell's nodes, and works out how much the cell may take.
+
+use super::Demand;
+use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
+use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
+use std::collections::BTreeMap;
+
+/// Each room has this many replicas, on as many machines.
+const REPLICAS: u64 = 3;
+
+/// Matches stop at this share of the connections. Clients do not spread quite evenly over edge
+/// threads, so the last places would be found only after many attempts.
+const MATCHES_STOP_AT_PERCENT: u64 = 95;
+
+/// A quantity of each thing that a cell can run out of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Amount {
+    /// Each seat counts as one connection, whether or not its player is there. A player's standby
+    /// is not counted: it gives way to any other client, and in a failover it replaces the first.
+    pub seats: u64,
+    pub spectators: u64,
+    pub rooms: u64,
+}
+
+impl Amount {
+    pub fn clients(self) -> u64 {
+        self.seats + self.spectators
+    }
+}
+
+/// What a cell carries, and what it could carry with one machine gone.
+#[derive(Debug)]
+pub struct Capacity {
+    pub used: Amount,
+    /// This is `None` if no serving node takes clients, so that there is nothing to go by.
+    pub clients_max: Option<u64>,
+    /// This is `None` if no host is serving.
+    pub rooms_max: Option<u64>,
+}
+
+impl Capacity {
+    /// Returns `None` if a serving node reports no load, because it runs an older build.
+    pub fn of(nodes: &[NodeLoad]) -> Option<Capacity> {
+        if nodes.iter().any(|node| node.serving && node.load.is_none()) {
+            return None;
+        }
+        let loads = || nodes.iter().filter_map(|node| node.load.as_deref());
+        let sum = |count: fn(&Load) -> u64| loads().map(count).sum::<u64>();
+        let groups: BTreeMap<_, _> = loads().flat_map(|load| &load.groups).collect();
+        let used = Amount {
+            seats: groups.values().map(|group| u64::from(group.seats)).sum(),
+            spectators: sum(|load| load.spectators),
+            rooms: groups.values().map(|group| u64::from(group.rooms)).sum(),
+        };
+
+        // Nobody knows which transport a client will choose. Those to come are taken to need
+        // sockets in the same proportion as those who are connected.
+        let connected = sum(|load| load.players + load.spectators);
+        let by_sockets =
+            Supply::of(nodes, |limits| limits.socket_clients).usable().and_then(|max| {
+                max.saturating_mul(connected).checked_div(sum(|load| load.socket_clients))
+            });
+        let by_number = Supply::of(nodes, |limits| limits.clients).usable();
+        let clients_max = by_number.into_iter().chain(by_sockets).min();
+
+        // When one of three machines is gone, its replicas cannot be made again on the other two.
+        let replicas = Supply::of(nodes, |limits| limits.rooms);
+        let copies = REPLICAS.min(replicas.machines.saturating_sub(1)).max(1);
+        Some(Capacity { used, clients_max, rooms_max: replicas.usable().map(|max| max / copies) })
+    }
+
+    /// Says in words why `demand` does not fit, if it does not fit beside what is `promised`.
+    pub fn check(&self, promised: Amount, demand: Demand) -> Result<(), String> {
+        let (what, percent) = match demand {
+            Demand::Match { seats } => {
+                (format!("a match of {seats} seats"), MATCHES_STOP_AT_PERCENT)
+            }
+            // An edge takes no spectator beyond this share, and keeps the rest for players.
+            Demand::Spectators(count) => {
+                (format!("{count} more spectator(s)"), NON_PLAYERS_STOP_AT_PERCENT as u64)
+            }
+        };
+        let (more, clients_max) =
+            (demand.amount(), self.clients_max.map(|max| max * percent / 100));
+        let fits = |promised: u64, more: u64, max: Option<u64>, unit: &str| match max {
+            Some(max) if more > 0 && promised + more > max => Err(format!(
+                "{what}: it has promised {promised} {unit}, and stops at {max} so that it can lose \
+                 a machine"
+            )),
+            _ => Ok(()),
+        };
+        fits(promised.clients(), more.clients(), clients_max, "connections")?;
+        fits(promised.rooms, more.rooms, self.rooms_max, "rooms")
+    }
+}
+
+/// How much of one resource the machines of a cell provide.
+struct Supply {
+    /// On the nodes that are serving now.
+    serving: u64,
+    /// On all members, if they were all serving.
+    total: u64,
+    on_largest_machine: u64,
+    /// How many machines provide any.
+    machines: u64,
+}
+
+impl Supply {
+    fn of(nodes: &[NodeLoad], limit: fn(&NodeLimits) -> u64) -> Supply {
+        let reported = |node: &NodeLoad| node.load.as_ref().map(|load| limit(&load.limits));
+        let mut machines = BTreeMap::<_, u64>::new();
+        for node in nodes {
+            // A member that has been down since this host started is taken to be like the largest
+            // other node of its kind.
+            let is_gateway = |node: &NodeLoad| node.info.peer_address.is_none();
+            let alike = nodes.iter().filter(|other| is_gateway(other) == is_gateway(node));
+            let amount = reported(node).or_else(|| alike.filter_map(reported).max());
+            *machines.entry(&node.info.machine).or_default() += amount.unwrap_or(0);
+        }
+        Supply {
+            serving: nodes.iter().filter(|node| node.serving).filter_map(reported).sum(),
+            total: machines.values().sum(),
+            on_largest_machine: machines.values().copied().max().unwrap_or(0),
+            machines: machines.values().filter(|&&amount| amount > 0).count() as u64,
+        }
+    }
+
+    /// What is left without the largest machine, or what is serving now if that is less. A machine
+    /// that is down still counts in the total, so the room that was kept for it is then used. If
+    /// one machine provides everything, no room can be kept.
+    fn usable(&self) -> Option<u64> {
+        let kept_back = if self.machines > 1 { self.on_largest_machine } else { 0 };
+        (self.serving > 0).then(|| self.serving.min(self.total - kept_back))
+    }
+}

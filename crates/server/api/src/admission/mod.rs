@@ -1,0 +1,144 @@
+//! Admission control: a cell takes only as many matches and spectators as it could carry with one
+//! machine gone.
+//!
+//! Every host knows the load of every node from heartbeats (see `capacity`). A heartbeat is up to a
+//! second old, and a spectator takes a while to use a pass, so what has just been admitted is
+//! remembered until it shows in the loads (see `reservations`). One host, the *coordinator*, does
+//! that for the whole cell, so that requests at different nodes cannot all take the same room. It is
+//! the serving host with the lowest id.
+//!
+//! This is a safety margin, and nothing that is saved depends on it. So it fails open: if the
+//! coordinator does not answer, a host decides alone, and a cell with an older build in it admits
+//! everything. `journal/admission.md` has the reasoning.
+
+mod capacity;
+mod reservations;
+#[cfg(test)]
+mod tests;
+
+use crate::rpc::Rpc;
+use crate::{Error, Node, Result};
+use capacity::{Amount, Capacity};
+use ironfield_protocol::CellId;
+use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::format::Format;
+use ironfield_server_membership::heartbeat::LocalNode;
+use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
+use metrics::gauge;
+pub use reservations::Reservations;
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+
+/// How long a host waits for the coordinator before it decides alone. It is short, because
+/// spectators must still get their passes promptly just after the coordinator has died.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// What a request would add to a cell.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Demand {
+    Match { seats: u8 },
+    Spectators(u32),
+}
+
+impl Demand {
+    /// Every value of the label `kind` of the metric of refusals.
+    pub const KINDS: [&str; 2] = ["match", "spectators"];
+
+    pub fn kind(self) -> &'static str {
+        Demand::KINDS[usize::from(matches!(self, Demand::Spectators(_)))]
+    }
+
+    fn amount(self) -> Amount {
+        match self {
+            Demand::Match { seats } => Amount { seats: seats.into(), rooms: 1, spectators: 0 },
+            Demand::Spectators(count) => Amount { spectators: count.into(), ..Amount::default() },
+        }
+    }
+}
+
+/// Asks a host to set room aside in its cell. It fails with `overloaded` if there is none.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reserve {
+    demand: Demand,
+    /// The caller takes this host for the coordinator, so the request goes no further.
+    is_forwarded: bool,
+}
+
+impl Rpc for Reserve {
+    const NAME: &str = "reserve";
+    const SINCE: Format = Format(2);
+    type Response = ();
+
+    async fn handle(self, node: &Node) -> Result<()> {
+        let nodes = node.cell_loads();
+        let Some(capacity) = Capacity::of(&nodes) else { return Ok(()) };
+        let is_serving_host = |it: &&NodeLoad| it.serving && it.info.peer_address.is_some();
+        if let Some(coordinator) = nodes.iter().find(is_serving_host)
+            && coordinator.info.id != node.info.id
+            && !self.is_forwarded
+            && let Some(url) = &coordinator.info.api
+        {
+            let forwarded = Reserve { is_forwarded: true, ..self };
+            let call = node.call_at(url, &forwarded);
+            match tokio::time::timeout(COORDINATOR_TIMEOUT, call).await {
+                Ok(Err(error)) if error.code() != ProblemCode::Overloaded => {}
+                Ok(decision) => return decision,
+                Err(_timed_out) => {}
+            }
+        }
+        let mut reservations = node.reservations.lock().unwrap();
+        reservations.reserve(Instant::now(), &capacity, self.demand).map_err(|shortage| {
+            Error::overloaded(format_args!("cell {} has no room for {shortage}", node.info.cell))
+        })
+    }
+}
+
+impl Node {
+    /// Sets room aside in `cell`, or fails with `overloaded`. A cell that cannot be asked admits it.
+    pub(crate) async fn admit(&self, cell: CellId, demand: Demand) -> Result<()> {
+        match self.call_cell(cell, &Reserve { demand, is_forwarded: false }).await {
+            Err(error) if error.code() == ProblemCode::Overloaded => {
+                metrics::counter!("ironfield_admission_refusals_total", "kind" => demand.kind())
+                    .increment(1);
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What this node carries at present, for its heartbeats.
+    pub(crate) fn own_load(&self) -> Load {
+        let (edge, (clients, socket_clients)) = (self.edge.stats(), self.edge.client_limits());
+        let core = self.host.as_ref().map(|host| &host.core);
+        let groups = core.into_iter().flat_map(|core| core.led_groups());
+        Load {
+            limits: NodeLimits {
+                clients: clients as u64,
+                socket_clients: socket_clients as u64,
+                rooms: self.host.as_ref().map_or(0, |host| host.rooms_max as u64),
+            },
+            players: edge.players as u64,
+            spectators: edge.spectators as u64,
+            socket_clients: edge.socket_clients as u64,
+            groups: groups
+                .map(|it| (it.id, GroupLoad { rooms: it.rooms, seats: it.seats }))
+                .collect(),
+        }
+    }
+
+    fn cell_loads(&self) -> Vec<NodeLoad> {
+        self.membership.loads(self.status(), self.own_load())
+    }
+
+    /// Sets the gauges that say how full the cell is. Only a host hears from every node.
+    pub(crate) fn publish_cell_capacity(&self) {
+        let capacity = self.host.as_ref().and_then(|_| Capacity::of(&self.cell_loads()));
+        let Some(capacity) = capacity else { return };
+        let promised = self.reservations.lock().unwrap().promised(Instant::now(), capacity.used);
+        gauge!("ironfield_cell_clients").set(promised.clients() as f64);
+        gauge!("ironfield_cell_rooms").set(promised.rooms as f64);
+        let as_gauge = |limit: Option<u64>| limit.map_or(f64::INFINITY, |limit| limit as f64);
+        gauge!("ironfield_cell_clients_max").set(as_gauge(capacity.clients_max));
+        gauge!("ironfield_cell_rooms_max").set(as_gauge(capacity.rooms_max));
+    }
+}

@@ -1,0 +1,118 @@
+use super::reservations::{MATCH_SHOWS_WITHIN, SPECTATOR_SHOWS_WITHIN};
+use super::*;
+use ironfield_protocol::{GroupId, NodeInfo};
+use std::sync::Arc;
+
+/// What a process with 20,000 descriptors and the default flags takes.
+const SOCKETS: u64 = 18_122;
+const ROOMS: u64 = 30_000;
+
+fn node(machine: usize, clients: u64, rooms: u64) -> NodeLoad {
+    let (machine, peer_address) = (machine.to_string(), (rooms > 0).then(String::new));
+    let limits = NodeLimits { clients, socket_clients: clients.min(SOCKETS), rooms };
+    let load = Some(Arc::new(Load { limits, ..Load::default() }));
+    NodeLoad {
+        info: NodeInfo { machine, peer_address, ..NodeInfo::default() },
+        serving: true,
+        load,
+    }
+}
+
+/// Each machine has a host and that many gateways, none of which take UDP.
+fn cell(machines: usize, gateways_each: usize) -> Vec<NodeLoad> {
+    let hosts = (0..machines).map(|machine| node(machine, SOCKETS, ROOMS));
+    hosts.chain((0..machines * gateways_each).map(|n| node(n % machines, SOCKETS, 0))).collect()
+}
+
+fn load(node: &mut NodeLoad) -> &mut Load {
+    Arc::make_mut(node.load.as_mut().unwrap())
+}
+
+fn limits(nodes: &[NodeLoad]) -> (u64, u64) {
+    let capacity = Capacity::of(nodes).unwrap();
+    (capacity.clients_max.unwrap(), capacity.rooms_max.unwrap())
+}
+
+#[test]
+fn the_largest_machine_is_kept_in_reserve() {
+    assert_eq!(limits(&cell(3, 0)), (2 * SOCKETS, ROOMS));
+    assert_eq!(limits(&cell(5, 1)), (8 * SOCKETS, 4 * ROOMS / 3));
+    let mut uneven = cell(3, 0);
+    uneven.push(node(0, SOCKETS, 0));
+    assert_eq!(limits(&uneven).0, 2 * SOCKETS);
+}
+
+#[test]
+fn the_reserve_is_used_while_one_machine_is_down_and_a_second_lowers_the_limit() {
+    let mut nodes = cell(5, 0);
+    let whole = limits(&nodes);
+    nodes[0].serving = false;
+    assert_eq!(limits(&nodes), whole);
+    nodes[0].load = None;
+    assert_eq!(limits(&nodes), whole, "it is the same for a host that never saw it alive");
+    nodes[1].serving = false;
+    assert_eq!(limits(&nodes), (3 * SOCKETS, ROOMS));
+}
+
+#[test]
+fn a_lone_gateway_is_used_in_full_and_an_older_build_switches_admission_off() {
+    let mut nodes = [node(0, 0, ROOMS), node(1, 0, ROOMS), node(2, 0, ROOMS), node(3, 500, 0)];
+    assert_eq!(limits(&nodes), (500, ROOMS));
+    nodes[1].load = None;
+    assert!(Capacity::of(&nodes).is_none());
+}
+
+#[test]
+fn descriptors_limit_a_cell_as_far_as_its_clients_use_sockets() {
+    let mut nodes = [0, 1, 2].map(|machine| node(machine, 100_000, ROOMS));
+    load(&mut nodes[0]).players = 1000;
+    for (socket_clients, most) in [(0, 200_000), (500, 4 * SOCKETS), (1000, 2 * SOCKETS)] {
+        load(&mut nodes[0]).socket_clients = socket_clients;
+        assert_eq!(limits(&nodes).0, most);
+    }
+}
+
+#[test]
+fn a_group_counts_once_while_its_dead_leader_and_its_new_one_both_report_it() {
+    let mut nodes = cell(3, 0);
+    for node in &mut nodes[..2] {
+        load(node).groups.insert(GroupId([1; 6]), GroupLoad { rooms: 100, seats: 600 });
+    }
+    let used = Capacity::of(&nodes).unwrap().used;
+    assert_eq!(used, Amount { seats: 600, rooms: 100, spectators: 0 });
+}
+
+#[test]
+fn a_reservation_counts_until_it_shows_in_the_load_or_expires() {
+    let (mut reservations, start) = (Reservations::default(), Instant::now());
+    let capacity = Capacity::of(&cell(3, 0)).unwrap();
+    for demand in [Demand::Spectators(100), Demand::Spectators(50), Demand::Match { seats: 4 }] {
+        reservations.reserve(start, &capacity, demand).unwrap();
+    }
+    let mut promised = |after, spectators| {
+        reservations.promised(start + after, Amount { spectators, ..Amount::default() })
+    };
+    assert_eq!(promised(Duration::ZERO, 0), Amount { seats: 4, rooms: 1, spectators: 150 });
+    assert_eq!(promised(Duration::ZERO, 120).spectators, 150);
+    assert_eq!(promised(MATCH_SHOWS_WITHIN, 110), Amount { seats: 0, rooms: 0, spectators: 140 });
+    assert_eq!(promised(SPECTATOR_SHOWS_WITHIN, 110).spectators, 110);
+}
+
+/// Whether all of it is admitted at the same moment, with none of it yet in any report.
+fn admits(nodes: &[NodeLoad], (matches, seats): (u32, u8), spectators: u32) -> bool {
+    let (mut reservations, now) = (Reservations::default(), Instant::now());
+    let capacity = Capacity::of(nodes).unwrap();
+    let demands = (0..matches).map(|_| Demand::Match { seats });
+    let mut demands = demands.chain([Demand::Spectators(spectators)]);
+    demands.all(|demand| reservations.reserve(now, &capacity, demand).is_ok())
+}
+
+#[test]
+fn four_machines_take_84_000_players_but_three_hosts_do_not_take_41_000_clients() {
+    let mut nodes = cell(4, 1);
+    assert!(admits(&nodes, (12_000, 7), 3000));
+    [0, 4].into_iter().for_each(|at| nodes[at].serving = false);
+    assert!(admits(&nodes, (12_000, 7), 3000));
+    assert!(admits(&cell(3, 0), (6600, 5), 0));
+    assert!(!admits(&cell(3, 0), (6600, 5), 8000));
+}

@@ -1,0 +1,50 @@
+//! How much a node carries, and how much it can. Heartbeats take this to the hosts of its cell,
+//! which decide from it whether the cell has room for more.
+
+use ironfield_protocol::{GroupId, NodeInfo};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// A member of this node's cell, with its latest load.
+#[derive(Clone, Debug)]
+pub struct NodeLoad {
+    pub info: NodeInfo,
+    pub serving: bool,
+    /// This is `None` if the member has not been heard yet, or runs a build that reports no load.
+    /// Of a member that has stopped answering, only the limits are kept.
+    pub load: Option<Arc<Load>>,
+}
+
+/// One node's report. Standby connections are left out, because they give way to any other client.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub limits: NodeLimits,
+    pub players: u64,
+    pub spectators: u64,
+    /// How many of those players and spectators have a socket of their own, as all but UDP's do.
+    pub socket_clients: u64,
+    /// The groups that it leads. They are named, so that a group is counted once when both its old
+    /// leader and its new one report it.
+    pub groups: BTreeMap<GroupId, GroupLoad>,
+}
+
+/// The most that one node takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLimits {
+    /// Players and spectators, over all transports.
+    pub clients: u64,
+    /// Players and spectators with a socket of their own.
+    pub socket_clients: u64,
+    /// Replicas of rooms. It is 0 on a gateway.
+    pub rooms: u64,
+}
+
+/// What one group holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupLoad {
+    /// All of its rooms, including those that have ended and wait for the archive.
+    pub rooms: u32,
+    /// The seats of its matches that have not ended, whether or not their players have connected.
+    pub seats: u32,
+}
