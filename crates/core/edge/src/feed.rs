@@ -8,7 +8,7 @@ use crate::unsaved::Seen;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
-use ironfield_protocol::upstream::{FeedId, Urgency};
+use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, Urgency};
 use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId};
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber};
 use rustc_hash::FxHashMap;
@@ -39,7 +39,8 @@ const LIFTED_COPIES: usize = 10_000;
 const LIFTING_SWEEPS_MAX: TurnNumber = 100;
 
 /// A follower hears that a turn is saved anywhere from at once to a heartbeat later.
-const RELAY_JITTER_MAX: Duration = Duration::from_millis(150);
+const RELAY_JITTER_MAX: Duration =
+    GROUP_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(30));
 
 const UNBATCHED_VIEWS_MAX: usize = 32;
 

@@ -11,7 +11,7 @@ use crate::Edge;
 use crate::feed::{Feed, FeedKey};
 use crate::upstream::Upstream;
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::upstream::{FeedId, RELAY_LEASE, ToHost};
+use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, RELAY_LEASE, ToHost};
 use ironfield_protocol::{NodeId, Time, TurnNumber};
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ const ALARM_AFTER: Duration = Duration::from_millis(50);
 const ALARM_UNTIL: Duration = Duration::from_millis(1500);
 
 /// Twice the time that a follower may take to hear that a turn is saved.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const ASK_AGAIN_AFTER: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
 
 // A relayed turn renews the lease, and at the lowest rate the next is a second away.
 const _: () = assert!(RELAY_LEASE.as_millis() > 1000 + ASK_AGAIN_AFTER.as_millis());

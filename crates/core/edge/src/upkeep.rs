@@ -10,6 +10,7 @@ use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
 use ironfield_protocol::client::CloseReason;
+use ironfield_protocol::upstream::ELECTION_TIMEOUT;
 use std::time::Duration;
 
 const SWEEP: Duration = Duration::from_millis(50);
@@ -25,8 +26,9 @@ const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
 
-/// Twice what an election takes, yet leaves a client time to move within its 2 s.
-const STARVED_FOR_MAX: Duration = Duration::from_millis(1100);
+/// How long a client is kept while its match has no leader that this edge hears. It outlasts the
+/// slowest failover that is not stuck, and leaves the client time to move within P8 (failover within 2 s).
+const STARVED_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
 
 /// While a follower relays its turns, a client has only its inputs to move for. They have 2 s too (P7),
 /// less a ping's interval, a sweep, a dial that may be across the same path, and a turn.

@@ -9,6 +9,9 @@ use std::time::Duration;
 const PING_EVERY: Duration = Duration::from_millis(150);
 
 /// A ping this old means that the host is dead, or that it cannot hear this edge.
+///
+/// No failover waits for this, since a new leader announces itself. It only decides when clients are
+/// sent away, which is costly if it is wrong, so it does not shrink with the hosts' failure timeout.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
 
 /// TCP backs off for many seconds after a partition, and would then deliver what is long stale.

@@ -1,5 +1,10 @@
-//! What this host knows of the others in its cell. All of it is gossip, and none of it decides what
-//! is saved: it only says where to place things and whom to ask.
+//! What this host knows of the other hosts in its cell.
+//!
+//! Each host sends every other its [`Status`] ten times a second. That knowledge may be out of date,
+//! so it never decides what is saved. It only says where to place things and whom to ask.
+//!
+//! A host that stops sending is first *suspected* by the [`failure_detector`], which starts
+//! elections. Later it is *silent*, and gets no new work. Last it is *given up*, and is replaced.
 
 pub mod anchors;
 pub mod contact;
@@ -22,46 +27,57 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// How often a host sends its status to the others.
 pub const STATUS_EVERY: Duration = Duration::from_millis(100);
+
+/// A host is silent once no status has come from it for this long and a round trip.
 pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 
-/// A host that has only just come back is given no work: it may be about to fail again.
+/// A host must have been well for this long before it is given work, since it may fail again.
 pub const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
-/// A host this far from every other cannot lead: edges take a host for dead after 500 ms, and a
-/// leader stops closing turns when one has waited as long.
+/// A host whose every round trip is this long should not lead. Edges take a host for dead after
+/// about 500 ms, and a leader stops closing turns when one has waited that long to be saved.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// A longer sync time is cut to this, so that no peer can make a multiple of it overflow.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(3600);
 
+/// What a host says about itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
+    /// An operator has asked it to hand over its groups.
     pub draining: bool,
+    /// Its disk is slow or failing, or its network is slow.
     pub degraded: bool,
+    /// It takes no new replicas.
     pub full: bool,
     /// Its log has taken no write for so long that the host should be replaced.
     pub disk_dead: bool,
+    /// How long a sync of its log takes at present.
     pub sync_time: Duration,
     /// Its round trip to the nearest host that it hears.
     pub least_round_trip: Duration,
+    /// It is configured to lead only if no other host can.
     pub avoid_leading: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,
     pub groups_leaderless: u32,
-    /// A group that is at home on this host is not led from it at present.
+    /// It is the preferred leader of some group that it does not lead at present.
     pub awaits_a_group: bool,
     /// The digest of its [`Tombstones`].
     pub tombstones: u64,
+    /// The group that it believes to hold the cell's idempotency keys.
     pub key_group: Option<GroupId>,
-    /// The lowest directory that it has a replica of, though that may still be being founded.
+    /// The lowest key group that it has a replica of, even if that is still being founded.
     pub holds_key_group: Option<GroupId>,
     /// It sends heartbeats often enough to be suspected after this much silence.
     #[serde(default, with = "OptionalSince::<2>")]
     pub failure_timeout: Option<Duration>,
 }
 
+/// One host of the cell, as this host sees it.
 pub struct Peer {
     pub member: Member,
     pub status: Status,
@@ -69,6 +85,7 @@ pub struct Peer {
     /// When it last showed that messages pass both ways, or else when it joined the roster.
     heard: Time,
     ever_heard: bool,
+    /// When it was last silent, draining, degraded or recovering.
     last_unwell: Time,
 }
 
@@ -79,17 +96,19 @@ impl Peer {
     }
 }
 
+/// The cell's hosts, the last known leader of each group, and what operators have decided.
 pub struct Cell {
     pub me: NodeId,
-    /// Tells this run of the process from all others.
+    /// A number that distinguishes this run of the process from all others.
     run: u64,
     replace_after: Duration,
-    /// This host too.
+    /// Every host of the cell, including this one.
     hosts: BTreeMap<NodeId, Peer>,
+    /// The highest known term of each group, and its leader in that term.
     leaders: BTreeMap<GroupId, (u64, NodeId)>,
     pub decisions: Decisions,
     tombstones: Tombstones,
-    /// If two were ever founded, everyone settles on the lower.
+    /// The group that holds the idempotency keys. If two were founded, all hosts use the lower id.
     pub key_group: Option<GroupId>,
 }
 
@@ -140,13 +159,13 @@ impl Cell {
         }
     }
 
-    /// Returns whether the status that came with this probe counts. That of a host that does not
-    /// hear this one does not, so every decision treats a deaf host exactly like a dead one.
+    /// Returns whether the status that came with this probe counts. It counts only if its sender
+    /// hears this host, so every decision treats a deaf host exactly like a dead one.
     pub fn on_probe(&mut self, now: Time, from: NodeId, probe: Probe, out: &mut Outbox) -> bool {
         let Some(peer) = self.hosts.get_mut(&from) else { return false };
         let evidence = peer.contact.on_probe(self.run, now, probe, peer.silent_after());
         if evidence.is_new {
-            // It ignores this host until it gets an echo, so it should not wait a period for one.
+            // The sender ignores this host until it gets an echo, so one is sent at once.
             self.send_status(now, from, out);
         } else if !evidence.hears_us {
             cov_mark::hit!(status_of_a_deaf_host_ignored);
@@ -240,7 +259,7 @@ impl Cell {
         self.key_group = known.filter(|&known| !self.decisions.is_key_group_lost(known)).min();
     }
 
-    /// The directory, unless a lower one is being founded and may yet take its place.
+    /// The key group, unless a lower one is being founded and may yet take its place.
     pub fn settled_key_group(&self, now: Time) -> Option<GroupId> {
         let heard = self.hosts().filter(|&(host, _)| !self.is_silent(now, host));
         let lowest = heard.filter_map(|(_, peer)| peer.status.holds_key_group).min();
@@ -255,7 +274,7 @@ impl Cell {
         *known = (term, leader).max(*known);
     }
 
-    /// Returns false if that was known already.
+    /// Records that a group has been disbanded. Returns false if that was known already.
     pub fn note_disbanded(&mut self, group: GroupId) -> bool {
         self.leaders.remove(&group);
         self.tombstones.insert(group)
@@ -300,15 +319,17 @@ impl Cell {
         self.hosts.keys().copied().filter(|&host| host != self.me)
     }
 
+    /// Whether that host has not lately shown that messages pass both ways.
     pub fn is_silent(&self, now: Time, host: NodeId) -> bool {
         self.get(host).is_none_or(|peer| !peer.ever_heard || now - peer.heard > peer.silent_after())
     }
 
-    /// Unlike `!is_silent`, true of a host that has not yet had the time to be heard.
+    /// Whether that host has been heard lately, or has not yet had the time to be heard.
     pub fn may_be_alive(&self, now: Time, host: NodeId) -> bool {
         self.get(host).is_some_and(|peer| now - peer.heard <= peer.silent_after())
     }
 
+    /// Whether this host is in touch with any other.
     pub fn is_connected(&self, now: Time) -> bool {
         self.others().any(|host| !self.is_silent(now, host))
     }
@@ -331,6 +352,7 @@ impl Cell {
         }
     }
 
+    /// Whether that host is well, and has been for [`SETTLED_AFTER`].
     pub fn is_settled(&self, now: Time, host: NodeId) -> bool {
         let calm = self.get(host).is_some_and(|peer| now - peer.last_unwell >= SETTLED_AFTER);
         calm && self.health(now, host) == Health::Up
@@ -346,7 +368,7 @@ impl Cell {
             && doubtful.next().is_none()
     }
 
-    /// Returns false if that changes nothing.
+    /// Records that an operator gives a host up, or takes that back. Returns false if it is no change.
     pub fn give_up(&mut self, host: NodeId, given_up: bool) -> bool {
         let is_change = given_up != self.is_given_up(host);
         if is_change {

@@ -142,7 +142,11 @@ impl Group {
         if self.leader().is_some_and(|leader| Some(leader.term) != term) {
             self.resign(cx);
         }
-        if self.leader.is_none() && term == Some(self.applied.term) {
+        if self.leader.is_none() && term.is_some_and(|term| self.has_applied_all_before(term)) {
+            if term != Some(self.applied.term) {
+                cov_mark::hit!(successor_led_before_its_first_entry_was_saved);
+                self.consensus.resume_probes();
+            }
             if !self.consensus.handed_over && self.consensus.has_had_leader() {
                 self.elections_won.retain(|&at| cx.now - at < RECENT_ELECTIONS);
                 self.elections_won.push_back(cx.now);
@@ -153,6 +157,16 @@ impl Group {
     }
 
     /// Drops the leader's state, if any, and tells its edges and callers who leads now.
+    /// Whether this replica, which leads in `term`, has applied every entry of the earlier terms.
+    ///
+    /// After an election that is so once its own first entry is applied. In a handover the old leader
+    /// says what is committed, so the first turn need not wait for that entry's sync and round trip.
+    fn has_applied_all_before(&self, term: u64) -> bool {
+        let next = self.consensus.log().get(self.applied.index + 1);
+        self.applied.term == term
+            || self.consensus.handed_over && next.is_some_and(|entry| entry.at.term == term)
+    }
+
     pub fn resign(&mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
             leader.resign(self.consensus.leader().filter(|&next| next != cx.me()), cx);
@@ -234,9 +248,9 @@ impl Group {
             replicas: consensus.members.all().collect(),
             learners: consensus.members.learners.clone(),
             rooms: self.state.len() as u32,
-            commits: self
-                .leader()
-                .is_some_and(|leader| !leader.is_stuck(cx.now) && consensus.surely_leads(cx)),
+            commits: self.leader().is_some_and(|leader| {
+                !leader.is_stuck(cx.now) && consensus.is_in_touch_with_a_majority(cx)
+            }),
             recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
             log_lost: false,
             turns_lost: rooms

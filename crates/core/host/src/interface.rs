@@ -279,6 +279,8 @@ pub struct Stats {
     pub turns_saved: u64,
     /// Elections that this host won after a group had lost its leader.
     pub elections: u64,
+    /// Times that this host began to suspect another of having died, rightly or not.
+    pub suspicions: u64,
     /// Leaderships handed to this host.
     pub handovers: u64,
     /// The total time by which groups' schedules of turns have slipped because of stalls.

@@ -17,7 +17,7 @@ const LEVELS: &[(&str, Read)] = named!("":
 );
 
 const COUNTS: &[(&str, Read)] = named!("_total":
-    turns_saved, elections, handovers, commits, divergences,
+    turns_saved, elections, suspicions, handovers, commits, divergences,
     snapshots_accepted, snapshots_rejected, segments_repaired, replicas_replaced,
     matches_archived, frames_malformed,
 );

@@ -5,7 +5,7 @@ mod script;
 
 use ironfield_core_host::FAILURE_TIMEOUT_MAX;
 use ironfield_protocol::format::Format;
-use ironfield_sim::{Fault, FaultMode, Planned, Scenario, Tally, Target, run};
+use ironfield_sim::{Fault, FaultMode, MatchPlan, Planned, Scenario, Tally, Target, run};
 use script::*;
 use std::time::Duration;
 
@@ -32,6 +32,13 @@ fn cell_behind_a_gateway(seed: u64, failure_timeout: Duration, faults: Vec<Plann
 
 fn play(scenario: &Scenario) -> Tally {
     run(scenario).unwrap_or_else(|violation| panic!("{:?}: {violation}", scenario.faults))
+}
+
+/// Duels at these rates. Each has its own seed, since the oracle knows a turn by its bytes.
+fn duels(rates: impl IntoIterator<Item = u8>) -> Vec<MatchPlan> {
+    let mut plans: Vec<_> = rates.into_iter().map(duel).collect();
+    plans.iter_mut().zip(0..).for_each(|(plan, seed)| plan.spec.seed = seed);
+    plans
 }
 
 /// The longest wait for a turn beyond one period, or 0 if none was over 50 ms.
@@ -76,7 +83,7 @@ fn a_silent_death_at_any_point_of_the_period_costs_the_timeout_and_little_more()
 #[test]
 fn thirty_groups_fail_over_as_quickly_as_one() {
     let late = worst_ms_late(3, SHORT, Fault::PowerLoss, 2500, |cell| {
-        (cell.config.rooms_per_group, cell.matches) = (1, vec![duel(10); 90]);
+        (cell.config.rooms_per_group, cell.matches) = (1, duels([10; 90]));
     });
     assert!(late <= 100 + WORK_MS, "{late} ms");
 }
@@ -87,8 +94,7 @@ fn the_second_in_line_does_not_wait_for_a_first_that_cannot_win() {
     cov_mark::check!(stood_for_a_rival_with_a_shorter_log);
     let late = worst_ms_late(25, SHORT, Fault::PowerLoss, 2500, |cell| {
         let before = cell.faults[0].at.as_millis() as u64 - 15;
-        let stall = |to| fault(before, Fault::StallPathTo(to), LEADER, 2000);
-        cell.faults.insert(0, stall(1));
+        cell.faults.insert(0, fault(before, Fault::StallPathTo(1), LEADER, 2000));
     });
     assert!(late <= 100 + WORK_MS, "{late} ms");
 }
@@ -143,5 +149,19 @@ fn a_host_that_stalls_again_and_again_causes_one_election() {
         cell.heal_at = ms(FAULT_AT_MS + 30_000);
         let terms = play(&cell).get("highest term");
         assert!(terms <= 5, "{terms} terms with stalls of {stall} ms");
+    }
+}
+
+/// A handover is three syncs and as many round trips, where a drain allows 200 ms.
+#[test]
+fn a_drain_on_slow_disks_and_links_leaves_time_to_spare() {
+    cov_mark::check!(successor_led_before_its_first_entry_was_saved);
+    for step in 0..20 {
+        let drain = fault(FAULT_AT_MS + 5 * step, Fault::Drain, Target::Machine(1), 500);
+        let mut cell = cell_behind_a_gateway(step, SHORT, vec![drain]);
+        (cell.upstream_delay, cell.sync_time) = (ms(8), ms(15));
+        (cell.config.rooms_per_group, cell.matches) = (1, duels([60, 60, 60, 20, 10, 10]));
+        let late = play(&cell).get("ms late at most, in a drain");
+        assert!(late <= 170, "{late} ms at step {step}");
     }
 }

@@ -78,6 +78,7 @@ fn slow_disks_on_every_host_cause_no_loop() {
 #[test]
 fn slow_links_between_all_hosts_cause_no_loop() {
     cov_mark::check!(leader_waited_for_slow_followers);
+    cov_mark::check!(pre_candidate_gave_way);
     assert_leaders_last(|degree, lasts| {
         // Each end of a link adds its own share.
         let mut faults = on_every_host(Fault::SlowLink(degree / 2), lasts);

@@ -9,7 +9,7 @@ use ironfield_protocol::Time;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// The least by which the estimate of a round trip may grow in one step.
+/// In one step, the estimate of a round trip may grow to twice its value plus this.
 const GROWTH_MIN: Duration = Duration::from_millis(20);
 
 /// A moment in one run of one host's process. It means something only to that run.
@@ -24,12 +24,13 @@ impl Stamp {
         Stamp { run, nanos: now.as_nanos() }
     }
 
-    /// When it was made, if that was in the given run.
+    /// When this stamp was made, or `None` if another run made it.
     pub fn time_in(self, run: u64) -> Option<Time> {
         (self.run == run).then_some(Time::from_nanos(self.nanos))
     }
 }
 
+/// The timestamps that travel with a status.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Probe {
     sent: Stamp,
@@ -41,7 +42,7 @@ pub struct Probe {
 pub struct Evidence {
     /// The sender has lately heard this run of this host.
     pub hears_us: bool,
-    /// The sender has just started, or has just come back into earshot.
+    /// The sender has just started, or is heard again after a silence.
     pub is_new: bool,
 }
 
@@ -50,7 +51,9 @@ pub struct Evidence {
 pub struct Contact {
     /// That host's newest stamp, and when it arrived.
     newest: Option<(Stamp, Time)>,
+    /// The latest measurement of the round trip.
     last_round_trip: Duration,
+    /// The estimate, which follows the measurements.
     round_trip: Duration,
 }
 
@@ -72,7 +75,7 @@ impl Contact {
         Probe { sent: Stamp::new(run, now), echo }
     }
 
-    /// Anything older than `fresh_for` counts as not heard.
+    /// Takes a probe from that host. An echo that it has held for over `fresh_for` proves nothing.
     pub fn on_probe(&mut self, run: u64, now: Time, probe: Probe, fresh_for: Duration) -> Evidence {
         let is_new = self.newest.replace((probe.sent, now)).is_none_or(|(stamp, arrived)| {
             stamp.run != probe.sent.run || now - arrived > fresh_for

@@ -41,6 +41,7 @@ impl Host {
     pub(super) fn suspect_silent_hosts(&mut self) {
         for host in self.cx.failure_detector.check(self.cx.now) {
             cov_mark::hit!(host_suspected);
+            self.cx.stats.suspicions += 1;
             tracing::info!(%host, "suspecting a silent host");
             self.on_peer_lost(host);
         }

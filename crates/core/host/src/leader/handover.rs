@@ -1,9 +1,15 @@
 //! When a leader hands its group to another replica, and to which.
 //!
-//! A handover stops turns for a few syncs. One that is abandoned is worse: the successor's late
-//! request for votes deposes the leader and then loses. Three rules keep slowness from making that
-//! happen again and again. A group goes only to a host that is measured to answer quickly enough.
-//! The leader waits for as long as that host should need. And attempts back off, across terms.
+//! A leader hands over when its host is leaving or unwell, or when the group's preferred leader is
+//! able to lead again. Raft calls this a leadership transfer.
+//!
+//! A handover stops turns for three syncs. One that is abandoned is worse, since the successor's late
+//! request for votes deposes the leader and then loses. Three rules keep a slow disk or link from
+//! making that happen again and again:
+//!
+//! - A group goes only to a host that is measured to answer quickly enough.
+//! - The leader waits for as long as that host should need.
+//! - Attempts back off, and the backoff outlives the term.
 
 use super::Leading;
 use crate::Health;
@@ -19,17 +25,19 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(150);
 /// Two hosts whose response times differ by less than this are equally good leaders.
 const NEGLIGIBLE: Duration = Duration::from_millis(50);
 
+/// The wait after an attempt doubles from the first of these to the second.
 const BACKOFF_MIN: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_secs(3600);
 
 /// The backoff starts afresh once no attempt has been wanted for this long.
 const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(60);
 
-/// Each handover makes edges reopen every room's feed, so they are spread out, by their rooms.
+/// After a handover, a host waits this long for each room in it before it starts the next. Edges
+/// must reopen every room's feed, and should not have to do so for all groups at once.
 const SPACING_PER_ROOM: Duration = Duration::from_micros(100);
 
-/// A group that is only going back to its home host is in no hurry.
-const HOMECOMING_SLOWER: u32 = 10;
+/// Returning groups to their preferred leader is not urgent, so it is spaced this many times wider.
+const REBALANCE_SLOWER: u32 = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reason {
@@ -38,7 +46,7 @@ enum Reason {
     /// Its disk is slow or full, or its network is slow.
     Degraded,
     /// The host that should lead the group is able to again.
-    Homecoming,
+    Rebalance,
 }
 
 /// How soon one replica may next try a handover, for each reason. It outlives the leader's term,
@@ -63,14 +71,15 @@ impl Backoff {
 }
 
 impl Leading<'_> {
+    /// Abandons a handover that has taken too long, and starts one if there is a reason to.
     pub(super) fn tick_handover(&mut self) {
         let now = self.cx.now;
         if self.leader.handover_until.take_if(|until| now >= *until).is_some() {
             self.consensus.abort_handover();
         }
         // Handing over just after a turn is saved leaves the rest of the period to do it in.
-        // But if saving takes longer than a period, turns overlap and that moment never comes.
-        // Nor does it if each turn is held back until the last is saved.
+        // That moment never comes if saving takes longer than a period, so that turns overlap, or
+        // if each turn is held back until the last is saved. Then any moment will do.
         let is_good_moment = self.leader.unsaved.len() != 1 || self.leader.is_stuck(now);
         if !is_good_moment || now < self.cx.next_handover || self.leader.handover_until.is_some() {
             return;
@@ -90,7 +99,7 @@ impl Leading<'_> {
         self.consensus.hand_over(successor);
         let timeout = TIMEOUT_RESPONSES * self.cx.cell.response_time(successor);
         self.leader.handover_until = Some(now + timeout.max(TIMEOUT_MIN));
-        let slower = if reason == Reason::Homecoming { HOMECOMING_SLOWER } else { 1 };
+        let slower = if reason == Reason::Rebalance { REBALANCE_SLOWER } else { 1 };
         self.cx.next_handover = now + SPACING_PER_ROOM * (self.state.len() as u32 + 1) * slower;
     }
 
@@ -100,10 +109,11 @@ impl Leading<'_> {
         } else if self.cx.should_not_lead() {
             Reason::Degraded
         } else {
-            Reason::Homecoming
+            Reason::Rebalance
         }
     }
 
+    /// The replica to hand over to, if any would be an improvement.
     fn successor(&self, reason: Reason) -> Option<NodeId> {
         let (cell, now, members) = (&self.cx.cell, self.cx.now, &self.consensus.members);
         let detector = &self.cx.failure_detector;
@@ -112,7 +122,7 @@ impl Leading<'_> {
         };
         let is_slow =
             |host| cell.response_time(host) > cell.quorum_response_time(now, members) + NEGLIGIBLE;
-        if reason == Reason::Homecoming {
+        if reason == Reason::Rebalance {
             let home = preferred_leader(&members.voters, cell).filter(is_ready)?;
             if is_slow(home) {
                 cov_mark::hit!(home_is_too_slow_to_lead);
@@ -127,13 +137,13 @@ impl Leading<'_> {
                 || cell.sync_time(host) <= NEGLIGIBLE.max(cell.sync_time(cell.me) / 2)
         };
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
-        // The first of equals wins, which keeps the order of succession.
+        // Among equally good hosts the first is chosen, which keeps the order of succession.
         able.filter(|&host| cell.health(now, host) == Health::Up)
             .min_by_key(|&host| (is_slow(host), cell.avoids_leading(host)))
     }
 }
 
-/// The first voter in the order of succession that is not a standby, or else the first of all.
+/// The first voter in the order of succession that does not avoid leading, or else the first of all.
 fn preferred_leader(voters: &[NodeId], cell: &Cell) -> Option<NodeId> {
     voters.iter().copied().min_by_key(|&host| cell.avoids_leading(host))
 }

@@ -1,10 +1,15 @@
-//! When turns close: on a grid, never faster, and never making up for lost time (P9).
+//! When a leader closes turns.
+//!
+//! Turns close on a *grid*, a series of instants one period apart. A turn that closes late moves the
+//! whole grid later, because P9 (never faster) forbids making up for lost time. That
+//! must hold across leaders too, so every replica notes when the group's turns reached it.
 
 use ironfield_protocol::Time;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// How late a turn may close without moving the grid. The promise allows 5 ms.
+/// How late a turn may close without moving the grid. The next turn then follows it that much
+/// sooner than a period, and P9 allows 5 ms of that.
 const SLACK: Duration = Duration::from_millis(4);
 
 /// Each period is longer by one part in this many: 0.9 s an hour. Clocks differ in rate by tens of
@@ -29,8 +34,8 @@ impl Pace {
         self.due
     }
 
-    /// A turn closed at `now`, which must have been read after its last input arrived. Returns by
-    /// how much the grid moved.
+    /// Records that a turn closed at `now`, and returns by how much that moved the grid. The clock
+    /// must have been read after the turn's last input arrived.
     pub fn closed(&mut self, now: Time) -> Duration {
         assert!(now >= self.due, "a turn closed early");
         let lost = (now - self.due).saturating_sub(SLACK);
@@ -38,17 +43,17 @@ impl Pace {
         lost
     }
 
-    /// Moves the grid later, as no promise forbids.
+    /// Moves the grid later, to `until`. Only moving it earlier could break P9.
     pub fn put_off(&mut self, until: Time) {
         self.due = self.due.max(until);
     }
 }
 
-/// When the entries not yet applied reached this replica. Each was proposed before that.
+/// When each entry that is not yet applied reached this replica. Its turns closed before that.
 pub struct Arrivals {
-    /// The time of the entries up to the first in `later`.
+    /// When the entries before the first run in `later` arrived.
     current: Time,
-    /// The first index of each later run of entries, and its time.
+    /// The first index of each later run of entries, and when that run arrived.
     later: VecDeque<(u64, Time)>,
 }
 
@@ -57,13 +62,13 @@ impl Arrivals {
         Arrivals { current: now, later: VecDeque::new() }
     }
 
-    /// The log was written from `first` on, replacing whatever was there.
+    /// Records that the log was written from index `first` on, replacing whatever was there.
     pub fn note(&mut self, first: u64, now: Time) {
         while self.later.pop_back_if(|run| run.0 >= first).is_some() {}
         self.later.push_back((first, now));
     }
 
-    /// Entries must be taken in order.
+    /// When the entry at `index` arrived. Entries must be taken in order.
     pub fn take(&mut self, index: u64) -> Time {
         while let Some((_, time)) = self.later.pop_front_if(|run| run.0 <= index) {
             self.current = time;
@@ -84,6 +89,7 @@ impl Closings {
         Closings { started: now, by_rate: BTreeMap::new() }
     }
 
+    /// Records that turns had closed by that time. Bit `n` of `rates` stands for `n` turns a second.
     pub fn note(&mut self, mut rates: u64, by: Time) {
         while rates != 0 {
             self.by_rate.insert(rates.trailing_zeros(), by);

@@ -1,4 +1,8 @@
-//! One group's Raft node, with our timers, our disk and the `raft` crate's traps fenced off.
+//! One replica's Raft node. It wraps the `raft` crate, which does the consensus itself.
+//!
+//! The wrapper supplies what the crate leaves to its user: timers, writing to the host's log, and
+//! holding each message back until what it promises is on disk. It also drops the messages that the
+//! crate would trust but that no correct peer sends.
 
 use crate::BatchNumber;
 use crate::context::Context;
@@ -25,56 +29,66 @@ const QUORUM_RESPONSES: u32 = 3;
 /// helped to elect another leader since, so it only guides handovers and reports on health.
 const IN_TOUCH: Duration = QUORUM_TIMEOUT.checked_div(2).unwrap();
 
+/// A follower keeps up while it lacks no more than this many committed entries.
 const KEEPING_UP_ENTRIES: u64 = 16;
 
-/// A host that should not lead waits this many places, so it wins only if nobody else can.
-const RELUCTANCE: u32 = 6;
+/// A host that should not lead stands this many steps later, so it wins only if nobody else can.
+const RELUCTANT_STEPS: u32 = 6;
 
+/// How often a follower that needs entries which have been compacted is told to copy the log.
 const BEHIND_EVERY: Duration = Duration::from_millis(500);
 
-/// Messages waiting for one batch. More are dropped, as the network might have dropped them.
+/// How many messages may wait for one batch of the log. More are dropped, which Raft tolerates.
 const HELD_MESSAGES_MAX: usize = 256;
 
-/// What may not be said until a batch is on disk.
+/// Messages that must not be sent until a batch of the host's log is on disk.
 struct Held {
     batch: BatchNumber,
+    /// The number of the crate's newest `Ready` whose writes are in that batch.
     ready: u64,
     messages: Vec<Message>,
 }
 
+/// The Raft state of one replica of one group.
 pub struct Consensus {
     pub group: GroupId,
     node: RawNode<Log>,
-    /// As of the last entry applied.
+    /// The group's members, as of the last entry that was applied.
     pub members: Members,
-    /// No change of members that has been applied is after this index.
+    /// An index at or after the last change of members that was applied.
     pub last_change: u64,
     held: VecDeque<Held>,
     newest_batch: BatchNumber,
     timer: ElectionTimer,
     last_leader: Option<NodeId>,
     pub arrivals: Arrivals,
-    /// Whether the current or last election here was asked for by the old leader.
+    /// Whether the current or last election was a handover, which the old leader asked for.
     pub handed_over: bool,
     pub handover_backoff: HandoverBackoff,
-    /// Only while leading: since when, when it last spoke, and when each follower last answered.
+    /// When this replica became the leader. The fields below matter only while it leads.
     leading_since: Option<Time>,
+    /// When it last sent its followers an entry or a heartbeat.
     last_sent: Time,
+    /// When each follower last answered.
     answered: BTreeMap<NodeId, Time>,
+    /// When it may next tell a follower to copy the log.
     next_behind: Time,
+    /// When it may next send an extra heartbeat, for a follower whose replication is stuck.
     next_probe: Time,
 }
 
 impl Consensus {
-    /// Writes the log out first: nothing is said until all of it is on this disk.
+    /// Starts a node on `log`. The whole log is written out, and votes and acknowledgements wait
+    /// until it is on this host's disk.
     pub fn new(group: GroupId, log: Log, cx: &mut Context) -> Consensus {
         let config = raft::Config {
             id: cx.me().0.into(),
             applied: log.checkpoint.at.index,
             pre_vote: true,
-            // Followers learn of a commit from the next append; nobody is waiting for them.
+            // Followers learn of a commit from the next append, since no player waits for them.
             skip_bcast_commit: true,
-            // A second of turns at the highest rate, and 4 MB in flight to a follower catching up.
+            // This allows a second of turns at the highest rate, or 4 MB for a follower that is
+            // catching up.
             max_inflight_msgs: 64,
             max_size_per_msg: 64 << 10,
             ..Default::default()
@@ -123,19 +137,22 @@ impl Consensus {
         Some(NodeId(self.node.raft.leader_id as u32)).filter(|leader| leader.0 != 0)
     }
 
-    /// Up to here a majority has saved the log, though this disk may not be one of them. The crate
-    /// would hand out only what this disk has, and let one slow disk stall every match.
+    /// The index up to which a majority has saved the log. This host need not be in that majority.
+    /// The crate would hand out only what the local disk has, so one slow disk would stall matches.
     pub fn committed(&self) -> u64 {
         self.log().hard_state.commit
     }
 
-    /// A peer's word that this entry is committed. It counts only if this log has that very entry.
+    /// Takes a peer's word that the entry `at` is committed, if this log has that very entry.
     pub fn learn_commit(&mut self, at: Position) {
-        if self.log().get(at.index).is_some_and(|entry| entry.at == at)
-            && self.node.raft.raft_log.maybe_commit(at.index, at.term)
-        {
+        if self.commit_if_held(at) {
             cov_mark::hit!(commit_learned_from_a_recovering_peer);
         }
+    }
+
+    fn commit_if_held(&mut self, at: Position) -> bool {
+        self.log().get(at.index).is_some_and(|entry| entry.at == at)
+            && self.node.raft.raft_log.maybe_commit(at.index, at.term)
     }
 
     /// Drops entries up to `index`, as far as the crate has finished with them.
@@ -144,14 +161,35 @@ impl Consensus {
         self.log_mut().compact(index);
     }
 
+    /// Handles one Raft message from another replica.
     pub fn step(&mut self, from: NodeId, mut message: RaftMessage, cx: &mut Context) {
         if !self.admits(from, &mut message, cx) {
             return;
         }
+        if message.kind == Kind::TakeOver {
+            self.commit_if_held(message.commit);
+        }
         let (term, vote, last) = (self.term(), self.node.raft.vote, self.log().last());
-        // Errors are about senders that are no longer members.
+        // The only errors are for senders that are no longer members, which need no answer.
         let _ = self.node.step(message.to_raft(from, cx.me()));
 
+        self.update_timers(from, &message, (term, last), cx);
+        let candidate = self.node.raft.vote;
+        if candidate != raft::INVALID_ID && (self.term(), candidate) != (term, vote) {
+            let response_time = cx.cell.quorum_response_time(cx.now, &self.members);
+            self.timer.on_vote_cast(NodeId(candidate as u32), cx.now, response_time);
+        }
+    }
+
+    /// Draws the conclusions from a message that the crate has just handled. `term` and `last` are
+    /// this replica's term and the end of its log from before that.
+    fn update_timers(
+        &mut self,
+        from: NodeId,
+        message: &RaftMessage,
+        (term, last): (u64, Position),
+        cx: &mut Context,
+    ) {
         let current = message.term == self.term();
         match message.kind {
             Kind::Append | Kind::Heartbeat if current => {
@@ -159,13 +197,14 @@ impl Consensus {
                 (self.last_leader, self.handed_over) = (Some(from), false);
             }
             Kind::Appended | Kind::HeartbeatHeard if current && self.is_leader() => {
-                self.on_answer(from, &message, cx);
+                self.on_answer(from, message, cx);
             }
             // The leader's last entry reached this replica but not the first in line.
             Kind::AskPreVote if message.at < last && !self.is_leader() => {
                 cov_mark::hit!(stood_for_a_rival_with_a_shorter_log);
                 self.timer.on_hopeless_rival(cx.now);
             }
+            Kind::AskPreVote if message.term > term => self.on_rival(from, message.at > last, cx),
             // The leader had only stalled, and appended between the pre-vote and the vote. The new
             // term has deposed it all the same, so somebody who can win must stand at once.
             Kind::AskVote if message.at < last && self.term() > term => {
@@ -179,13 +218,19 @@ impl Consensus {
             }
             _ => {}
         }
-        let candidate = self.node.raft.vote;
-        if candidate != raft::INVALID_ID && (self.term(), candidate) != (term, vote) {
-            let response_time = cx.cell.quorum_response_time(cx.now, &self.members);
-            self.timer.on_vote_cast(NodeId(candidate as u32), cx.now, response_time);
+    }
+
+    /// Gives way to a pre-candidate that has a longer log, or an equal one and an earlier place.
+    fn on_rival(&mut self, rival: NodeId, has_longer_log: bool, cx: &Context) {
+        let goes_first = has_longer_log || self.ahead_in_line(cx.me()).any(|voter| voter == rival);
+        let yields = goes_first && self.timer.yield_to_rival(cx.now);
+        if yields && self.node.raft.state == StateRole::PreCandidate {
+            cov_mark::hit!(pre_candidate_gave_way);
+            self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
     }
 
+    /// Whether the crate may see this message. A heartbeat's commit index may be lowered first.
     fn admits(&self, from: NodeId, message: &mut RaftMessage, cx: &Context) -> bool {
         let log = &self.node.raft.raft_log;
         // The crate takes term 0 for a local message, and trusts the numbers that it is given.
@@ -213,6 +258,11 @@ impl Consensus {
         }
     }
 
+    /// The voters that come before this replica in the line of succession.
+    fn ahead_in_line(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
+        self.members.voters.iter().copied().take_while(move |&voter| voter != me)
+    }
+
     /// Whether this replica supports a leader or a candidate whose host still seems to be alive.
     fn sticks_to_another(&self, cx: &Context) -> bool {
         let supported = self.timer.supported(cx.now);
@@ -231,7 +281,7 @@ impl Consensus {
         self.answered.insert(from, cx.now);
     }
 
-    /// That replica is starting over, so what it acknowledged no longer counts towards a majority.
+    /// Forgets what a follower has acknowledged, because it is starting over and may have lost it.
     pub fn forget_progress(&mut self, follower: NodeId) {
         let next = self.node.raft.raft_log.last_index() + 1;
         let leads = self.is_leader();
@@ -251,10 +301,12 @@ impl Consensus {
         }
     }
 
+    /// Stands for election, beginning with a pre-vote.
     pub fn campaign(&mut self, cx: &mut Context) {
         self.timer.on_pre_vote_sent(cx.now, &mut cx.rng);
         self.handed_over = false;
-        // Only a leader dismisses a replaced replica, and it may be no voter that this one knows.
+        // This replica may have been replaced. Only the leader can say so, and the leader may be a
+        // host that this replica has never known as a voter.
         let leader = cx.cell.last_leader(self.group).filter(|&leader| leader != cx.me());
         if let Some(leader) = leader.filter(|leader| !self.members.voters.contains(leader)) {
             cov_mark::hit!(replica_asks_a_leader_that_it_knows_as_no_voter);
@@ -270,6 +322,7 @@ impl Consensus {
         }
     }
 
+    /// When `tick` must next be called.
     pub fn deadline(&self, cx: &Context) -> Time {
         if self.is_leader() {
             return self.last_sent + GROUP_HEARTBEAT_INTERVAL;
@@ -282,16 +335,17 @@ impl Consensus {
 
     fn campaign_due(&self, cx: &Context) -> Time {
         if !cx.wal.is_logged(self.newest_batch) && self.node.raft.state == StateRole::Candidate {
-            // Its requests for votes have not even left. It is woken when they have.
+            // Its requests for votes are still waiting for the disk. It is woken when they leave.
             return Time::NEVER;
         }
-        let ahead = self.members.voters.iter().take_while(|&&voter| voter != cx.me());
-        let place = ahead.filter(|&&voter| Some(voter) != self.last_leader).count() as u32;
-        let reluctance = if cx.should_not_lead() { RELUCTANCE } else { 0 };
+        let ahead = self.ahead_in_line(cx.me());
+        let place = ahead.filter(|&voter| Some(voter) != self.last_leader).count() as u32;
+        let reluctance = if cx.should_not_lead() { RELUCTANT_STEPS } else { 0 };
         let response_time = || cx.cell.quorum_response_time(cx.now, &self.members);
         self.timer.due(place, reluctance, response_time).max(cx.unsure_until)
     }
 
+    /// Does what is due: a follower stands for election, and a leader sends a heartbeat or steps down.
     pub fn tick(&mut self, cx: &mut Context) {
         if !self.is_leader() {
             self.leading_since = None;
@@ -309,7 +363,7 @@ impl Consensus {
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
             self.timer.reset(cx.now);
             self.leading_since = None;
-        } else if cx.now >= self.deadline(cx) || self.is_probing_in_vain(cx.now) {
+        } else if cx.now >= self.deadline(cx) || self.is_extra_heartbeat_due(cx.now) {
             self.node.ping();
             self.last_sent = cx.now;
         }
@@ -335,9 +389,9 @@ impl Consensus {
         !are_only_slow
     }
 
-    /// A follower whose probe was lost, or who needs entries that are gone, is sent nothing more
-    /// until it answers a heartbeat, and a busy group would never send one.
-    fn is_probing_in_vain(&mut self, now: Time) -> bool {
+    /// Whether an extra heartbeat is due. A follower whose probe was lost, or that needs entries
+    /// which are gone, is sent nothing until it answers one, and a busy group would never send one.
+    fn is_extra_heartbeat_due(&mut self, now: Time) -> bool {
         let base = self.log().base().index;
         let mut followers = self.node.raft.prs().iter();
         let stuck =
@@ -349,8 +403,8 @@ impl Consensus {
         due
     }
 
-    /// The entry's index, unless this replica does not lead or is handing over. The role is checked
-    /// first because the crate would forward a deposed leader's turn to the new one.
+    /// Appends a command and returns its index, or `None` if this replica does not lead or is handing
+    /// over. The role is checked first, since the crate would forward a deposed leader's turn.
     pub fn propose(&mut self, command: &Command, now: Time) -> Option<u64> {
         if !self.can_propose() {
             return None;
@@ -387,12 +441,12 @@ impl Consensus {
         }
     }
 
-    /// Whether a majority has answered too recently to have elected anyone else. Answers that were
-    /// queued while this process stood still do not count.
-    pub fn surely_leads(&self, cx: &Context) -> bool {
-        let is_behind_it = |&&voter: &&NodeId| voter == cx.me() || self.has_saved(voter, 0, cx.now);
-        let backers = self.members.voters.iter().filter(is_behind_it).count();
-        cx.now >= cx.unsure_until && backers >= self.members.majority()
+    /// Whether a majority is in touch with this leader. Answers that were queued while this process
+    /// stood still do not count. It is for reports on health, and no proof that it still leads.
+    pub fn is_in_touch_with_a_majority(&self, cx: &Context) -> bool {
+        let is_in_touch = |&&voter: &&NodeId| voter == cx.me() || self.has_saved(voter, 0, cx.now);
+        let in_touch = self.members.voters.iter().filter(is_in_touch).count();
+        cx.now >= cx.unsure_until && in_touch >= self.members.majority()
     }
 
     /// For how long this leader has had no answer from that follower.
@@ -418,8 +472,15 @@ impl Consensus {
         self.has_saved(follower, self.committed().saturating_sub(KEEPING_UP_ENTRIES).max(1), now)
     }
 
+    /// The other members that do not keep up.
     pub fn stragglers<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = NodeId> + 'a {
         self.members.all().filter(|&member| member != cx.me() && !self.keeps_up(member, cx.now))
+    }
+
+    /// Lets the next entry go out at once. A new leader would otherwise send each follower nothing
+    /// more until that follower had acknowledged the first entry of the term.
+    pub fn resume_probes(&mut self) {
+        self.node.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
     }
 
     pub fn hand_over(&mut self, to: NodeId) {
@@ -482,13 +543,17 @@ impl Consensus {
 
     fn send(&self, messages: &[Message], cx: &mut Context) {
         for message in messages {
-            if let Some(ours) = RaftMessage::from_raft(message) {
+            if let Some(mut ours) = RaftMessage::from_raft(message) {
+                if ours.kind == Kind::TakeOver {
+                    // With this the successor can apply the whole log before it is elected.
+                    ours.commit = self.log().before(self.node.raft.raft_log.committed + 1);
+                }
                 cx.out.group(NodeId(message.to as u32), self.group, GroupMessage::Raft(ours));
             }
         }
     }
 
-    /// False until a new group's first leader has been followed by another.
+    /// Whether the group had a leader before this term, so that an election now is a failover.
     pub fn has_had_leader(&self) -> bool {
         let log = self.log();
         log.base().index > 1 || log.get(2).is_some_and(|first| first.at.term < self.term())

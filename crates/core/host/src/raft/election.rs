@@ -27,6 +27,9 @@ const LEADER_STICKINESS: Duration = ELECTION_TIMEOUT.saturating_sub(GROUP_HEARTB
 /// one at a voter, each perhaps behind another. The spread breaks ties between slow candidates.
 const ELECTION_RESPONSES_PERCENT: Range<u32> = 400..650;
 
+/// A rival is given this many response times, in percent, to finish its pre-vote and ask for votes.
+const YIELD_RESPONSES_PERCENT: u32 = 300;
+
 const STEP_MAX: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(3);
 
@@ -39,9 +42,11 @@ pub struct ElectionTimer {
     due: Time,
     /// Those ahead in the line are known to be unable to win.
     goes_first: bool,
+    /// It has given way to a rival since the last election or leader.
+    has_yielded: bool,
     /// How many real elections in a row have brought no leader.
     failures: u32,
-    /// While a real election is under way, the response times that it is given, in percent.
+    /// While an election is under way, the response times that it is given, in percent.
     responses_percent: Option<u32>,
 }
 
@@ -54,6 +59,7 @@ impl ElectionTimer {
             supports: None,
             due: now + ELECTION_TIMEOUT,
             goes_first: false,
+            has_yielded: false,
             failures: 0,
             responses_percent: None,
         }
@@ -108,6 +114,19 @@ impl ElectionTimer {
         (self.goes_first, self.responses_percent) = (true, None);
     }
 
+    /// A rival with a better claim has asked for a pre-vote. Returns whether this replica gives way.
+    ///
+    /// Where a round trip is longer than a step, two replicas would otherwise grant each other's
+    /// pre-votes and then split the vote. It gives way only once, since that rival may never win.
+    pub fn yield_to_rival(&mut self, now: Time) -> bool {
+        let yields = !std::mem::replace(&mut self.has_yielded, true);
+        if yields {
+            self.due = self.due.max(now + self.step);
+            (self.goes_first, self.responses_percent) = (false, Some(YIELD_RESPONSES_PERCENT));
+        }
+        yields
+    }
+
     /// A pre-vote disturbs nobody, so it can be repeated soon.
     pub fn on_pre_vote_sent(&mut self, now: Time, rng: &mut Rng) {
         self.due = now + self.step + self.step * rng.u32(..50) / 100;
@@ -118,7 +137,7 @@ impl ElectionTimer {
     pub fn on_election(&mut self, now: Time, rng: &mut Rng) {
         let wait = (ELECTION_TIMEOUT * (1 << self.failures.min(4))).min(BACKOFF_MAX);
         self.due = now + wait + self.step * rng.u32(..100) / 100;
-        self.goes_first = false;
+        (self.goes_first, self.has_yielded) = (false, false);
         self.responses_percent = Some(rng.u32(ELECTION_RESPONSES_PERCENT));
         self.failures += 1;
     }

@@ -88,6 +88,7 @@ const COUNTERS: &[Description] = &[
         "Raft entries committed; each holds one turn of every match in a group",
     ),
     ("ironfield_elections_total", "Elections that this host won after a leader was lost"),
+    ("ironfield_suspicions_total", "Times that another host was silent for the failure timeout"),
     ("ironfield_handovers_total", "Times that another leader handed a group to this host"),
     ("ironfield_replicas_replaced_total", "Replicas rebuilt on another host"),
     ("ironfield_divergences_total", "Divergences flagged"),

@@ -136,6 +136,43 @@ fn a_follower_stands_at_once_if_the_first_to_stand_cannot_win() {
 }
 
 #[test]
+fn of_two_that_ask_for_pre_votes_at_once_the_later_in_line_gives_way_but_only_once() {
+    cov_mark::check!(pre_candidate_gave_way);
+    let ask = || message(Kind::AskPreVote, 2, at(1, 1));
+    for (me, rival, gives_way) in [(2, 3, false), (3, 2, true)] {
+        let mut rig = Rig::follower(me, &[]);
+        for goes_on in [!gives_way, true] {
+            rig.ms_until(Kind::AskPreVote);
+            rig.hear(rival, ask());
+            rig.hear(rival, message(Kind::PreVote, 2, at(0, 0)));
+            assert_eq!(rig.consensus.term() == 2, goes_on);
+            if goes_on {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_voter_gives_its_candidate_the_time_to_win_even_against_a_longer_log() {
+    let mut rig = Rig::follower(3, &[]);
+    rig.hear(2, message(Kind::AskVote, 2, at(1, 1)));
+    for (wait, answers) in [(99, 0), (1, 1)] {
+        rig.wait_ms(wait);
+        rig.hear(1, message(Kind::AskPreVote, 3, at(1, 2)));
+        assert_eq!(rig.take(Kind::PreVote).len(), answers);
+    }
+}
+
+#[test]
+fn a_leader_that_is_deposed_by_a_candidate_that_cannot_win_stands_again_at_once() {
+    let mut rig = Rig::leader();
+    propose(&mut rig);
+    rig.hear(2, message(Kind::AskVote, 3, at(2, 2)));
+    assert_eq!(rig.ms_until(Kind::AskPreVote), Some(1));
+}
+
+#[test]
 fn nobody_helps_to_unseat_a_leader_that_was_heard_lately() {
     let ask = || message(Kind::AskPreVote, 3, at(2, 2));
     let mut rig = Rig::follower(2, &[]);
@@ -201,17 +238,23 @@ fn an_idle_leader_sends_heartbeats_and_steps_down_when_no_majority_answers() {
 }
 
 #[test]
-fn a_leader_is_sure_of_itself_only_while_a_majority_has_just_answered() {
+fn a_leader_is_in_touch_only_while_a_majority_has_just_answered() {
     let mut rig = Rig::leader();
-    assert!(rig.consensus.surely_leads(&rig.cx));
+    assert!(rig.consensus.is_in_touch_with_a_majority(&rig.cx));
     rig.wait_ms(299);
-    assert!(!rig.consensus.surely_leads(&rig.cx));
+    assert!(!rig.consensus.is_in_touch_with_a_majority(&rig.cx));
     rig.hear(2, message(Kind::HeartbeatHeard, 1, at(0, 0)));
-    assert!(!rig.consensus.surely_leads(&rig.cx), "that answer was to an earlier leader");
+    assert!(
+        !rig.consensus.is_in_touch_with_a_majority(&rig.cx),
+        "that answer was to an earlier leader"
+    );
     rig.hear(2, saved_up_to(2));
-    assert!(rig.consensus.surely_leads(&rig.cx));
+    assert!(rig.consensus.is_in_touch_with_a_majority(&rig.cx));
     rig.cx.unsure_until = rig.cx.now + std::time::Duration::from_millis(1);
-    assert!(!rig.consensus.surely_leads(&rig.cx), "this process has just stood still");
+    assert!(
+        !rig.consensus.is_in_touch_with_a_majority(&rig.cx),
+        "this process has just stood still"
+    );
 }
 
 #[test]
