@@ -17,6 +17,9 @@ use std::time::Duration;
 /// The most segments that this host fetches at once. `EXPORTS_MAX` is the most that it reads for
 /// its peers at once.
 const FETCHES_MAX: usize = 16;
+/// The same limit while some segment is damaged. Filling an empty disk can take its time, but a
+/// running match may be waiting for a repair, and each further round costs it a transfer's delay.
+const REPAIRS_MAX: usize = 2 * FETCHES_MAX;
 const EXPORTS_MAX: usize = 128;
 
 /// The first timeout for fetching a segment. It starts short because the first large message after
@@ -232,8 +235,9 @@ impl Segments {
             missing.begin_next_round(now, cell);
             missing.retry_at = None;
         }
+        let fetches_max = if self.damaged.is_empty() { FETCHES_MAX } else { REPAIRS_MAX };
         for (&id, missing) in &mut self.missing {
-            if self.fetches.len() >= FETCHES_MAX {
+            if self.fetches.len() >= fetches_max {
                 return;
             }
             if self.fetches.contains_key(&id) || missing.retry_at.is_some_and(|at| now < at) {
