@@ -177,8 +177,12 @@ fn a_loss_is_accepted_once_however_often_the_survivors_lose_power() {
 #[test]
 fn a_leader_that_was_taken_for_lost_with_its_follower_gives_way_when_it_is_heard_again() {
     cov_mark::check!(replica_was_left_behind_by_an_era);
-    sweep(5, 4, |cell, _| {
+    sweep(5, 8, |cell, step| {
         cell.edges = vec![5];
+        if step >= 4 {
+            // With the short timeout, the two are usually dismissed before they notice the new era.
+            cell.config.failure_timeout = ironfield_core_host::FAILURE_TIMEOUT_MAX;
+        }
         // Frozen, the two save no turn that the others lack, but they wake as a majority.
         cell.faults = vec![
             fault(5000, Fault::Freeze, LEADER, 6000),
