@@ -34,15 +34,15 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 let waiting = &mut sent[usize::from(!end)];
                 let (number, mut plain) = waiting.remove(usize::from(place) % waiting.len());
                 edits.iter().for_each(|edit| edit.apply(&mut plain));
-                if let Some((Body::Stream(header), data)) = Body::parse(&plain) {
-                    ends[usize::from(end)].receive(now, number, &header, data);
+                if let Some((body, data)) = Body::parse(&plain) {
+                    ends[usize::from(end)].receive(now, number, &body, data);
                 }
             }
             Step::Deliver { .. } => {}
         }
         for ((end, sent), number) in ends.iter_mut().zip(&mut sent).zip(&mut numbers) {
             let (mut plain, first) = (Vec::new(), *number);
-            while end.transmit(now, *number, &mut plain) {
+            while end.transmit(now, *number, &mut plain).is_some() {
                 assert!(plain.len() + 13 + 16 <= PACKET_MAX && *number - first < 200);
                 sent.push((*number, plain.clone()));
                 *number += 1;

@@ -3,9 +3,11 @@
 
 use crate::Closed;
 use crate::receiver::Receiver;
-use crate::sender::{PathFlags, Plan, Sender};
+use crate::redundancy::{PathHistory, scheme};
+use crate::sender::{Plan, Sender};
 use crate::wire::{
-    Body, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, StreamHeader, URGENT,
+    Body, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, READS_SHORT, SHORT_AHEAD_MAX,
+    StreamHeader, URGENT,
 };
 use ironfield_protocol::{Time, frame};
 use std::time::Duration;
@@ -19,18 +21,6 @@ const LINGER_MAX: Duration = Duration::from_secs(30);
 /// A client that has sent nothing for this long sends an empty packet, so that neither a NAT nor
 /// the server forgets it.
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
-
-/// A skipped packet counts as lost if it has not arrived this long after its successor.
-const REORDERING_MAX: Duration = Duration::from_millis(60);
-
-/// How long a path counts as lossy after one lost packet. At 1% loss a player misses a packet about
-/// every ten seconds.
-const LOSSY_FOR: Duration = Duration::from_secs(60);
-
-/// Duplicates are sent only if the round trip is at least this long. On a shorter path a
-/// retransmission is just as quick, and loss usually means an overloaded machine, which more
-/// packets would make worse.
-const DUPLICATES_FROM: Duration = Duration::from_millis(10);
 
 /// This many packets at the start ask for an immediate acknowledgement. They carry the hello and
 /// its answer, and no later turn would reveal their loss.
@@ -70,10 +60,11 @@ pub struct Channel {
     last_sent: Time,
     /// When an acknowledgement must be sent, even in a packet of its own.
     ack_at: Time,
-    /// A packet number that was skipped, and when it will count as lost.
-    missing: Option<(u32, Time)>,
-    lossy_until: Time,
-    other_end_lossy: bool,
+    path: PathHistory,
+    /// Whether the other end can read short packets.
+    may_send_short: bool,
+    /// The flags of the last full header that was sent, apart from those about that packet alone.
+    announced_flags: u8,
     /// When a closing end stops waiting for its last bytes to arrive. It is `NEVER` until this end
     /// closes.
     linger_until: Time,
@@ -92,9 +83,9 @@ impl Channel {
             last_sent: now,
             // The server opens the connection only when the client has used its keys.
             ack_at: if side == Side::Client { now } else { Time::NEVER },
-            missing: None,
-            lossy_until: Time::ZERO,
-            other_end_lossy: false,
+            path: PathHistory::default(),
+            may_send_short: false,
+            announced_flags: 0,
             linger_until: Time::NEVER,
             closed: None,
         }
@@ -163,49 +154,59 @@ impl Channel {
     /// Notes that the authenticated packet `number` has arrived, and returns whether it is the
     /// newest so far.
     pub fn note_arrival(&mut self, now: Time, number: u32) -> bool {
-        match self.missing.take() {
-            Some((missing, _)) if missing == number => {}
-            Some((_, lost_at)) if lost_at <= now => self.lossy_until = now + LOSSY_FOR,
-            still_missing => self.missing = still_missing,
+        self.path.on_arrival(now, number, self.newest.0);
+        let is_newest = number > self.newest.0;
+        if is_newest {
+            self.newest = (number, now);
         }
-        if number <= self.newest.0 {
-            return false;
-        }
-        if number - self.newest.0 > 1 {
-            self.missing.get_or_insert((number - 1, now + REORDERING_MAX));
-        }
-        self.newest = (number, now);
-        true
+        is_newest
     }
 
-    /// Handles the header and the data that were in authenticated packet `number`.
-    pub fn receive(&mut self, now: Time, number: u32, header: &StreamHeader, data: &[u8]) {
-        if self.closed.is_none()
-            && let Err(why) = self.try_receive(now, number, header, data)
-        {
+    /// Handles the body and the data that were in authenticated packet `number`. The caller deals
+    /// with challenges and responses, so one that gets here was sent in the wrong direction.
+    pub fn receive(&mut self, now: Time, number: u32, body: &Body, data: &[u8]) {
+        if self.closed.is_some() {
+            return;
+        }
+        let is_newest = self.note_arrival(now, number);
+        let outcome = match body {
+            Body::Stream(header) => self.on_stream(now, is_newest, header, data),
+            Body::Data { offset } => self.on_data(now, *offset, data),
+            Body::Challenge(_) | Body::Response(_) => Err(Closed::Violation),
+        };
+        if let Err(why) = outcome {
             self.fail(why);
         }
     }
 
-    fn try_receive(
+    fn on_stream(
         &mut self,
         now: Time,
-        number: u32,
+        is_newest: bool,
         header: &StreamHeader,
         data: &[u8],
     ) -> Result<(), Closed> {
-        if self.note_arrival(now, number) {
-            self.other_end_lossy = header.flags & LOSSY != 0;
+        if is_newest {
+            self.path.on_report(header.flags & LOSSY != 0);
+            self.may_send_short = self.side == Side::Server && header.flags & READS_SHORT != 0;
             self.sender.acknowledged(now, &header.ack)?;
         }
-        let had_gap = self.receiver.has_gap();
-        self.receiver.insert(header.offset, data)?;
-        if header.flags & URGENT != 0 || !data.is_empty() && (had_gap || self.receiver.has_gap()) {
+        self.on_data(now, header.offset, data)?;
+        if header.flags & URGENT != 0 {
             self.ack_at = Time::ZERO;
-        } else if !data.is_empty() {
-            self.ack_at = self.ack_at.min(now + self.side.ack_delay());
         }
         if header.flags & LAST != 0 { Err(Closed::Finished) } else { Ok(()) }
+    }
+
+    fn on_data(&mut self, now: Time, offset: u64, data: &[u8]) -> Result<(), Closed> {
+        let had_gap = self.receiver.has_gap();
+        self.receiver.insert(offset, data)?;
+        if !data.is_empty() {
+            let is_urgent = had_gap || self.receiver.has_gap();
+            let due = if is_urgent { Time::ZERO } else { now + self.side.ack_delay() };
+            self.ack_at = self.ack_at.min(due);
+        }
+        Ok(())
     }
 
     fn keep_alive_at(&self) -> Time {
@@ -218,7 +219,7 @@ impl Channel {
         }
     }
 
-    /// When [`transmit`](Self::transmit) is next needed, if it has just returned false.
+    /// When [`transmit`](Self::transmit) is next needed, if it has just returned `None`.
     pub fn deadline(&self) -> Time {
         if self.closed.is_some() {
             return Time::NEVER;
@@ -227,48 +228,63 @@ impl Channel {
         self.sender.deadline().min(self.ack_at).min(self.keep_alive_at()).min(ending)
     }
 
-    /// Replaces `plain` with the plaintext of packet `number`. Returns false if there is no reason
-    /// to send one.
-    pub fn transmit(&mut self, now: Time, number: u32, plain: &mut Vec<u8>) -> bool {
+    /// Replaces `plain` with the plaintext of packet `number`, and returns the form of header that
+    /// it needs. Returns `None` if there is no reason to send a packet.
+    pub fn transmit(&mut self, now: Time, number: u32, plain: &mut Vec<u8>) -> Option<Form> {
         if now >= self.newest.1 + SILENCE_MAX {
             self.fail(Closed::TimedOut);
         }
         if self.closed.is_some() {
-            return false;
+            return None;
         }
-        let room = (PACKET_MAX - OVERHEAD_MAX - self.receiver.range_count() * RANGE_LEN_MAX) as u64;
-        let (closing, lossy) = (self.linger_until != Time::NEVER, now < self.lossy_until);
-        let far = self.sender.round_trip.least >= DUPLICATES_FROM;
-        let hurry = closing || number <= HURRIED_PACKETS;
-        let path = PathFlags { lossy: far && (lossy || self.other_end_lossy), hurry };
+        let plan = self.plan(now, number)?;
+        if plan.has_new_bytes {
+            self.path.on_new_bytes_sent(now);
+        }
+        let (body, form) = self.body(now, number, &plan);
+        self.last_sent = now;
+        plain.clear();
+        frame::put_value(plain, &body);
+        self.sender.copy(plan.bytes, plain);
+        Some(form)
+    }
 
-        let mut flags = if lossy { LOSSY } else { 0 };
-        let plan = match self.sender.plan(now, number, room, path) {
-            Some(plan) => plan,
-            None if closing && (self.sender.is_drained() || now >= self.linger_until) => {
-                self.fail(Closed::Finished);
-                flags |= LAST;
-                Plan { bytes: self.sender.tail(room), urgent: false }
-            }
-            None if now >= self.keep_alive_at() => {
-                Plan { bytes: self.sender.tail(0), urgent: true }
-            }
-            None if now >= self.ack_at => Plan {
-                bytes: self.sender.tail(0),
-                urgent: number == 1 && self.side == Side::Client,
-            },
-            None => return false,
-        };
-        flags |= if plan.urgent { URGENT } else { 0 };
+    /// Chooses what packet `number` carries. If that is the last packet, the channel closes.
+    fn plan(&mut self, now: Time, number: u32) -> Option<Plan> {
+        let room = (PACKET_MAX - OVERHEAD_MAX - self.receiver.range_count() * RANGE_LEN_MAX) as u64;
+        let is_closing = self.linger_until != Time::NEVER;
+        let redundancy = self.path.redundancy(now, self.side, self.sender.round_trip.least);
+        let hurry = is_closing || number <= HURRIED_PACKETS;
+        if let Some(plan) = self.sender.plan(now, number, room, redundancy, hurry) {
+            Some(plan)
+        } else if is_closing && (self.sender.is_drained() || now >= self.linger_until) {
+            self.fail(Closed::Finished);
+            Some(Plan::again(self.sender.tail(room), false))
+        } else if now >= self.keep_alive_at() {
+            Some(Plan::again(self.sender.tail(0), true))
+        } else if now >= self.ack_at {
+            Some(Plan::again(self.sender.tail(0), number == 1 && self.side == Side::Client))
+        } else {
+            None
+        }
+    }
+
+    /// Builds the body for `plan`. It leaves out the flags and the acknowledgement if they would
+    /// tell the other end nothing new.
+    fn body(&mut self, now: Time, number: u32, plan: &Plan) -> (Body, Form) {
+        let flag = |flag, is_set| if is_set { flag } else { 0 };
+        let lasting = flag(LOSSY, self.path.has_missed_a_packet(now))
+            | flag(READS_SHORT, self.side == Side::Client && scheme() != 7 && scheme() != 1);
+        let flags = lasting | flag(URGENT, plan.urgent) | flag(LAST, self.closed.is_some());
+        let offset = plan.bytes.start;
+        let has_news = flags != self.announced_flags || self.ack_at != Time::NEVER;
+        if self.may_send_short && !has_news && self.sender.packets_ahead(number) <= SHORT_AHEAD_MAX
+        {
+            return (Body::Data { offset }, Form::Short);
+        }
         let delay_ms = (now - self.newest.1).as_millis().try_into().unwrap_or(u16::MAX);
         let ack = self.receiver.acknowledge(self.newest.0, delay_ms);
-        (self.last_sent, self.ack_at) = (now, Time::NEVER);
-        plain.clear();
-        frame::put_value(
-            plain,
-            &Body::Stream(StreamHeader { flags, ack, offset: plan.bytes.start }),
-        );
-        self.sender.copy(plan.bytes, plain);
-        true
+        (self.announced_flags, self.ack_at) = (lasting, Time::NEVER);
+        (Body::Stream(StreamHeader { flags, ack, offset }), Form::Full)
     }
 }

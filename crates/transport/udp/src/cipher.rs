@@ -5,7 +5,8 @@
 //! is reused after a restart, and replaying a handshake achieves nothing.
 
 use crate::wire::{
-    self, ConnectionId, HandshakeRequest, HandshakeResponse, PACKET_MAX, Packet, TAG_LEN, Token,
+    self, ConnectionId, Form, HandshakeRequest, HandshakeResponse, PACKET_MAX, Packet, TAG_LEN,
+    Token,
 };
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
 use snow::{Builder, HandshakeState, StatelessTransportState};
@@ -76,6 +77,13 @@ pub struct Cipher {
     accepted: u128,
 }
 
+/// Which way a packet goes, with what its header needs.
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Up(ConnectionId),
+    Down(Form),
+}
+
 /// Room for one packet's plaintext.
 pub type Scratch = [u8; PACKET_MAX];
 
@@ -89,17 +97,22 @@ impl Cipher {
         self.sent + 1
     }
 
-    /// Encrypts `plain` and appends it to `out` as the next packet, which is an `Up` if there is an
-    /// `id` and otherwise a `Down`. Returns false once the key has reached its limit, and the
-    /// connection then times out.
-    pub fn encrypt(&mut self, id: Option<ConnectionId>, plain: &[u8], out: &mut Vec<u8>) -> bool {
+    /// Encrypts `plain` and appends it to `out` as the next packet. Returns false once the key has
+    /// reached its limit, and the connection then times out.
+    pub fn encrypt(&mut self, direction: Direction, plain: &[u8], out: &mut Vec<u8>) -> bool {
         let (number, ciphertext) = (self.next_number(), &[][..]);
         if number > PACKETS_MAX {
             return false;
         }
         self.sent = number;
-        id.map_or(Packet::Down { number, ciphertext }, |id| Packet::Up { id, number, ciphertext })
-            .put(out);
+        let header = match direction {
+            Direction::Up(id) => Packet::Up { id, number, ciphertext },
+            Direction::Down(Form::Full) => Packet::Down { number, ciphertext },
+            Direction::Down(Form::Short) => {
+                Packet::ShortDown { low_bits: number as u8, ciphertext }
+            }
+        };
+        header.put(out);
         let start = out.len();
         out.resize(start + plain.len() + TAG_LEN, 0);
         let written = self.noise.write_message(number.into(), plain, &mut out[start..]);
@@ -149,7 +162,7 @@ mod tests {
         let packets: Vec<_> = (0..300)
             .map(|_| {
                 let mut packet = Vec::new();
-                server.encrypt(None, b"turn", &mut packet);
+                server.encrypt(Direction::Down(Form::Full), b"turn", &mut packet);
                 packet.split_off(5)
             })
             .collect();

@@ -2,7 +2,7 @@
 
 use crate::Closed;
 use crate::channel::{Channel, Side};
-use crate::cipher::{Cipher, Initiator};
+use crate::cipher::{Cipher, Direction, Initiator};
 use crate::wire::{
     self, Body, ConnectionId, HandshakeRequest, HandshakeResponse, KeyHint, PACKET_MAX, Packet,
     Token,
@@ -140,6 +140,9 @@ impl Client {
             (State::Open(open), Some(Packet::Down { number, ciphertext })) => {
                 open.receive(now, number, ciphertext);
             }
+            (State::Open(open), Some(Packet::ShortDown { low_bits, ciphertext })) => {
+                open.receive(now, wire::expand_number(low_bits, open.cipher.newest()), ciphertext);
+            }
             (State::Open(open), Some(Packet::Reset(token))) if token.ct_eq(&open.reset).into() => {
                 open.channel.fail(Closed::Reset);
             }
@@ -201,12 +204,12 @@ impl Open {
         let mut scratch = [0; PACKET_MAX];
         let Some(plain) = self.cipher.decrypt(number, ciphertext, &mut scratch) else { return };
         match Body::parse(plain) {
-            Some((Body::Stream(header), data)) => self.channel.receive(now, number, &header, data),
             Some((Body::Challenge(challenge), _)) => {
                 self.channel.note_arrival(now, number);
                 self.challenge = Some(challenge);
             }
-            _ => self.channel.fail(Closed::Violation),
+            Some((body, data)) => self.channel.receive(now, number, &body, data),
+            None => self.channel.fail(Closed::Violation),
         }
     }
 
@@ -214,9 +217,9 @@ impl Open {
         if let Some(challenge) = self.challenge.take() {
             self.plain.clear();
             frame::put_value(&mut self.plain, &Body::Response(challenge));
-        } else if !self.channel.transmit(now, self.cipher.next_number(), &mut self.plain) {
+        } else if self.channel.transmit(now, self.cipher.next_number(), &mut self.plain).is_none() {
             return false;
         }
-        self.cipher.encrypt(Some(self.id), &self.plain, out)
+        self.cipher.encrypt(Direction::Up(self.id), &self.plain, out)
     }
 }

@@ -15,12 +15,15 @@ mod cipher;
 mod client;
 mod congestion;
 mod receiver;
+mod redundancy;
 mod sender;
 mod server;
 mod wire;
 
 pub use cipher::public_key;
 pub use client::Client;
+#[doc(hidden)]
+pub use redundancy::SCHEME;
 pub use server::{Caller, Event, Handle, Server, ServerConfig};
 pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 

@@ -6,14 +6,15 @@
 use crate::Closed;
 use crate::congestion::{RoundTrip, Window};
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
+use crate::redundancy::{Redundancy, Repeat, scheme};
 use crate::wire::{Ack, OVERHEAD_MAX};
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-/// How much that is not yet acknowledged rides along with new data: five turns of a busy match.
-/// With more than this outstanding, the sender asks for prompt acknowledgements instead.
+/// The most bytes that a packet may hold if it repeats earlier ones. With more than this
+/// unacknowledged, the sender also asks for immediate acknowledgements.
 const REPEAT_MAX: u64 = 512;
 
 /// How long after a packet its duplicate is sent. The gap makes it less likely that one burst of
@@ -47,6 +48,15 @@ pub struct Plan {
     pub bytes: Range<u64>,
     /// Whether to ask for an immediate acknowledgement.
     pub urgent: bool,
+    /// Whether some of the bytes have never been sent before.
+    pub has_new_bytes: bool,
+}
+
+impl Plan {
+    /// A plan to send bytes that have been sent before, or none.
+    pub fn again(bytes: Range<u64>, urgent: bool) -> Plan {
+        Plan { bytes, urgent, has_new_bytes: false }
+    }
 }
 
 /// The bytes that have been written and not yet acknowledged, and the timers that get them there.
@@ -61,6 +71,8 @@ pub struct Sender {
     acked: u64,
     sent: u64,
     limit: u64,
+    /// Where the newest packet's new bytes began.
+    newest_start: u64,
     flights: VecDeque<Flight>,
     /// The sum of the costs of `flights`.
     in_flight: usize,
@@ -86,6 +98,7 @@ impl Sender {
             acked: 0,
             sent: 0,
             limit: capacity as u64,
+            newest_start: 0,
             flights: VecDeque::new(),
             in_flight: 0,
             lost: VecDeque::new(),
@@ -192,7 +205,16 @@ impl Sender {
 
     /// Chooses the bytes for packet `number`, which has `room` bytes for data. Returns `None` if
     /// there is no reason to send any.
-    pub fn plan(&mut self, now: Time, number: u32, room: u64, flags: PathFlags) -> Option<Plan> {
+    ///
+    /// With `hurry`, the packet asks for an immediate acknowledgement whatever it carries.
+    pub fn plan(
+        &mut self,
+        now: Time,
+        number: u32,
+        room: u64,
+        redundancy: Redundancy,
+        hurry: bool,
+    ) -> Option<Plan> {
         self.numbered = number - 1;
         while self.loss_at() <= now
             && let Some(flight) = self.flights.pop_front()
@@ -201,25 +223,31 @@ impl Sender {
             self.window.lost(now, flight.sent);
             self.lost.push_back(flight.bytes);
         }
-        let plan = if let Some((bytes, again)) = self.next_bytes(room) {
+        let mut plan = if let Some((bytes, again)) = self.next_bytes(room) {
             let flight = Flight { number, bytes: bytes.clone(), sent: now };
             self.in_flight += flight.cost();
             self.flights.push_back(flight);
-            let is_tail = self.lost.is_empty() && self.sent == self.written();
-            self.duplicate_at =
-                if flags.lossy && is_tail && !again { now + DUPLICATE_AFTER } else { Time::NEVER };
-            let urgent = again || !is_tail || self.sent - self.acked > REPEAT_MAX;
-            let start = if again { bytes.start } else { bytes.start.min(self.tail(room).start) };
-            Plan { bytes: start..bytes.end, urgent: urgent || flags.hurry }
+            if again {
+                self.duplicate_at = Time::NEVER;
+                Plan::again(bytes, true)
+            } else {
+                self.plan_new_bytes(now, bytes, room, redundancy)
+            }
         } else if self.duplicate_at <= now {
             self.duplicate_at = Time::NEVER;
-            return Some(Plan { bytes: self.tail(room), urgent: flags.hurry });
+            let start = self.newest_start.max(self.acked).max(self.sent.saturating_sub(room));
+            let start = if redundancy.repeat == Repeat::Everything && scheme() != 6 {
+                start.min(self.tail(room).start)
+            } else {
+                start
+            };
+            return Some(Plan::again(start..self.sent, hurry));
         } else if self.probe_at <= now {
             self.probes += 1;
             if self.probes >= PROBES_TO_COLLAPSE {
                 self.window.collapse();
             }
-            Plan { bytes: self.acked..self.sent.min(self.acked + room), urgent: true }
+            Plan::again(self.acked..self.sent.min(self.acked + room), true)
         } else {
             // The other end's window may be closed, and the packet that reopens it may be lost, so
             // a probe is needed even with nothing in flight.
@@ -228,8 +256,35 @@ impl Sender {
             }
             return None;
         };
+        plan.urgent |= hurry;
         self.arm_probe(now, plan.urgent);
         Some(plan)
+    }
+
+    fn plan_new_bytes(
+        &mut self,
+        now: Time,
+        new: Range<u64>,
+        room: u64,
+        redundancy: Redundancy,
+    ) -> Plan {
+        let ends_burst = self.lost.is_empty() && self.sent == self.written();
+        self.duplicate_at =
+            if redundancy.duplicate && ends_burst { now + DUPLICATE_AFTER } else { Time::NEVER };
+        let previous_start = std::mem::replace(&mut self.newest_start, new.start);
+        let wanted = match redundancy.repeat {
+            Repeat::Nothing => new.start,
+            Repeat::PreviousPacket => previous_start,
+            Repeat::Everything => self.acked,
+        };
+        let start = wanted.max(self.tail(room).start).min(new.start);
+        let urgent = !ends_burst || self.sent - self.acked > REPEAT_MAX;
+        Plan { bytes: start..new.end, urgent, has_new_bytes: true }
+    }
+
+    /// How many packets would be unacknowledged once packet `number` is sent.
+    pub fn packets_ahead(&self, number: u32) -> u32 {
+        number - self.arrived
     }
 
     fn arm_probe(&mut self, now: Time, urgent: bool) {
@@ -273,12 +328,4 @@ impl Sender {
             self.window = Window::new();
         }
     }
-}
-
-#[derive(Clone, Copy)]
-pub struct PathFlags {
-    /// Send the end of each burst twice.
-    pub lossy: bool,
-    /// Make every packet urgent, since no later one may come to repair it.
-    pub hurry: bool,
 }

@@ -19,6 +19,22 @@ const ACCEPT: u8 = 3;
 const UP: u8 = 4;
 const DOWN: u8 = 5;
 const RESET: u8 = 6;
+/// Every first byte with this bit is a `ShortDown`, and its other bits end the packet's number.
+const SHORT_DOWN: u8 = 0x80;
+
+/// A server may shorten a packet's number if it is no further than this ahead of the highest that
+/// the client has acknowledged.
+pub const SHORT_AHEAD_MAX: u32 = 64;
+
+/// Expands the low seven bits of a packet's number, at a client whose highest so far is `newest`.
+///
+/// The result is between 63 below `newest` and 64 above it. A packet that is later than that gets a
+/// wrong number, fails to decrypt, and counts as lost.
+pub fn expand_number(low_bits: u8, newest: u32) -> u32 {
+    let highest = newest.saturating_add(SHORT_AHEAD_MAX);
+    let below_highest = highest.wrapping_sub(low_bits.into()) & u32::from(!SHORT_DOWN);
+    highest.saturating_sub(below_highest)
+}
 
 pub const TAG_LEN: usize = 16;
 
@@ -66,6 +82,11 @@ pub enum Packet<'a> {
         number: u32,
         ciphertext: &'a [u8],
     },
+    /// A `Down` that gives only the low seven bits of its number.
+    ShortDown {
+        low_bits: u8,
+        ciphertext: &'a [u8],
+    },
     Reset(Token),
 }
 
@@ -90,6 +111,7 @@ impl<'a> Packet<'a> {
                 Packet::Up { id: *take(rest)?, number: number(rest)?, ciphertext: rest }
             }
             DOWN => Packet::Down { number: number(rest)?, ciphertext: rest },
+            SHORT_DOWN.. => Packet::ShortDown { low_bits: kind & !SHORT_DOWN, ciphertext: rest },
             RESET => Packet::Reset(*take(rest)?),
             _ => return None,
         })
@@ -111,6 +133,9 @@ impl<'a> Packet<'a> {
             Packet::Down { number, ciphertext } => {
                 put(&[&[DOWN], &number.to_le_bytes(), ciphertext])
             }
+            Packet::ShortDown { low_bits, ciphertext } => {
+                put(&[&[SHORT_DOWN | low_bits], ciphertext])
+            }
             Packet::Reset(token) => put(&[&[RESET], token]),
         }
     }
@@ -131,6 +156,11 @@ pub enum Body {
     Challenge([u8; 8]),
     /// A client's echo of a `Challenge`.
     Response([u8; 8]),
+    /// A piece of the stream alone, from a sender that has nothing else to say.
+    Data {
+        /// Where in the stream the data begins.
+        offset: u64,
+    },
 }
 
 /// What comes before a piece of the stream.
@@ -148,6 +178,18 @@ pub const URGENT: u8 = 1;
 pub const LOSSY: u8 = 1 << 1;
 /// A flag that says that the sender has closed, and sends nothing more.
 pub const LAST: u8 = 1 << 2;
+/// A flag by which a client says that it can read a `ShortDown` with a [`Body::Data`]. Clients
+/// written to the first version of the protocol cannot.
+pub const READS_SHORT: u8 = 1 << 3;
+
+/// Which header a server's packet has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// The packet's whole number. A client's packets always have this.
+    Full,
+    /// One byte, with the low bits of the number.
+    Short,
+}
 
 /// What one end has received from the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +215,15 @@ impl Body {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_short_number_expands_to_itself_if_it_is_near_the_newest() {
+        for newest in [0u32, 1, 63, 64, 127, 128, 1000, 1 << 28] {
+            for number in newest.saturating_sub(63)..=newest + SHORT_AHEAD_MAX {
+                assert_eq!(expand_number(number as u8 & !SHORT_DOWN, newest), number);
+            }
+        }
+    }
 
     #[test]
     fn the_allowance_for_overhead_covers_the_largest_numbers() {

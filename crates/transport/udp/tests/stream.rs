@@ -20,6 +20,7 @@ fn every_byte_arrives_once_and_in_order_whatever_the_path_and_the_reader_do() {
             round_trip: ms(random.u64(0..300)),
             jitter: ms(random.u64(0..100)),
             loss: random.f64() * 0.2,
+            outage: ms(0),
             duplicates: random.f64() * 0.2,
             per_packet: ms(random.u64(0..3)),
         };

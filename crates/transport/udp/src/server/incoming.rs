@@ -5,7 +5,8 @@ use super::unauthenticated::Wanted;
 use super::{Connection, Server};
 use crate::Closed;
 use crate::channel::{Channel, Side};
-use crate::wire::{Body, ConnectionId, Packet};
+use crate::cipher::Direction;
+use crate::wire::{Body, ConnectionId, Form, Packet};
 use ironfield_protocol::{Time, frame};
 use std::net::SocketAddr;
 
@@ -100,7 +101,6 @@ impl Server {
         let Connection { id, address, moves, channel, cipher, .. } = connection;
         let unread = channel.readable().len();
         match Body::parse(&self.plaintext[..len]) {
-            Some((Body::Stream(header), data)) => channel.receive(now, number, &header, data),
             Some((Body::Response(response), _)) => {
                 channel.note_arrival(now, number);
                 if response == self.tokens.challenge(*id, from, *moves) {
@@ -108,7 +108,8 @@ impl Server {
                     (*address, *moves) = (from, *moves + 1);
                 }
             }
-            _ => channel.fail(Closed::Violation),
+            Some((body, data)) => channel.receive(now, number, &body, data),
+            None => channel.fail(Closed::Violation),
         }
         if from != *address && number == cipher.newest() && self.replies.len() < REPLIES_MAX {
             let (mut plain, mut packet) = (Vec::new(), Vec::new());
@@ -116,7 +117,7 @@ impl Server {
                 &mut plain,
                 &Body::Challenge(self.tokens.challenge(*id, from, *moves)),
             );
-            if cipher.encrypt(None, &plain, &mut packet) {
+            if cipher.encrypt(Direction::Down(Form::Full), &plain, &mut packet) {
                 self.replies.push_back((from, packet));
             }
         }

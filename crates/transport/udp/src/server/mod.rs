@@ -8,7 +8,7 @@ mod unauthenticated;
 
 use crate::Closed;
 use crate::channel::Channel;
-use crate::cipher::{self, Cipher, Scratch};
+use crate::cipher::{self, Cipher, Direction, Scratch};
 use crate::wire::{self, ConnectionId, KeyHint, PACKET_MAX};
 use alarms::Alarms;
 use half_open::HalfOpenConnections;
@@ -238,8 +238,9 @@ impl Server {
 
     fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<SocketAddr> {
         let Connection { channel, cipher, address, .. } = &mut self.connections[slot];
-        let sent = channel.transmit(now, cipher.next_number(), &mut self.plain)
-            && cipher.encrypt(None, &self.plain, out);
+        let sent = channel
+            .transmit(now, cipher.next_number(), &mut self.plain)
+            .is_some_and(|form| cipher.encrypt(Direction::Down(form), &self.plain, out));
         let to = sent.then_some(*address);
         if sent && channel.has_more() {
             self.bulk.push_back(slot);

@@ -109,6 +109,9 @@ pub struct Path {
     pub jitter: Duration,
     /// The share of packets lost, each way.
     pub loss: f64,
+    /// The mean length of an outage. If it is not zero, loss comes in outages that take every packet
+    /// in one direction, and that cover the share `loss` of the time.
+    pub outage: Duration,
     pub duplicates: f64,
     /// The time that a full packet takes at the bottleneck, whose queue holds 100 ms of them.
     pub per_packet: Duration,
@@ -126,6 +129,29 @@ pub struct Tally {
     pub bytes: u64,
     pub overflowed: u64,
     busy_until: Time,
+    /// When the current or next outage begins and ends.
+    outage: (Time, Time),
+}
+
+/// The IPv4 and UDP headers of one packet.
+const HEADERS_LEN: u64 = 28;
+
+impl Tally {
+    pub fn wire_bytes(&self) -> u64 {
+        self.bytes + self.packets * HEADERS_LEN
+    }
+
+    fn loses_a_packet(&mut self, now: Time, path: &Path, random: &mut fastrand::Rng) -> bool {
+        if path.outage.is_zero() {
+            return random.f64() < path.loss;
+        }
+        while self.outage.1 <= now {
+            let mut draw = |mean: Duration| mean.mul_f64(-(1.0 - random.f64()).ln());
+            let begins = self.outage.1 + draw(path.outage.mul_f64((1.0 - path.loss) / path.loss));
+            self.outage = (begins, begins + draw(path.outage));
+        }
+        self.outage.0 <= now
+    }
 }
 
 pub const UP: usize = 0;
@@ -189,7 +215,7 @@ impl<C: ClientEnd, S: ServerEnd> Wire<C, S> {
         tally.busy_until = tally.busy_until.max(self.now) + self.path.per_packet.mul_f64(share);
         for _ in 0..1 + u8::from(self.random.f64() < self.path.duplicates) {
             let delay = (self.path.round_trip + self.path.jitter.mul_f64(self.random.f64())) / 2;
-            if self.random.f64() >= self.path.loss {
+            if !tally.loses_a_packet(self.now, &self.path, &mut self.random) {
                 let key = (tally.busy_until + delay, self.random.u64(..));
                 self.under_way.insert(key, (direction, client, packet.clone()));
             }

@@ -92,3 +92,16 @@ pub fn play<C: ClientEnd, S: ServerEnd>(
     }
     played
 }
+
+/// Keeps a standby connection for `span`, as the SDK does: a ping every 5 s, which is answered.
+pub fn stand_by<C: ClientEnd, S: ServerEnd>(wire: &mut Wire<C, S>, span: Duration) {
+    let end = wire.now + span;
+    while wire.now < end {
+        let next_ping = wire.now + ms(5000);
+        wire.player.unsent.extend([0; 3]);
+        wire.until(ms(5000), |wire| !wire.edge.received.is_empty());
+        wire.edge.unsent.append(&mut wire.edge.received);
+        wire.wait(next_ping.min(end) - wire.now);
+    }
+    wire.player.received.clear();
+}
