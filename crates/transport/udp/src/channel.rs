@@ -3,7 +3,7 @@
 
 use crate::Closed;
 use crate::receiver::Receiver;
-use crate::redundancy::{PathHistory, scheme};
+use crate::redundancy::PathHistory;
 use crate::sender::{Plan, Sender};
 use crate::wire::{
     Body, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, READS_SHORT, SHORT_AHEAD_MAX,
@@ -274,7 +274,7 @@ impl Channel {
     fn body(&mut self, now: Time, number: u32, plan: &Plan) -> (Body, Form) {
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         let lasting = flag(LOSSY, self.path.has_missed_a_packet(now))
-            | flag(READS_SHORT, self.side == Side::Client && scheme() != 7 && scheme() != 1);
+            | flag(READS_SHORT, self.side == Side::Client);
         let flags = lasting | flag(URGENT, plan.urgent) | flag(LAST, self.closed.is_some());
         let offset = plan.bytes.start;
         let has_news = flags != self.announced_flags || self.ack_at != Time::NEVER;

@@ -22,8 +22,6 @@ mod wire;
 
 pub use cipher::public_key;
 pub use client::Client;
-#[doc(hidden)]
-pub use redundancy::SCHEME;
 pub use server::{Caller, Event, Handle, Server, ServerConfig};
 pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 

@@ -62,13 +62,6 @@ pub struct Redundancy {
     pub duplicate: bool,
 }
 
-/// Selects an alternative, for the comparison in the `transports` example.
-pub static SCHEME: std::sync::atomic::AtomicU8 = std::sync::atomic::AtomicU8::new(0);
-
-pub fn scheme() -> u8 {
-    SCHEME.load(std::sync::atomic::Ordering::Relaxed)
-}
-
 /// What one end knows about its path's losses, and about its own recent sending.
 #[derive(Default)]
 pub struct PathHistory {
@@ -133,16 +126,9 @@ impl PathHistory {
         let repeat = match side {
             // A client's messages are few, are acknowledged within a period, and are not billed.
             Side::Client => Repeat::Everything,
-            Side::Server if scheme() == 1 => Repeat::Everything,
-            Side::Server if scheme() == 2 || scheme() == 3 => Repeat::Nothing,
-            Side::Server if scheme() == 6 && is_at_risk => Repeat::Everything,
-            Side::Server if is_at_risk || scheme() == 5 => Repeat::PreviousPacket,
-            Side::Server if is_far && is_in_doubt && matches!(scheme(), 0 | 7) => {
-                Repeat::PreviousPacket
-            }
+            Side::Server if is_at_risk || is_far && is_in_doubt => Repeat::PreviousPacket,
             Side::Server => Repeat::Nothing,
         };
-        let is_at_risk = is_at_risk && (side == Side::Client || !matches!(scheme(), 2 | 4));
         Redundancy { repeat, duplicate: is_at_risk }
     }
 }

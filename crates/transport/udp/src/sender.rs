@@ -6,7 +6,7 @@
 use crate::Closed;
 use crate::congestion::{RoundTrip, Window};
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
-use crate::redundancy::{Redundancy, Repeat, scheme};
+use crate::redundancy::{Redundancy, Repeat};
 use crate::wire::{Ack, OVERHEAD_MAX};
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
@@ -236,10 +236,9 @@ impl Sender {
         } else if self.duplicate_at <= now {
             self.duplicate_at = Time::NEVER;
             let start = self.newest_start.max(self.acked).max(self.sent.saturating_sub(room));
-            let start = if redundancy.repeat == Repeat::Everything && scheme() != 6 {
-                start.min(self.tail(room).start)
-            } else {
-                start
+            let start = match redundancy.repeat {
+                Repeat::Everything => start.min(self.tail(room).start),
+                Repeat::PreviousPacket | Repeat::Nothing => start,
             };
             return Some(Plan::again(start..self.sent, hurry));
         } else if self.probe_at <= now {

@@ -3,7 +3,7 @@
 mod support;
 
 use ironfield_transport_udp::{Closed, Handle};
-use support::play::{play, quantile};
+use support::play::{play, quantile, stand_by};
 use support::*;
 
 fn connected(path: Path, seed: u64) -> Wire {
@@ -59,12 +59,67 @@ fn a_clean_path_costs_one_packet_for_each_turn_and_each_message_up() {
 
 #[test]
 fn commands_stay_quick_on_a_lossy_path() {
-    for (loss, bound) in [(0.01, 250), (0.05, 350)] {
+    for (loss, bound) in [(0.01, 220), (0.05, 220)] {
         let session =
             |seed| play(&mut Wire::new(Path::internet(loss), seed), ms(30_000), 0).commands;
         let mut commands: Vec<_> = (0..100).flat_map(session).collect();
         let p99 = quantile(&mut commands, 0.99);
         assert!(commands.len() > 7000 && p99 <= ms(bound), "{p99:?} at {loss}");
+    }
+}
+
+#[test]
+fn a_turn_costs_only_the_bytes_that_its_path_needs() {
+    let nearby = Path { round_trip: ms(2), loss: 0.01, ..Path::default() };
+    for (path, bound) in [(Path::internet(0.0), 110), (nearby, 110), (Path::internet(0.01), 260)] {
+        let mut wire = Wire::new(path, 1);
+        let turns = play(&mut wire, ms(600_000), 0).gaps.len() as u64;
+        let bytes_per_turn = wire.tally[DOWN].wire_bytes() / turns;
+        assert!(bytes_per_turn <= bound, "{bytes_per_turn} at {}", path.loss);
+    }
+}
+
+#[test]
+fn a_new_path_hides_its_first_loss_and_one_that_has_healed_gets_cheap_again() {
+    let mut wire = connected(Path { jitter: ms(0), ..Path::internet(0.0) }, 1);
+    let send_turns = |wire: &mut Wire, count: u64| {
+        let before = wire.tally[DOWN].wire_bytes();
+        for _ in 0..count {
+            wire.edge.unsent.extend([0; 50]);
+            wire.wait(ms(100));
+        }
+        (wire.tally[DOWN].wire_bytes() - before) / count
+    };
+    send_turns(&mut wire, 100);
+    wire.path.loss = 1.0;
+    send_turns(&mut wire, 1);
+    wire.path.loss = 0.0;
+    send_turns(&mut wire, 1);
+    assert_eq!(wire.player.received.len(), 102 * 50);
+    assert!(send_turns(&mut wire, 500) > 200);
+    send_turns(&mut wire, 6000);
+    assert!(send_turns(&mut wire, 500) < 110);
+}
+
+#[test]
+fn a_standby_that_has_never_lost_a_packet_repairs_its_first_ones_without_a_round_trip() {
+    /// Loses the packet that carries what `write` writes, and checks that it arrives all the same.
+    fn lose_first_copy(wire: &mut Wire, write: fn(&mut Wire)) {
+        let arrived = |wire: &Wire| wire.edge.received.len() + wire.player.received.len();
+        let before = arrived(wire);
+        write(wire);
+        wire.path.loss = 1.0;
+        wire.wait(ms(1));
+        wire.path.loss = 0.0;
+        assert!(wire.until(ms(55), |wire| arrived(wire) > before));
+    }
+    for since_ping_ms in [200, 1900, 4900] {
+        let mut wire = connected(Path { jitter: ms(0), ..Path::internet(0.0) }, 1);
+        stand_by(&mut wire, ms(1_800_000 + since_ping_ms));
+        lose_first_copy(&mut wire, |wire| wire.player.unsent.extend(b"fetch"));
+        for _ in 0..4 {
+            lose_first_copy(&mut wire, |wire| wire.edge.unsent.extend([0; 50]));
+        }
     }
 }
 

@@ -48,7 +48,5 @@ fn measure(transport: &impl Transport) {
 }
 
 fn main() {
-    let scheme = std::env::var("SCHEME").map_or(0, |it| it.parse().expect("SCHEME is a number"));
-    ironfield_transport_udp::SCHEME.store(scheme, std::sync::atomic::Ordering::Relaxed);
     measure(&Ours);
 }
