@@ -124,6 +124,8 @@ pub struct Stats {
 
     // The rest are totals since the edge was made.
     pub turns_received: u64,
+    /// Turns written to players, each counted once for every player that got it.
+    pub player_turns: u64,
     /// Writes of turns to players that began after their deadline, because the thread was behind.
     pub turns_overdue: u64,
     /// Connections without a ticket that were closed to make room for others.

@@ -111,8 +111,13 @@ impl Edge {
         }
         let feed = &mut self.feeds[guest.feed];
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
-        let is_bulk = class.is_bulk();
+        let (is_bulk, before) = (class.is_bulk(), guest.cursor);
         let stop = Writer { now, is_bulk, guest, feed, pages, snapshots, upstreams, out }.run();
+        if let (Role::Player(_), Cursor::Turn(from), Cursor::Turn(until)) =
+            (&guest.role, before, guest.cursor)
+        {
+            self.counts.player_turns += u64::from(until - from);
+        }
         if out.is_empty() && now - conn.wrote_at >= alive_after(feed.period()) {
             frame::put(out, &ServerMessage::Alive);
         }

@@ -51,6 +51,14 @@ impl Carrier {
         }
     }
 
+    /// The bytes that its own socket has sent since the last call, with their headers.
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        match self {
+            Carrier::Stream(stream) => stream.take_wire_bytes(),
+            Carrier::Datagram(_) => 0,
+        }
+    }
+
     pub fn has_unsent(&self) -> bool {
         matches!(self, Carrier::Stream(stream) if stream.has_unsent())
     }

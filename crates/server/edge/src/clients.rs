@@ -18,6 +18,10 @@ use std::io::{self, ErrorKind};
 /// How many connections one task accepts from one listener, which takes about a millisecond.
 const ACCEPT_BATCH: usize = 64;
 
+/// Asking the kernel what a TCP socket has sent costs a system call. So each count of the bytes sent
+/// asks about only one socket in this many, in rotation.
+const COUNTS_PER_ROUND: usize = 100;
+
 /// What a [`ConnId`] stands for.
 enum Slot {
     /// A UDP socket that waits for the answer to its first packet. Reading it gives that answer and
@@ -48,6 +52,10 @@ pub struct Clients {
     unsent_bytes: usize,
     unsent_bytes_max: usize,
     scratch: Scratch,
+    /// The bytes that closed sockets had sent since they were last counted.
+    uncounted_bytes: u64,
+    /// The first slot whose socket the next count asks about.
+    next_to_count: usize,
 }
 
 impl Clients {
@@ -59,6 +67,8 @@ impl Clients {
             unsent_bytes: 0,
             unsent_bytes_max: share.unsent_bytes_max,
             scratch: Scratch::new(udp),
+            uncounted_bytes: 0,
+            next_to_count: 0,
         }
     }
 
@@ -72,6 +82,19 @@ impl Clients {
 
     pub fn udp(&mut self) -> Option<&mut Datagrams> {
         self.scratch.udp.as_mut()
+    }
+
+    /// Returns the bytes put on the wire since the last call. Those of TCP sockets are reported up to
+    /// `COUNTS_PER_ROUND` calls late.
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        let mut bytes = std::mem::take(&mut self.uncounted_bytes);
+        for id in (self.next_to_count..self.slots.capacity()).step_by(COUNTS_PER_ROUND) {
+            if let Some(Slot::Open(client)) = self.slots.get_mut(id) {
+                bytes += client.wire.carrier.take_wire_bytes();
+            }
+        }
+        self.next_to_count = (self.next_to_count + 1) % COUNTS_PER_ROUND;
+        bytes + self.udp().map_or(0, Datagrams::take_wire_bytes)
     }
 
     /// Accepts one batch of the connections that wait at a listener.
@@ -252,7 +275,8 @@ impl Clients {
                     udp.server.ignore(caller);
                 }
             }
-            Slot::Open(client) => {
+            Slot::Open(mut client) => {
+                self.uncounted_bytes += client.wire.carrier.take_wire_bytes();
                 self.unsent_bytes -= client.counted_bytes;
                 client.wire.carrier.close(&self.registry, &mut self.scratch.udp);
             }

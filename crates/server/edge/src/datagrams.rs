@@ -66,6 +66,10 @@ impl Datagrams {
         metrics::gauge!("ironfield_edge_datagram_connections").increment(change);
     }
 
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        self.socket.take_wire_bytes()
+    }
+
     /// Says whether packets were left unread.
     pub fn receive(&mut self, now: Time) -> bool {
         let Datagrams { socket, server, .. } = self;

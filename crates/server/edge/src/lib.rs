@@ -10,6 +10,7 @@ mod carrier;
 mod clients;
 mod config;
 mod datagrams;
+mod egress;
 mod handle;
 mod listeners;
 mod telemetry;

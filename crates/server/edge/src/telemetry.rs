@@ -26,7 +26,7 @@ macro_rules! figures {
 figures! {
     gauges: players, spectators, socket_clients, standbys, unauthenticated, feeds, upstreams,
         cache_bytes;
-    counters: turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
+    counters: player_turns, turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
         feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed,
         turns_overdue, evicted, reads_throttled, standby_fetches, standby_turns;
 }

@@ -7,6 +7,7 @@
 use crate::clients::Clients;
 use crate::config::Share;
 use crate::datagrams::Datagrams;
+use crate::egress::Egress;
 use crate::handle::{Order, Shared};
 use crate::listeners::Listener;
 use crate::{Config, Tuning};
@@ -45,6 +46,7 @@ pub struct Worker {
     clients: Clients,
     upstreams: PeerConnections,
     out: Vec<u8>,
+    egress: Egress,
     maintenance_due: Time,
     keys_version: u64,
     faults_version: u64,
@@ -81,6 +83,7 @@ impl Worker {
             upstreams: PeerConnections::new(upstream_poll.registry(), upstreams)?,
             upstream_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
+            egress: Egress::default(),
             maintenance_due: Time::ZERO,
             config,
             shared,
@@ -247,6 +250,7 @@ impl Worker {
         if let Some(udp) = self.clients.udp() {
             udp.publish();
         }
+        self.egress.publish(now, self.clients.take_wire_bytes(), self.edge.stats().player_turns);
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
         self.upstreams.dial_cells(self.edge.cells().skip(1));

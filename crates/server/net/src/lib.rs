@@ -12,6 +12,7 @@ mod polling;
 mod socket_option;
 mod stream;
 mod udp;
+mod wire_bytes;
 
 pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};

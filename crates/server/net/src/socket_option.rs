@@ -16,3 +16,18 @@ pub fn set<T>(
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// Reads an option into `value`. Bytes beyond what this kernel reports are left as they were.
+pub fn get(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: &mut [u8],
+) -> io::Result<()> {
+    let (mut len, value) = (value.len() as libc::socklen_t, value.as_mut_ptr().cast());
+    // SAFETY: `value` is writable for `len` bytes, and the kernel keeps no pointer to it.
+    match unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, value, &raw mut len) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

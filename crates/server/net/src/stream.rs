@@ -3,6 +3,7 @@
 //! It remembers whether the poller last found it readable and writable. That saves the system calls
 //! that would only return `WouldBlock`.
 
+use crate::wire_bytes::TcpCounter;
 use crate::{Faults, Traffic};
 use ironfield_transport_tls::Tls;
 use mio::event::Event;
@@ -34,6 +35,7 @@ pub fn listen(address: SocketAddr, reuse_port: bool) -> io::Result<std::net::Tcp
 pub struct Stream {
     socket: Socket,
     tls: Option<Box<Tls>>,
+    counter: TcpCounter,
 }
 
 impl Stream {
@@ -42,7 +44,7 @@ impl Stream {
         // This fails only on a socket that is already dead, which the first read will report.
         tcp.set_nodelay(true).ok();
         let socket = Socket { tcp, readable: false, writable: true, ending: false, faults: None };
-        Stream { socket, tls: None }
+        Stream { socket, tls: None, counter: TcpCounter::default() }
     }
 
     pub fn tls_server(tcp: TcpStream, config: Arc<ServerConfig>) -> io::Result<Stream> {
@@ -122,6 +124,11 @@ impl Stream {
     /// Like `read`, but decrypts nothing. It is for discarding what a peer sends.
     pub fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.socket.read(buffer)
+    }
+
+    /// Returns the bytes put on the wire since the last call, with all their headers.
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        self.counter.take(&self.socket.tcp)
     }
 
     /// Whether TLS records are waiting for room in the socket.

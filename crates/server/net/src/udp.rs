@@ -1,6 +1,6 @@
 //! A server's UDP socket, which reads and writes many packets in each system call.
 
-use crate::{Faults, Traffic};
+use crate::{Faults, Traffic, wire_bytes};
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -34,6 +34,7 @@ pub struct UdpSocket {
     outbox: Vec<u8>,
     /// Where each packet in `outbox` goes, and where in it that packet ends.
     outgoing: Vec<(SockAddr, usize)>,
+    wire_bytes: u64,
 }
 
 impl UdpSocket {
@@ -65,6 +66,7 @@ impl UdpSocket {
                 inbox: vec![[0; SLOT]; BATCH].into(),
                 outbox: Vec::new(),
                 outgoing: Vec::new(),
+                wire_bytes: 0,
             });
         }
         Ok(sockets)
@@ -78,6 +80,11 @@ impl UdpSocket {
     /// polled socket costs a kernel callback for every packet.
     pub fn source(&mut self) -> &mut mio::net::UdpSocket {
         &mut self.socket
+    }
+
+    /// Returns the bytes given to the kernel since the last call, with their IP and UDP headers.
+    pub fn take_wire_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.wire_bytes)
     }
 
     /// Reads one batch of packets, and returns whether there may be more.
@@ -101,6 +108,8 @@ impl UdpSocket {
             while self.outgoing.len() < BATCH
                 && let Some(to) = next(&mut self.outbox)
             {
+                let start = self.outgoing.last().map_or(0, |&(_, end)| end);
+                self.wire_bytes += wire_bytes::of_datagram(to, self.outbox.len() - start);
                 self.outgoing.push((to.into(), self.outbox.len()));
             }
             let mut done = 0;

@@ -34,6 +34,7 @@ mod run_options;
 mod shard;
 mod synthetic_log;
 mod tally;
+mod traffic;
 pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

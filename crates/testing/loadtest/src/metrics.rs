@@ -48,6 +48,8 @@ metrics! {
     replays_checked: u64,
     server_cpu_us_per_match_turn: Option<f64>,
     matches_per_core: Option<f64>,
+    egress_bytes_per_player_turn: Option<f64>,
+    peer_bytes_per_match_turn: Option<f64>,
     server_rss_mb: Option<f64>,
     server_disk_mb: Option<f64>,
     fsync_p99_ms: Option<f64>,

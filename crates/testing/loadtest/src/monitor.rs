@@ -6,6 +6,7 @@ use crate::clock::{self, MeasuredWindow};
 use crate::cluster::disk;
 use crate::lock;
 use crate::tally::{GroupObservation, ServerLog};
+use crate::traffic::Traffic;
 use ironfield_protocol::api::{Cluster, NodeState};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::HashMap;
@@ -22,6 +23,8 @@ pub struct ServerMonitor<'a> {
     pub cell: Api,
     /// A client for each host whose elections and fsyncs this monitor counts.
     pub hosts: Vec<Api>,
+    /// A client for each gateway. Their traffic is counted together with that of `hosts`.
+    pub gateways: Vec<Api>,
     pub pids: Box<dyn Fn() -> Vec<u32> + Sync + 'a>,
     pub folders: Vec<PathBuf>,
     pub every: Duration,
@@ -48,7 +51,9 @@ impl ServerMonitor<'_> {
         let fsyncs: Vec<_> = self.hosts.iter().map(fsync_buckets).collect();
         self.look();
         self.window.wait_for(0.0);
-        let busy = std::thread::scope(|scope| {
+        let (busy, traffic) = std::thread::scope(|scope| {
+            let servers = self.hosts.iter().chain(&self.gateways);
+            let traffic: Vec<_> = servers.map(|it| scope.spawn(|| self.traffic_of(it))).collect();
             // Usage is sampled on its own thread, because a frozen host can block `look` for
             // seconds.
             let busy = scope.spawn(|| self.sample_until_the_end());
@@ -56,7 +61,8 @@ impl ServerMonitor<'_> {
                 clock::sleep_until((clock::now() + self.every).min(self.window.end()));
                 self.look();
             }
-            busy.join().ok().flatten()
+            let traffic = traffic.into_iter().filter_map(|it| it.join().ok().flatten());
+            (busy.join().ok().flatten(), traffic.fold(Traffic::default(), |sum, it| sum + it))
         });
         let p99s = self
             .hosts
@@ -66,7 +72,14 @@ impl ServerMonitor<'_> {
         let sizes = self.folders.iter().map(|folder| disk::bytes_used(folder));
         let (fsync_p99_ms, disk_bytes) = (p99s.reduce(f64::max), sizes.reduce(|a, b| a + b));
         let log = lock(&self.seen).log.clone();
-        ServerLog { fsync_p99_ms, disk_bytes, machine_busy: busy, ..log }
+        ServerLog { fsync_p99_ms, disk_bytes, traffic, machine_busy: busy, ..log }
+    }
+
+    /// Returns what a server sends from now until the measured time is over.
+    fn traffic_of(&self, server: &Api) -> Option<Traffic> {
+        let before = Traffic::of(server)?;
+        clock::sleep_until(self.window.end());
+        Some(Traffic::of(server)?.since(before))
     }
 
     fn sample_until_the_end(&self) -> Option<f64> {

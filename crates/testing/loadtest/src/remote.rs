@@ -191,6 +191,7 @@ fn monitor<'a>(context: &'a ShardContext, options: &'a Options) -> Result<Server
     Ok(ServerMonitor {
         cell: context.api_of(*index, rank),
         hosts: ours.map(|host| api.only(host as usize)).collect(),
+        gateways: Vec::new(),
         pids: Box::new(|| options.server_pid.clone()),
         folders: options.server_data.clone(),
         every: Duration::from_secs(3),

@@ -113,6 +113,8 @@ pub struct ServerLog {
     pub rss_bytes: Option<u64>,
     pub disk_bytes: Option<u64>,
     pub fsync_p99_ms: Option<f64>,
+    #[serde(default)]
+    pub traffic: crate::traffic::Traffic,
     /// How busy the whole machine was, from 0 to 1.
     pub machine_busy: Option<f64>,
     /// When a host was seen to have won elections, and how many.

@@ -82,6 +82,15 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_datagrams_unsent_total",
         "UDP packets that the kernel refused, as when its buffer is full",
     ),
+    (
+        "ironfield_edge_egress_bytes_total",
+        "Bytes sent to clients on every transport, with IP headers; TCP's are counted up to 5 s late",
+    ),
+    ("ironfield_edge_player_turns_total", "Turns sent to players, counted once for each player"),
+    (
+        "ironfield_peer_sent_bytes_total",
+        "Bytes sent to other nodes on peer and upstream connections, with IP headers",
+    ),
     ("ironfield_turns_saved_total", "Turns saved in the matches that this host leads"),
     (
         "ironfield_commits_total",
@@ -163,6 +172,10 @@ const GAUGES: &[Description] = &[
         "Edge threads that are connected to a working host of their cell",
     ),
     ("ironfield_edge_cache_bytes", "Old turns and snapshots cached for joiners"),
+    (
+        "ironfield_edge_egress_bytes_per_player_turn",
+        "Bytes sent to clients for each turn sent to a player, by thread, over 10 s",
+    ),
     (
         "ironfield_edge_datagram_connections",
         "Clients connected over UDP; if it is low, they may be falling back to TLS",

@@ -40,6 +40,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// older builds forget a node that they have not heard of for ten minutes.
 const GOSSIP_EVERY: Duration = Duration::from_secs(60);
 
+/// How often the bytes sent to other servers are added to the metrics.
+const COUNT_EVERY: Duration = Duration::from_secs(1);
+
 /// What a connection is for. Two servers have a separate connection for each purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Purpose {
@@ -110,6 +113,7 @@ pub struct PeerConnections {
     foreign_cells: Vec<CellId>,
     membership_generation: u64,
     gossip_due: Time,
+    count_due: Time,
     periodic_due: Time,
     deadline: Time,
     scratch: Box<[u8]>,
@@ -137,6 +141,7 @@ impl PeerConnections {
             foreign_cells: Vec::new(),
             membership_generation: 0,
             gossip_due: Time::ZERO,
+            count_due: Time::ZERO,
             periodic_due: Time::ZERO,
             deadline: Time::ZERO,
             scratch: vec![0; 64 << 10].into(),
@@ -389,7 +394,20 @@ impl PeerConnections {
         }
     }
 
+    /// Publishes the bytes sent to other nodes. An edge's connection to its own host does not count.
+    fn count_bytes(&mut self) {
+        let me = self.config.membership.me().id;
+        let is_remote = |it: &&mut Connection| it.remote.is_some_and(|remote| remote.node != me);
+        let remote = self.connections.iter_mut().map(|(_, it)| it).filter(is_remote);
+        let sent = remote.map(|connection| connection.stream.take_wire_bytes()).sum();
+        metrics::counter!("ironfield_peer_sent_bytes_total").increment(sent);
+    }
+
     fn run_periodic_tasks(&mut self, now: Time) {
+        if now >= self.count_due {
+            self.count_due = now + COUNT_EVERY;
+            self.count_bytes();
+        }
         if now >= self.periodic_due {
             (self.periodic_due, self.may_accept) = (now + PERIODIC_EVERY, true);
             let gossip = (now >= self.gossip_due).then(|| {

@@ -8,7 +8,7 @@ mod workers;
 
 pub use workers::work;
 
-use crate::api::Api;
+use crate::api::{Access, Api};
 use crate::clock::{self, MeasuredWindow};
 use crate::cluster::{Cluster, Cores, Launch, Role, disk};
 use crate::context::{Assignment, Edges, Ramp};
@@ -165,7 +165,11 @@ fn measure(
 ) -> Result<(ServerLog, Vec<InjectedFault>, Violations)> {
     let api = Api::new(cluster.access())?;
     let hosts = || cluster.nodes().iter().filter(|node| node.role == Role::Host);
+    let gateways = cluster.servers().filter(|node| node.role != Role::Host);
+    let client_of =
+        |url: &String| Api::new(&Access { urls: vec![url.clone()], ..cluster.access().clone() });
     let monitor = ServerMonitor {
+        gateways: gateways.map(|node| client_of(&node.api)).collect::<Result<_>>()?,
         cell: api.clone(),
         hosts: (0..hosts().count()).map(|host| api.only(host)).collect(),
         pids: Box::new(|| cluster.servers().filter_map(|node| cluster.pid(node.id)).collect()),

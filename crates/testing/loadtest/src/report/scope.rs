@@ -153,10 +153,14 @@ impl<'a> Scope<'a> {
             match_spans(clients()).map(|(from, until)| f64::from(until - from) / 1e3).sum();
         let cpu_s = sum(|log| log.cpu_s).filter(|&cpu_s| cpu_s > 0.0 && turns > 0.0);
         let bot_cpu_s: f64 = shards.iter().map(|shard| shard.tally.bot_cpu_s).sum();
+        let traffic = shards.iter().map(|it| it.tally.servers.traffic).reduce(|a, b| a + b);
+        let traffic = traffic.unwrap_or_default();
         Metrics {
             unplanned_elections: failover::unplanned_elections(self.results, self.groups),
             server_cpu_us_per_match_turn: cpu_s.map(|cpu_s| round(cpu_s * 1e6 / turns)),
             matches_per_core: cpu_s.map(|cpu_s| (match_s / cpu_s).round()),
+            egress_bytes_per_player_turn: traffic.egress_bytes_per_player_turn().map(round),
+            peer_bytes_per_match_turn: traffic.peer_bytes_per_match_turn().map(round),
             server_rss_mb: sum(|log| Some(log.rss_bytes? as f64 / MEGABYTE)).map(round),
             server_disk_mb: sum(|log| Some(log.disk_bytes? as f64 / MEGABYTE)).map(round),
             fsync_p99_ms: each(|log| log.fsync_p99_ms).reduce(f64::max).map(round),
