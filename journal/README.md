@@ -59,13 +59,14 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
 
-## Performance
+## Performance and deployment
 
 | Entry | The decision |
 |---|---|
 | [baseline](baseline.md) | The first measured version, with which later ones are compared. |
 | [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
+| [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
 | [build](build.md) | One quick build for trying Ironfield, and one for production. |
 
 ## Testing
