@@ -104,7 +104,7 @@ The project once had a vocabulary of its own, which older entries and commit mes
 | the league | the load tester |
 | patience | timeout |
 | question | RPC |
-| referee, steward | sequencer, lifecycle |
+| referee (in the server), steward | sequencer, lifecycle |
 | reference game | demo game |
 | seal | compaction |
 | spacer | staggering the groups' ticks |
