@@ -4,7 +4,7 @@
 use crate::player::Player;
 use crate::tamper::{Hop, Tamperer};
 use ironfield_client::Effect as ClientEffect;
-use ironfield_core_edge::{Carrier, ConnId, Edge, Source, Task, UpstreamEffect};
+use ironfield_core_edge::{SocketKind, ConnId, Edge, Source, Task, UpstreamEffect};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::{Grant, Ticket, TicketKeys};
@@ -171,7 +171,7 @@ impl Cell {
                 match effect {
                     ClientEffect::Dial { conn, .. } => {
                         let source = Source { ip: [127, 0, 0, 1].into(), is_verified: true };
-                        let victim = self.edge.accept(self.now, ConnId(self.conns.len()), source, Carrier::Socket);
+                        let victim = self.edge.accept(self.now, ConnId(self.conns.len()), source, SocketKind::Dedicated);
                         assert_eq!(victim, None, "a few players cannot fill an edge");
                         self.conns.push(Some((index, conn)));
                     }

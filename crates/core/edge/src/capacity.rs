@@ -42,7 +42,7 @@ pub struct Pool {
 }
 
 impl Pool {
-    fn judge(&self, kind: Kind) -> Verdict {
+    fn decide(&self, kind: Kind) -> Verdict {
         // The newest has the least to lose.
         let newest = |clients: &BTreeMap<u64, ConnId>| clients.values().next_back().copied();
         let share = self.max * NON_PLAYERS_STOP_AT_PERCENT / 100;
@@ -73,9 +73,9 @@ impl Capacity {
         }
     }
 
-    pub fn judge(&self, Claim { kind, has_socket, .. }: Claim) -> Verdict {
-        let by_sockets = if has_socket { self.with_sockets.judge(kind) } else { Verdict::Admit };
-        match (by_sockets, self.all.judge(kind)) {
+    pub fn decide(&self, Claim { kind, has_socket, .. }: Claim) -> Verdict {
+        let by_sockets = if has_socket { self.with_sockets.decide(kind) } else { Verdict::Admit };
+        match (by_sockets, self.all.decide(kind)) {
             (Verdict::Admit, verdict) | (_, verdict @ Verdict::Refuse) => verdict,
             // A client with a socket frees a place under both limits.
             (verdict, _) => verdict,

@@ -6,13 +6,13 @@ use crate::meter::{Meter, Rates};
 use crate::scheduler::{Class, Scheduler, Work};
 use crate::standby::Standby;
 use crate::unsaved::Unsaved;
-use crate::{Carrier, ConnId};
+use crate::{ConnId, SocketKind};
 use ironfield_protocol::client::{ServerMessage, Start};
 use ironfield_protocol::upstream::{Epoch, Urgency};
 use ironfield_protocol::{Seat, Time, TurnNumber, frame};
 
 pub struct Conn {
-    pub stage: Stage,
+    pub state: ConnState,
     pub has_socket: bool,
     /// The start of a frame that has not all come yet.
     pub partial: Vec<u8>,
@@ -26,14 +26,14 @@ pub struct Conn {
     pub blocked_since: Option<Time>,
 }
 
-pub enum Stage {
+pub enum ConnState {
     Unauthenticated {
         since: Time,
     },
-    Admitted(Guest),
+    Admitted(Client),
     Standby(Standby),
     /// Its notices end in `Bye`.
-    Dismissed,
+    Closing,
     /// It has been sent `Bye`. Closing a socket that is still being sent to resets it, and the client
     /// loses what it has not read, so the edge waits a while for the client to close first.
     Lingering {
@@ -42,7 +42,7 @@ pub enum Stage {
 }
 
 /// A client with a valid ticket.
-pub struct Guest {
+pub struct Client {
     /// The host knows the connection by this claim's serial number, since a `ConnId` is used again.
     pub claim: Claim,
     pub feed: FeedKey,
@@ -73,7 +73,7 @@ pub struct Player {
     pub outcome: Option<Box<[u8]>>,
 }
 
-/// What a guest is to be sent next.
+/// What a client is to be sent next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cursor {
     Welcome(Start),
@@ -83,10 +83,10 @@ pub enum Cursor {
 }
 
 impl Conn {
-    pub fn new(now: Time, carrier: Carrier) -> Conn {
+    pub fn new(now: Time, socket: SocketKind) -> Conn {
         Conn {
-            has_socket: carrier == Carrier::Socket,
-            stage: Stage::Unauthenticated { since: now },
+            has_socket: socket == SocketKind::Dedicated,
+            state: ConnState::Unauthenticated { since: now },
             partial: Vec::new(),
             notices: Vec::new(),
             meter: Meter::default(),
@@ -101,16 +101,16 @@ impl Conn {
         frame::put(&mut self.notices, message);
     }
 
-    pub fn guest(&mut self) -> Option<&mut Guest> {
-        match &mut self.stage {
-            Stage::Admitted(guest) => Some(guest),
+    pub fn client(&mut self) -> Option<&mut Client> {
+        match &mut self.state {
+            ConnState::Admitted(client) => Some(client),
             _ => None,
         }
     }
 
     pub fn rates(&self) -> Rates {
-        match self.stage {
-            Stage::Admitted(Guest { role: Role::Player(_), .. }) | Stage::Standby(_) => {
+        match self.state {
+            ConnState::Admitted(Client { role: Role::Player(_), .. }) | ConnState::Standby(_) => {
                 Rates::PLAYER
             }
             _ => Rates::OTHER,
@@ -118,8 +118,8 @@ impl Conn {
     }
 }
 
-impl Guest {
-    /// Queues a bulk write, for a guest that is owed more than the newest turns.
+impl Client {
+    /// Queues a bulk write, for a client that is owed more than the newest turns.
     pub fn queue_catch_up(&mut self, now: Time, id: ConnId, scheduler: &mut Scheduler) {
         let class = match (&self.role, self.cursor) {
             (Role::Player(_), _) => Class::Resume,
@@ -168,7 +168,7 @@ pub struct Conns {
 
 impl Conns {
     /// Room that is not used takes no memory, and growing would hold turns up just as a crowd arrives.
-    pub fn with_room_for(count: usize) -> Conns {
+    pub fn with_capacity(count: usize) -> Conns {
         Conns { by_id: Vec::with_capacity(count), sockets: 0 }
     }
 
@@ -190,13 +190,13 @@ impl Conns {
         self.by_id.get_mut(id.0)?.as_mut()
     }
 
-    pub fn guest(&mut self, id: ConnId) -> Option<&mut Guest> {
-        self.get_mut(id)?.guest()
+    pub fn client(&mut self, id: ConnId) -> Option<&mut Client> {
+        self.get_mut(id)?.client()
     }
 
     pub fn standby(&mut self, id: ConnId) -> Option<&mut Standby> {
-        match &mut self.get_mut(id)?.stage {
-            Stage::Standby(standby) => Some(standby),
+        match &mut self.get_mut(id)?.state {
+            ConnState::Standby(standby) => Some(standby),
             _ => None,
         }
     }

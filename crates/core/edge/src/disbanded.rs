@@ -4,7 +4,7 @@
 //! without a leader for longer than an election takes, the edge asks the hosts whether it still exists.
 
 use crate::Edge;
-use crate::feed::{FeedKey, Supply};
+use crate::feed::{FeedKey, FeedState};
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, GroupId, Time};
@@ -15,15 +15,15 @@ const ASK_AFTER: Duration = Duration::from_millis(500);
 impl Edge {
     pub(crate) fn note_if_leaderless(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
-        let group = (feed.room.cell(), feed.room.group());
-        let is_unrouted = matches!(feed.supply, Supply::Unrouted { .. });
-        if is_unrouted && now - feed.supply_since >= ASK_AFTER && !self.leaders.contains_key(&group)
+        let group = (feed.match_id.cell(), feed.match_id.group());
+        let is_unrouted = matches!(feed.state, FeedState::Unrouted { .. });
+        if is_unrouted && now - feed.state_since >= ASK_AFTER && !self.leaders.contains_key(&group)
         {
             self.leaderless.insert(group);
         }
     }
 
-    /// Asks once for each group in each sweep, however many of its matches are wanted.
+    /// FetchQueue once for each group in each sweep, however many of its matches are wanted.
     pub(crate) fn ask_about_leaderless_groups(&mut self, now: Time) {
         for (cell, group) in std::mem::take(&mut self.leaderless) {
             let working = self.upstreams.values_mut().filter(|it| it.failing_since(now).is_none());
@@ -38,7 +38,7 @@ impl Edge {
         for key in self.feeds.of_group(cell, group) {
             cov_mark::hit!(feed_of_a_disbanded_group_refused);
             self.close_feed(now, key);
-            self.feeds.unroute(now, key, Supply::Refused(CloseReason::NoSuchMatch));
+            self.feeds.unroute(now, key, FeedState::Refused(CloseReason::NoSuchMatch));
         }
     }
 }

@@ -3,8 +3,8 @@
 use crate::ConnId;
 use crate::ring::Ring;
 use crate::scheduler::TURN_WAIT_MAX;
-use crate::searches::Searches;
-use crate::unsaved::Seen;
+use crate::snapshot_lookups::SnapshotLookups;
+use crate::unsaved::FeedProgress;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
@@ -52,7 +52,7 @@ pub struct Route {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Supply {
+pub enum FeedState {
     /// No leader is known, or the one that was has said no.
     Unrouted {
         retry_at: Time,
@@ -63,10 +63,10 @@ pub enum Supply {
 }
 
 pub struct Feed {
-    pub room: MatchId,
-    pub supply: Supply,
-    /// Since when `supply` has been as it is, short of `Open`; or since when it has been `Open`.
-    pub supply_since: Time,
+    pub match_id: MatchId,
+    pub state: FeedState,
+    /// Since when `state` has been as it is, short of `Open`; or since when it has been `Open`.
+    pub state_since: Time,
     /// `None` until it has been opened once.
     pub spec: Option<MatchSpec>,
     /// Where its first client wants turns to start.
@@ -99,16 +99,16 @@ pub struct Feed {
     pub views: FxHashMap<u64, ConnId>,
     /// Clients that can go no further until the host answers.
     pub waiters: BTreeSet<ConnId>,
-    pub searches: Searches,
+    pub snapshot_lookups: SnapshotLookups,
     pub last_wanted_at: Time,
 }
 
 impl Feed {
-    pub fn new(now: Time, room: MatchId, first_wanted: Option<TurnNumber>) -> Feed {
+    pub fn new(now: Time, match_id: MatchId, first_wanted: Option<TurnNumber>) -> Feed {
         Feed {
-            room,
-            supply: Supply::Unrouted { retry_at: now },
-            supply_since: now,
+            match_id,
+            state: FeedState::Unrouted { retry_at: now },
+            state_since: now,
             spec: None,
             first_wanted,
             head: 0,
@@ -127,15 +127,15 @@ impl Feed {
             pass_generations: Default::default(),
             views: FxHashMap::default(),
             waiters: BTreeSet::new(),
-            searches: Searches::default(),
+            snapshot_lookups: SnapshotLookups::default(),
             last_wanted_at: now,
         }
     }
 
     pub fn route(&self) -> Option<Route> {
-        match self.supply {
-            Supply::Opening(route) | Supply::Open(route) => Some(route),
-            Supply::Unrouted { .. } | Supply::Refused(_) => None,
+        match self.state {
+            FeedState::Opening(route) | FeedState::Open(route) => Some(route),
+            FeedState::Unrouted { .. } | FeedState::Refused(_) => None,
         }
     }
 
@@ -152,7 +152,7 @@ impl Feed {
         Some(self.last_turn_at.filter(|_| self.running && !self.ended)? + self.period())
     }
 
-    /// Whether its spectators are few enough to get each turn as it comes. Holding a turn for a batch
+    /// Whether its spectators are few enough to get each turn as it comes. CacheStatus a turn for a batch
     /// uses up half of what P10 allows it to be late by, which only a crowd's packets are worth.
     pub fn has_few_views(&self) -> bool {
         self.views.len() <= UNBATCHED_VIEWS_MAX
@@ -206,10 +206,15 @@ impl Feed {
         self.ended && self.ring.first() <= next && self.ring.next() == self.head
     }
 
-    pub fn seen(&self, seat: Seat) -> Seen {
+    pub fn seen(&self, seat: Seat) -> FeedProgress {
         let Feed { flowing_since, pause_changes, .. } = *self;
         let last_turn_at = self.last_turn_at.unwrap_or_default();
-        Seen { input: self.saved_inputs[seat.index()], last_turn_at, flowing_since, pause_changes }
+        FeedProgress {
+            input: self.saved_inputs[seat.index()],
+            last_turn_at,
+            flowing_since,
+            pause_changes,
+        }
     }
 
     /// `turn` must be the ring's next.
@@ -241,7 +246,7 @@ impl Feed {
             self.flowing_since = now;
         }
         // While turns are relayed there is no leader to fetch a page from.
-        if now - self.supply_since < BACKLOG_KEPT_FOR || self.is_relayed(now) {
+        if now - self.state_since < BACKLOG_KEPT_FOR || self.is_relayed(now) {
             self.ring.trim(WATCHED_RING_TURNS_MAX, WATCHED_RING_BYTES);
         } else if self.views.is_empty() {
             self.ring.trim(RING_TURNS, RING_BYTES);
@@ -269,7 +274,7 @@ pub struct FeedKey(pub usize);
 #[derive(Default)]
 pub struct Feeds {
     feeds: Slab<Feed>,
-    by_room: BTreeMap<MatchId, FeedKey>,
+    by_match: BTreeMap<MatchId, FeedKey>,
     by_id: FxHashMap<FeedId, FeedKey>,
     next_id: u64,
 }
@@ -288,8 +293,8 @@ impl Feeds {
         self.feeds.contains(key.0)
     }
 
-    pub fn of_room(&self, room: MatchId) -> Option<FeedKey> {
-        self.by_room.get(&room).copied()
+    pub fn of_match(&self, match_id: MatchId) -> Option<FeedKey> {
+        self.by_match.get(&match_id).copied()
     }
 
     pub fn of_id(&self, id: FeedId) -> Option<FeedKey> {
@@ -297,8 +302,8 @@ impl Feeds {
     }
 
     pub fn of_group(&self, cell: CellId, group: GroupId) -> Vec<FeedKey> {
-        let rooms = MatchId::new(cell, group, 0)..=MatchId::new(cell, group, u64::MAX);
-        self.by_room.range(rooms).map(|(_, &key)| key).collect()
+        let matches = MatchId::new(cell, group, 0)..=MatchId::new(cell, group, u64::MAX);
+        self.by_match.range(matches).map(|(_, &key)| key).collect()
     }
 
     pub fn of_host(&self, host: NodeId) -> Vec<FeedKey> {
@@ -307,15 +312,15 @@ impl Feeds {
     }
 
     pub fn insert(&mut self, feed: Feed) -> FeedKey {
-        let room = feed.room;
+        let match_id = feed.match_id;
         let key = FeedKey(self.feeds.insert(feed));
-        self.by_room.insert(room, key);
+        self.by_match.insert(match_id, key);
         key
     }
 
     /// The feed must have no route.
     pub fn remove(&mut self, key: FeedKey) {
-        self.by_room.remove(&self.feeds.remove(key.0).room);
+        self.by_match.remove(&self.feeds.remove(key.0).match_id);
     }
 
     /// Gives the feed a new id at `host`. It must have no route.
@@ -323,19 +328,19 @@ impl Feeds {
         self.next_id += 1;
         let route = Route { host, id: FeedId(self.next_id) };
         self.by_id.insert(route.id, key);
-        self[key].supply = Supply::Opening(route);
+        self[key].state = FeedState::Opening(route);
         route
     }
 
     /// Takes the feed's route away, so that nothing more that comes by it is heard.
-    pub fn unroute(&mut self, now: Time, key: FeedKey, supply: Supply) -> Option<Route> {
+    pub fn unroute(&mut self, now: Time, key: FeedKey, state: FeedState) -> Option<Route> {
         let feed = &mut self.feeds[key.0];
         let route = feed.route();
-        if matches!(feed.supply, Supply::Open(_)) {
-            feed.supply_since = now;
+        if matches!(feed.state, FeedState::Open(_)) {
+            feed.state_since = now;
         }
-        feed.supply = supply;
-        feed.searches = Searches::default();
+        feed.state = state;
+        feed.snapshot_lookups = SnapshotLookups::default();
         route.inspect(|route| _ = self.by_id.remove(&route.id))
     }
 }

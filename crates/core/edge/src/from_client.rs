@@ -1,12 +1,12 @@
 //! What an edge does with a client's bytes, from its first to its last.
 
 use crate::capacity::{Claim, Kind, Verdict};
-use crate::conn::{Cursor, Guest, Player, Role, Stage};
-use crate::feed::{Feed, FeedKey, Supply};
+use crate::conn::{Client, ConnState, Cursor, Player, Role};
+use crate::feed::{Feed, FeedKey, FeedState};
 use crate::meter::Meter;
 use crate::scheduler::{Class, Work};
+use crate::sweep::alive_after;
 use crate::unsaved::Unsaved;
-use crate::upkeep::alive_after;
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{
     Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION,
@@ -30,7 +30,7 @@ const FOREIGN_CELLS_MAX: usize = 16;
 const RESUME_MARGIN_TURNS: u32 = 8;
 
 /// Why a client is sent away, and a line for the person who reads its log.
-pub type Dismissal = (CloseReason, &'static str);
+pub type Disconnect = (CloseReason, &'static str);
 
 impl Edge {
     /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
@@ -49,10 +49,10 @@ impl Edge {
             stream = &joined;
         }
         while let Some(conn) = self.conns.get_mut(id) {
-            let frame_max = match conn.stage {
-                Stage::Unauthenticated { .. } => HELLO_FRAME_MAX,
-                Stage::Admitted(_) | Stage::Standby(_) => CLIENT_FRAME_MAX,
-                Stage::Dismissed | Stage::Lingering { .. } => return,
+            let frame_max = match conn.state {
+                ConnState::Unauthenticated { .. } => HELLO_FRAME_MAX,
+                ConnState::Admitted(_) | ConnState::Standby(_) => CLIENT_FRAME_MAX,
+                ConnState::Closing | ConnState::Lingering { .. } => return,
             };
             let outcome = match frame::take(&mut stream, frame_max) {
                 Ok(Some(body)) => self.on_frame(now, id, body),
@@ -60,29 +60,29 @@ impl Edge {
                 Err(_) => Err((CloseReason::Malformed, "a frame's length is invalid or too great")),
             };
             if let Err((why, detail)) = outcome {
-                return self.dismiss(now, id, why, detail);
+                return self.disconnect(now, id, why, detail);
             }
         }
     }
 
-    /// Asks every client to move to one of `edges`, and admits no more.
+    /// FetchQueue every client to move to one of `edges`, and admits no more.
     pub fn drain(&mut self, now: Time, edges: Vec<EdgeAddress>) {
         self.draining = true;
         let message = ServerMessage::Move { edges };
         for id in (0..self.conns.span()).map(ConnId) {
             let Some(conn) = self.conns.get_mut(id) else { continue };
-            if conn.guest().is_some() {
+            if conn.client().is_some() {
                 conn.notify(&message);
                 self.scheduler.push(Class::Spectator, Work::Write(id), now);
             }
         }
     }
 
-    fn on_frame(&mut self, now: Time, id: ConnId, body: &[u8]) -> Result<(), Dismissal> {
+    fn on_frame(&mut self, now: Time, id: ConnId, body: &[u8]) -> Result<(), Disconnect> {
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.meter.charge_message(now, conn.rates());
-        match (frame::decode(body), &mut conn.stage) {
-            (Ok(ClientMessage::Hello { .. }), Stage::Admitted(_)) => {
+        match (frame::decode(body), &mut conn.state) {
+            (Ok(ClientMessage::Hello { .. }), ConnState::Admitted(_)) => {
                 Err((CloseReason::Malformed, "a second Hello"))
             }
             (Ok(ClientMessage::Hello { version: VERSION, ticket, start }), _) => {
@@ -90,24 +90,25 @@ impl Edge {
             }
             (
                 Ok(ClientMessage::Standby { version: VERSION, ticket }),
-                Stage::Unauthenticated { .. },
+                ConnState::Unauthenticated { .. },
             ) => self.on_standby(now, id, ticket),
-            (_, Stage::Unauthenticated { .. }) => match body {
+            (_, ConnState::Unauthenticated { .. }) => match body {
                 // Whatever else another version changes, its `Hello` starts with these two bytes.
                 [0, version, ..] if *version != VERSION => Err((CloseReason::BadVersion, "")),
                 _ => Err((CloseReason::Malformed, "the first message must be Hello or Standby")),
             },
             (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
             (Ok(ClientMessage::Ping { token }), _) => {
-                let class = conn.guest().map_or(Class::Spectator, |guest| guest.role.write_class());
+                let class =
+                    conn.client().map_or(Class::Spectator, |client| client.role.write_class());
                 self.scheduler.push(class, Work::Write(id), now);
                 conn.notify(&ServerMessage::Pong { token });
                 Ok(())
             }
-            (Ok(message), Stage::Standby(_)) => self.on_standby_message(now, id, message),
+            (Ok(message), ConnState::Standby(_)) => self.on_standby_message(now, id, message),
             (
                 Ok(ClientMessage::Act(action)),
-                Stage::Admitted(Guest { role: Role::Player(player), .. }),
+                ConnState::Admitted(Client { role: Role::Player(player), .. }),
             ) => {
                 if matches!(action, Action::Upload { .. }) && player.upload_bytes >= body.len() {
                     player.upload_bytes -= body.len();
@@ -118,7 +119,7 @@ impl Edge {
             }
             (
                 Ok(ClientMessage::Outcome(outcome)),
-                Stage::Admitted(Guest { role: Role::Player(_), .. }),
+                ConnState::Admitted(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome),
             (Ok(ClientMessage::Act(_) | ClientMessage::Outcome(_)), _) => {
                 Err((CloseReason::Malformed, "only players act"))
@@ -129,9 +130,9 @@ impl Edge {
 
     fn on_action(&mut self, now: Time, id: ConnId, action: Action) {
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        let guest = conn.guest().expect("only guests act");
-        let feed = &self.feeds[guest.feed];
-        let player = guest.role.player().expect("only players act");
+        let client = conn.client().expect("only admitted clients act");
+        let feed = &self.feeds[client.feed];
+        let player = client.role.player().expect("only players act");
         let seat = player.seat;
         match (player.unsaved.take(now, feed.seen(seat), action), action) {
             (Ok(true), _) => {
@@ -149,12 +150,12 @@ impl Edge {
         }
     }
 
-    fn on_outcome(&mut self, id: ConnId, outcome: &[u8]) -> Result<(), Dismissal> {
+    fn on_outcome(&mut self, id: ConnId, outcome: &[u8]) -> Result<(), Disconnect> {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err((CloseReason::Malformed, "an outcome is over 1,024 bytes"));
         }
-        let guest = self.conns.guest(id).expect("its bytes are being read");
-        let (route, player) = (self.feeds[guest.feed].route(), guest.role.player());
+        let client = self.conns.client(id).expect("its bytes are being read");
+        let (route, player) = (self.feeds[client.feed].route(), client.role.player());
         let player = player.expect("only players have an outcome");
         if player.outcome.is_none() {
             player.outcome = Some(outcome.into());
@@ -172,13 +173,13 @@ impl Edge {
         id: ConnId,
         ticket: &str,
         start: Start,
-    ) -> Result<(), Dismissal> {
-        let arrived = match self.conns.get(id).map(|conn| &conn.stage) {
-            Some(&Stage::Unauthenticated { since }) => since,
+    ) -> Result<(), Disconnect> {
+        let arrived = match self.conns.get(id).map(|conn| &conn.state) {
+            Some(&ConnState::Unauthenticated { since }) => since,
             _ => now,
         };
         let ticket = self.authenticate(now, id, ticket)?;
-        if let (Grant::Seat(seat), Some(key)) = (ticket.grant, self.feeds.of_room(ticket.match_id))
+        if let (Grant::Seat(seat), Some(key)) = (ticket.grant, self.feeds.of_match(ticket.match_id))
         {
             self.check_generation(now, key, seat, ticket.generation)?;
         }
@@ -187,7 +188,7 @@ impl Edge {
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };
         let claim = self.claim_place(now, id, kind)?;
         self.drop_refused_feed(now, ticket.match_id);
-        let is_new_feed = self.feeds.of_room(ticket.match_id).is_none();
+        let is_new_feed = self.feeds.of_match(ticket.match_id).is_none();
         let key = self.feed_for(now, ticket.match_id, start);
         let feed = &mut self.feeds[key];
         let role = match ticket.grant {
@@ -210,13 +211,13 @@ impl Edge {
         };
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         let (cursor, catching_up_since) = (Cursor::Welcome(start), Some(arrived));
-        let guest = Guest { claim, feed: key, since: now, role, cursor, catching_up_since };
-        conn.stage = Stage::Admitted(guest);
+        let client = Client { claim, feed: key, since: now, role, cursor, catching_up_since };
+        conn.state = ConnState::Admitted(client);
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);
-        match (ticket.grant, feed.supply) {
+        match (ticket.grant, feed.state) {
             (Grant::Seat(_), _) => self.attach(now, id),
-            (Grant::View { .. }, Supply::Open(_)) => self.welcome(now, id, 0),
+            (Grant::View { .. }, FeedState::Open(_)) => self.welcome(now, id, 0),
             (Grant::View { .. }, _) => _ = feed.waiters.insert(id),
         }
         // A feed is opened only now, so that the leader hears whether a player is waiting for it.
@@ -232,7 +233,7 @@ impl Edge {
         now: Time,
         id: ConnId,
         ticket: &str,
-    ) -> Result<Ticket, Dismissal> {
+    ) -> Result<Ticket, Disconnect> {
         let ticket = self.keys.verify(ticket, self.unix_s).map_err(|why| (why, ""))?;
         self.gate.authenticated(id);
         if matches!(ticket.grant, Grant::Seat(seat) if seat.0 >= SEATS_MAX) {
@@ -242,10 +243,10 @@ impl Edge {
     }
 
     /// Sends away the connection that is using the same ticket at this edge, if there is one.
-    fn displace_holder(&mut self, now: Time, ticket: Ticket) -> Result<(), Dismissal> {
-        let feed = self.feeds.of_room(ticket.match_id).map(|key| &self.feeds[key]);
+    fn displace_holder(&mut self, now: Time, ticket: Ticket) -> Result<(), Disconnect> {
+        let feed = self.feeds.of_match(ticket.match_id).map(|key| &self.feeds[key]);
         // Asking the host afresh would take the end of the match from those who are still watching.
-        if let Some(Feed { supply: Supply::Refused(why), ended: true, .. }) = feed
+        if let Some(Feed { state: FeedState::Refused(why), ended: true, .. }) = feed
             && feed.is_some_and(Feed::has_clients)
         {
             return Err((*why, "the match's leader refused this edge"));
@@ -255,19 +256,19 @@ impl Edge {
             Grant::View { serial } => feed.views.get(&serial).copied(),
         });
         if let Some(holder) = holder {
-            self.dismiss(now, holder, CloseReason::Displaced, "");
+            self.disconnect(now, holder, CloseReason::Displaced, "");
         }
         Ok(())
     }
 
     /// Exchanges the place that a connection holds for one of another kind, and sends away whoever
-    /// must make way for it. The caller gives the connection its new stage.
+    /// must make way for it. The caller gives the connection its new state.
     pub(crate) fn claim_place(
         &mut self,
         now: Time,
         id: ConnId,
         kind: Kind,
-    ) -> Result<Claim, Dismissal> {
+    ) -> Result<Claim, Disconnect> {
         self.release(now, id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         // A player may send a burst at once, whatever its handshakes cost.
@@ -275,10 +276,10 @@ impl Edge {
         let claim = Claim { kind, has_socket: conn.has_socket, serial: self.next_serial };
         self.next_serial += 1;
         let is_short_of_memory = self.short_of_memory && kind != Kind::Player;
-        match if is_short_of_memory { Verdict::Refuse } else { self.capacity.judge(claim) } {
+        match if is_short_of_memory { Verdict::Refuse } else { self.capacity.decide(claim) } {
             Verdict::Admit => {}
             Verdict::Replace(victim) => {
-                self.dismiss(
+                self.disconnect(
                     now,
                     victim,
                     CloseReason::Overloaded,
@@ -297,14 +298,22 @@ impl Edge {
     }
 
     /// Checks that this edge can reach the match's cell, and keeps it connected to that cell.
-    pub(crate) fn check_can_serve(&mut self, now: Time, room: MatchId) -> Result<(), Dismissal> {
+    pub(crate) fn check_can_serve(
+        &mut self,
+        now: Time,
+        match_id: MatchId,
+    ) -> Result<(), Disconnect> {
         if self.draining {
             return Err((CloseReason::Unreachable, "this edge is about to stop"));
         }
-        let cell = room.cell();
+        let cell = match_id.cell();
         if cell == self.settings.cell {
             let detail = "this edge is cut off from its cell";
-            return if self.in_touch { Ok(()) } else { Err((CloseReason::Unreachable, detail)) };
+            return if self.is_cell_reachable {
+                Ok(())
+            } else {
+                Err((CloseReason::Unreachable, detail))
+            };
         }
         if self.foreign_cells.len() >= FOREIGN_CELLS_MAX && !self.foreign_cells.contains_key(&cell)
         {
@@ -315,33 +324,33 @@ impl Edge {
     }
 
     /// Finds the room's feed, or makes one that the caller must open.
-    pub(crate) fn feed_for(&mut self, now: Time, room: MatchId, start: Start) -> FeedKey {
-        self.feeds.of_room(room).unwrap_or_else(|| {
+    pub(crate) fn feed_for(&mut self, now: Time, match_id: MatchId, start: Start) -> FeedKey {
+        self.feeds.of_match(match_id).unwrap_or_else(|| {
             let first_wanted = match start {
                 Start::Turn(turn) => Some(turn.saturating_sub(RESUME_MARGIN_TURNS)),
                 Start::Snapshot { .. } => None,
             };
-            self.feeds.insert(Feed::new(now, room, first_wanted))
+            self.feeds.insert(Feed::new(now, match_id, first_wanted))
         })
     }
 
     /// A newcomer gets an answer of its own. If it joined a refused feed, a crowd that kept trying
     /// would never let that feed be swept away, and nobody could come in here again.
-    fn drop_refused_feed(&mut self, now: Time, room: MatchId) {
-        let Some(key) = self.feeds.of_room(room) else { return };
+    fn drop_refused_feed(&mut self, now: Time, match_id: MatchId) {
+        let Some(key) = self.feeds.of_match(match_id) else { return };
         let feed = &self.feeds[key];
-        let Supply::Refused(why) = feed.supply else { return };
-        let guests: Vec<_> =
+        let FeedState::Refused(why) = feed.state else { return };
+        let clients: Vec<_> =
             feed.players.iter().flatten().chain(feed.views.values()).copied().collect();
         feed.standbys.into_iter().flatten().for_each(|standby| self.leave_feed(standby));
-        for guest in guests {
-            self.dismiss(now, guest, why, "the match's leader refused this edge");
+        for client in clients {
+            self.disconnect(now, client, why, "the match's leader refused this edge");
         }
         self.feeds.remove(key);
     }
 
     /// Says `Bye`, after whatever the client has been sent already.
-    pub(crate) fn dismiss(&mut self, now: Time, id: ConnId, why: CloseReason, detail: &str) {
+    pub(crate) fn disconnect(&mut self, now: Time, id: ConnId, why: CloseReason, detail: &str) {
         self.release(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         conn.notify(&ServerMessage::Bye { why, detail });
@@ -358,20 +367,24 @@ impl Edge {
     pub(crate) fn release(&mut self, now: Time, id: ConnId) {
         self.release_standby(id);
         let Some(conn) = self.conns.get_mut(id) else { return };
-        let guest = match std::mem::replace(&mut conn.stage, Stage::Dismissed) {
-            Stage::Admitted(guest) => guest,
-            Stage::Unauthenticated { .. } => return self.gate.leave(now, id, &mut self.scheduler),
-            Stage::Standby(_) => return,
-            closing @ (Stage::Dismissed | Stage::Lingering { .. }) => return conn.stage = closing,
+        let client = match std::mem::replace(&mut conn.state, ConnState::Closing) {
+            ConnState::Admitted(client) => client,
+            ConnState::Unauthenticated { .. } => {
+                return self.gate.leave(now, id, &mut self.scheduler);
+            }
+            ConnState::Standby(_) => return,
+            closing @ (ConnState::Closing | ConnState::Lingering { .. }) => {
+                return conn.state = closing;
+            }
         };
-        let feed = &mut self.feeds[guest.feed];
+        let feed = &mut self.feeds[client.feed];
         feed.waiters.remove(&id);
-        self.capacity.remove(guest.claim);
-        match guest.role {
+        self.capacity.remove(client.claim);
+        match client.role {
             Role::Player(player) => {
                 feed.players[player.seat.index()] = None;
                 if let Some(route) = feed.route() {
-                    let (seat, conn) = (player.seat, guest.claim.serial);
+                    let (seat, conn) = (player.seat, client.claim.serial);
                     self.upstream(route).send(&ToHost::Detach { feed: route.id, seat, conn });
                 }
             }

@@ -1,8 +1,8 @@
 //! What an edge does with each message from a host.
 
-use crate::asks::Ask;
-use crate::conn::{Cursor, Guest};
-use crate::feed::{FeedKey, Route, Supply};
+use crate::conn::{Client, Cursor};
+use crate::feed::{FeedKey, FeedState, Route};
+use crate::fetch_queue::Fetch;
 use crate::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{CloseReason, ServerMessage};
@@ -82,13 +82,13 @@ impl Edge {
                 self.on_opened(now, key, route, spec, from..head, ended);
             }
             ToEdge::Closed { why, .. } => self.on_closed(now, key, why),
-            _ if self.feeds[key].supply != Supply::Open(route) => {
+            _ if self.feeds[key].state != FeedState::Open(route) => {
                 return Err(Malformed::BadMessage);
             }
             ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
             ToEdge::Attached { seat, conn, epoch, first_seq, out_of_numbers, .. } => {
-                if let Some((id, guest)) = self.seated(key, seat, conn) {
-                    let player = guest.role.player().expect("only players are seated");
+                if let Some((id, client)) = self.seated(key, seat, conn) {
+                    let player = client.role.player().expect("only players are seated");
                     player.epoch = Some(epoch);
                     player.unsaved.out_of_numbers = out_of_numbers;
                     self.welcome(now, id, first_seq);
@@ -96,22 +96,22 @@ impl Edge {
             }
             ToEdge::Displaced { seat, conn, .. } => {
                 if let Some((id, _)) = self.seated(key, seat, conn) {
-                    self.dismiss(now, id, CloseReason::Displaced, "");
+                    self.disconnect(now, id, CloseReason::Displaced, "");
                 }
             }
             ToEdge::Revoked { seat, below, .. } => self.revoke_below(now, key, seat, below),
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
-                self.upstream(route).asks.answered(Ask::Page { feed, from });
+                self.upstream(route).fetches.answered(Fetch::Page { feed, from });
                 // After an empty page, its waiters ask again at their next sweep.
                 if !turns.is_empty() {
-                    self.pages.insert(now, self.feeds[key].room, from, turns)?;
+                    self.pages.insert(now, self.feeds[key].match_id, from, turns)?;
                     self.counts.pages_received += 1;
                     self.wake_waiters(now, key);
                 }
             }
             ToEdge::Snapshot { before, header, .. } => {
-                self.feeds[key].searches.answer(now, before, header);
+                self.feeds[key].snapshot_lookups.answer(now, before, header);
                 self.wake_waiters(now, key);
             }
             ToEdge::SnapshotPart { turn, offset, bytes, .. } => {
@@ -137,7 +137,7 @@ impl Edge {
         ended: bool,
     ) {
         let feed = &mut self.feeds[key];
-        (feed.supply, feed.supply_since) = (Supply::Open(route), now);
+        (feed.state, feed.state_since) = (FeedState::Open(route), now);
         feed.opened(spec, backlog.end, ended);
         if backlog.start > feed.ring.next() {
             feed.ring.restart_at(backlog.start);
@@ -145,23 +145,25 @@ impl Edge {
         let newcomers: Vec<ConnId> = feed.waiters.iter().copied().collect();
         self.wake_waiters(now, key);
         for conn in newcomers {
-            if self.conns.guest(conn).is_some_and(|guest| guest.role.player().is_none()) {
+            if self.conns.client(conn).is_some_and(|client| client.role.player().is_none()) {
                 self.welcome(now, conn, 0);
             }
         }
     }
 
     fn on_closed(&mut self, now: Time, key: FeedKey, why: FeedCloseReason) {
-        let supply = match why {
-            FeedCloseReason::NotLeader { .. } => Supply::Unrouted { retry_at: now + REOPEN_AFTER },
-            FeedCloseReason::NoSuchMatch => Supply::Refused(CloseReason::NoSuchMatch),
+        let state = match why {
+            FeedCloseReason::NotLeader { .. } => {
+                FeedState::Unrouted { retry_at: now + REOPEN_AFTER }
+            }
+            FeedCloseReason::NoSuchMatch => FeedState::Refused(CloseReason::NoSuchMatch),
             // The player may have come after the feed was asked for in the name of spectators.
             FeedCloseReason::Overloaded if self.feeds[key].has_players() => {
-                Supply::Unrouted { retry_at: now + REOPEN_AFTER }
+                FeedState::Unrouted { retry_at: now + REOPEN_AFTER }
             }
-            FeedCloseReason::Overloaded => Supply::Refused(CloseReason::Overloaded),
+            FeedCloseReason::Overloaded => FeedState::Refused(CloseReason::Overloaded),
         };
-        self.feeds.unroute(now, key, supply);
+        self.feeds.unroute(now, key, state);
     }
 
     fn on_turn(&mut self, now: Time, key: FeedKey, turn: Turn) -> Result<(), Malformed> {
@@ -197,8 +199,8 @@ impl Edge {
         let Some(id) = feed.player(seat) else { return };
         let Some(conn) = self.conns.get_mut(id) else { return };
         // Before its `Welcome`, the request was meant for the connection that it displaced.
-        let welcomed = conn.guest().filter(|guest| !matches!(guest.cursor, Cursor::Welcome(_)));
-        let Some(player) = welcomed.and_then(|guest| guest.role.player()) else { return };
+        let welcomed = conn.client().filter(|client| !matches!(client.cursor, Cursor::Welcome(_)));
+        let Some(player) = welcomed.and_then(|client| client.role.player()) else { return };
         // LZ4 may make a state a little longer.
         player.upload_bytes = feed.spec.as_ref().map_or(0, |s| s.snapshot_bytes_max as usize * 2);
         conn.notify(&ServerMessage::UploadWanted { turn });
@@ -215,14 +217,14 @@ impl Edge {
         bytes: &[u8],
     ) {
         let feed = route.id;
-        let urgency = self.upstream(route).asks.answered(Ask::Part { feed, turn, offset });
+        let urgency = self.upstream(route).fetches.answered(Fetch::Part { feed, turn, offset });
         if let Some(offset) =
-            self.snapshots.add_part((self.feeds[key].room, turn), feed, offset, bytes)
+            self.snapshots.add_part((self.feeds[key].match_id, turn), feed, offset, bytes)
         {
-            return self.upstream(route).asks.add(Ask::Part { feed, turn, offset }, urgency);
+            return self.upstream(route).fetches.add(Fetch::Part { feed, turn, offset }, urgency);
         }
         if bytes.is_empty() {
-            self.feeds[key].searches.withdraw(turn);
+            self.feeds[key].snapshot_lookups.withdraw(turn);
         } else {
             self.counts.snapshots_received += 1;
             self.wake_waiters(now, key);
@@ -230,15 +232,15 @@ impl Edge {
     }
 
     /// The player in `seat`, if it is still the connection that the host means.
-    fn seated(&mut self, key: FeedKey, seat: Seat, serial: u64) -> Option<(ConnId, &mut Guest)> {
+    fn seated(&mut self, key: FeedKey, seat: Seat, serial: u64) -> Option<(ConnId, &mut Client)> {
         let id = self.feeds[key].player(seat)?;
-        Some((id, self.conns.guest(id).filter(|guest| guest.claim.serial == serial)?))
+        Some((id, self.conns.client(id).filter(|client| client.claim.serial == serial)?))
     }
 
     fn wake_waiters(&mut self, now: Time, key: FeedKey) {
         for conn in std::mem::take(&mut self.feeds[key].waiters) {
-            if let Some(guest) = self.conns.guest(conn) {
-                guest.queue_catch_up(now, conn, &mut self.scheduler);
+            if let Some(client) = self.conns.client(conn) {
+                client.queue_catch_up(now, conn, &mut self.scheduler);
             }
         }
     }

@@ -21,11 +21,11 @@ pub struct Source {
 
 /// What a connection's bytes travel on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Carrier {
+pub enum SocketKind {
     /// A socket of its own, which takes one of the process's descriptors.
-    Socket,
+    Dedicated,
     /// The thread's UDP socket.
-    Datagrams,
+    Shared,
 }
 
 /// One piece of work for the driver, from [`Edge::next_task`](crate::Edge::next_task).
@@ -120,7 +120,7 @@ pub struct Stats {
     pub upstreams: usize,
     pub cache_bytes: usize,
     /// Whether some host of this edge's own cell answers, and hears from the others.
-    pub in_touch: bool,
+    pub is_cell_reachable: bool,
 
     // The rest are totals since the edge was made.
     pub turns_received: u64,

@@ -14,11 +14,11 @@
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod asks;
 mod capacity;
 mod conn;
 mod disbanded;
 mod feed;
+mod fetch_queue;
 mod from_client;
 mod from_host;
 mod gate;
@@ -29,18 +29,20 @@ mod revocation;
 mod ring;
 mod routing;
 mod scheduler;
-mod searches;
 mod second_path;
+mod snapshot_lookups;
 mod snapshots;
 mod standby;
+mod sweep;
 mod tasks;
 mod to_client;
 mod unsaved;
-mod upkeep;
 mod upstream;
 
 pub use capacity::NON_PLAYERS_STOP_AT_PERCENT;
-pub use interface::{Carrier, ConnId, Job, Settings, Source, Stats, Task, UpstreamEffect, refusal};
+pub use interface::{
+    ConnId, Job, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,
+};
 
 use ironfield_protocol::ticket::{Grant, TicketKeys};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, PassGeneration, Time};
@@ -76,8 +78,8 @@ pub struct Edge {
     /// Other cells that this edge has served a match of, and when it last did.
     foreign_cells: BTreeMap<CellId, Time>,
 
-    sweep: upkeep::Sweep,
-    in_touch: bool,
+    sweep: sweep::Sweep,
+    is_cell_reachable: bool,
     draining: bool,
     short_of_memory: bool,
     counts: Stats,
@@ -88,7 +90,7 @@ impl Edge {
         Edge {
             keys,
             unix_s: 0,
-            conns: conn::Conns::with_room_for(settings.clients_max),
+            conns: conn::Conns::with_capacity(settings.clients_max),
             scheduler: scheduler::Scheduler::new(settings.budgets),
             gate: gate::Gate::default(),
             reading: None,
@@ -104,8 +106,8 @@ impl Edge {
             leaderless: BTreeSet::new(),
             followers_ahead: BTreeMap::new(),
             foreign_cells: BTreeMap::new(),
-            sweep: upkeep::Sweep::default(),
-            in_touch: false,
+            sweep: sweep::Sweep::default(),
+            is_cell_reachable: false,
             draining: false,
             short_of_memory: false,
             counts: Stats::default(),
@@ -144,7 +146,7 @@ impl Edge {
             upstreams: self.upstreams.len(),
             cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
             turns_overdue: self.scheduler.turns_overdue,
-            in_touch: self.in_touch,
+            is_cell_reachable: self.is_cell_reachable,
             ..self.counts
         }
     }

@@ -35,16 +35,16 @@ impl Pages {
         self.bytes
     }
 
-    pub fn holding(&self, room: MatchId, turn: TurnNumber) -> Option<&Ring> {
+    pub fn holding(&self, match_id: MatchId, turn: TurnNumber) -> Option<&Ring> {
         // Pages start anywhere and may overlap, but one that starts at `turn` is always found.
-        let (_, page) = self.pages.range((room, 0)..=(room, turn)).next_back()?;
+        let (_, page) = self.pages.range((match_id, 0)..=(match_id, turn)).next_back()?;
         (turn < page.next()).then_some(page)
     }
 
     pub fn insert(
         &mut self,
         now: Time,
-        room: MatchId,
+        match_id: MatchId,
         from: TurnNumber,
         turns: &[u8],
     ) -> Result<(), Malformed> {
@@ -56,9 +56,9 @@ impl Pages {
         }
         while self.bytes + cost(&page) > self.bytes_max && self.forget_oldest() {}
         self.bytes += cost(&page);
-        match self.pages.insert((room, from), page) {
+        match self.pages.insert((match_id, from), page) {
             Some(replaced) => self.bytes -= cost(&replaced),
-            None => self.arrivals.push_back((now, (room, from))),
+            None => self.arrivals.push_back((now, (match_id, from))),
         }
         Ok(())
     }

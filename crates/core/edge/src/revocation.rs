@@ -7,12 +7,12 @@
 
 use crate::Edge;
 use crate::feed::FeedKey;
-use crate::from_client::Dismissal;
+use crate::from_client::Disconnect;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::{PassGeneration, Seat, Time};
 
 /// Clients that are already shipped know no other reason that means "get a new pass".
-const REVOKED: Dismissal = (CloseReason::BadTicket, "an official has revoked this pass");
+const REVOKED: Disconnect = (CloseReason::BadTicket, "an official has revoked this pass");
 
 impl Edge {
     /// Checks a seat's ticket against what the feed knows, and lets the feed learn from it.
@@ -22,7 +22,7 @@ impl Edge {
         key: FeedKey,
         seat: Seat,
         generation: PassGeneration,
-    ) -> Result<(), Dismissal> {
+    ) -> Result<(), Disconnect> {
         if generation < self.feeds[key].pass_generations[seat.index()] {
             cov_mark::hit!(edge_refuses_a_revoked_pass);
             return Err(REVOKED);
@@ -48,7 +48,7 @@ impl Edge {
         *known = generation;
         for conn in [feed.players[at], feed.standbys[at]].into_iter().flatten() {
             cov_mark::hit!(edge_closes_a_revoked_connection);
-            self.dismiss(now, conn, REVOKED.0, REVOKED.1);
+            self.disconnect(now, conn, REVOKED.0, REVOKED.1);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps every feed open at its room's leader, as upstream connections and leaders come and go.
 
-use crate::feed::{FeedKey, Route, Supply};
-use crate::second_path::Asked;
+use crate::feed::{FeedKey, FeedState, Route};
+use crate::second_path::RelayRequest;
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, UpstreamEffect};
 use ironfield_protocol::format::{Format, Needs};
@@ -12,22 +12,22 @@ use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 pub struct Leader {
     pub host: NodeId,
     term: u64,
-    pub asked: Asked,
+    pub relay_request: RelayRequest,
 }
 
 impl Edge {
     pub fn upstream_opened(&mut self, now: Time, host: NodeId, cell: CellId, format: Format) {
         self.upstream_closed(now, host);
         self.upstreams.insert(host, Upstream::new(now, cell, format));
-        self.in_touch |= cell == self.settings.cell;
+        self.is_cell_reachable |= cell == self.settings.cell;
     }
 
     pub fn upstream_closed(&mut self, now: Time, host: NodeId) {
         let Some(upstream) = self.upstreams.remove(&host) else { return };
         self.leaders.retain(|_, leader| leader.host != host);
         for key in self.feeds.of_host(host) {
-            self.feeds.unroute(now, key, Supply::Unrouted { retry_at: now });
-            self.feeds[key].supply_since = upstream.failing_since(now).unwrap_or(now);
+            self.feeds.unroute(now, key, FeedState::Unrouted { retry_at: now });
+            self.feeds[key].state_since = upstream.failing_since(now).unwrap_or(now);
         }
     }
 
@@ -43,8 +43,8 @@ impl Edge {
                 self.upstream_closed(now, host);
                 return Some((host, UpstreamEffect::Reset));
             }
-            while let Some(ask) = upstream.asks.next(now, self.settings.budgets, is_open) {
-                upstream.send_now(&ask);
+            while let Some(fetch) = upstream.fetches.next(now, self.settings.budgets, is_open) {
+                upstream.send_now(&fetch);
             }
             if upstream.flush(now, self.settings.upstream_batch, out) {
                 return Some((host, UpstreamEffect::Send));
@@ -59,35 +59,37 @@ impl Edge {
         if known > Some(term) {
             return;
         }
-        self.leaders.insert((cell, group), Leader { host, term, asked: Asked::Nothing });
+        self.leaders
+            .insert((cell, group), Leader { host, term, relay_request: RelayRequest::Nothing });
         for key in self.feeds.of_group(cell, group) {
             let feed = &mut self.feeds[key];
             let is_current = known == Some(term) && feed.route().is_some_and(|r| r.host == host);
-            if is_current || matches!(feed.supply, Supply::Refused(_)) {
+            if is_current || matches!(feed.state, FeedState::Refused(_)) {
                 continue;
             }
-            let waiting_since = self.starved_since(now, key).unwrap_or(now);
+            let waiting_since = self.leaderless_since(now, key).unwrap_or(now);
             self.close_feed(now, key);
             self.open_feed(now, key);
             // A leader that answers is worth waiting for afresh. One that does not is not.
             let is_heard = self.upstreams[&host].failing_since(now).is_none();
-            self.feeds[key].supply_since = if is_heard { now } else { waiting_since };
+            self.feeds[key].state_since = if is_heard { now } else { waiting_since };
         }
     }
 
     /// Since when a feed has had no working leader, if it has none.
-    pub(crate) fn starved_since(&self, now: Time, key: FeedKey) -> Option<Time> {
+    pub(crate) fn leaderless_since(&self, now: Time, key: FeedKey) -> Option<Time> {
         let feed = &self.feeds[key];
-        match feed.supply {
-            Supply::Open(route) => self.upstreams[&route.host].failing_since(now),
-            _ => Some(feed.supply_since),
+        match feed.state {
+            FeedState::Open(route) => self.upstreams[&route.host].failing_since(now),
+            _ => Some(feed.state_since),
         }
     }
 
     /// Opens a feed that has no route, if a leader is known, and takes its players' seats there.
     pub(crate) fn open_feed(&mut self, now: Time, key: FeedKey) {
-        let room = self.feeds[key].room;
-        let Some(&Leader { host, .. }) = self.leaders.get(&(room.cell(), room.group())) else {
+        let match_id = self.feeds[key].match_id;
+        let Some(&Leader { host, .. }) = self.leaders.get(&(match_id.cell(), match_id.group()))
+        else {
             return;
         };
         // What is written to a stalled upstream connection may arrive much later, and unseat a player that has
@@ -100,23 +102,19 @@ impl Edge {
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
         let (players, standbys) = (feed.players, feed.standbys);
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
-        self.upstream(route).send_now(&ToHost::Open {
-            feed: route.id,
-            match_id: room,
-            from,
-            urgency,
-        });
+        self.upstream(route).send_now(&ToHost::Open { feed: route.id, match_id, from, urgency });
         self.counts.feeds_opened += 1;
         players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
         standbys.into_iter().flatten().for_each(|conn| self.forward_again(now, conn));
     }
 
-    /// Asks for a player's seat, and sends all that it has not seen saved.
+    /// FetchQueue for a player's seat, and sends all that it has not seen saved.
     pub(crate) fn attach(&mut self, now: Time, conn: ConnId) {
-        let Some(guest) = self.conns.guest(conn) else { return };
-        let feed = &self.feeds[guest.feed];
-        let (Some(player), Some(route)) = (guest.role.player(), feed.route()) else { return };
-        let upstream = self.upstreams.get_mut(&route.host).expect("a route ends with its trunk");
+        let Some(client) = self.conns.client(conn) else { return };
+        let feed = &self.feeds[client.feed];
+        let (Some(player), Some(route)) = (client.role.player(), feed.route()) else { return };
+        let upstream =
+            self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
         let (seat, epoch) = (player.seat, player.epoch);
         // A host that speaks only format 1 leads no match with a reissued seat, so it loses nothing.
         let generation = Needs::<2>::met_by(upstream.format)
@@ -125,7 +123,7 @@ impl Edge {
         upstream.send_now(&ToHost::Attach {
             feed: route.id,
             seat,
-            conn: guest.claim.serial,
+            conn: client.claim.serial,
             epoch,
             generation,
         });
@@ -138,12 +136,12 @@ impl Edge {
     }
 
     pub(crate) fn close_feed(&mut self, now: Time, key: FeedKey) {
-        if let Some(route) = self.feeds.unroute(now, key, Supply::Unrouted { retry_at: now }) {
+        if let Some(route) = self.feeds.unroute(now, key, FeedState::Unrouted { retry_at: now }) {
             self.upstream(route).send(&ToHost::Close { feed: route.id });
         }
     }
 
     pub(crate) fn upstream(&mut self, route: Route) -> &mut Upstream {
-        self.upstreams.get_mut(&route.host).expect("a route ends with its trunk")
+        self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection")
     }
 }

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The longest that a thread works before it polls again. A turn that arrives meanwhile waits.
-const PASS: Duration = Duration::from_millis(6);
+const TIME_SLICE: Duration = Duration::from_millis(6);
 
 /// How long a turn may wait at an edge, counted from when it should have arrived there. Everything
 /// that delays a turn draws on this one allowance: a slow leader, a relay, batching and queueing.
@@ -106,7 +106,7 @@ pub struct Scheduler {
     /// For each connection, one bit for each kind of work that it has queued in each class.
     queued_by_conn: Vec<u16>,
     queued_jobs: u16,
-    pass_began: Option<Time>,
+    slice_began: Option<Time>,
     /// How many writes of live turns have begun after their deadline.
     pub turns_overdue: u64,
 }
@@ -129,11 +129,11 @@ impl Scheduler {
 
     /// Returns the work to do now. `None` ends the pass, and the next call begins another.
     pub fn pop(&mut self, now: Time) -> Option<(Class, Work)> {
-        let began = *self.pass_began.get_or_insert(now);
+        let began = *self.slice_began.get_or_insert(now);
         let chosen = self.choose(now, now - began);
         let Some((class, work, deadline)) = chosen.and_then(|it| self.queues[it as usize].pop())
         else {
-            self.pass_began = None;
+            self.slice_began = None;
             return None;
         };
         let (queued, bit) = self.flag(class, work);
@@ -146,13 +146,13 @@ impl Scheduler {
         self.queues.iter().all(|queue| queue.entries.is_empty())
     }
 
-    fn choose(&self, now: Time, into_pass: Duration) -> Option<Class> {
-        if into_pass >= PASS {
+    fn choose(&self, now: Time, into_slice: Duration) -> Option<Class> {
+        if into_slice >= TIME_SLICE {
             return None;
         }
         let deadline = |class: Class| self.queues[class as usize].earliest.front().copied();
         let mut waiting = Class::ALL.into_iter().filter_map(|it| Some((it, deadline(it)?)));
-        if into_pass >= PASS / 2 {
+        if into_slice >= TIME_SLICE / 2 {
             // Among the overdue, the class with the tightest promise has the most to lose.
             let overdue = waiting.clone().filter(|&(_, deadline)| deadline <= now);
             if let Some((class, _)) = overdue.min_by_key(|&(it, due)| (it.wait_max(), due)) {
@@ -186,7 +186,7 @@ mod tests {
     }
 
     /// The classes that are served in a pass that begins at `ms`, if each task takes 1 ms.
-    fn pass(scheduler: &mut Scheduler, ms: u64) -> Vec<Class> {
+    fn time_slice(scheduler: &mut Scheduler, ms: u64) -> Vec<Class> {
         (ms..).map_while(|ms| scheduler.pop(at(ms))).map(|(class, _)| class).collect()
     }
 
@@ -202,8 +202,8 @@ mod tests {
     fn work_goes_by_class_until_some_is_overdue_and_then_that_gets_half() {
         use Class::*;
         let mut scheduler = with_backlog(&[(Replay, 0), (Resume, 0), (Turn, 130)]);
-        assert_eq!(pass(&mut scheduler, 140), [Turn; 6]);
-        assert_eq!(pass(&mut scheduler, 150), [Turn, Turn, Turn, Resume, Resume, Resume]);
+        assert_eq!(time_slice(&mut scheduler, 140), [Turn; 6]);
+        assert_eq!(time_slice(&mut scheduler, 150), [Turn, Turn, Turn, Resume, Resume, Resume]);
     }
 
     #[test]
@@ -211,7 +211,7 @@ mod tests {
         use Class::*;
         let mut scheduler = with_backlog(&[(Snapshot, 0), (Resume, 0), (Spectator, 5000)]);
         let expected = [Resume, Resume, Resume, Spectator, Spectator, Spectator];
-        assert_eq!(pass(&mut scheduler, 5110), expected);
+        assert_eq!(time_slice(&mut scheduler, 5110), expected);
     }
 
     #[test]
@@ -221,6 +221,6 @@ mod tests {
         for (conn, since) in [(0, 1000), (1, 0), (1, 0), (2, 1000)] {
             scheduler.push(Resume, Work::Read(ConnId(conn)), at(since));
         }
-        assert_eq!(pass(&mut scheduler, 1000), [Turn, Turn, Turn, Resume, Resume, Turn]);
+        assert_eq!(time_slice(&mut scheduler, 1000), [Turn, Turn, Turn, Resume, Resume, Turn]);
     }
 }

@@ -30,10 +30,10 @@ const _: () = assert!(RELAY_LEASE.as_millis() > 1000 + ASK_AGAIN_AFTER.as_millis
 
 /// What was last asked of one group's followers, and when.
 #[derive(Clone, Copy)]
-pub enum Asked {
+pub enum RelayRequest {
     Nothing,
-    OneRoom(Time),
-    AllRooms(Time),
+    OneMatch(Time),
+    AllMatches(Time),
 }
 
 impl Edge {
@@ -44,21 +44,23 @@ impl Edge {
         if !(ALARM_AFTER..ALARM_UNTIL).contains(&(now - due)) {
             return;
         }
-        let room = feed.room;
-        let Some(leader) = self.leaders.get_mut(&(room.cell(), room.group())) else { return };
+        let match_id = feed.match_id;
+        let Some(leader) = self.leaders.get_mut(&(match_id.cell(), match_id.group())) else {
+            return;
+        };
         let is_recent = matches!(
-            leader.asked,
-            Asked::OneRoom(at) | Asked::AllRooms(at) if now - at < ASK_AGAIN_AFTER
+            leader.relay_request,
+            RelayRequest::OneMatch(at) | RelayRequest::AllMatches(at) if now - at < ASK_AGAIN_AFTER
         );
         if is_recent || !is_silent(now, &self.upstreams[&leader.host]) {
             return;
         }
-        let Some(ask) = relay(feed) else { return };
-        leader.asked = Asked::OneRoom(now);
+        let Some(request) = relay(feed) else { return };
+        leader.relay_request = RelayRequest::OneMatch(now);
         self.counts.relays_sought += 1;
         for (&host, upstream) in &mut self.upstreams {
-            if host != leader.host && upstream.can_relay(room) {
-                upstream.send_now(&ask);
+            if host != leader.host && upstream.can_relay(match_id) {
+                upstream.send_now(&request);
             }
         }
     }
@@ -69,31 +71,30 @@ impl Edge {
         let feed = &mut self.feeds[key];
         let is_next = turn.number() == feed.ring.next() && turn.number() < TurnNumber::MAX;
         let can_relay =
-            self.upstreams.get(&host).is_some_and(|upstream| upstream.can_relay(feed.room));
+            self.upstreams.get(&host).is_some_and(|upstream| upstream.can_relay(feed.match_id));
         if !is_next || !can_relay || feed.spec.is_none() {
             return;
         }
         feed.push_relayed(now, turn);
-        self.followers_ahead.insert((feed.room.cell(), feed.room.group()), host);
+        self.followers_ahead.insert((feed.match_id.cell(), feed.match_id.group()), host);
         self.counts.turns_relayed += 1;
         self.pass_on_newest_turn(now, key);
     }
 
-    /// Asks each follower that has been ahead of a silent leader for its whole group. This waits for
+    /// FetchQueue each follower that has been ahead of a silent leader for its whole group. This waits for
     /// a tick, when every upstream connection has been read: an edge that was held up may read the follower first.
     pub(crate) fn follow_those_ahead(&mut self, now: Time) {
         while let Some(((cell, group), follower)) = self.followers_ahead.pop_first() {
             let Some(leader) = self.leaders.get_mut(&(cell, group)) else { continue };
-            let is_recent =
-                matches!(leader.asked, Asked::AllRooms(at) if now - at < ASK_AGAIN_AFTER);
+            let is_recent = matches!(leader.relay_request, RelayRequest::AllMatches(at) if now - at < ASK_AGAIN_AFTER);
             if is_recent || !is_silent(now, &self.upstreams[&leader.host]) {
                 continue;
             }
             let Some(upstream) = self.upstreams.get_mut(&follower) else { continue };
-            leader.asked = Asked::AllRooms(now);
+            leader.relay_request = RelayRequest::AllMatches(now);
             let feeds = self.feeds.of_group(cell, group);
-            for ask in feeds.into_iter().filter_map(|key| relay(&self.feeds[key])) {
-                upstream.send_now(&ask);
+            for request in feeds.into_iter().filter_map(|key| relay(&self.feeds[key])) {
+                upstream.send_now(&request);
             }
         }
     }
@@ -104,8 +105,8 @@ fn is_silent(now: Time, leader: &Upstream) -> bool {
     now - leader.heard_at >= ALARM_AFTER
 }
 
-/// Asks for what a feed lacks, unless that is nothing or is not yet known.
+/// FetchQueue for what a feed lacks, unless that is nothing or is not yet known.
 fn relay(feed: &Feed) -> Option<ToHost<'static>> {
     let route = feed.route().filter(|_| feed.spec.is_some() && !feed.ended)?;
-    Some(ToHost::Relay { feed: route.id, match_id: feed.room, from: feed.ring.next() })
+    Some(ToHost::Relay { feed: route.id, match_id: feed.match_id, from: feed.ring.next() })
 }

@@ -16,7 +16,7 @@ const IN_USE_FOR: Duration = Duration::from_millis(500);
 
 pub type Key = (MatchId, TurnNumber);
 
-struct Held {
+struct CachedSnapshot {
     header: SnapshotHeader,
     bytes: Vec<u8>,
     via: FeedId,
@@ -24,13 +24,13 @@ struct Held {
     used_at: Time,
 }
 
-impl Held {
+impl CachedSnapshot {
     fn is_whole(&self) -> bool {
         self.bytes.len() == self.header.packed_len as usize
     }
 }
 
-pub enum Holding {
+pub enum CacheStatus {
     /// `copy` tells these bytes from any that are fetched after they have been pushed out.
     Whole {
         header: SnapshotHeader,
@@ -41,7 +41,7 @@ pub enum Holding {
 }
 
 pub struct Snapshots {
-    held: BTreeMap<Key, Held>,
+    held: BTreeMap<Key, CachedSnapshot>,
     bytes: usize,
     bytes_max: usize,
     copies: u64,
@@ -60,19 +60,19 @@ impl Snapshots {
     pub fn want(
         &mut self,
         now: Time,
-        room: MatchId,
+        match_id: MatchId,
         header: SnapshotHeader,
         via: FeedId,
-    ) -> Holding {
-        let key = (room, header.claim.turn);
+    ) -> CacheStatus {
+        let key = (match_id, header.claim.turn);
         match self.held.get_mut(&key) {
             Some(held) if held.is_whole() => {
                 held.used_at = now;
-                return Holding::Whole { header: held.header, copy: held.copy };
+                return CacheStatus::Whole { header: held.header, copy: held.copy };
             }
             Some(held) if held.via == via && held.header == header => {
                 held.used_at = now;
-                return Holding::MissingFrom(held.bytes.len() as u32);
+                return CacheStatus::MissingFrom(held.bytes.len() as u32);
             }
             _ => self.forget(key),
         }
@@ -80,7 +80,7 @@ impl Snapshots {
         while self.bytes + len > self.bytes_max {
             match self.held.iter().min_by_key(|(_, held)| held.used_at) {
                 Some((_, held)) if now - held.used_at < IN_USE_FOR => {
-                    return Holding::NoRoom;
+                    return CacheStatus::NoRoom;
                 }
                 Some((&idle, _)) => self.forget(idle),
                 None => break,
@@ -89,8 +89,9 @@ impl Snapshots {
         self.bytes += len;
         self.copies += 1;
         let copy = self.copies;
-        self.held.insert(key, Held { header, bytes: Vec::new(), via, copy, used_at: now });
-        Holding::MissingFrom(0)
+        self.held
+            .insert(key, CachedSnapshot { header, bytes: Vec::new(), via, copy, used_at: now });
+        CacheStatus::MissingFrom(0)
     }
 
     /// Adds a part, and returns where the next starts if one is needed. An empty part, or one too

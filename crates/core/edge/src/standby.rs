@@ -7,9 +7,9 @@
 //! the player sends `Hello` here and the standby becomes an ordinary connection, with no handshake.
 
 use crate::capacity::{Claim, Kind};
-use crate::conn::Stage;
-use crate::feed::{FeedKey, Supply};
-use crate::from_client::Dismissal;
+use crate::conn::ConnState;
+use crate::feed::{FeedKey, FeedState};
+use crate::from_client::Disconnect;
 use crate::scheduler::{Class, Work};
 use crate::to_client::PROMPT_WRITE_BYTES;
 use crate::unsaved::Unsaved;
@@ -27,7 +27,7 @@ const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
 pub struct Standby {
     pub claim: Claim,
-    room: MatchId,
+    match_id: MatchId,
     grant: Grant,
     generation: PassGeneration,
     /// The first turn that has not been sent. It never falls, so asking twice costs nothing.
@@ -53,17 +53,22 @@ impl Edge {
         now: Time,
         id: ConnId,
         ticket: &str,
-    ) -> Result<(), Dismissal> {
-        let Ticket { match_id: room, grant, generation, .. } =
-            self.authenticate(now, id, ticket)?;
-        if let Some(&older) = self.standbys.get(&(room, grant, generation)) {
-            self.dismiss(now, older, CloseReason::Displaced, "");
+    ) -> Result<(), Disconnect> {
+        let Ticket { match_id, grant, generation, .. } = self.authenticate(now, id, ticket)?;
+        if let Some(&older) = self.standbys.get(&(match_id, grant, generation)) {
+            self.disconnect(now, older, CloseReason::Displaced, "");
         }
         let claim = self.claim_place(now, id, Kind::Standby)?;
-        self.standbys.insert((room, grant, generation), id);
+        self.standbys.insert((match_id, grant, generation), id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        conn.stage =
-            Stage::Standby(Standby { claim, room, grant, generation, next: 0, active: None });
+        conn.state = ConnState::Standby(Standby {
+            claim,
+            match_id,
+            grant,
+            generation,
+            next: 0,
+            active: None,
+        });
         conn.notify(&ServerMessage::Alive);
         self.scheduler.push(Class::Spectator, Work::Write(id), now);
         Ok(())
@@ -75,7 +80,7 @@ impl Edge {
         now: Time,
         id: ConnId,
         message: ClientMessage,
-    ) -> Result<(), Dismissal> {
+    ) -> Result<(), Disconnect> {
         let standby = self.conns.standby(id).expect("its bytes are being read");
         match (message, standby.grant) {
             (ClientMessage::Fetch { from, until }, Grant::Seat(seat)) => {
@@ -101,7 +106,7 @@ impl Edge {
         seat: Seat,
         from: TurnNumber,
         until: TurnNumber,
-    ) -> Result<(), Dismissal> {
+    ) -> Result<(), Disconnect> {
         self.counts.standby_fetches += 1;
         self.scheduler.push(Class::Turn, Work::Write(id), now);
         let standby = self.conns.standby(id).expect("its bytes are being read");
@@ -110,9 +115,9 @@ impl Edge {
             (active.until, active.asked_at) = (until, now);
             return Ok(());
         }
-        let (room, generation) = (standby.room, standby.generation);
-        let is_new_feed = self.feeds.of_room(room).is_none();
-        let feed = self.feed_for(now, room, Start::Turn(from));
+        let (match_id, generation) = (standby.match_id, standby.generation);
+        let is_new_feed = self.feeds.of_match(match_id).is_none();
+        let feed = self.feed_for(now, match_id, Start::Turn(from));
         self.check_generation(now, feed, seat, generation)?;
         self.feeds[feed].standbys[seat.index()] = Some(id);
         let active = Active { feed, seat, until, asked_at: now, unsaved: Unsaved::default() };
@@ -159,7 +164,9 @@ impl Edge {
     /// that have left the ring are not fetched: a player that far behind has moved by now.
     pub(crate) fn fill_standby(&mut self, now: Time, id: ConnId, out: &mut Vec<u8>) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        let (Stage::Standby(standby), None) = (&mut conn.stage, conn.blocked_since) else { return };
+        let (ConnState::Standby(standby), None) = (&mut conn.state, conn.blocked_since) else {
+            return;
+        };
         out.extend(std::mem::take(&mut conn.notices));
         let Some(active) = &standby.active else { return };
         let ring = &self.feeds[active.feed].ring;
@@ -175,17 +182,17 @@ impl Edge {
     }
 
     /// The sweep's visit to a standby.
-    pub(crate) fn visit_standby(&mut self, now: Time, id: ConnId) -> Result<(), Dismissal> {
+    pub(crate) fn visit_standby(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let Some(standby) = self.conns.standby(id) else { return Ok(()) };
-        let room = standby.room;
+        let match_id = standby.match_id;
         if let Some(active) = &standby.active {
-            let is_refused = matches!(self.feeds[active.feed].supply, Supply::Refused(_));
+            let is_refused = matches!(self.feeds[active.feed].state, FeedState::Refused(_));
             if is_refused || now - active.asked_at >= ACTIVE_FOR {
                 self.leave_feed(id);
             }
         }
         // A standby that would be of no use is closed, so that its player finds a better one.
-        self.check_can_serve(now, room)
+        self.check_can_serve(now, match_id)
     }
 
     /// Makes a standby idle again.
@@ -195,11 +202,11 @@ impl Edge {
         }
     }
 
-    /// Gives up whatever place a standby holds. The caller changes its stage.
+    /// Gives up whatever place a standby holds. The caller changes its state.
     pub(crate) fn release_standby(&mut self, id: ConnId) {
         self.leave_feed(id);
         if let Some(standby) = self.conns.standby(id) {
-            self.standbys.remove(&(standby.room, standby.grant, standby.generation));
+            self.standbys.remove(&(standby.match_id, standby.grant, standby.generation));
             self.capacity.remove(standby.claim);
         }
     }

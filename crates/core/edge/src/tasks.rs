@@ -1,9 +1,9 @@
 //! The loop between an edge and its driver: the driver says what is ready, and the edge says what
 //! to do next. Every decision about load is made here, so the simulator runs them all.
 
-use crate::conn::{Conn, Stage};
+use crate::conn::{Conn, ConnState};
 use crate::scheduler::{Class, Work};
-use crate::{Carrier, ConnId, Edge, Job, Source, Task};
+use crate::{ConnId, Edge, Job, SocketKind, Source, Task};
 use ironfield_protocol::Time;
 
 /// A client that leaves this many bytes of answers unread is not listened to until it reads them.
@@ -20,9 +20,9 @@ impl Edge {
         arrived: Time,
         conn: ConnId,
         source: Source,
-        carrier: Carrier,
+        socket: SocketKind,
     ) -> Option<ConnId> {
-        self.conns.insert(conn, Conn::new(arrived, carrier));
+        self.conns.insert(conn, Conn::new(arrived, socket));
         let victim = if !self.gate.enter(arrived, conn, source) {
             conn
         } else if self.conns.sockets() > self.settings.sockets_max {
@@ -42,7 +42,7 @@ impl Edge {
     /// The connection is gone. This is harmless if the edge has forgotten it already.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
         self.release(now, conn);
-        if let Some(Conn { stage: Stage::Lingering { since }, .. }) = self.conns.remove(conn) {
+        if let Some(Conn { state: ConnState::Lingering { since }, .. }) = self.conns.remove(conn) {
             self.lingering.remove(&(since, conn));
         }
     }
@@ -54,8 +54,8 @@ impl Edge {
     /// now. Its handshake would be wasted, and its `Hello` would take that seat away.
     #[must_use]
     pub fn hung_up(&mut self, now: Time, id: ConnId) -> bool {
-        let stage = self.conns.get(id).map(|conn| &conn.stage);
-        let is_abandoned = matches!(stage, Some(Stage::Unauthenticated { .. }));
+        let state = self.conns.get(id).map(|conn| &conn.state);
+        let is_abandoned = matches!(state, Some(ConnState::Unauthenticated { .. }));
         if is_abandoned {
             self.closed(now, id);
         }
@@ -71,18 +71,18 @@ impl Edge {
             self.counts.reads_throttled += 1;
             return;
         }
-        let class = match &conn.stage {
-            Stage::Unauthenticated { .. } => {
+        let class = match &conn.state {
+            ConnState::Unauthenticated { .. } => {
                 return self.gate.queue_read(now, id, &mut self.scheduler);
             }
-            Stage::Admitted(guest) => guest.role.read_class(),
-            Stage::Standby(_) => Class::Input,
-            Stage::Dismissed | Stage::Lingering { .. } => Class::Replay,
+            ConnState::Admitted(client) => client.role.read_class(),
+            ConnState::Standby(_) => Class::Input,
+            ConnState::Closing | ConnState::Lingering { .. } => Class::Replay,
         };
         self.scheduler.push(class, Work::Read(id), now);
     }
 
-    /// Asks for a [`Task::Job`] for work of the driver's own that has been waiting since `since`.
+    /// FetchQueue for a [`Task::Job`] for work of the driver's own that has been waiting since `since`.
     pub fn request(&mut self, job: Job, since: Time) {
         let class = match job {
             Job::FlushUpstreams => Class::Input,
@@ -123,14 +123,14 @@ impl Edge {
 
     fn end_lingering(&mut self, now: Time, id: ConnId) -> Option<Task> {
         // The client may have closed meanwhile, and its id may have gone to another.
-        self.conns.get(id).filter(|conn| matches!(conn.stage, Stage::Lingering { .. }))?;
+        self.conns.get(id).filter(|conn| matches!(conn.state, ConnState::Lingering { .. }))?;
         self.closed(now, id);
         Some(Task::Close(id))
     }
 
     fn begin_read(&mut self, now: Time, id: ConnId) -> Option<Task> {
         let conn = self.conns.get_mut(id).filter(|conn| conn.is_readable)?;
-        if matches!(conn.stage, Stage::Unauthenticated { .. }) {
+        if matches!(conn.state, ConnState::Unauthenticated { .. }) {
             self.gate.begin_read(now, id, &mut self.scheduler);
         }
         if !may_read(now, conn) {

@@ -1,14 +1,14 @@
 //! What a client is sent next. Nothing is queued for it but a few notices: its turns and its
 //! snapshot are copied from shared stores at the moment that its socket can take them.
 
-use crate::asks::Ask;
-use crate::conn::{Cursor, Guest, Role, Stage};
-use crate::feed::{Feed, Supply};
+use crate::conn::{Client, ConnState, Cursor, Role};
+use crate::feed::{Feed, FeedState};
+use crate::fetch_queue::Fetch;
 use crate::pages::Pages;
 use crate::scheduler::{Class, Work};
-use crate::searches::Search;
-use crate::snapshots::{Holding, Snapshots};
-use crate::upkeep::{alive_after, silence_max};
+use crate::snapshot_lookups::Lookup;
+use crate::snapshots::{CacheStatus, Snapshots};
+use crate::sweep::{alive_after, silence_max};
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, Task};
 use ironfield_protocol::client::{CloseReason, ServerMessage, Start, Welcome};
@@ -26,7 +26,7 @@ const BULK_WRITE_BYTES: usize = 48 * 1024;
 /// Why a write ends where it does.
 enum Stop {
     /// The client has all there is.
-    Level,
+    CaughtUp,
     /// The write is long enough, or what comes next needs a bulk write.
     More,
     /// The host has been asked for what comes next.
@@ -44,35 +44,35 @@ impl Edge {
 
     pub fn unblocked(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        match (conn.blocked_since.take(), conn.guest()) {
-            (Some(_), Some(guest)) => guest.queue_catch_up(now, id, &mut self.scheduler),
+        match (conn.blocked_since.take(), conn.client()) {
+            (Some(_), Some(client)) => client.queue_catch_up(now, id, &mut self.scheduler),
             (Some(_), None) => self.scheduler.push(Class::Resume, Work::Write(id), now),
             (None, _) => {}
         }
     }
 
-    /// Greets a guest of an open feed, unless it has been greeted.
+    /// Greets a client of an open feed, unless it has been greeted.
     pub(crate) fn welcome(&mut self, now: Time, id: ConnId, first_seq: InputSeq) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        let Some(guest) = conn.guest() else { return };
-        let Cursor::Welcome(start) = guest.cursor else { return };
-        let feed = &self.feeds[guest.feed];
-        let head = feed.visible(guest.role.urgency());
-        guest.cursor = match start {
+        let Some(client) = conn.client() else { return };
+        let Cursor::Welcome(start) = client.cursor else { return };
+        let feed = &self.feeds[client.feed];
+        let head = feed.visible(client.role.urgency());
+        client.cursor = match start {
             Start::Turn(turn) => Cursor::Turn(turn),
             Start::Snapshot { before } if before.min(head) == 0 => Cursor::Turn(0),
             Start::Snapshot { before } => {
                 Cursor::SnapshotHeader { before: before.min(head), since: now }
             }
         };
-        match guest.role {
-            Role::Player(_) => guest.queue_catch_up(now, id, &mut self.scheduler),
+        match client.role {
+            Role::Player(_) => client.queue_catch_up(now, id, &mut self.scheduler),
             // Its `Welcome` does not wait behind other spectators' snapshots.
             Role::Spectator { .. } => self.scheduler.push(Class::Spectator, Work::Write(id), now),
         }
         let welcome = Welcome {
             spec: feed.spec.clone().expect("an open feed knows its match"),
-            seat: guest.role.player().map(|player| player.seat),
+            seat: client.role.player().map(|player| player.seat),
             head,
             first_seq,
             silence_ms: silence_max(feed.period()).as_millis() as u32,
@@ -93,28 +93,30 @@ impl Edge {
         self.fill(now, id, class, out);
         self.fill_standby(now, id, out);
         let conn = self.conns.get_mut(id)?;
-        let is_last = matches!(conn.stage, Stage::Dismissed);
+        let is_last = matches!(conn.state, ConnState::Closing);
         if is_last {
             out.append(&mut conn.notices);
-            conn.stage = Stage::Lingering { since: now };
+            conn.state = ConnState::Lingering { since: now };
             self.lingering.insert((now, id));
         }
         (!out.is_empty()).then_some(Task::Write { conn: id, is_last })
     }
 
-    /// Appends a guest's notices, and as much of its turns or its snapshot as `class` allows.
+    /// Appends a client's notices, and as much of its turns or its snapshot as `class` allows.
     fn fill(&mut self, now: Time, id: ConnId, class: Class, out: &mut Vec<u8>) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        let (Stage::Admitted(guest), None) = (&mut conn.stage, conn.blocked_since) else { return };
+        let (ConnState::Admitted(client), None) = (&mut conn.state, conn.blocked_since) else {
+            return;
+        };
         if !conn.notices.is_empty() {
             out.extend(std::mem::take(&mut conn.notices));
         }
-        let feed = &mut self.feeds[guest.feed];
+        let feed = &mut self.feeds[client.feed];
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
-        let (is_bulk, before) = (class.is_bulk(), guest.cursor);
-        let stop = Writer { now, is_bulk, guest, feed, pages, snapshots, upstreams, out }.run();
+        let (is_bulk, before) = (class.is_bulk(), client.cursor);
+        let stop = Writer { now, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
         if let (Role::Player(_), Cursor::Turn(from), Cursor::Turn(until)) =
-            (&guest.role, before, guest.cursor)
+            (&client.role, before, client.cursor)
         {
             self.counts.player_turns += u64::from(until - from);
         }
@@ -125,20 +127,20 @@ impl Edge {
             conn.wrote_at = now;
         }
         match stop {
-            Stop::Level if matches!(guest.cursor, Cursor::Welcome(_)) => {}
-            Stop::Level => guest.catching_up_since = None,
-            Stop::More => guest.queue_catch_up(now, id, &mut self.scheduler),
+            Stop::CaughtUp if matches!(client.cursor, Cursor::Welcome(_)) => {}
+            Stop::CaughtUp => client.catching_up_since = None,
+            Stop::More => client.queue_catch_up(now, id, &mut self.scheduler),
             Stop::Waiting => _ = feed.waiters.insert(id),
-            Stop::Over(why, detail) => self.dismiss(now, id, why, detail),
+            Stop::Over(why, detail) => self.disconnect(now, id, why, detail),
         }
     }
 }
 
-/// One write to one guest, and the parts of the edge that it draws on.
+/// One write to one client, and the parts of the edge that it draws on.
 struct Writer<'a> {
     now: Time,
     is_bulk: bool,
-    guest: &'a mut Guest,
+    client: &'a mut Client,
     feed: &'a mut Feed,
     pages: &'a Pages,
     snapshots: &'a mut Snapshots,
@@ -148,19 +150,19 @@ struct Writer<'a> {
 
 impl Writer<'_> {
     fn run(mut self) -> Stop {
-        if let Role::Spectator { batching_since, .. } = &mut self.guest.role {
+        if let Role::Spectator { batching_since, .. } = &mut self.client.role {
             *batching_since = None;
         }
         loop {
-            let step = match self.guest.cursor {
+            let step = match self.client.cursor {
                 Cursor::Turn(next) => self.turns(next),
-                Cursor::Welcome(_) => Err(Stop::Level),
+                Cursor::Welcome(_) => Err(Stop::CaughtUp),
                 _ if !self.is_bulk => Err(Stop::More),
                 Cursor::SnapshotHeader { before, since } => self.snapshot_header(before, since),
                 Cursor::Chunk { turn, copy, offset } => self.chunk(turn, copy, offset),
             };
             match step {
-                Ok(cursor) => self.guest.cursor = cursor,
+                Ok(cursor) => self.client.cursor = cursor,
                 Err(stop) => return stop,
             }
         }
@@ -172,12 +174,12 @@ impl Writer<'_> {
 
     fn turns(&mut self, next: TurnNumber) -> Result<Cursor, Stop> {
         let (feed, out_max) = (&*self.feed, self.out_max());
-        let visible = feed.visible(self.guest.role.urgency());
+        let visible = feed.visible(self.client.role.urgency());
         if feed.ended && next >= feed.head {
             return Err(Stop::Over(CloseReason::Ended, ""));
         }
         if next >= visible || next >= feed.ring.next() {
-            return Err(Stop::Level);
+            return Err(Stop::CaughtUp);
         }
         if self.out.len() >= out_max {
             return Err(Stop::More);
@@ -185,8 +187,8 @@ impl Writer<'_> {
         if next >= feed.ring.first() {
             return Ok(Cursor::Turn(feed.ring.copy(next, visible, self.out, out_max)));
         }
-        let Some(page) = self.pages.holding(feed.room, next) else {
-            return Err(self.ask(|feed| Ask::Page { feed, from: next }));
+        let Some(page) = self.pages.holding(feed.match_id, next) else {
+            return Err(self.fetch(|feed| Fetch::Page { feed, from: next }));
         };
         let start = self.out.len();
         let after = page.copy(next, visible, self.out, out_max);
@@ -197,7 +199,7 @@ impl Writer<'_> {
     /// A resuming player resends inputs that are in turns the feed never saw. Once it has been sent
     /// those turns it will count its window as free, so the edge must too.
     fn note_saved_inputs(&mut self, start: usize) {
-        let Some(player) = self.guest.role.player() else { return };
+        let Some(player) = self.client.role.player() else { return };
         let turns = frame::each(&self.out[start..]).flatten().filter_map(|body| {
             let Ok(ServerMessage::Turn(bytes)) = frame::decode(body) else { return None };
             Turn::parse(bytes).ok()
@@ -209,25 +211,27 @@ impl Writer<'_> {
     }
 
     fn snapshot_header(&mut self, before: TurnNumber, since: Time) -> Result<Cursor, Stop> {
-        let Supply::Open(route) = self.feed.supply else { return Err(Stop::Waiting) };
-        let header = match self.feed.searches.look_up(self.now, before, since) {
-            Search::Found(Some(header)) => header,
-            Search::Found(None) => return Ok(Cursor::Turn(0)),
-            Search::Wait => return Err(Stop::Waiting),
-            Search::Ask => {
+        let FeedState::Open(route) = self.feed.state else { return Err(Stop::Waiting) };
+        let header = match self.feed.snapshot_lookups.look_up(self.now, before, since) {
+            Lookup::Found(Some(header)) => header,
+            Lookup::Found(None) => return Ok(Cursor::Turn(0)),
+            Lookup::Wait => return Err(Stop::Waiting),
+            Lookup::Query => {
                 let find = ToHost::FindSnapshot { feed: route.id, before };
                 self.upstreams.entry(route.host).and_modify(|upstream| upstream.send_now(&find));
                 return Err(Stop::Waiting);
             }
         };
         let turn = header.claim.turn;
-        match self.snapshots.want(self.now, self.feed.room, header, route.id) {
-            Holding::Whole { header, copy } => {
+        match self.snapshots.want(self.now, self.feed.match_id, header, route.id) {
+            CacheStatus::Whole { header, copy } => {
                 frame::put(self.out, &ServerMessage::Snapshot(header));
                 Ok(Cursor::Chunk { turn, copy, offset: 0 })
             }
-            Holding::MissingFrom(offset) => Err(self.ask(|feed| Ask::Part { feed, turn, offset })),
-            Holding::NoRoom => Err(Stop::Waiting),
+            CacheStatus::MissingFrom(offset) => {
+                Err(self.fetch(|feed| Fetch::Part { feed, turn, offset }))
+            }
+            CacheStatus::NoRoom => Err(Stop::Waiting),
         }
     }
 
@@ -237,18 +241,18 @@ impl Writer<'_> {
         }
         let lost =
             Stop::Over(CloseReason::Overloaded, "the snapshot left the cache while it was sent");
-        let packed = self.snapshots.read(self.now, (self.feed.room, turn), copy).ok_or(lost)?;
+        let packed = self.snapshots.read(self.now, (self.feed.match_id, turn), copy).ok_or(lost)?;
         let end = packed.len().min(offset + CHUNK_BYTES_MAX);
         frame::put(self.out, &ServerMessage::Chunk(&packed[offset..end]));
         let is_done = end == packed.len();
         Ok(if is_done { Cursor::Turn(turn + 1) } else { Cursor::Chunk { turn, copy, offset: end } })
     }
 
-    fn ask(&mut self, ask: impl FnOnce(FeedId) -> Ask) -> Stop {
-        if let Supply::Open(route) = self.feed.supply
+    fn fetch(&mut self, fetch: impl FnOnce(FeedId) -> Fetch) -> Stop {
+        if let FeedState::Open(route) = self.feed.state
             && let Some(upstream) = self.upstreams.get_mut(&route.host)
         {
-            upstream.asks.add(ask(route.id), self.guest.role.urgency());
+            upstream.fetches.add(fetch(route.id), self.client.role.urgency());
         }
         Stop::Waiting
     }

@@ -16,13 +16,13 @@ const REPORTS_MAX: usize = 128;
 
 /// What a feed's turns have shown so far.
 #[derive(Clone, Copy, Default)]
-pub struct Seen {
+pub struct FeedProgress {
     /// The seat's newest saved input.
     pub input: Option<InputSeq>,
     pub last_turn_at: Time,
     /// Since when they have come without a stall.
     pub flowing_since: Time,
-    /// How many times the match has paused or resumed, either of which settles every wish.
+    /// How many times the match has paused or resumed, either of which settles every wants_pause.
     pub pause_changes: u32,
 }
 
@@ -40,7 +40,7 @@ pub struct Unsaved {
     vouch: Option<(Time, SnapshotClaim)>,
 
     ready: bool,
-    /// The wish, and `Seen::pause_changes` when it was made.
+    /// The wants_pause, and `FeedProgress::pause_changes` when it was made.
     pause: Option<(bool, u32)>,
     finish: bool,
     leave: bool,
@@ -49,7 +49,7 @@ pub struct Unsaved {
 impl Unsaved {
     /// Holds `action`, and says whether the leader should hear of it. A refused input is not held,
     /// so that copy can never land.
-    pub fn take(&mut self, now: Time, seen: Seen, action: Action) -> Result<bool, Refusal> {
+    pub fn take(&mut self, now: Time, seen: FeedProgress, action: Action) -> Result<bool, Refusal> {
         self.forget(seen);
         match action {
             Action::Input { seq, payload } => return self.take_input(seq, payload),
@@ -61,7 +61,7 @@ impl Unsaved {
             }
             Action::Vouch(claim) => self.vouch = Some((now, claim)),
             Action::Ready => self.ready = true,
-            Action::WantPause(wish) => self.pause = Some((wish, seen.pause_changes)),
+            Action::WantPause(wants_pause) => self.pause = Some((wants_pause, seen.pause_changes)),
             Action::Finish => self.finish = true,
             Action::Leave => self.leave = true,
             // The next leader asks for its own upload.
@@ -108,7 +108,7 @@ impl Unsaved {
         }
     }
 
-    fn forget(&mut self, seen: Seen) {
+    fn forget(&mut self, seen: FeedProgress) {
         if let Some(seq) = seen.input {
             self.saved(seq);
         }
@@ -122,7 +122,7 @@ impl Unsaved {
     }
 
     /// Everything still held, inputs in their order and `Leave` last.
-    pub fn resend(&mut self, now: Time, seen: Seen, mut send: impl FnMut(Action)) {
+    pub fn resend(&mut self, now: Time, seen: FeedProgress, mut send: impl FnMut(Action)) {
         self.forget(seen);
         if self.ready {
             send(Action::Ready);
@@ -141,7 +141,7 @@ impl Unsaved {
             *sent = now;
             send(Action::Vouch(*claim));
         }
-        let pause = self.pause.map(|(wish, _)| Action::WantPause(wish));
+        let pause = self.pause.map(|(wants_pause, _)| Action::WantPause(wants_pause));
         let last =
             [pause, self.finish.then_some(Action::Finish), self.leave.then_some(Action::Leave)];
         last.into_iter().flatten().for_each(send);

@@ -1,6 +1,6 @@
 //! The edge's end of one upstream connection: what is waiting to go up it, and whether its host still answers.
 
-use crate::asks::Asks;
+use crate::fetch_queue::FetchQueue;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{CellId, MatchId, Seat, Time, frame};
@@ -21,7 +21,7 @@ pub struct Upstream {
     pub cell: CellId,
     /// What may be said on it, and how.
     pub format: Format,
-    pub asks: Asks,
+    pub fetches: FetchQueue,
     pub heard_at: Time,
     out: Vec<u8>,
     urgent: bool,
@@ -37,7 +37,7 @@ impl Upstream {
         let mut upstream = Upstream {
             cell,
             format,
-            asks: Asks::default(),
+            fetches: FetchQueue::default(),
             heard_at: now,
             out: Vec::new(),
             urgent: false,
@@ -97,9 +97,9 @@ impl Upstream {
         self.cut_off_since.or(silent.then_some(self.pinged_at))
     }
 
-    /// Whether the host may hold a replica of `room`, and so be able to relay its turns.
-    pub fn can_relay(&self, room: MatchId) -> bool {
-        self.cell == room.cell()
+    /// Whether the host may hold a replica of `match_id`, and so be able to relay its turns.
+    pub fn can_relay(&self, match_id: MatchId) -> bool {
+        self.cell == match_id.cell()
     }
 
     pub fn is_dead(&self, now: Time) -> bool {

@@ -2,11 +2,11 @@
 //! when the edge says so. It makes no decision about whom to serve first, or whom to turn away.
 
 use crate::Config;
-use crate::carrier::Carrier;
+use crate::client_stream::{ClientStream, READ_BYTES, Received, Scratch};
 use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
-use crate::wire::{READ_BYTES, Received, Scratch, Wire};
+use crate::transport::Transport;
 use ironfield_core_edge::{ConnId, Edge, Source};
 use ironfield_protocol::Time;
 use ironfield_transport_udp::{Caller, Event as DatagramEvent};
@@ -31,9 +31,9 @@ enum Slot {
 }
 
 struct Client {
-    wire: Wire,
+    stream: ClientStream,
     /// Whether it has been sent `Bye`, after which whatever it sends is thrown away.
-    is_dismissed: bool,
+    is_closing: bool,
     /// Whether the edge has been told that the socket is full.
     is_blocked: bool,
     /// Its part of `Clients::unsent_bytes`.
@@ -41,8 +41,8 @@ struct Client {
 }
 
 impl Client {
-    fn slot(wire: Wire) -> Slot {
-        Slot::Open(Client { wire, is_dismissed: false, is_blocked: false, counted_bytes: 0 })
+    fn slot(stream: ClientStream) -> Slot {
+        Slot::Open(Client { stream, is_closing: false, is_blocked: false, counted_bytes: 0 })
     }
 }
 
@@ -90,7 +90,7 @@ impl Clients {
         let mut bytes = std::mem::take(&mut self.uncounted_bytes);
         for id in (self.next_to_count..self.slots.capacity()).step_by(COUNTS_PER_ROUND) {
             if let Some(Slot::Open(client)) = self.slots.get_mut(id) {
-                bytes += client.wire.carrier.take_wire_bytes();
+                bytes += client.stream.transport.take_wire_bytes();
             }
         }
         self.next_to_count = (self.next_to_count + 1) % COUNTS_PER_ROUND;
@@ -112,7 +112,7 @@ impl Clients {
                     return metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
                 }
             };
-            match listener.wire(tcp, config).and_then(|wire| self.register(wire)) {
+            match listener.stream(tcp, config).and_then(|stream| self.register(stream)) {
                 Ok(slot) => {
                     self.add(called_at, slot, Source { ip: address.ip(), is_verified: true }, edge);
                 }
@@ -122,27 +122,27 @@ impl Clients {
     }
 
     /// Has the poller report a new socket under the id that it is about to be given.
-    fn register(&mut self, mut wire: Wire) -> io::Result<Slot> {
-        if let Carrier::Stream(stream) = &mut wire.carrier {
+    fn register(&mut self, mut stream: ClientStream) -> io::Result<Slot> {
+        if let Transport::Stream(stream) = &mut stream.transport {
             stream.register(&self.registry, Token(self.slots.vacant_key()))?;
         }
-        Ok(Client::slot(wire))
+        Ok(Client::slot(stream))
     }
 
     /// Hands a new connection to the edge, and closes whichever the edge has no room for.
     fn add(&mut self, arrived: Time, slot: Slot, source: Source, edge: &mut Edge) -> ConnId {
-        let carrier = match &slot {
-            Slot::Open(Client { wire: Wire { carrier: Carrier::Stream(_), .. }, .. }) => {
-                ironfield_core_edge::Carrier::Socket
-            }
-            _ => ironfield_core_edge::Carrier::Datagrams,
+        let socket = match &slot {
+            Slot::Open(Client {
+                stream: ClientStream { transport: Transport::Stream(_), .. },
+                ..
+            }) => ironfield_core_edge::SocketKind::Dedicated,
+            _ => ironfield_core_edge::SocketKind::Shared,
         };
         let id = ConnId(self.slots.insert(slot));
-        if let Some(victim) = edge.accept(arrived, id, source, carrier) {
-            if let Slot::Open(client @ Client { is_dismissed: false, .. }) =
-                &mut self.slots[victim.0]
+        if let Some(victim) = edge.accept(arrived, id, source, socket) {
+            if let Slot::Open(client @ Client { is_closing: false, .. }) = &mut self.slots[victim.0]
             {
-                client.wire.write(&ironfield_core_edge::refusal(), true, &mut self.scratch).ok();
+                client.stream.write(&ironfield_core_edge::refusal(), true, &mut self.scratch).ok();
             }
             self.close(victim);
         }
@@ -153,7 +153,7 @@ impl Clients {
     pub fn ready(&mut self, now: Time, event: &Event, edge: &mut Edge) {
         let id = ConnId(event.token().0);
         let Some(Slot::Open(client)) = self.slots.get_mut(id.0) else { return };
-        let Carrier::Stream(stream) = &mut client.wire.carrier else { return };
+        let Transport::Stream(stream) = &mut client.stream.transport else { return };
         stream.ready(event);
         self.retry(now, id, event.is_read_closed(), edge);
     }
@@ -178,7 +178,7 @@ impl Clients {
                 let source = Source { ip: udp.server.address(handle).ip(), is_verified: true };
                 self.add(
                     now,
-                    Client::slot(Wire::new(Carrier::Datagram(handle), false)),
+                    Client::slot(ClientStream::new(Transport::Datagram(handle), false)),
                     source,
                     edge,
                 )
@@ -201,10 +201,10 @@ impl Clients {
             return self.close(id);
         }
         edge.readable(now, id);
-        if let Slot::Open(Client { wire, .. }) = &mut self.slots[id.0]
-            && wire.is_full()
+        if let Slot::Open(Client { stream, .. }) = &mut self.slots[id.0]
+            && stream.is_full()
         {
-            let flushed = wire.flush(&mut self.scratch.udp);
+            let flushed = stream.flush(&mut self.scratch.udp);
             self.after_write(now, id, flushed, edge);
         }
     }
@@ -217,18 +217,18 @@ impl Clients {
                 if let Some(udp) = self.udp() {
                     udp.server.answer(now, caller);
                 }
-                return self.disconnect(now, id, edge);
+                return self.report_and_close(now, id, edge);
             }
         };
         let mut len_so_far = 0;
         while len_so_far < READ_BYTES {
-            match client.wire.read(client.is_dismissed, &mut self.scratch) {
+            match client.stream.read(client.is_closing, &mut self.scratch) {
                 Ok(Some(Received { raw_len, bytes })) => {
                     edge.receive(now, id, raw_len, bytes);
                     len_so_far += raw_len.max(bytes.len());
                 }
                 Ok(None) => return,
-                Err(_) => return self.disconnect(now, id, edge),
+                Err(_) => return self.report_and_close(now, id, edge),
             }
         }
         edge.readable(now, id);
@@ -238,22 +238,22 @@ impl Clients {
     pub fn write(&mut self, now: Time, id: ConnId, bytes: &[u8], is_last: bool, edge: &mut Edge) {
         let Slot::Open(client) = &mut self.slots[id.0] else {
             // All that an edge says to a caller is `Bye`, when it has waited for too long.
-            return self.disconnect(now, id, edge);
+            return self.report_and_close(now, id, edge);
         };
-        client.is_dismissed |= is_last;
-        let written = client.wire.write(bytes, is_last, &mut self.scratch);
+        client.is_closing |= is_last;
+        let written = client.stream.write(bytes, is_last, &mut self.scratch);
         self.after_write(now, id, written, edge);
     }
 
     fn after_write(&mut self, now: Time, id: ConnId, outcome: io::Result<()>, edge: &mut Edge) {
         let (Ok(()), Slot::Open(client)) = (outcome, &mut self.slots[id.0]) else {
-            return self.disconnect(now, id, edge);
+            return self.report_and_close(now, id, edge);
         };
-        let (unsent_bytes, is_full) = (client.wire.unsent_bytes(), client.wire.is_full());
+        let (unsent_bytes, is_full) = (client.stream.unsent_bytes(), client.stream.is_full());
         self.unsent_bytes = self.unsent_bytes - client.counted_bytes + unsent_bytes;
         client.counted_bytes = unsent_bytes;
-        if client.is_dismissed && !is_full {
-            client.wire.carrier.finish(&mut self.scratch.udp);
+        if client.is_closing && !is_full {
+            client.stream.transport.finish(&mut self.scratch.udp);
         } else if is_full && !client.is_blocked {
             edge.blocked(now, id);
         } else if !is_full && client.is_blocked {
@@ -262,7 +262,7 @@ impl Clients {
         client.is_blocked = is_full;
     }
 
-    fn disconnect(&mut self, now: Time, id: ConnId, edge: &mut Edge) {
+    fn report_and_close(&mut self, now: Time, id: ConnId, edge: &mut Edge) {
         edge.closed(now, id);
         self.close(id);
     }
@@ -276,9 +276,9 @@ impl Clients {
                 }
             }
             Slot::Open(mut client) => {
-                self.uncounted_bytes += client.wire.carrier.take_wire_bytes();
+                self.uncounted_bytes += client.stream.transport.take_wire_bytes();
                 self.unsent_bytes -= client.counted_bytes;
-                client.wire.carrier.close(&self.registry, &mut self.scratch.udp);
+                client.stream.transport.close(&self.registry, &mut self.scratch.udp);
             }
         }
     }

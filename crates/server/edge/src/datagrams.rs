@@ -9,7 +9,7 @@ use mio::{Interest, Registry, Token};
 use std::io;
 
 /// How many batches of packets are read between two passes, so that a flood leaves time for turns.
-const BATCHES_PER_PASS: usize = 64;
+const BATCHES_PER_SLICE: usize = 64;
 
 pub struct Datagrams {
     pub server: Server,
@@ -73,7 +73,7 @@ impl Datagrams {
     /// Says whether packets were left unread.
     pub fn receive(&mut self, now: Time) -> bool {
         let Datagrams { socket, server, .. } = self;
-        (0..BATCHES_PER_PASS)
+        (0..BATCHES_PER_SLICE)
             .all(|_| socket.receive(|from, packet| server.receive(now, from, packet)))
     }
 

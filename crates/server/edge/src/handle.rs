@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-pub(crate) enum Order {
+pub(crate) enum Command {
     Drain(Vec<EdgeAddress>),
     Stop,
 }
@@ -19,10 +19,10 @@ pub(crate) enum Order {
 /// What one thread shares with the handle.
 #[derive(Default)]
 pub(crate) struct Shared {
-    order: Mutex<Option<Order>>,
+    command: Mutex<Option<Command>>,
     stats: Mutex<Stats>,
     foreign_cells: Mutex<Vec<CellId>>,
-    longest_pass_us: AtomicU64,
+    longest_slice_us: AtomicU64,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -30,18 +30,18 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Shared {
-    pub fn take_order(&self) -> Option<Order> {
-        lock(&self.order).take()
+    pub fn take_command(&self) -> Option<Command> {
+        lock(&self.command).take()
     }
 
-    pub fn note_pass(&self, took: Duration) {
-        self.longest_pass_us.fetch_max(took.as_micros() as u64, Ordering::Relaxed);
+    pub fn note_slice(&self, took: Duration) {
+        self.longest_slice_us.fetch_max(took.as_micros() as u64, Ordering::Relaxed);
     }
 
     pub fn report(&self, stats: Stats, foreign_cells: Vec<CellId>) {
         let before = std::mem::replace(&mut *lock(&self.stats), stats);
-        let longest_pass = Duration::from_micros(self.longest_pass_us.swap(0, Ordering::Relaxed));
-        telemetry::publish(before, stats, longest_pass);
+        let longest_slice = Duration::from_micros(self.longest_slice_us.swap(0, Ordering::Relaxed));
+        telemetry::publish(before, stats, longest_slice);
         *lock(&self.foreign_cells) = foreign_cells;
     }
 }
@@ -106,7 +106,7 @@ impl Handle {
 
     /// Whether a new client would be served.
     pub fn is_ready(&self) -> bool {
-        self.stats().in_touch && !self.draining.load(Ordering::Relaxed)
+        self.stats().is_cell_reachable && !self.draining.load(Ordering::Relaxed)
     }
 
     /// Other cells whose matches clients have asked for. The caller should look up their members.
@@ -118,7 +118,7 @@ impl Handle {
     pub fn drain(&self, edges: Vec<EdgeAddress>, grace: Duration) {
         self.draining.store(true, Ordering::Relaxed);
         for shared in &self.shared {
-            lock(&shared.order).get_or_insert_with(|| Order::Drain(edges.clone()));
+            lock(&shared.command).get_or_insert_with(|| Command::Drain(edges.clone()));
         }
         let deadline = Instant::now() + grace;
         while Instant::now() < deadline {
@@ -131,7 +131,7 @@ impl Handle {
     }
 
     pub fn stop(&self) {
-        self.shared.iter().for_each(|shared| *lock(&shared.order) = Some(Order::Stop));
+        self.shared.iter().for_each(|shared| *lock(&shared.command) = Some(Command::Stop));
         for thread in std::mem::take(&mut *lock(&self.threads)) {
             thread.join().ok();
         }

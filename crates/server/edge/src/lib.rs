@@ -6,7 +6,7 @@
 
 #![forbid(unsafe_code)]
 
-mod carrier;
+mod client_stream;
 mod clients;
 mod config;
 mod datagrams;
@@ -14,8 +14,8 @@ mod egress;
 mod handle;
 mod listeners;
 mod telemetry;
+mod transport;
 mod websocket;
-mod wire;
 mod worker;
 
 pub use config::{Config, Tuning};

@@ -1,8 +1,8 @@
 //! The ports that clients call. Every thread has its own socket on each, and so its own backlog.
 
 use crate::Config;
-use crate::carrier::Carrier;
-use crate::wire::Wire;
+use crate::client_stream::ClientStream;
+use crate::transport::Transport;
 use ironfield_protocol::Time;
 use ironfield_server_net::{Stream, Traffic};
 use mio::net::{TcpListener, TcpStream};
@@ -23,7 +23,7 @@ pub struct Addresses {
 }
 
 #[derive(Clone, Copy)]
-enum Transport {
+enum ListenerKind {
     Tcp,
     Tls,
     WebSocket,
@@ -31,20 +31,23 @@ enum Transport {
 
 pub struct Listener {
     pub socket: TcpListener,
-    transport: Transport,
+    kind: ListenerKind,
     /// Since when callers have been waiting, if any may be.
     pub called_at: Option<Time>,
 }
 
 impl Listener {
-    pub fn wire(&self, tcp: TcpStream, config: &Config) -> io::Result<Wire> {
-        let stream = match (self.transport, config.plaintext) {
-            (Transport::Tcp, _) | (Transport::WebSocket, true) => Stream::plain(tcp),
-            (Transport::Tls, _) => Stream::tls_server(tcp, config.keys.resumable_tls())?,
-            (Transport::WebSocket, false) => Stream::tls_server(tcp, config.keys.public_tls())?,
+    pub fn stream(&self, tcp: TcpStream, config: &Config) -> io::Result<ClientStream> {
+        let stream = match (self.kind, config.plaintext) {
+            (ListenerKind::Tcp, _) | (ListenerKind::WebSocket, true) => Stream::plain(tcp),
+            (ListenerKind::Tls, _) => Stream::tls_server(tcp, config.keys.resumable_tls())?,
+            (ListenerKind::WebSocket, false) => Stream::tls_server(tcp, config.keys.public_tls())?,
         };
         let stream = stream.obeying(config.faults.clone(), Traffic::Client);
-        Ok(Wire::new(Carrier::Stream(stream), matches!(self.transport, Transport::WebSocket)))
+        Ok(ClientStream::new(
+            Transport::Stream(stream),
+            matches!(self.kind, ListenerKind::WebSocket),
+        ))
     }
 }
 
@@ -52,19 +55,15 @@ impl Listener {
 pub fn bind(addresses: &mut Addresses, threads: usize) -> io::Result<Vec<Vec<Listener>>> {
     let mut listeners: Vec<Vec<Listener>> = (0..threads).map(|_| Vec::new()).collect();
     let Addresses { tcp, tls, websocket, udp: _ } = addresses;
-    for (address, transport) in
-        [(tcp, Transport::Tcp), (tls, Transport::Tls), (websocket, Transport::WebSocket)]
+    for (address, kind) in
+        [(tcp, ListenerKind::Tcp), (tls, ListenerKind::Tls), (websocket, ListenerKind::WebSocket)]
     {
         let Some(address) = address else { continue };
         let sockets = bind_shared(address, threads).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
         for (own, socket) in listeners.iter_mut().zip(sockets) {
-            own.push(Listener {
-                socket: TcpListener::from_std(socket),
-                transport,
-                called_at: None,
-            });
+            own.push(Listener { socket: TcpListener::from_std(socket), kind, called_at: None });
         }
     }
     Ok(listeners)

@@ -4,11 +4,11 @@ use ironfield_core_edge::Stats;
 use metrics::{counter, gauge, histogram};
 use std::time::Duration;
 
-macro_rules! figures {
+macro_rules! edge_metrics {
     (gauges: $($gauge:ident),*; counters: $($counter:ident),*;) => {
         pub fn add(a: Stats, b: Stats) -> Stats {
             Stats {
-                in_touch: a.in_touch && b.in_touch,
+                is_cell_reachable: a.is_cell_reachable && b.is_cell_reachable,
                 $($gauge: a.$gauge + b.$gauge,)*
                 $($counter: a.$counter + b.$counter,)*
             }
@@ -23,7 +23,7 @@ macro_rules! figures {
     };
 }
 
-figures! {
+edge_metrics! {
     gauges: players, spectators, socket_clients, standbys, unauthenticated, feeds, upstreams,
         cache_bytes;
     counters: player_turns, turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
@@ -31,9 +31,10 @@ figures! {
         turns_overdue, evicted, reads_throttled, standby_fetches, standby_turns;
 }
 
-pub fn publish(before: Stats, after: Stats, longest_pass: Duration) {
+pub fn publish(before: Stats, after: Stats, longest_slice: Duration) {
     publish_changes(before, after);
-    let in_touch = f64::from(after.in_touch) - f64::from(before.in_touch);
-    gauge!("ironfield_edge_threads_in_touch").increment(in_touch);
-    histogram!("ironfield_edge_longest_pass_seconds").record(longest_pass);
+    let is_cell_reachable =
+        f64::from(after.is_cell_reachable) - f64::from(before.is_cell_reachable);
+    gauge!("ironfield_edge_threads_in_touch").increment(is_cell_reachable);
+    histogram!("ironfield_edge_longest_pass_seconds").record(longest_slice);
 }

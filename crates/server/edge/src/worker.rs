@@ -8,7 +8,7 @@ use crate::clients::Clients;
 use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::egress::Egress;
-use crate::handle::{Order, Shared};
+use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
 use crate::{Config, Tuning};
 use ironfield_core_edge::{Edge, Job, Task, UpstreamEffect};
@@ -111,7 +111,7 @@ impl Worker {
             let turns_before = self.edge.stats().turns_received;
             let has_unread = self.report_what_is_ready(began, &events);
             self.perform_tasks(began);
-            self.shared.note_pass(clock::now() - began);
+            self.shared.note_slice(clock::now() - began);
             if !has_unread && !self.edge.has_backlog() && self.upstreams.deadline() > began {
                 self.sleep(began, self.edge.stats().turns_received > turns_before);
             }
@@ -255,9 +255,9 @@ impl Worker {
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
         self.upstreams.dial_cells(self.edge.cells().skip(1));
         self.shared.report(self.edge.stats(), self.edge.cells().skip(1).collect());
-        match self.shared.take_order() {
-            Some(Order::Drain(edges)) => self.edge.drain(now, edges),
-            Some(Order::Stop) => return ControlFlow::Break(()),
+        match self.shared.take_command() {
+            Some(Command::Drain(edges)) => self.edge.drain(now, edges),
+            Some(Command::Stop) => return ControlFlow::Break(()),
             None => {}
         }
         ControlFlow::Continue(())

@@ -5,7 +5,7 @@ use crate::host::frames;
 use crate::machine::{Process, ProcessEvent, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
-use ironfield_core_edge::{Carrier, ConnId, Edge, Settings, Source, Task, UpstreamEffect};
+use ironfield_core_edge::{ConnId, Edge, Settings, SocketKind, Source, Task, UpstreamEffect};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, EdgeAddress, Time};
 use slab::Slab;
@@ -212,7 +212,7 @@ impl EdgeDriver {
             self.now,
             conn,
             Source { ip: ip.into(), is_verified: true },
-            Carrier::Socket,
+            SocketKind::Dedicated,
         ) {
             self.close(victim, world);
         }

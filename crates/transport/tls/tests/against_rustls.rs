@@ -101,10 +101,10 @@ impl Pair {
     }
 
     fn we_listen(&mut self) -> io::Result<()> {
-        let mut room = vec![0; self.socket.rng.choice([3, 100, 20_000]).unwrap()];
-        match self.ours.read(&mut self.socket, &mut room) {
+        let mut buffer = vec![0; self.socket.rng.choice([3, 100, 20_000]).unwrap()];
+        match self.ours.read(&mut self.socket, &mut buffer) {
             Ok(0) => self.has_ended = true,
-            Ok(len) => self.we_heard.extend_from_slice(&room[..len]),
+            Ok(len) => self.we_heard.extend_from_slice(&buffer[..len]),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) => return Err(error),
         }
@@ -212,7 +212,7 @@ fn an_altered_record_is_refused_and_the_other_end_is_told() {
 }
 
 #[test]
-fn a_stranger_cannot_make_it_hold_more_and_more() {
+fn a_hostile_client_cannot_make_it_hold_more_and_more() {
     let mut pair = Pair::new(&TLS13, true, 0);
     pair.socket.piece_max = 1500;
     // A `ClientHello` of 65,535 bytes, with one in each record.
@@ -223,7 +223,7 @@ fn a_stranger_cannot_make_it_hold_more_and_more() {
 }
 
 #[test]
-fn a_stranger_who_announces_too_long_a_message_is_only_refused() {
+fn a_client_that_announces_too_long_a_message_is_only_refused() {
     let mut pair = Pair::new(&TLS13, true, 0);
     pair.socket.incoming.extend([22, 3, 3, 0, 4, 1, 0xff, 0xff, 0xff]);
     assert_eq!(pair.first_error().kind(), ErrorKind::InvalidData);

@@ -39,7 +39,7 @@ fn a_spectator_cannot_act() {
 #[test]
 fn a_ticket_is_good_for_one_connection_at_a_time() {
     let mut rig = Rig::new();
-    let view = |rig: &mut Rig| rig.hello(room(), Grant::View { serial: 1 }, Start::Turn(0));
+    let view = |rig: &mut Rig| rig.hello(match_id(), Grant::View { serial: 1 }, Start::Turn(0));
     let clients = [rig.player(0, 0), rig.player(0, 0), view(&mut rig), view(&mut rig)];
     rig.acts(clients[0], input(1));
     let displaced = Some(CloseReason::Displaced);
@@ -48,12 +48,12 @@ fn a_ticket_is_good_for_one_connection_at_a_time() {
 }
 
 #[test]
-fn strangers_are_limited_in_number_and_time() {
+fn unauthenticated_connections_are_limited_in_number_and_time() {
     let mut rig = Rig::with(Settings { unauthenticated_max: 2, ..Settings::default() });
-    let strangers = [(); 3].map(|()| rig.connect());
-    assert_eq!(byes(&mut rig, strangers), [Some(CloseReason::Overloaded), None, None]);
+    let callers = [(); 3].map(|()| rig.connect());
+    assert_eq!(byes(&mut rig, callers), [Some(CloseReason::Overloaded), None, None]);
     rig.wait_ms(5000);
-    assert_eq!(byes(&mut rig, strangers)[1..], [Some(CloseReason::TimedOut); 2]);
+    assert_eq!(byes(&mut rig, callers)[1..], [Some(CloseReason::TimedOut); 2]);
 }
 
 #[test]

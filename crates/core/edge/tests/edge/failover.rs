@@ -51,7 +51,7 @@ fn a_client_sits_out_an_election_and_misses_no_turn() {
 }
 
 #[test]
-fn a_granted_wish_is_not_made_again() {
+fn a_pause_that_was_granted_is_not_requested_again() {
     let (mut rig, player) = playing();
     rig.acts(player, Action::WantPause(true));
     rig.elect(1);

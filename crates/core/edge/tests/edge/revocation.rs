@@ -5,7 +5,7 @@ const REFUSED: Option<CloseReason> = Some(CloseReason::BadTicket);
 
 fn ticket(generation: u32) -> String {
     let (grant, generation) = (Grant::Seat(Seat(0)), PassGeneration(generation));
-    keys().sign(&Ticket { match_id: room(), grant, expires_unix_s: 1000, generation })
+    keys().sign(&Ticket { match_id: match_id(), grant, expires_unix_s: 1000, generation })
 }
 
 fn player(rig: &mut Rig, generation: u32) -> usize {

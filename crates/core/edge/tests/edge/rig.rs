@@ -14,7 +14,7 @@ pub const GROUP: GroupId = GroupId([7; 6]);
 const PAGE_TURNS: usize = 100;
 const PART_BYTES: usize = 40_000;
 
-pub fn room() -> MatchId {
+pub fn match_id() -> MatchId {
     MatchId::new(CellId(0), GROUP, 1)
 }
 
@@ -112,7 +112,7 @@ pub struct Rig {
     pub clients: Vec<Client>,
     pub log: Vec<Vec<u8>>,
     /// What the next clients connect over.
-    pub carrier: Carrier,
+    pub carrier: SocketKind,
     leader: usize,
     term: u64,
 }
@@ -138,7 +138,7 @@ impl Rig {
             hosts: Default::default(),
             clients: Vec::new(),
             log: Vec::new(),
-            carrier: Carrier::Socket,
+            carrier: SocketKind::Dedicated,
             leader: 0,
             term: 0,
         };
@@ -195,9 +195,9 @@ impl Rig {
         self.says(client, &ClientMessage::Act(action));
     }
 
-    pub fn hello(&mut self, room: MatchId, grant: Grant, start: Start) -> usize {
+    pub fn hello(&mut self, match_id: MatchId, grant: Grant, start: Start) -> usize {
         let ticket = keys().sign(&Ticket {
-            match_id: room,
+            match_id,
             grant,
             expires_unix_s: 1000,
             generation: Default::default(),
@@ -208,11 +208,11 @@ impl Rig {
     }
 
     pub fn player(&mut self, seat: u8, from: TurnNumber) -> usize {
-        self.hello(room(), Grant::Seat(Seat(seat)), Start::Turn(from))
+        self.hello(match_id(), Grant::Seat(Seat(seat)), Start::Turn(from))
     }
 
     pub fn spectator(&mut self, start: Start) -> usize {
-        self.hello(room(), Grant::View { serial: self.clients.len() as u64 }, start)
+        self.hello(match_id(), Grant::View { serial: self.clients.len() as u64 }, start)
     }
 
     /// Saves a turn, and lets no time pass.
@@ -275,7 +275,7 @@ impl Rig {
         let mut bytes = Vec::new();
         let answer = match message {
             ToHost::Ping => ToEdge::Pong { connected: !self.hosts[host].cut_off },
-            ToHost::Open { feed, match_id: asked, .. } if asked != room() => {
+            ToHost::Open { feed, match_id: asked, .. } if asked != match_id() => {
                 ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch }
             }
             ToHost::Open { feed, urgency: Urgency::Spectator, .. } if self.hosts[host].full => {

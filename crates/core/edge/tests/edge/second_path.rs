@@ -14,7 +14,7 @@ fn playing() -> (Rig, usize) {
     (rig, player)
 }
 
-fn asks(rig: &Rig, host: usize) -> Vec<(FeedId, TurnNumber)> {
+fn relay_requests(rig: &Rig, host: usize) -> Vec<(FeedId, TurnNumber)> {
     let ask = |message| match message {
         ToHost::Relay { feed, from, .. } => Some((feed, from)),
         _ => None,
@@ -58,9 +58,9 @@ fn a_follower_is_asked_early_at_every_rate() {
         }
         rig.hosts[LEADER].silent = true;
         rig.wait_ms(period_ms + 40);
-        assert_eq!(asks(&rig, FOLLOWER), [], "at {turn_hz} Hz");
+        assert_eq!(relay_requests(&rig, FOLLOWER), [], "at {turn_hz} Hz");
         rig.wait_ms(70);
-        assert_eq!(asks(&rig, FOLLOWER), [(FeedId(1), 5)], "at {turn_hz} Hz");
+        assert_eq!(relay_requests(&rig, FOLLOWER), [(FeedId(1), 5)], "at {turn_hz} Hz");
     }
 }
 
@@ -76,10 +76,10 @@ fn each_turn_is_taken_once_from_whoever_has_it_first() {
     for bytes in &rig.log.clone()[3..] {
         rig.host_says(LEADER, &ToEdge::Turn { feed: FeedId(1), bytes });
     }
-    let asked = asks(&rig, FOLLOWER).len();
+    let asked = relay_requests(&rig, FOLLOWER).len();
     play_relayed(&mut rig, 20);
     assert_eq!((rig.clients[player].turns(), rig.clients[player].bye()), (run(0..31), None));
-    assert_eq!((rig.edge.stats().turns_relayed, asks(&rig, FOLLOWER).len()), (8, asked));
+    assert_eq!((rig.edge.stats().turns_relayed, relay_requests(&rig, FOLLOWER).len()), (8, asked));
 }
 
 #[test]
@@ -91,11 +91,11 @@ fn a_group_costs_one_ask_until_a_follower_proves_to_be_ahead() {
     rig.wait_ms(250);
     relay(&mut rig, 2);
     rig.wait_ms(10);
-    assert_eq!(asks(&rig, FOLLOWER).len(), 1);
+    assert_eq!(relay_requests(&rig, FOLLOWER).len(), 1);
 
     relay(&mut rig, 3);
     rig.wait_ms(10);
-    assert_eq!(asks(&rig, FOLLOWER).len(), 1 + 20);
+    assert_eq!(relay_requests(&rig, FOLLOWER).len(), 1 + 20);
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn a_follower_that_stays_ahead_is_asked_again_within_its_lease() {
     rig.hosts[LEADER].silent = true;
     rig.wait_ms(120);
     play_relayed(&mut rig, 8);
-    assert_eq!(asks(&rig, FOLLOWER), [3, 4, 7, 10].map(|from| (FeedId(1), from)));
+    assert_eq!(relay_requests(&rig, FOLLOWER), [3, 4, 7, 10].map(|from| (FeedId(1), from)));
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn an_edge_that_was_held_up_and_reads_the_follower_first_asks_for_no_more() {
     relay(&mut rig, 3);
     rig.hosts[LEADER].silent = false;
     rig.play(5);
-    assert_eq!(asks(&rig, FOLLOWER), []);
+    assert_eq!(relay_requests(&rig, FOLLOWER), []);
 }
 
 #[test]
@@ -177,7 +177,7 @@ fn a_host_of_another_cell_is_neither_asked_nor_believed() {
     rig.hosts[LEADER].silent = true;
     rig.wait_ms(200);
     play_relayed(&mut rig, 2);
-    assert_eq!((asks(&rig, FOLLOWER), rig.clients[player].turns()), (vec![], run(0..3)));
+    assert_eq!((relay_requests(&rig, FOLLOWER), rig.clients[player].turns()), (vec![], run(0..3)));
 }
 
 #[test]

@@ -13,7 +13,7 @@ fn delayed(turns: usize) -> Rig {
 fn the_delay_holds_whatever_is_asked_for_until_the_match_ends() {
     let mut rig = delayed(300);
     rig.hosts[0].snapshot = Some((250, vec![1; 1000]));
-    let player = rig.hello(room(), Grant::Seat(Seat(0)), NEWEST);
+    let player = rig.hello(match_id(), Grant::Seat(Seat(0)), NEWEST);
     rig.wait_ms(100);
     let viewers = [Start::Turn(0), Start::Turn(290), NEWEST].map(|start| rig.spectator(start));
     rig.play(10);
@@ -33,7 +33,8 @@ fn a_snapshot_just_inside_the_delay_is_not_shared_with_a_spectator() {
     rig.spec.spectator_delay_turns = 10;
     rig.save_empty(300);
     rig.hosts[0].snapshot = Some((290, vec![1; 1000]));
-    let (player, viewer) = (rig.hello(room(), Grant::Seat(Seat(0)), NEWEST), rig.spectator(NEWEST));
+    let (player, viewer) =
+        (rig.hello(match_id(), Grant::Seat(Seat(0)), NEWEST), rig.spectator(NEWEST));
     rig.wait_ms(100);
     assert_eq!([player, viewer].map(|client| rig.clients[client].snapshot().len()), [1000, 0]);
 }

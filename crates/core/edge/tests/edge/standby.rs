@@ -2,7 +2,7 @@ use crate::rig::*;
 
 fn standby(rig: &mut Rig, grant: Grant) -> usize {
     let ticket = keys().sign(&Ticket {
-        match_id: room(),
+        match_id: match_id(),
         grant,
         expires_unix_s: 1000,
         generation: Default::default(),
@@ -66,7 +66,7 @@ fn hello_makes_a_standby_an_ordinary_connection() {
     let client = standby(&mut rig, seat(0));
     rig.says(client, &ClientMessage::Fetch { from: 0, until: 1 });
     let ticket = keys().sign(&Ticket {
-        match_id: room(),
+        match_id: match_id(),
         grant: seat(0),
         expires_unix_s: 1000,
         generation: Default::default(),
@@ -134,7 +134,7 @@ fn udp_clients_are_not_limited_by_descriptors() {
     let mut rig =
         Rig::with(Settings { socket_clients_max: 2, sockets_max: 3, ..Settings::default() });
     let over_tcp = [0, 1, 2].map(|at| rig.player(at, 0));
-    rig.carrier = Carrier::Datagrams;
+    rig.carrier = SocketKind::Shared;
     let over_udp = [3, 4, 5, 6, 7].map(|at| rig.player(at, 0));
     rig.wait_ms(50);
     assert_eq!(

@@ -8,62 +8,64 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Unanswered asks, for players and for spectators: about 1.5 MiB ahead of a live turn at worst.
-const FLYING_MAX: [usize; 2] = [16, 6];
+const IN_FLIGHT_MAX: [usize; 2] = [16, 6];
 
 /// An ask that finds the queue full is dropped. Its client asks again at the next sweep.
 const WAITING_MAX: usize = 32 * 1024;
 
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Ask {
+pub enum Fetch {
     Page { feed: FeedId, from: TurnNumber },
     Part { feed: FeedId, turn: TurnNumber, offset: u32 },
 }
 
-impl Ask {
+impl Fetch {
     pub fn feed(self) -> FeedId {
-        let (Ask::Page { feed, .. } | Ask::Part { feed, .. }) = self;
+        let (Fetch::Page { feed, .. } | Fetch::Part { feed, .. }) = self;
         feed
     }
 
     fn message(self, urgency: Urgency) -> ToHost<'static> {
         match self {
-            Ask::Page { feed, from } => ToHost::Fetch { feed, from, urgency },
-            Ask::Part { feed, turn, offset } => ToHost::FetchSnapshot { feed, turn, offset },
+            Fetch::Page { feed, from } => ToHost::Fetch { feed, from, urgency },
+            Fetch::Part { feed, turn, offset } => ToHost::FetchSnapshot { feed, turn, offset },
         }
     }
 }
 
 #[derive(Default)]
 struct Queue {
-    waiting: VecDeque<Ask>,
-    flying: Vec<(Ask, Time)>,
-    /// All that are waiting or flying.
-    known: FxHashSet<Ask>,
+    waiting: VecDeque<Fetch>,
+    in_flight: Vec<(Fetch, Time)>,
+    /// All that are waiting or in_flight.
+    known: FxHashSet<Fetch>,
 }
 
 #[derive(Default)]
-pub struct Asks {
+pub struct FetchQueue {
     queues: [Queue; 2],
 }
 
 const URGENCIES: [Urgency; 2] = [Urgency::Player, Urgency::Spectator];
 
-impl Asks {
-    pub fn add(&mut self, ask: Ask, urgency: Urgency) {
+impl FetchQueue {
+    pub fn add(&mut self, fetch: Fetch, urgency: Urgency) {
         let queue = &mut self.queues[urgency as usize];
-        if queue.waiting.len() < WAITING_MAX && queue.known.insert(ask) {
-            queue.waiting.push_back(ask);
+        if queue.waiting.len() < WAITING_MAX && queue.known.insert(fetch) {
+            queue.waiting.push_back(fetch);
         }
     }
 
     /// Notes the answer, and says who was waiting for it.
-    pub fn answered(&mut self, ask: Ask) -> Urgency {
+    pub fn answered(&mut self, fetch: Fetch) -> Urgency {
         for (queue, urgency) in self.queues.iter_mut().zip(URGENCIES) {
-            if let Some(index) = queue.flying.iter().position(|&(flying, _)| flying == ask) {
-                queue.flying.swap_remove(index);
-                queue.known.remove(&ask);
+            if let Some(index) =
+                queue.in_flight.iter().position(|&(in_flight, _)| in_flight == fetch)
+            {
+                queue.in_flight.swap_remove(index);
+                queue.known.remove(&fetch);
                 return urgency;
             }
         }
@@ -72,10 +74,10 @@ impl Asks {
 
     /// Frees the places of asks that will never be answered.
     pub fn give_up(&mut self, now: Time, is_open: impl Fn(FeedId) -> bool) {
-        for Queue { flying, known, .. } in &mut self.queues {
-            flying.retain(|&(ask, sent)| {
-                let hopeful = now - sent < GIVEN_UP_AFTER && is_open(ask.feed());
-                hopeful || !known.remove(&ask)
+        for Queue { in_flight, known, .. } in &mut self.queues {
+            in_flight.retain(|&(fetch, sent)| {
+                let hopeful = now - sent < FETCH_TIMEOUT && is_open(fetch.feed());
+                hopeful || !known.remove(&fetch)
             });
         }
     }
@@ -87,13 +89,13 @@ impl Asks {
         is_open: impl Fn(FeedId) -> bool,
     ) -> Option<ToHost<'static>> {
         for (queue, urgency) in self.queues.iter_mut().zip(URGENCIES) {
-            while !limited || queue.flying.len() < FLYING_MAX[urgency as usize] {
-                let Some(ask) = queue.waiting.pop_front() else { break };
-                if is_open(ask.feed()) {
-                    queue.flying.push((ask, now));
-                    return Some(ask.message(urgency));
+            while !limited || queue.in_flight.len() < IN_FLIGHT_MAX[urgency as usize] {
+                let Some(fetch) = queue.waiting.pop_front() else { break };
+                if is_open(fetch.feed()) {
+                    queue.in_flight.push((fetch, now));
+                    return Some(fetch.message(urgency));
                 }
-                queue.known.remove(&ask);
+                queue.known.remove(&fetch);
             }
         }
         None

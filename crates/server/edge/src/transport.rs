@@ -7,7 +7,7 @@ use mio::Registry;
 use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
 
-pub enum Carrier {
+pub enum Transport {
     Stream(Stream),
     Datagram(Handle),
 }
@@ -26,7 +26,7 @@ fn read_datagrams(server: &mut Server, handle: Handle, buffer: &mut [u8]) -> io:
     }
 }
 
-impl Carrier {
+impl Transport {
     /// Reads into `buffer`, and also returns how many raw bytes that took from the socket. With
     /// `discards`, TLS records are left as they came.
     pub fn read(
@@ -36,9 +36,9 @@ impl Carrier {
         udp: &mut Option<Datagrams>,
     ) -> (io::Result<usize>, usize) {
         let read = match self {
-            Carrier::Stream(stream) if discards => stream.read_raw(buffer),
-            Carrier::Stream(stream) => return stream.read_counted(buffer),
-            Carrier::Datagram(handle) => read_datagrams(server(udp), *handle, buffer),
+            Transport::Stream(stream) if discards => stream.read_raw(buffer),
+            Transport::Stream(stream) => return stream.read_counted(buffer),
+            Transport::Datagram(handle) => read_datagrams(server(udp), *handle, buffer),
         };
         let raw_len = read.as_ref().copied().unwrap_or(0);
         (read, raw_len)
@@ -46,35 +46,35 @@ impl Carrier {
 
     pub fn send(&mut self, bytes: &[u8], udp: &mut Option<Datagrams>) -> io::Result<usize> {
         match self {
-            Carrier::Stream(stream) => stream.send(bytes),
-            Carrier::Datagram(handle) => Ok(server(udp).write(*handle, bytes)),
+            Transport::Stream(stream) => stream.send(bytes),
+            Transport::Datagram(handle) => Ok(server(udp).write(*handle, bytes)),
         }
     }
 
     /// The bytes that its own socket has sent since the last call, with their headers.
     pub fn take_wire_bytes(&mut self) -> u64 {
         match self {
-            Carrier::Stream(stream) => stream.take_wire_bytes(),
-            Carrier::Datagram(_) => 0,
+            Transport::Stream(stream) => stream.take_wire_bytes(),
+            Transport::Datagram(_) => 0,
         }
     }
 
     pub fn has_unsent(&self) -> bool {
-        matches!(self, Carrier::Stream(stream) if stream.has_unsent())
+        matches!(self, Transport::Stream(stream) if stream.has_unsent())
     }
 
     /// Tells the client, after all that was sent, that there is no more.
     pub fn finish(&mut self, udp: &mut Option<Datagrams>) {
         match self {
-            Carrier::Stream(stream) => _ = stream.tcp().shutdown(Shutdown::Write),
-            Carrier::Datagram(handle) => server(udp).finish(clock::now(), *handle),
+            Transport::Stream(stream) => _ = stream.tcp().shutdown(Shutdown::Write),
+            Transport::Datagram(handle) => server(udp).finish(clock::now(), *handle),
         }
     }
 
     pub fn close(self, registry: &Registry, udp: &mut Option<Datagrams>) {
         match self {
-            Carrier::Stream(stream) => stream.close(registry),
-            Carrier::Datagram(handle) => server(udp).close(clock::now(), handle),
+            Transport::Stream(stream) => stream.close(registry),
+            Transport::Datagram(handle) => server(udp).close(clock::now(), handle),
         }
     }
 }

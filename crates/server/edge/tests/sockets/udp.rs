@@ -72,7 +72,7 @@ fn udp_carries_a_match_to_a_client_whose_address_keeps_changing() {
     let site = udp_site();
     let key = site.config.keys.trust().datagram_key().unwrap();
     let client = ironfield_transport_udp::Client::new(clock::now(), &key).unwrap();
-    let socket = socket_to(site.gateway.addresses().udp.unwrap());
+    let socket = socket_to(site.edge.addresses().udp.unwrap());
     site.slow_reader_gets_the_whole_match(Peer::over(Wanderer { client, socket, packets: 0 }));
 }
 
@@ -91,21 +91,21 @@ fn only_retries() -> SocketAddr {
 #[test]
 fn the_sdk_joins_over_udp_and_over_tls_where_udp_is_dropped_refused_or_flooded() {
     let site = udp_site();
-    let Addresses { udp, tls, .. } = site.gateway.addresses();
+    let Addresses { udp, tls, .. } = site.edge.addresses();
     let black_hole = UdpSocket::bind("127.0.0.1:0").unwrap();
     let (dropped, refused) = (black_hole.local_addr().ok(), Some(([127, 0, 0, 1], 9).into()));
     let paths = [(udp, None), (dropped, tls), (refused, tls), (Some(only_retries()), tls)];
     for (seat, (udp, tls)) in (0..).map(Seat).zip(paths) {
         let [udp, tls] = [udp, tls].map(|address| address.map(|address| address.to_string()));
-        let room = site.host.room();
+        let match_id = site.host.match_id();
         let ticket = Ticket {
-            match_id: room,
+            match_id,
             grant: Grant::Seat(seat),
             expires_unix_s: !0,
             generation: Default::default(),
         };
         let pass = Pass {
-            match_id: room,
+            match_id,
             seat: Some(seat),
             ticket: site.config.keys.tickets().sign(&ticket),
             edges: vec![EdgeAddress { udp, tls, ..EdgeAddress::default() }],

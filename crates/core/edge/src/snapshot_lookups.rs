@@ -24,37 +24,37 @@ struct Answer {
     at: Time,
 }
 
-pub enum Search {
+pub enum Lookup {
     /// `None`: start from the seed.
     Found(Option<SnapshotHeader>),
-    Ask,
+    Query,
     Wait,
 }
 
 #[derive(Default)]
-pub struct Searches {
+pub struct SnapshotLookups {
     asked: Vec<(TurnNumber, Time)>,
     answers: Vec<Answer>,
 }
 
-impl Searches {
+impl SnapshotLookups {
     /// For a joiner that has wanted a snapshot older than turn `before` since `since`.
-    pub fn look_up(&mut self, now: Time, before: TurnNumber, since: Time) -> Search {
+    pub fn look_up(&mut self, now: Time, before: TurnNumber, since: Time) -> Lookup {
         let serves = |answer: &&Answer| {
             since - answer.at < FRESH_FOR
                 && before <= answer.before.saturating_add(NEAR_TURNS)
                 && answer.header.is_none_or(|header| header.claim.turn < before)
         };
         if let Some(answer) = self.answers.iter().find(serves) {
-            return Search::Found(answer.header);
+            return Lookup::Found(answer.header);
         }
         self.asked.retain(|&(_, at)| now - at < ASK_AGAIN_AFTER);
         let near = |&(asked, _): &(TurnNumber, Time)| asked.abs_diff(before) <= NEAR_TURNS;
         if self.asked.len() >= ASKED_MAX || self.asked.iter().any(near) {
-            return Search::Wait;
+            return Lookup::Wait;
         }
         self.asked.push((before, now));
-        Search::Ask
+        Lookup::Query
     }
 
     pub fn answer(&mut self, now: Time, before: TurnNumber, header: Option<SnapshotHeader>) {

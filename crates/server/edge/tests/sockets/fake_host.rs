@@ -60,7 +60,7 @@ impl FakeHost {
         FakeHost { info, _alive: alive }
     }
 
-    pub fn room(&self) -> MatchId {
+    pub fn match_id(&self) -> MatchId {
         MatchId::new(self.info.cell, GROUP, 1)
     }
 }

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 struct Site {
     host: FakeHost,
     config: Config,
-    gateway: Handle,
+    edge: Handle,
     _dir: tempfile::TempDir,
 }
 
@@ -47,19 +47,19 @@ fn site(change: impl FnOnce(&mut Config)) -> Site {
     change(&mut config);
     let host = FakeHost::start(CellId(0), (!config.plaintext).then(|| config.keys.clone()));
     config.membership.update(|view| view.add_seed(host.info.clone()));
-    let gateway = ironfield_server_edge::start(config.clone()).unwrap();
-    until("ready", || gateway.is_ready());
-    Site { host, config, gateway, _dir: dir }
+    let edge = ironfield_server_edge::start(config.clone()).unwrap();
+    until("ready", || edge.is_ready());
+    Site { host, config, edge, _dir: dir }
 }
 
 impl Site {
     fn tcp(&self) -> Peer {
-        Peer::connect(self.gateway.addresses().tcp.unwrap(), None, false)
+        Peer::connect(self.edge.addresses().tcp.unwrap(), None, false)
     }
 
-    fn join(&self, mut peer: Peer, room: MatchId, grant: Grant, from: u32) -> Peer {
+    fn join(&self, mut peer: Peer, match_id: MatchId, grant: Grant, from: u32) -> Peer {
         let ticket = &self.config.keys.tickets().sign(&Ticket {
-            match_id: room,
+            match_id,
             grant,
             expires_unix_s: !0,
             generation: Default::default(),
@@ -69,7 +69,7 @@ impl Site {
     }
 
     fn player(&self, peer: Peer, seat: u8, from: u32) -> Peer {
-        let mut peer = self.join(peer, self.host.room(), Grant::Seat(Seat(seat)), from);
+        let mut peer = self.join(peer, self.host.match_id(), Grant::Seat(Seat(seat)), from);
         assert_eq!(peer.get(), Got::Welcome);
         peer
     }
@@ -86,7 +86,7 @@ impl Site {
         for turn in 0..OLD_TURNS + 2 {
             assert_eq!(slow.get(), Got::Turn(turn));
             if turn == OLD_TURNS - 20 {
-                until("dismissed", || self.gateway.stats().players == 0);
+                until("disconnected", || self.edge.stats().players == 0);
                 (0..3).for_each(|token| slow.say(&ClientMessage::Ping { token }));
             }
         }
@@ -103,7 +103,7 @@ fn tcp_carries_a_match() {
 #[test]
 fn tls_carries_a_match() {
     let site = site(|config| config.plaintext = false);
-    let address = site.gateway.addresses().tls.unwrap();
+    let address = site.edge.addresses().tls.unwrap();
     site.slow_reader_gets_the_whole_match(Peer::connect(address, Some(&site.config.keys), false));
 }
 
@@ -111,7 +111,7 @@ fn tls_carries_a_match() {
 fn ws_and_wss_carry_a_match() {
     for plaintext in [true, false] {
         let site = site(|config| config.plaintext = plaintext);
-        let address = site.gateway.addresses().websocket.unwrap();
+        let address = site.edge.addresses().websocket.unwrap();
         let tls = (!plaintext).then_some(&site.config.keys);
         site.slow_reader_gets_the_whole_match(Peer::connect(address, tls, true));
     }
@@ -120,7 +120,7 @@ fn ws_and_wss_carry_a_match() {
 #[test]
 fn plain_http_is_told_to_upgrade() {
     let site = site(|_| {});
-    let mut socket = TcpStream::connect(site.gateway.addresses().websocket.unwrap()).unwrap();
+    let mut socket = TcpStream::connect(site.edge.addresses().websocket.unwrap()).unwrap();
     socket.write_all(b"GET / HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
     let mut answer = String::new();
     socket.read_to_string(&mut answer).unwrap();
@@ -130,17 +130,17 @@ fn plain_http_is_told_to_upgrade() {
 #[test]
 fn a_second_server_cannot_share_the_port() {
     let site = site(|_| {});
-    let again = Config { listen: site.gateway.addresses(), ..site.config.clone() };
+    let again = Config { listen: site.edge.addresses(), ..site.config.clone() };
     let error = ironfield_server_edge::start(again).err().expect("it started");
     assert_eq!(error.kind(), std::io::ErrorKind::AddrInUse);
 }
 
 #[test]
-fn strangers_that_fill_every_socket_make_way_for_a_player() {
+fn unauthenticated_callers_that_fill_every_socket_make_way_for_a_player() {
     let site = site(|config| (config.threads, config.tuning.connections_max) = (1, 16));
-    let mut strangers: Vec<Peer> = (0..24).map(|_| site.tcp()).collect();
+    let mut callers: Vec<Peer> = (0..24).map(|_| site.tcp()).collect();
     site.player(site.tcp(), 0, OLD_TURNS);
-    assert_eq!(strangers[0].get(), Got::Bye(CloseReason::Overloaded));
+    assert_eq!(callers[0].get(), Got::Bye(CloseReason::Overloaded));
 }
 
 #[test]
@@ -150,11 +150,11 @@ fn a_match_of_another_cell_is_served_over_a_peer_made_for_it() {
     let members = [Member { info: far.info.clone(), status: Status::default() }];
     site.config.membership.update(|view| view.set_members_of_other_cell(CellId(3), members.into()));
     std::thread::sleep(Duration::from_millis(200));
-    assert_eq!(site.gateway.stats().upstreams, 1);
+    assert_eq!(site.edge.stats().upstreams, 1);
 
-    let mut viewer = site.join(site.tcp(), far.room(), Grant::View { serial: 0 }, 5);
+    let mut viewer = site.join(site.tcp(), far.match_id(), Grant::View { serial: 0 }, 5);
     assert_eq!([viewer.get(), viewer.get()], [Got::Welcome, Got::Turn(5)]);
-    assert_eq!(Vec::from_iter(site.gateway.foreign_cells()), [CellId(3)]);
+    assert_eq!(Vec::from_iter(site.edge.foreign_cells()), [CellId(3)]);
 }
 
 #[test]
@@ -163,9 +163,9 @@ fn an_edge_cut_off_from_its_hosts_sends_its_clients_elsewhere() {
     let mut player = site.player(site.tcp(), 0, OLD_TURNS);
     site.config.faults.apply("isolate_peers on").unwrap();
     assert_eq!(player.get(), Got::Bye(CloseReason::Unreachable));
-    until("not ready", || !site.gateway.is_ready());
+    until("not ready", || !site.edge.is_ready());
     site.config.faults.apply("isolate_peers off").unwrap();
-    until("ready again", || site.gateway.is_ready());
+    until("ready again", || site.edge.is_ready());
 }
 
 #[test]
@@ -173,7 +173,8 @@ fn more_callers_than_are_greeted_at_once_all_get_an_answer() {
     let site = site(|config| config.threads = 1);
     // Some hang up before they are greeted, and must give their places back too.
     (0..300).for_each(|_| drop(site.tcp()));
-    let view = |serial| site.join(site.tcp(), site.host.room(), Grant::View { serial }, OLD_TURNS);
+    let view =
+        |serial| site.join(site.tcp(), site.host.match_id(), Grant::View { serial }, OLD_TURNS);
     let viewers: Vec<Peer> = (0..300).map(view).collect();
     viewers.into_iter().for_each(|mut viewer| assert_eq!(viewer.get(), Got::Welcome));
 }
@@ -181,16 +182,16 @@ fn more_callers_than_are_greeted_at_once_all_get_an_answer() {
 #[test]
 fn empty_websocket_messages_are_metered() {
     let site = site(|config| config.threads = 1);
-    let peer = Peer::connect(site.gateway.addresses().websocket.unwrap(), None, true);
+    let peer = Peer::connect(site.edge.addresses().websocket.unwrap(), None, true);
     site.player(peer, 2, OLD_TURNS).flood_with_empty_messages();
-    until("it is left unread", || site.gateway.stats().reads_throttled > 0);
+    until("it is left unread", || site.edge.stats().reads_throttled > 0);
     site.player(site.tcp(), 0, OLD_TURNS);
 }
 
 #[test]
 fn tls_key_updates_are_metered() {
     let site = site(|config| (config.threads, config.plaintext) = (1, false));
-    let mut tcp = TcpStream::connect(site.gateway.addresses().tls.unwrap()).unwrap();
+    let mut tcp = TcpStream::connect(site.edge.addresses().tls.unwrap()).unwrap();
     let name = "localhost".try_into().unwrap();
     let mut tls = rustls::ClientConnection::new(site.config.keys.trust().tls(), name).unwrap();
     tls.complete_io(&mut tcp).unwrap();
@@ -205,6 +206,6 @@ fn tls_key_updates_are_metered() {
         while tls.write_tls(&mut tcp).is_ok_and(|len| len > 0) {}
         tcp.read_to_end(&mut Vec::new())
     });
-    until("it is left unread", || site.gateway.stats().reads_throttled > 0);
+    until("it is left unread", || site.edge.stats().reads_throttled > 0);
     site.player(site.tcp(), 0, OLD_TURNS);
 }

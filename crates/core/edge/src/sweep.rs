@@ -4,8 +4,8 @@
 //! and does whatever is due. That spreads a crowd's writes evenly, costs a turn nothing, and means
 //! that no lost wake-up can hold a client for longer than one sweep.
 
-use crate::conn::{Cursor, Role, Stage};
-use crate::feed::{FeedKey, Supply};
+use crate::conn::{ConnState, Cursor, Role};
+use crate::feed::{FeedKey, FeedState};
 use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
@@ -28,7 +28,7 @@ const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
 
 /// How long a client is kept while its match has no leader that this edge hears. It outlasts the
 /// slowest failover that is not stuck, and leaves the client time to move within P8 (failover within 2 s).
-const STARVED_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
+const LEADERLESS_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
 
 /// While a follower relays its turns, a client has only its inputs to move for. They have 2 s too (P7),
 /// less a ping's interval, a sweep, a dial that may be across the same path, and a turn.
@@ -62,7 +62,7 @@ impl Edge {
         let elapsed = (now - self.sweep.started_at).min(SWEEP);
         let share = |span: usize| (span as u128 * elapsed.as_nanos() / SWEEP.as_nanos()) as usize;
         let home = self.settings.cell;
-        self.in_touch =
+        self.is_cell_reachable =
             self.upstreams.values().any(|t| t.cell == home && t.failing_since(now).is_none());
         self.follow_those_ahead(now);
         while self.sweep.next_feed < share(self.feeds.span()) {
@@ -72,7 +72,7 @@ impl Edge {
         while self.sweep.next_conn < share(self.conns.span()) {
             let id = ConnId(self.sweep.next_conn);
             if let Err((why, detail)) = self.visit_conn(now, id) {
-                self.dismiss(now, id, why, detail);
+                self.disconnect(now, id, why, detail);
             }
             self.sweep.next_conn += 1;
         }
@@ -89,7 +89,7 @@ impl Edge {
         self.snapshots.expire(now);
         self.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);
         for upstream in self.upstreams.values_mut() {
-            upstream.asks.give_up(now, |id| self.feeds.of_id(id).is_some());
+            upstream.fetches.give_up(now, |id| self.feeds.of_id(id).is_some());
         }
     }
 
@@ -99,7 +99,7 @@ impl Edge {
         }
         let feed = &mut self.feeds[key];
         if !feed.has_clients() {
-            let is_open = matches!(feed.supply, Supply::Open(_));
+            let is_open = matches!(feed.state, FeedState::Open(_));
             if !is_open || now - feed.last_wanted_at >= UNWANTED_FEED_KEPT_FOR {
                 self.close_feed(now, key);
                 self.feeds.remove(key);
@@ -108,10 +108,10 @@ impl Edge {
         }
         feed.last_wanted_at = now;
         feed.lift_delay();
-        if feed.room.cell() != self.settings.cell {
-            self.foreign_cells.insert(feed.room.cell(), now);
+        if feed.match_id.cell() != self.settings.cell {
+            self.foreign_cells.insert(feed.match_id.cell(), now);
         }
-        if matches!(feed.supply, Supply::Unrouted { retry_at } if retry_at <= now) {
+        if matches!(feed.state, FeedState::Unrouted { retry_at } if retry_at <= now) {
             self.open_feed(now, key);
             self.note_if_leaderless(now, key);
         }
@@ -123,39 +123,39 @@ impl Edge {
             self.readable(now, id);
         }
         let Some(conn) = self.conns.get(id) else { return Ok(()) };
-        let guest = match &conn.stage {
-            Stage::Admitted(guest) => guest,
-            Stage::Standby(_) if now - conn.heard_at >= PLAYER_SILENT_FOR_MAX => {
+        let client = match &conn.state {
+            ConnState::Admitted(client) => client,
+            ConnState::Standby(_) if now - conn.heard_at >= PLAYER_SILENT_FOR_MAX => {
                 return Err((CloseReason::TimedOut, "a standby must send something every 5 s"));
             }
-            Stage::Standby(_) => return self.visit_standby(now, id),
-            Stage::Unauthenticated { since } if now - *since >= UNAUTHENTICATED_FOR_MAX => {
+            ConnState::Standby(_) => return self.visit_standby(now, id),
+            ConnState::Unauthenticated { since } if now - *since >= UNAUTHENTICATED_FOR_MAX => {
                 return Err((CloseReason::TimedOut, "no Hello came"));
             }
-            Stage::Lingering { since } if now - *since >= LINGER => {
+            ConnState::Lingering { since } if now - *since >= LINGER => {
                 self.scheduler.push(Class::Replay, Work::Close(id), now);
                 return Ok(());
             }
             _ => return Ok(()),
         };
-        let feed = &self.feeds[guest.feed];
-        let needs_host = !matches!(guest.cursor, Cursor::Turn(next) if feed.holds_the_rest(next));
-        if needs_host && let Supply::Refused(why) = feed.supply {
+        let feed = &self.feeds[client.feed];
+        let needs_host = !matches!(client.cursor, Cursor::Turn(next) if feed.holds_the_rest(next));
+        if needs_host && let FeedState::Refused(why) = feed.state {
             return Err((why, "the match's leader refused this edge"));
         }
-        if needs_host && let Some(since) = self.starved_since(now, guest.feed) {
-            if !self.in_touch && feed.room.cell() == self.settings.cell {
+        if needs_host && let Some(since) = self.leaderless_since(now, client.feed) {
+            if !self.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
                 return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));
             }
-            let patience = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { STARVED_FOR_MAX };
-            if now - since.max(guest.since) >= patience {
+            let timeout = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { LEADERLESS_FOR_MAX };
+            if now - since.max(client.since) >= timeout {
                 return Err((
                     CloseReason::Unreachable,
                     "this edge hears from no leader of the match",
                 ));
             }
         }
-        let is_player = matches!(guest.role, Role::Player(_));
+        let is_player = matches!(client.role, Role::Player(_));
         if is_player && now - conn.heard_at >= PLAYER_SILENT_FOR_MAX {
             return Err((CloseReason::TimedOut, "a player must send something every 5 s"));
         }
@@ -169,23 +169,23 @@ impl Edge {
         Ok(())
     }
 
-    /// Queues a write for a guest, if it is owed anything or must be told that the edge is alive.
+    /// Queues a write for a client, if it is owed anything or must be told that the edge is alive.
     fn schedule(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        let Stage::Admitted(guest) = &mut conn.stage else { return };
-        let (feed, class) = (&self.feeds[guest.feed], guest.role.write_class());
+        let ConnState::Admitted(client) = &mut conn.state else { return };
+        let (feed, class) = (&self.feeds[client.feed], client.role.write_class());
         if now - conn.wrote_at >= alive_after(feed.period()) {
             self.scheduler.push(class, Work::Write(id), now);
         }
-        let is_owed = match guest.cursor {
+        let is_owed = match client.cursor {
             Cursor::Welcome(_) => false,
-            Cursor::Turn(next) => feed.ended || next < feed.visible(guest.role.urgency()),
+            Cursor::Turn(next) => feed.ended || next < feed.visible(client.role.urgency()),
             Cursor::SnapshotHeader { .. } | Cursor::Chunk { .. } => true,
         };
-        match &mut guest.role {
+        match &mut client.role {
             _ if !is_owed => {}
-            _ if guest.catching_up_since.is_some() => {
-                guest.queue_catch_up(now, id, &mut self.scheduler)
+            _ if client.catching_up_since.is_some() => {
+                client.queue_catch_up(now, id, &mut self.scheduler)
             }
             Role::Player(_) => self.scheduler.push(class, Work::Write(id), now),
             Role::Spectator { batching_since, .. } => {

@@ -1,7 +1,7 @@
 //! One client's byte stream, whatever carries it, and the bytes that its socket has yet to take.
 
-use crate::carrier::Carrier;
 use crate::datagrams::Datagrams;
+use crate::transport::Transport;
 use crate::websocket::WebSocket;
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use std::io::{self, ErrorKind};
@@ -33,18 +33,18 @@ impl Scratch {
     }
 }
 
-pub struct Wire {
-    pub carrier: Carrier,
+pub struct ClientStream {
+    pub transport: Transport,
     websocket: Option<Box<WebSocket>>,
     unsent: Vec<u8>,
     /// Why reading must end, once the bytes that came before it have been given.
     failure: Option<io::Error>,
 }
 
-impl Wire {
-    pub fn new(carrier: Carrier, is_websocket: bool) -> Wire {
+impl ClientStream {
+    pub fn new(transport: Transport, is_websocket: bool) -> ClientStream {
         let websocket = is_websocket.then(|| Box::new(WebSocket::new()));
-        Wire { carrier, websocket, unsent: Vec::new(), failure: None }
+        ClientStream { transport, websocket, unsent: Vec::new(), failure: None }
     }
 
     /// Reads the client's next bytes. `None` means that there are none yet, and an error that the
@@ -55,7 +55,7 @@ impl Wire {
         scratch: &'a mut Scratch,
     ) -> io::Result<Option<Received<'a>>> {
         self.failure.take().filter(|_| !discards).map_or(Ok(()), Err)?;
-        let (read, raw_len) = self.carrier.read(discards, &mut scratch.raw, &mut scratch.udp);
+        let (read, raw_len) = self.transport.read(discards, &mut scratch.raw, &mut scratch.udp);
         let bytes = match or_wait(read)? {
             None if raw_len == 0 => return Ok(None),
             Some(len) if !discards => &scratch.raw[..len],
@@ -81,13 +81,13 @@ impl Wire {
             }
         };
         let taken =
-            if self.unsent.is_empty() { self.carrier.send(bytes, &mut scratch.udp)? } else { 0 };
+            if self.unsent.is_empty() { self.transport.send(bytes, &mut scratch.udp)? } else { 0 };
         self.unsent.extend_from_slice(&bytes[taken..]);
         Ok(())
     }
 
     pub fn flush(&mut self, udp: &mut Option<Datagrams>) -> io::Result<()> {
-        let taken = self.carrier.send(&self.unsent, udp)?;
+        let taken = self.transport.send(&self.unsent, udp)?;
         self.unsent.drain(..taken);
         match self.unsent.len() {
             0 => self.unsent = Vec::new(),
@@ -102,7 +102,7 @@ impl Wire {
     }
 
     pub fn is_full(&self) -> bool {
-        !self.unsent.is_empty() || self.carrier.has_unsent()
+        !self.unsent.is_empty() || self.transport.has_unsent()
     }
 }
 

@@ -11,13 +11,13 @@ use std::time::Duration;
 trait Duplex: Read + Write + Send {}
 impl<T: Read + Write + Send> Duplex for T {}
 
-enum Carrier {
+enum Transport {
     Stream(Box<dyn Duplex>),
     WebSocket(Box<tungstenite::WebSocket<Box<dyn Duplex>>>),
 }
 
 pub struct Peer {
-    carrier: Carrier,
+    transport: Transport,
     received: Vec<u8>,
 }
 
@@ -40,31 +40,31 @@ impl Peer {
                 Box::new(rustls::StreamOwned::new(tls, tcp))
             }
         };
-        let carrier = if websocket {
+        let transport = if websocket {
             let upgraded = tungstenite::client("ws://localhost/", stream).ok();
-            Carrier::WebSocket(Box::new(upgraded.expect("the upgrade failed").0))
+            Transport::WebSocket(Box::new(upgraded.expect("the upgrade failed").0))
         } else {
-            Carrier::Stream(stream)
+            Transport::Stream(stream)
         };
-        Peer { carrier, received: Vec::new() }
+        Peer { transport, received: Vec::new() }
     }
 
     pub fn over(stream: impl Read + Write + Send + 'static) -> Peer {
-        Peer { carrier: Carrier::Stream(Box::new(stream)), received: Vec::new() }
+        Peer { transport: Transport::Stream(Box::new(stream)), received: Vec::new() }
     }
 
     pub fn say(&mut self, message: &ClientMessage) {
         let mut bytes = Vec::new();
         frame::put(&mut bytes, message);
-        match &mut self.carrier {
-            Carrier::Stream(stream) => stream.write_all(&bytes).unwrap(),
-            Carrier::WebSocket(socket) => socket.send(bytes.into()).unwrap(),
+        match &mut self.transport {
+            Transport::Stream(stream) => stream.write_all(&bytes).unwrap(),
+            Transport::WebSocket(socket) => socket.send(bytes.into()).unwrap(),
         }
     }
 
     /// Sends WebSocket messages that carry nothing, from another thread, until the edge closes.
     pub fn flood_with_empty_messages(self) {
-        let Carrier::WebSocket(mut socket) = self.carrier else { panic!("not a WebSocket") };
+        let Transport::WebSocket(mut socket) = self.transport else { panic!("not a WebSocket") };
         std::thread::spawn(move || while socket.write(Vec::new().into()).is_ok() {});
     }
 
@@ -90,9 +90,11 @@ impl Peer {
     }
 
     fn fill(&mut self) {
-        match &mut self.carrier {
-            Carrier::WebSocket(socket) => self.received.extend(socket.read().unwrap().into_data()),
-            Carrier::Stream(stream) => {
+        match &mut self.transport {
+            Transport::WebSocket(socket) => {
+                self.received.extend(socket.read().unwrap().into_data())
+            }
+            Transport::Stream(stream) => {
                 let mut buffer = [0; 4096];
                 let len = stream.read(&mut buffer).unwrap();
                 assert!(len > 0, "closed with no Bye");
