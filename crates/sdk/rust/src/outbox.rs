@@ -60,6 +60,9 @@ pub(crate) struct Outbox {
     /// How many of `inputs`, and how many of their bytes, have been sent on the current connection.
     inputs_sent: usize,
     bytes_sent: usize,
+    /// The turn and length of each saved input that only the standby has brought so far. The first
+    /// edge may not have that turn yet, and until then still counts the input against the window.
+    saved_ahead: VecDeque<(TurnNumber, usize)>,
     retry_at: Time,
     /// The reports, each with the time at which it was last sent.
     reports: VecDeque<(Report, Time)>,
@@ -80,6 +83,7 @@ impl Outbox {
             input_bytes: 0,
             inputs_sent: 0,
             bytes_sent: 0,
+            saved_ahead: VecDeque::new(),
             retry_at: Time::NEVER,
             reports: VecDeque::new(),
             reports_sent: 0,
@@ -147,6 +151,12 @@ impl Outbox {
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
         (self.reports_sent, self.reports_due) = (0, now);
         self.intents_sent = Intents::default();
+        self.saved_ahead.clear();
+    }
+
+    /// Notes that the connection which carries the inputs has brought `turn`, new or not.
+    pub fn primary_delivered(&mut self, turn: TurnNumber) {
+        while self.saved_ahead.pop_front_if(|&mut (saved_in, _)| saved_in <= turn).is_some() {}
     }
 
     /// Notes the arrival of a live turn, which shows that the connection reaches the room.
@@ -172,10 +182,11 @@ impl Outbox {
 
     /// Notes that a turn holds this input from our seat. Inputs are saved in order, so any earlier
     /// input that is still waiting has been lost.
-    pub fn settle(&mut self, now: Time, landed: Input, out: &mut Output) {
+    pub fn settle(&mut self, now: Time, turn: TurnNumber, landed: Input, out: &mut Output) {
         self.number_from(landed.seq.saturating_add(1));
         while self.inputs.front().is_some_and(|input| input.seq <= landed.seq) {
             let Some(Pending { seq, payload, .. }) = self.pop_input() else { break };
+            self.saved_ahead.push_back((turn, payload.len()));
             if seq == landed.seq && *payload == *landed.payload {
                 out.trace(now, || Trace::Acked { seq, payload: payload.into() });
                 out.notify(Notice::InputSaved { seq });
@@ -260,11 +271,12 @@ impl Outbox {
 
     fn flush_inputs(&mut self, now: Time, conn: ConnId, out: &mut Output) -> bool {
         let before = self.inputs_sent;
+        let bytes_ahead: usize = self.saved_ahead.iter().map(|(_, len)| len).sum();
         while let Some(Pending { seq, payload, refused, unhedged_since }) =
             self.inputs.get_mut(self.inputs_sent)
             && self.retry_at == Time::NEVER
-            && self.inputs_sent < WINDOW_INPUTS
-            && self.bytes_sent + payload.len() <= WINDOW_BYTES
+            && self.saved_ahead.len() + self.inputs_sent < WINDOW_INPUTS
+            && bytes_ahead + self.bytes_sent + payload.len() <= WINDOW_BYTES
         {
             out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
             out.act(now, conn, Action::Input { seq: *seq, payload });

@@ -200,6 +200,9 @@ impl Session {
         turn: &Turn,
     ) -> Result<(), ProtocolViolation> {
         self.extend_chain(now, turn)?;
+        if self.route.is_current(conn) {
+            self.outbox.primary_delivered(turn.number());
+        }
         // Only the connection that carries the reports can show that it leads to the room.
         if let Some(spec) = &self.spec
             && self.route.is_current(conn)
@@ -241,7 +244,7 @@ impl Session {
         for item in turn.items() {
             match item {
                 Item::Input(input) if Some(input.seat) == self.seat => {
-                    self.outbox.settle(now, input, &mut self.out);
+                    self.outbox.settle(now, turn.number(), input, &mut self.out);
                 }
                 Item::Input(_) => {}
                 Item::Event(event) => {

@@ -1,6 +1,7 @@
 use crate::rig::*;
 use ironfield_client::Notice;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start};
+use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{NodeId, Seat};
 
@@ -99,6 +100,17 @@ fn an_input_that_no_turn_brings_goes_to_the_standby_too() {
     let stuck = rig.send(b"stop");
     rig.live(PRIMARY, 3);
     assert_eq!(rig.conns[STANDBY].input_seqs(), [stuck]);
+}
+
+#[test]
+fn a_turn_that_only_the_standby_has_brought_frees_no_room_at_the_first_edge() {
+    let mut rig = with_standby();
+    let seqs: Vec<_> = (0..=WINDOW_INPUTS).map(|_| rig.send(b"move")).collect();
+    rig.wait(40);
+    rig.turn(STANDBY, &[(seqs[0], b"move")], &[]);
+    assert_eq!(rig.conns[PRIMARY].input_seqs(), seqs[..WINDOW_INPUTS]);
+    rig.deliver(PRIMARY, rig.log.len() - 1);
+    assert_eq!(rig.conns[PRIMARY].input_seqs(), seqs);
 }
 
 #[test]
