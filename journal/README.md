@@ -43,6 +43,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [one-client](one-client.md) | Three ways in which one client could harm others, and their cures. |
 | [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
 | [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
+| [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
