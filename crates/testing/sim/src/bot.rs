@@ -9,7 +9,7 @@ use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session
 use ironfield_demo_game::{Script, World as Game};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::CloseReason;
-use ironfield_protocol::{Seat, Time, TurnNumber};
+use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
 
 const PAUSE: Duration = ms(2500);
@@ -41,6 +41,7 @@ pub struct Bot {
     index: usize,
     pub behaviour: Behaviour,
     pass: Pass,
+    generation: PassGeneration,
     pub session: Session,
     pub checker: ClientChecker,
     game: Option<Game>,
@@ -67,7 +68,13 @@ fn join(pass: &Pass, world: &mut World) -> Session {
 }
 
 impl Bot {
-    pub fn new(index: usize, room: usize, pass: Pass, world: &mut World) -> Bot {
+    pub fn new(
+        index: usize,
+        room: usize,
+        pass: Pass,
+        generation: PassGeneration,
+        world: &mut World,
+    ) -> Bot {
         let (plan, now) = (&world.scenario.matches[room], world.events.now);
         let behaviour = pass.seat.map_or(Behaviour::Honest, |seat| plan.players[seat.index()]);
         let pause_at = plan.pause_at.filter(|_| pass.seat.is_some()).map(|at| Time::ZERO + at);
@@ -77,7 +84,7 @@ impl Bot {
             index,
             behaviour,
             session: join(&pass, world),
-            checker: world.oracle.checker(room, pass.seat, behaviour),
+            checker: world.oracle.checker(room, pass.seat, generation, behaviour),
             game: None,
             script: Script::new(plan.spec.seed, pass.seat.unwrap_or(Seat(0))),
             sockets: Vec::new(),
@@ -91,6 +98,7 @@ impl Bot {
             wrong_from: plan.recorded_turns
                 + plan.misbehaves_from.as_secs() as u32 * u32::from(plan.spec.turn_hz) / 2,
             pass,
+            generation,
         }
     }
 
@@ -226,6 +234,7 @@ impl Bot {
         if let Some((_, wants_pause)) = self.pause_requests.pop_if(|(at, _)| now >= *at) {
             self.session.want_pause(now, wants_pause);
         }
+        self.finish_if_decided(world);
         if now < self.next_misbehaviour || self.session.is_over() {
             return;
         }
@@ -241,6 +250,28 @@ impl Bot {
         }
     }
 
+    /// Gives an outcome once the game is decided. A cheat gives a false one, and a silent seat none.
+    fn finish_if_decided(&mut self, world: &mut World) {
+        let orders = &mut world.oracle.models[self.checker.room].orders;
+        let Some(seat) = self.pass.seat.filter(|_| orders.is_decided) else { return };
+        let outcome = match self.behaviour {
+            Behaviour::Silent => return,
+            Behaviour::Diverging | Behaviour::Equivocating => vec![seat.0; 1024],
+            _ => b"the truth".to_vec(),
+        };
+        if self.session.finish_with(world.events.now, &outcome).is_ok() {
+            orders.outcomes.insert((seat, self.generation), outcome);
+        }
+    }
+
+    /// If this bot was sent away for its revoked pass, it starts afresh with the same pass.
+    pub fn retry_if_revoked(&mut self, world: &mut World) {
+        if self.session.is_over() && self.checker.is_revoked(&world.oracle) {
+            self.restart(world);
+            self.frame(world);
+        }
+    }
+
     /// Starts the bot again with no state. Half the time its old connections are left open, as when
     /// a device loses power.
     fn restart(&mut self, world: &mut World) {
@@ -250,7 +281,12 @@ impl Bot {
                 world.net.close(socket, &mut world.events);
             }
         }
-        self.checker = world.oracle.checker(self.checker.room, self.pass.seat, self.behaviour);
+        self.checker = world.oracle.checker(
+            self.checker.room,
+            self.pass.seat,
+            self.generation,
+            self.behaviour,
+        );
         (self.session, self.game) = (join(&self.pass, world), None);
     }
 

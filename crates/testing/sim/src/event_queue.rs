@@ -5,6 +5,7 @@ use crate::fault::{Planned, Undo};
 use crate::machine::ProcessEvent;
 use crate::matchmaker::MatchmakerEvent;
 use crate::net::Socket;
+use crate::official::OfficialEvent;
 use fastrand::Rng;
 use ironfield_protocol::Time;
 use std::cmp::Reverse;
@@ -24,6 +25,7 @@ pub enum Event {
     },
     Bot(usize),
     Matchmaker(usize, MatchmakerEvent),
+    Official(usize, OfficialEvent),
     /// It is time for the periodic tasks: connections between servers are redialled or timed out,
     /// and the operator looks at the cell.
     Periodic,

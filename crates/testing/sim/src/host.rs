@@ -6,6 +6,7 @@ use crate::event_queue::{Event, ms};
 use crate::machine::{Process, ProcessEvent, machine_of, node};
 use crate::matchmaker::MatchmakerEvent;
 use crate::net::{MACHINES_MAX, Owner, Packet, Socket};
+use crate::official::OfficialEvent;
 use crate::oracle::Checked;
 use crate::sim::World;
 use bytes::Bytes;
@@ -22,6 +23,7 @@ use std::time::Duration;
 #[derive(Clone, Copy)]
 pub enum Caller {
     Matchmaker { room: usize, attempt: u32 },
+    Official { room: usize, attempt: u32 },
     Operator { asked_at: Time },
 }
 
@@ -329,6 +331,10 @@ impl HostDriver {
             (Some(Caller::Matchmaker { room, attempt }), reply) => {
                 let event = MatchmakerEvent::Reply { attempt, reply: Box::new(reply) };
                 world.events.after(ms(1), Event::Matchmaker(room, event));
+            }
+            (Some(Caller::Official { room, attempt }), reply) => {
+                let event = OfficialEvent::Reply { attempt, reply: Box::new(reply) };
+                world.events.after(ms(1), Event::Official(room, event));
             }
             (Some(Caller::Operator { asked_at }), Ok(Reply::Overview(overview))) => {
                 let terms = overview.groups.iter().map(|group| group.term);

@@ -30,6 +30,9 @@ struct Args {
     /// In place of each seed's faults, restart hosts beside a dead one or on old disks.
     #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage"])]
     restarts: bool,
+    /// Give each match an official, who pauses it, reissues seats and removes players.
+    #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage", "restarts"])]
+    officials: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -72,6 +75,7 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
             Args { upgrade: true, .. } => (Scenario::with_upgrade, " --upgrade"),
             Args { damage: true, .. } => (Scenario::with_damage, " --damage"),
             Args { restarts: true, .. } => (Scenario::with_restarts, " --restarts"),
+            Args { officials: true, .. } => (Scenario::with_officials, " --officials"),
             _ => (Scenario::from_seed, ""),
         };
         let scenario = draw(args.first.wrapping_add(offset));

@@ -15,9 +15,10 @@ use bytes::Bytes;
 use ironfield_core_host::{Call, Creation, NewMatch, Recipient, Refusal, Reply, Step};
 use ironfield_demo_game::Script;
 use ironfield_protocol::api::Pass;
+use ironfield_protocol::registration::Registration;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::turn::{self, Input, TurnWriter};
-use ironfield_protocol::{Digest, Link, MatchId, Seat, SeatSet, Time, frame};
+use ironfield_protocol::{Digest, Link, MatchId, PassGeneration, Seat, SeatSet, Time, frame};
 use std::time::Duration;
 
 const CALL_TIMEOUT: Duration = ms(2000);
@@ -162,11 +163,12 @@ impl Matchmaker {
 
     fn begin_try(&mut self, world: &mut World) {
         let key = Digest::of(&self.room.to_le_bytes());
+        let policy = world.scenario.matches[self.room].policy;
         let wanted = NewMatch {
             spec: world.scenario.matches[self.room].spec.clone(),
             label: String::new(),
             recorded: !self.recorded.is_empty(),
-            registration: Default::default(),
+            registration: Registration { policy, ..Registration::default() },
             key: Some((key, key)),
             cell: None,
         };
@@ -268,6 +270,9 @@ impl Matchmaker {
     /// Returns how long to wait before the next call.
     fn on_reply(&mut self, reply: Reply, machines: &[Machine], world: &mut World) -> Duration {
         let recorded = self.recorded.len();
+        if let Reply::Status(status) = &reply {
+            world.oracle.on_status(self.room, status);
+        }
         self.state = match (self.state, reply) {
             (MatchmakerState::Preload(id, from), Reply::Status(_))
                 if from + TURNS_PER_PRELOAD < recorded =>
@@ -308,6 +313,7 @@ impl Matchmaker {
                 world.oracle.fail("capacity", format!("node {refuser} is full, but no disk was"));
             }
             Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::Full => {}
+            Refusal::OldFormat(_) if !world.scenario.matches[self.room].policy.is_default() => {}
             Refusal::LogLost(_) | Refusal::TurnsLost if world.scenario.may_lose_data() => {}
             Refusal::Archived if world.oracle.models[self.room].archived => {
                 self.state = MatchmakerState::Done
@@ -321,15 +327,15 @@ impl Matchmaker {
     }
 
     /// Issues a pass for a seat, or for one more spectator.
-    pub fn pass(&self, seat: Option<Seat>, world: &mut World) -> Option<Pass> {
+    pub fn pass(
+        &self,
+        seat: Option<Seat>,
+        generation: PassGeneration,
+        world: &mut World,
+    ) -> Option<Pass> {
         let (room, rng) = (self.id?, &mut world.events.rng);
         let grant = seat.map_or_else(|| Grant::View { serial: rng.u64(..) }, Grant::Seat);
-        let ticket = Ticket {
-            match_id: room,
-            grant,
-            expires_unix_s: UNIX_S + 86_400,
-            generation: Default::default(),
-        };
+        let ticket = Ticket { match_id: room, grant, expires_unix_s: UNIX_S + 86_400, generation };
         let mut edges: Vec<_> = world.scenario.edges.iter().copied().map(edge::address).collect();
         rng.shuffle(&mut edges);
         Some(Pass { match_id: room, seat, ticket: edge::ticket_keys().sign(&ticket), edges })

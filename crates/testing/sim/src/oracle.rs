@@ -9,6 +9,7 @@ mod client;
 mod disks;
 mod flags;
 mod model;
+mod orders;
 mod pace;
 mod raft;
 mod snapshots;
@@ -23,7 +24,7 @@ use crate::tally::Tally;
 use archive::Archived;
 use disks::Disks;
 use ironfield_core_host::{Host, Stats, inspect};
-use ironfield_protocol::{MatchSpec, NodeId, Seat, Time};
+use ironfield_protocol::{MatchSpec, NodeId, PassGeneration, Seat, Time};
 use model::MatchModel;
 use pace::Pace;
 use raft::Raft;
@@ -91,11 +92,15 @@ impl Oracle {
         &mut self,
         room: usize,
         seat: Option<Seat>,
+        generation: PassGeneration,
         behaviour: Behaviour,
     ) -> ClientChecker {
         self.witnesses += 1;
         let bystander = self.failing_gateway.map(bystander::Bystander::new);
-        ClientChecker::new(self.witnesses, room, seat, behaviour, self.now, bystander)
+        let mut checker =
+            ClientChecker::new(self.witnesses, room, seat, behaviour, self.now, bystander);
+        checker.present_pass(generation, self);
+        checker
     }
 
     pub fn has_failed(&self) -> bool {

@@ -123,10 +123,16 @@ impl Sim<'_> {
         let mut resumed = Vec::new();
         for (room, matchmaker) in self.matchmakers.iter().enumerate() {
             let bots = self.bots.iter().filter(|bot| bot.checker.room == room);
-            let mut honest = bots.filter(|bot| bot.behaviour == Behaviour::Honest);
+            let mut honest = bots.filter(|bot| {
+                bot.behaviour == Behaviour::Honest && !bot.checker.is_revoked(&self.world.oracle)
+            });
             let stuck =
                 honest.find(|bot| !bot.checker.is_progressing(self.heal_at, &self.world.oracle));
-            let is_progressing = matchmaker.id.is_some() && stuck.is_none();
+            // Players who have given their outcomes may have ended the match themselves.
+            let model = &self.world.oracle.models[room];
+            let is_playing = stuck.is_none() || (model.orders.is_decided && model.is_complete());
+            let is_progressing =
+                matchmaker.id.is_some() && is_playing && self.officials[room].is_done();
             resumed.push(is_progressing || matchmaker.end_at != Time::NEVER);
             self.world.oracle.expect("P8", resumed[room] || !is_overdue, || {
                 let who =

@@ -11,8 +11,10 @@ use crate::disk::Damage;
 use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
 use crate::load::{Costs, Load};
+use crate::official::OfficialStep;
 use fastrand::Rng;
 use ironfield_core_host::Config;
+use ironfield_protocol::registration::Policy;
 use ironfield_protocol::{CellId, MatchSpec, NodeId};
 use std::ops::Range;
 use std::time::Duration;
@@ -136,6 +138,9 @@ pub struct MatchPlan {
     /// When the match is ended. If `None`, it is ended once it has been seen to resume after the
     /// faults.
     pub end_at: Option<Duration>,
+    pub policy: Policy,
+    /// The script of the match's official: each step, and the wait before it.
+    pub steps: Vec<(Duration, OfficialStep)>,
 }
 
 fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
@@ -330,6 +335,8 @@ impl MatchPlan {
             pause_at: maybe(5),
             end_at: maybe(3).filter(|_| index > 0),
             recorded_turns: pick(rng, &[0, 0, 0, 150, 700]),
+            policy: Policy::default(),
+            steps: Vec::new(),
             players,
             spec,
         }

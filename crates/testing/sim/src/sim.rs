@@ -7,13 +7,14 @@ use crate::fault::{Planned, Target, Undo};
 use crate::machine::{Machine, node};
 use crate::matchmaker::Matchmaker;
 use crate::net::{Net, Owner, Packet, Socket};
+use crate::official::Official;
 use crate::operator::Operator;
 use crate::oracle::{LOSS_REPORTED, Oracle, Violation};
 use crate::scenario::{FaultMode, Scenario};
 use crate::tally::Tally;
 use crate::upgrade::Builds;
 use ironfield_core_host::Call;
-use ironfield_protocol::{Seat, Time};
+use ironfield_protocol::{PassGeneration, Seat, Time};
 use std::time::Duration;
 
 const PERIODIC_EVERY: Duration = ms(100);
@@ -73,6 +74,7 @@ pub struct Sim<'a> {
     pub world: World<'a>,
     pub machines: Vec<Machine>,
     pub matchmakers: Vec<Matchmaker>,
+    pub officials: Vec<Official>,
     pub heal_at: Time,
     pub bots: Vec<Bot>,
     /// The clients that have yet to join: when, which match, and which seat, or `None` for a
@@ -116,7 +118,20 @@ impl<'a> Sim<'a> {
         world.events.at(heal_at + ms(1), Event::Heal);
         let matchmakers = (0..scenario.matches.len()).map(|room| Matchmaker::new(room, &mut world));
         let (matchmakers, bots) = (matchmakers.collect(), Vec::new());
-        Sim { world, machines, matchmakers, heal_at, bots, arrivals, periods: 0, finished: false }
+        let officials = scenario.matches.iter().map(|plan| Official::new(&plan.steps)).collect();
+        let mut sim = Sim {
+            world,
+            machines,
+            matchmakers,
+            officials,
+            heal_at,
+            bots,
+            arrivals,
+            periods: 0,
+            finished: false,
+        };
+        (0..scenario.matches.len()).for_each(|room| sim.await_next_step(room));
+        sim
     }
 
     pub fn run(mut self) -> Result<Tally, Violation> {
@@ -163,6 +178,7 @@ impl<'a> Sim<'a> {
             Event::Matchmaker(room, event) => {
                 self.matchmakers[room].on_event(event, &self.machines, world);
             }
+            Event::Official(room, event) => self.on_official_event(room, event),
             Event::Periodic => self.run_periodic_tasks(),
             Event::Fault(planned) => self.inject(planned),
             Event::Undo(undo) => self.undo(undo),
@@ -202,17 +218,18 @@ impl<'a> Sim<'a> {
         }
         if self.periods.is_multiple_of(PERIODS_PER_OVERVIEW) {
             self.run_operator();
+            self.retry_revoked_passes();
         }
     }
 
     fn admit_bots(&mut self) {
-        let world = &mut self.world;
+        let (world, first) = (&mut self.world, PassGeneration::default());
         self.arrivals.retain(|&(at, room, seat)| {
             let due = Some(&self.matchmakers[room]).filter(|_| at <= world.events.now);
-            let Some(pass) = due.and_then(|matchmaker| matchmaker.pass(seat, world)) else {
+            let Some(pass) = due.and_then(|matchmaker| matchmaker.pass(seat, first, world)) else {
                 return true;
             };
-            self.bots.push(Bot::new(self.bots.len(), room, pass, world));
+            self.bots.push(Bot::new(self.bots.len(), room, pass, first, world));
             false
         });
     }

@@ -44,6 +44,8 @@ pub struct Cell {
     pub closed: Vec<FeedId>,
     /// For each seat that was taken, whether it had input numbers left.
     pub attached: Vec<bool>,
+    /// The feeds that were told of a revoked pass, once for each time.
+    pub revoked: Vec<FeedId>,
     hosts: BTreeMap<NodeId, Host>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
     /// only the storage crate understands.
@@ -252,6 +254,7 @@ impl Cell {
             }
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
             ToEdge::Attached { out_of_numbers, .. } => self.attached.push(!out_of_numbers),
+            ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
             _ => {}
         }

@@ -7,6 +7,7 @@ mod damage;
 mod decisions;
 mod disbanding;
 mod feeds;
+mod officials;
 mod placement;
 mod relays;
 

@@ -8,7 +8,7 @@ use crate::bot::Behaviour;
 use ironfield_client::{Failure, Notice, SavedTurn, Trace};
 use ironfield_protocol::client::{CloseReason, SnapshotClaim};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{InputSeq, Seat, StateHash, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, PassGeneration, Seat, StateHash, Time, TurnNumber};
 use std::fmt;
 use std::time::Duration;
 
@@ -17,6 +17,9 @@ pub struct ClientChecker {
     connections: u64,
     pub room: usize,
     seat: Option<Seat>,
+    generation: PassGeneration,
+    /// Whether its pass was known to be revoked before the session began.
+    is_intruder: bool,
     behaviour: Behaviour,
     next_to_arrive: TurnNumber,
     next_to_play: TurnNumber,
@@ -60,6 +63,8 @@ impl ClientChecker {
             room,
             seat,
             behaviour,
+            generation: PassGeneration::default(),
+            is_intruder: false,
             next_to_arrive: 0,
             next_to_play: 0,
             newest_seq: None,
@@ -84,6 +89,22 @@ impl ClientChecker {
         }
     }
 
+    pub(super) fn present_pass(&mut self, generation: PassGeneration, oracle: &Oracle) {
+        self.generation = generation;
+        self.is_intruder = self.is_revoked(oracle);
+    }
+
+    /// Whether an order that revokes this session's pass has been answered.
+    pub fn is_revoked(&self, oracle: &Oracle) -> bool {
+        self.seat
+            .is_some_and(|seat| oracle.models[self.room].orders.is_revoked(seat, self.generation))
+    }
+
+    fn may_be_revoked(&self, oracle: &Oracle) -> bool {
+        let orders = &oracle.models[self.room].orders;
+        self.seat.is_some_and(|seat| orders.may_be_revoked(seat, self.generation))
+    }
+
     pub fn saw(&mut self, at: Time, trace: Trace, oracle: &mut Oracle) {
         let verdict = self.check(at, trace, oracle);
         self.judge(verdict, oracle);
@@ -97,12 +118,20 @@ impl ClientChecker {
     }
 
     fn check(&mut self, at: Time, trace: Trace, oracle: &mut Oracle) -> Verdict {
+        let after_revocation = self.is_revoked(oracle);
         let (model, session) = (&mut oracle.models[self.room], self.session);
         match (trace, self.seat) {
+            (Trace::Welcomed { .. } | Trace::Turn { .. }, _) if self.is_intruder => {
+                return require("revocation", false, || "a revoked pass was let in");
+            }
             (Trace::Turn { turn, repeat }, _) => return self.arrived(at, &turn, repeat, oracle),
             (Trace::Sent { seq, payload }, Some(seat)) if Some(seq) > self.newest_seq => {
                 self.newest_seq = Some(seq);
-                model.sent.entry((seat, seq)).or_default().push(Sent { session, payload });
+                model.sent.entry((seat, seq)).or_default().push(Sent {
+                    session,
+                    after_revocation,
+                    payload,
+                });
             }
             (Trace::Reported { turn, hash }, Some(seat)) => {
                 model.reports.push(Report {
@@ -180,7 +209,10 @@ impl ClientChecker {
             }
             Notice::InputLost { seq } => {
                 let unsaved = landed(seq).is_none();
-                let loss = self.seat.map(|seat| (oracle.now, seat, seq));
+                let loss = self
+                    .seat
+                    .filter(|_| !self.may_be_revoked(oracle))
+                    .map(|seat| (oracle.now, seat, seq));
                 oracle.models[self.room].lost.extend(loss);
                 require("P6", unsaved, || {
                     format!("input {seq} was said to be lost, but is in a turn")
@@ -209,6 +241,12 @@ impl ClientChecker {
                 )
             }
             Notice::Failed(Failure::Closed(CloseReason::NoSuchMatch)) if model.archived => Ok(()),
+            Notice::Failed(Failure::Closed(CloseReason::BadTicket))
+                if self.may_be_revoked(oracle) =>
+            {
+                oracle.tally.add("revoked passes refused", 1);
+                Ok(())
+            }
             Notice::Failed(failure) => require("P3", false, || format!("gave up: {failure}")),
             _ => Ok(()),
         };

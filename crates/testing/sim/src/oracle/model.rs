@@ -2,6 +2,7 @@
 //! that the seats sent.
 
 use super::disks::Disks;
+use super::orders::Orders;
 use super::{Verdict, Violation, require};
 use ironfield_demo_game::World as Game;
 use ironfield_protocol::client::SnapshotClaim;
@@ -23,6 +24,8 @@ struct SavedTurn {
 
 pub struct Sent {
     pub session: u32,
+    /// Whether the session's pass was known to be revoked when it first sent this.
+    pub after_revocation: bool,
     pub payload: Vec<u8>,
 }
 
@@ -40,6 +43,7 @@ pub struct Report {
 pub struct MatchModel {
     pub id: Option<MatchId>,
     pub archived: bool,
+    pub orders: Orders,
     pub spec: MatchSpec,
     /// The number of the first turn that was not in a recorded log.
     pub fresh: TurnNumber,
@@ -71,6 +75,7 @@ impl MatchModel {
         let mut model = MatchModel {
             id: None,
             archived: false,
+            orders: Orders::default(),
             spec: spec.clone(),
             fresh: recorded.len() as TurnNumber,
             turns: Vec::new(),
@@ -130,6 +135,7 @@ impl MatchModel {
         require("P9", early <= TIMER_SLACK, || format!("turn {n} closed {early:?} early"))?;
         self.next_slot = self.next_slot.max(on_the_clock) + self.spec.period();
 
+        self.orders.check_turn(n)?;
         self.check_inputs(turn)?;
         self.add(turn, closed);
         Ok(n)
@@ -147,6 +153,10 @@ impl MatchModel {
             let sender =
                 copies.rfind(|sent| sent.payload == input.payload).map(|sent| sent.session);
             require("P6", sender.is_some(), || format!("turn {n} has {key:?}, which nobody sent"))?;
+            let mut copies = self.sent[&key].iter().filter(|sent| sent.payload == input.payload);
+            require("revocation", copies.any(|sent| !sent.after_revocation), || {
+                format!("turn {n} has {key:?}, which was sent with a revoked pass")
+            })?;
             self.landed.insert(key, (n, sender.unwrap_or_default()));
         }
         Ok(())

@@ -43,6 +43,8 @@ pub fn duel(turn_hz: u8) -> MatchPlan {
         spectators_at: Vec::new(),
         pause_at: None,
         end_at: None,
+        policy: Default::default(),
+        steps: Vec::new(),
     }
 }
 

@@ -1,0 +1,87 @@
+//! What a leader does about a revoked pass, whatever an edge that has not heard of it sends.
+
+use crate::cell::Cell;
+use ironfield_core_host::{Call, CallId, Input, Order};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
+use ironfield_protocol::{InputSeq, MatchId, NodeId, PassGeneration, Seat};
+
+const FEED: FeedId = FeedId(1000);
+const SEAT: Seat = Seat(0);
+
+fn needs() -> Needs<2> {
+    Needs::met_by(Format::NEWEST).unwrap()
+}
+
+fn reissue(room: MatchId) -> Call {
+    let order = Order::Reissue { seat: SEAT, generation: PassGeneration(1), player: None };
+    Call::Officiate(needs(), room, order)
+}
+
+fn open(cell: &mut Cell, leader: NodeId, match_id: MatchId) {
+    cell.tell(leader, &ToHost::Open { feed: FEED, match_id, from: None, urgency: Urgency::Player });
+}
+
+fn attach(generation: u32) -> ToHost<'static> {
+    let generation = PassGeneration(generation);
+    ToHost::Attach { feed: FEED, seat: SEAT, conn: generation.0.into(), epoch: None, generation }
+}
+
+fn input(seq: InputSeq) -> ToHost<'static> {
+    ToHost::Act { feed: FEED, seat: SEAT, action: Action::Input { seq, payload: &[] } }
+}
+
+fn forward(generation: u32, seq: InputSeq, payload: &[u8]) -> ToHost<'_> {
+    let generation = PassGeneration(generation);
+    ToHost::Forward { needs: needs(), feed: FEED, seat: SEAT, generation, seq, payload }
+}
+
+/// A match in a cell that uses format 2, whose first seat has had input 1 saved.
+fn playing() -> (Cell, MatchId, [NodeId; 3]) {
+    let mut cell = Cell::new(3);
+    let (room, hosts) = cell.play();
+    cell.run_ms(4000);
+    open(&mut cell, hosts[0], room);
+    [attach(0), input(1)].iter().for_each(|message| cell.tell(hosts[0], message));
+    cell.run_ms(300);
+    (cell, room, hosts)
+}
+
+#[test]
+fn no_leader_takes_anything_from_a_revoked_pass_or_from_its_standby() {
+    let (mut cell, room, [leader, successor, _]) = playing();
+    cell.call(leader, reissue(room)).unwrap();
+    let try_the_old_pass = |cell: &mut Cell, host| {
+        for message in [input(2), forward(0, 2, b"old"), attach(0), input(2)] {
+            cell.tell(host, &message);
+        }
+        cell.run_ms(300);
+    };
+    try_the_old_pass(&mut cell, leader);
+    cell.stop(leader);
+    cell.run_ms(2000);
+    open(&mut cell, successor, room);
+    try_the_old_pass(&mut cell, successor);
+    cell.tell(successor, &forward(1, 2, b"new"));
+    cell.run_ms(300);
+
+    let inputs = cell.turns.iter().flat_map(|(_, turn)| Turn::parse(turn).unwrap().inputs());
+    let inputs: Vec<_> = inputs.map(|input| (input.seq, input.payload)).collect();
+    assert_eq!(inputs, [(1, &b""[..]), (2, b"new")]);
+    assert_eq!(cell.attached.len(), 1);
+    assert_eq!(cell.revoked.iter().filter(|&&feed| feed == FEED).count(), 2);
+}
+
+#[test]
+fn edges_hear_of_a_revocation_only_once_it_is_saved() {
+    let (mut cell, room, [leader, followers @ ..]) = playing();
+    cell.stalled.extend(followers);
+    cell.give(leader, Input::Call(CallId(0), reissue(room)));
+    cell.run_ms(20);
+    assert_eq!(cell.revoked, []);
+    cell.release();
+    cell.next_reply().unwrap();
+    assert!(cell.revoked.contains(&FEED));
+}

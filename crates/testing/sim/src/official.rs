@@ -1,0 +1,223 @@
+//! An official, who gives orders about one match while the faults go on, and retries each at any
+//! host until it is answered.
+
+use crate::bot::{Behaviour, Bot};
+use crate::event_queue::{Event, ms};
+use crate::fault::{Fault, Planned};
+use crate::host::{Caller, HostEvent};
+use crate::machine::machine_of;
+use crate::net::OUTSIDE;
+use crate::scenario::{FaultMode, Scenario};
+use crate::sim::Sim;
+use fastrand::Rng;
+use ironfield_core_host::{Call, Order, Refusal, Reply};
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::registration::Policy;
+use ironfield_protocol::{PassGeneration, Seat, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const CALL_TIMEOUT: Duration = ms(2000);
+const RETRY_AFTER: Duration = ms(100);
+
+/// Longer than any run, so that a pause which ends by itself is a violation.
+const PAUSE_LIMIT_S: u32 = 3600;
+
+/// One step of an official's script.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OfficialStep {
+    Pause,
+    Resume,
+    Remove(Seat),
+    /// A substitute then joins, and the old player keeps trying its revoked pass.
+    Reissue(Seat),
+    /// No order: the game is decided, and the players give their outcomes.
+    Decide,
+}
+
+pub enum OfficialEvent {
+    /// Make the next call, unless this attempt has been answered meanwhile.
+    Call {
+        attempt: u32,
+    },
+    Reply {
+        attempt: u32,
+        reply: Box<Result<Reply, Refusal>>,
+    },
+}
+
+pub struct Official {
+    /// The steps that are left, each with the time to wait after the one before.
+    steps: VecDeque<(Duration, OfficialStep)>,
+    attempt: u32,
+    host: usize,
+}
+
+impl Official {
+    pub fn new(steps: &[(Duration, OfficialStep)]) -> Official {
+        Official { steps: steps.iter().copied().collect(), attempt: 0, host: 0 }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.steps.is_empty()
+    }
+}
+
+impl Sim<'_> {
+    pub(crate) fn on_official_event(&mut self, room: usize, event: OfficialEvent) {
+        let current = self.officials[room].attempt;
+        match event {
+            OfficialEvent::Call { attempt } if attempt == current => self.give_order(room),
+            OfficialEvent::Reply { attempt, reply } if attempt == current => match *reply {
+                Ok(Reply::Status(status)) => self.on_order_obeyed(room, &status),
+                Ok(reply) => panic!("{reply:?} is no answer to an order"),
+                Err(refusal) => self.on_order_refused(room, refusal),
+            },
+            _ => {}
+        }
+    }
+
+    /// Schedules the official's first step that is left, if there is one.
+    pub(crate) fn await_next_step(&mut self, room: usize) {
+        if let Some(&(wait, _)) = self.officials[room].steps.front() {
+            self.call_again_after(room, wait);
+        }
+    }
+
+    fn call_again_after(&mut self, room: usize, wait: Duration) {
+        self.officials[room].attempt += 1;
+        let event = OfficialEvent::Call { attempt: self.officials[room].attempt };
+        self.world.events.after(wait, Event::Official(room, event));
+    }
+
+    fn finish_step(&mut self, room: usize) {
+        self.officials[room].steps.pop_front();
+        self.officials[room].attempt += 1;
+        self.await_next_step(room);
+    }
+
+    fn give_order(&mut self, room: usize) {
+        let (official, orders) =
+            (&mut self.officials[room], &mut self.world.oracle.models[room].orders);
+        let Some(id) = self.matchmakers[room].id else {
+            return self.call_again_after(room, RETRY_AFTER);
+        };
+        let order = match official.steps[0].1 {
+            OfficialStep::Pause => Order::Pause { limit_s: PAUSE_LIMIT_S },
+            OfficialStep::Resume => Order::Resume,
+            OfficialStep::Remove(seat) => Order::Remove(seat),
+            OfficialStep::Reissue(seat) => {
+                let generation = PassGeneration(orders.generation(seat).0 + 1);
+                Order::Reissue {
+                    seat,
+                    generation,
+                    player: Some(format!("substitute {generation}")),
+                }
+            }
+            OfficialStep::Decide => {
+                orders.is_decided = true;
+                return self.finish_step(room);
+            }
+        };
+        orders.on_sent(&order);
+        let next_host = self.world.events.rng.usize(..self.world.scenario.hosts);
+        let at = std::mem::replace(&mut official.host, next_host);
+        let Some(host) =
+            self.machines[at].host.as_ref().filter(|_| self.world.net.reaches(OUTSIDE, at))
+        else {
+            return self.call_again_after(room, RETRY_AFTER);
+        };
+        let caller = Caller::Official { room, attempt: official.attempt + 1 };
+        let needs = Needs::met_by(Format::NEWEST).expect("this build speaks format 2");
+        host.schedule(
+            ms(1),
+            HostEvent::Call(caller, Call::Officiate(needs, id, order)),
+            &mut self.world,
+        );
+        self.call_again_after(room, CALL_TIMEOUT);
+    }
+
+    fn on_order_obeyed(&mut self, room: usize, status: &MatchStatus) {
+        let step = self.officials[room].steps[0].1;
+        self.world.oracle.on_order_answered(room, step, status);
+        if let OfficialStep::Reissue(seat) = step {
+            let generation = self.world.oracle.models[room].orders.generation(seat);
+            let pass = self.matchmakers[room].pass(Some(seat), generation, &mut self.world);
+            let pass = pass.expect("the match exists");
+            self.bots.push(Bot::new(self.bots.len(), room, pass, generation, &mut self.world));
+        }
+        self.finish_step(room);
+    }
+
+    fn on_order_refused(&mut self, room: usize, refusal: Refusal) {
+        let (official, players) =
+            (&mut self.officials[room], &self.world.scenario.matches[room].players);
+        match (refusal, official.steps[0].1) {
+            (Refusal::NotLeader { hint: Some(leader) }, _) => official.host = machine_of(leader),
+            // A cell that has never had all its hosts together stays in format 1.
+            (Refusal::OldFormat(_), _) if self.world.events.now > self.heal_at => {
+                official.steps.clear();
+                return self.finish_step(room);
+            }
+            (Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::OldFormat(_), _) => {}
+            (Refusal::NoEffect(why), OfficialStep::Resume) if why.contains("not started") => {}
+            (Refusal::NoEffect(why), OfficialStep::Reissue(seat))
+                if why.contains("for good") && players[seat.index()] == Behaviour::Leaving =>
+            {
+                return self.finish_step(room);
+            }
+            (refusal, step) => {
+                self.world.oracle.fail("orders", format!("{step:?} was refused: {refusal}"))
+            }
+        }
+        self.call_again_after(room, RETRY_AFTER);
+    }
+
+    /// Has every player whose pass was refused start afresh with it, for as long as there are faults.
+    pub(crate) fn retry_revoked_passes(&mut self) {
+        if self.world.events.now < Time::ZERO + self.world.scenario.heal_at {
+            self.bots.iter_mut().for_each(|bot| bot.retry_if_revoked(&mut self.world));
+        }
+    }
+}
+
+impl Scenario {
+    /// The seed's cluster, matches and faults, with an official for each match.
+    pub fn with_officials(seed: u64) -> Scenario {
+        let mut scenario =
+            Scenario { fault_mode: FaultMode::Overlapping, ..Scenario::from_seed(seed) };
+        let rng = &mut Rng::with_seed(seed.rotate_left(16)).fork();
+        for plan in &mut scenario.matches {
+            plan.end_at = None;
+            // A cell in format 1 refuses a policy, so only a match that comes late has one.
+            if plan.created_at > ms(4000)
+                && scenario
+                    .faults
+                    .iter()
+                    .all(|it| it.lasts != Planned::FOR_EVER && it.fault != Fault::Destroy)
+            {
+                plan.policy = Policy { disconnect_pause_s: 2, finish_timeout_s: 3, ..plan.policy };
+            }
+            plan.steps = draw_steps(plan.spec.seats, rng);
+        }
+        scenario
+    }
+}
+
+fn draw_steps(seats: u8, rng: &mut Rng) -> Vec<(Duration, OfficialStep)> {
+    use OfficialStep::*;
+    // A resume succeeds once the match has started and the cell uses format 2, so the rest can too.
+    let mut steps = vec![Resume];
+    for _ in 0..rng.usize(1..=3) {
+        let reissue = Reissue(Seat(rng.u8(..seats)));
+        steps.extend(match rng.u8(..3) {
+            0 => vec![Pause, Resume],
+            1 => vec![Pause, reissue, Resume],
+            _ => vec![reissue],
+        });
+    }
+    steps.extend((seats > 2 && rng.bool()).then(|| Remove(Seat(rng.u8(..seats)))));
+    steps.extend(rng.bool().then_some(Decide));
+    steps.into_iter().map(|step| (ms(rng.u64(..2000)), step)).collect()
+}

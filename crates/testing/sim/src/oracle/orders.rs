@@ -1,0 +1,94 @@
+//! Checks the promises about officials and results: a revoked pass is dead, an official's pause
+//! holds, and a result says what the seats said.
+
+use super::{Oracle, Verdict, require};
+use crate::official::OfficialStep;
+use ironfield_core_host::Order;
+use ironfield_protocol::api::{MatchStatus, PauseCause};
+use ironfield_protocol::{MatchResult, PassGeneration, Seat, TurnNumber};
+use std::collections::BTreeMap;
+
+/// What one match's official has ordered and been told, and what its players have said.
+#[derive(Default)]
+pub struct Orders {
+    /// For each seat, the generation of passes according to the orders that have been answered.
+    answered: BTreeMap<Seat, PassGeneration>,
+    /// The same according to the orders that have been sent, which may or may not be in force.
+    sent: BTreeMap<Seat, PassGeneration>,
+    /// How many turns the match has, for as long as a pause must hold.
+    held_at: Option<TurnNumber>,
+    pub is_decided: bool,
+    /// The outcome that each seat's player of each generation gave.
+    pub outcomes: BTreeMap<(Seat, PassGeneration), Vec<u8>>,
+}
+
+impl Orders {
+    pub fn generation(&self, seat: Seat) -> PassGeneration {
+        self.answered.get(&seat).copied().unwrap_or_default()
+    }
+
+    pub fn is_revoked(&self, seat: Seat, generation: PassGeneration) -> bool {
+        generation < self.generation(seat)
+    }
+
+    pub fn may_be_revoked(&self, seat: Seat, generation: PassGeneration) -> bool {
+        self.sent.get(&seat).is_some_and(|&sent| generation < sent)
+    }
+
+    pub fn on_sent(&mut self, order: &Order) {
+        match *order {
+            Order::Pause { .. } => {}
+            Order::Resume => self.held_at = None,
+            Order::Remove(seat) | Order::Reissue { seat, .. } => {
+                self.sent.insert(seat, PassGeneration(self.generation(seat).0 + 1));
+            }
+        }
+    }
+
+    pub(super) fn check_turn(&self, number: TurnNumber) -> Verdict {
+        let holds = self.held_at.is_none_or(|turns| number < turns);
+        require("pause", holds, || format!("turn {number} closed in an official's pause"))
+    }
+
+    fn check_result(&self, result: &MatchResult) -> Verdict {
+        (0..).map(Seat).zip(&result.seats).try_for_each(|(seat, shown)| {
+            let generation = shown.pass_generation;
+            let forgotten = || format!("the revocation of seat {seat} was forgotten");
+            require("revocation", generation >= self.generation(seat), forgotten)?;
+            // A player's outcome goes ahead of its `Finish`, so one is never saved without the other.
+            let said = self.outcomes.get(&(seat, generation));
+            let is_true = match &shown.outcome {
+                Some(outcome) => Some(&outcome.0) == said,
+                None => !shown.finished,
+            };
+            require("result", is_true, || format!("seat {seat} said {said:?}, but shows {shown:?}"))
+        })
+    }
+}
+
+impl Oracle {
+    pub fn on_order_answered(&mut self, room: usize, step: OfficialStep, status: &MatchStatus) {
+        let (orders, paused_by) = (&mut self.models[room].orders, status.room.paused_by);
+        let is_held = paused_by == Some(PauseCause::Official);
+        match step {
+            OfficialStep::Pause => orders.held_at = Some(status.room.turns),
+            OfficialStep::Remove(seat) | OfficialStep::Reissue(seat) => {
+                orders.answered.insert(seat, orders.sent[&seat]);
+            }
+            OfficialStep::Resume | OfficialStep::Decide => {}
+        }
+        let is_right = is_held == orders.held_at.is_some();
+        self.expect("pause", is_right, || format!("after {step:?} it is paused by {paused_by:?}"));
+        self.tally.add("orders obeyed", 1);
+        self.on_status(room, status);
+    }
+
+    /// Checks any status that a leader has given.
+    pub fn on_status(&mut self, room: usize, status: &MatchStatus) {
+        let Some(result) = &status.result else { return };
+        let verdict = self.models[room].orders.check_result(result);
+        self.judge(verdict);
+        let outcomes = result.seats.iter().filter(|seat| seat.outcome.is_some()).count();
+        self.tally.peak("outcomes in one result at most", outcomes as u64);
+    }
+}

@@ -1,0 +1,26 @@
+//! Officials pause matches, reissue seats and remove players, and players give their outcomes, all
+//! amid the faults of the ordinary seeds.
+
+use ironfield_sim::{Scenario, Tally, repeat_command, run};
+
+const SEEDS: u64 = 60;
+
+#[test]
+fn orders_and_outcomes_amid_faults_keep_every_promise() {
+    cov_mark::check!(leader_ignores_a_revoked_pass);
+    cov_mark::check!(edge_refuses_a_revoked_pass);
+    cov_mark::check!(edge_closes_a_revoked_connection);
+    cov_mark::check!(league_call_refused_in_format_1);
+    let mut total = Tally::default();
+    for seed in 0..SEEDS {
+        match run(&Scenario::with_officials(seed)) {
+            Ok(tally) => total.merge(&tally),
+            Err(violation) => {
+                panic!("seed {seed}: {violation}\n{} --officials", repeat_command(seed))
+            }
+        }
+    }
+    for what in ["orders obeyed", "revoked passes refused", "outcomes in one result at most"] {
+        assert!(total.get(what) > 0, "no seed reached \"{what}\":\n{total}");
+    }
+}
