@@ -149,6 +149,7 @@ impl Sequencer {
             // A seat that has left may still watch, but it has no say about the turns after that.
             Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. })
                 if state.had_left_before(seat, turn) => {}
+            Action::Finish if state.left.contains(seat) => {}
             Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
             Action::Vouch(claim) => self.vouch(seat, claim),
             Action::Upload { turn, packed_len, offset, bytes } => {

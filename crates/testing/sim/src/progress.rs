@@ -5,7 +5,7 @@
 //! reach the archive. All of this is required even if one host has a lasting fault or is gone for
 //! good.
 
-use crate::bot::Behaviour;
+use crate::bot::{Behaviour, Bot};
 use crate::fault::{Fault, Planned, Target};
 use crate::machine::Machine;
 use crate::matchmaker::MatchmakerState;
@@ -122,14 +122,19 @@ impl Sim<'_> {
         let is_overdue = self.is_later_than(RESUME_WITHIN);
         let mut resumed = Vec::new();
         for (room, matchmaker) in self.matchmakers.iter().enumerate() {
-            let bots = self.bots.iter().filter(|bot| bot.checker.room == room);
-            let mut honest = bots.filter(|bot| {
-                bot.behaviour == Behaviour::Honest && !bot.checker.is_revoked(&self.world.oracle)
-            });
-            let stuck =
-                honest.find(|bot| !bot.checker.is_progressing(self.heal_at, &self.world.oracle));
+            let mut bots = self.bots.iter().filter(|bot| bot.checker.room == room);
+            let oracle = &self.world.oracle;
+            let is_stuck = |bot: &&Bot| match bot.checker.is_revoked(oracle) {
+                // It must have been told so, and not merely be ignored.
+                true => !bot.session.is_over(),
+                false => {
+                    bot.behaviour == Behaviour::Honest
+                        && !bot.checker.is_progressing(self.heal_at, oracle)
+                }
+            };
+            let stuck = bots.find(is_stuck);
             // Players who have given their outcomes may have ended the match themselves.
-            let model = &self.world.oracle.models[room];
+            let model = &oracle.models[room];
             let is_playing = stuck.is_none() || (model.orders.is_decided && model.is_complete());
             let is_progressing =
                 matchmaker.id.is_some() && is_playing && self.officials[room].is_done();

@@ -81,6 +81,17 @@ fn a_player_who_concedes_and_leaves_confirms_the_result() {
 }
 
 #[test]
+fn a_seat_that_has_left_can_neither_finish_nor_give_an_outcome() {
+    let mut table = Table::playing(spec(2));
+    table.act(1, Action::Leave);
+    table.run(1);
+    table.finish_with(1, b"1 won");
+    table.run(1);
+    let seat = &table.room.result().seats[1];
+    assert_eq!((seat.finished, &seat.outcome), (false, &None));
+}
+
+#[test]
 fn a_loser_who_never_finishes_cannot_hold_the_match_open_even_once_the_winner_has_left() {
     let mut table = Table::playing(spec(2));
     table.finish_with(0, b"0 won");
