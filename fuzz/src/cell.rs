@@ -299,14 +299,14 @@ impl Cell {
                 });
                 Done::Read { token, blocks: read.map(|()| blocks) }
             }
-            Job::JudgeLateReports { token, job } => {
+            Job::ScanReports { token, job } => {
                 let room = job.room;
                 let read = |number| {
                     let all = segments.get(&SegmentId { group: room.group(), number })?;
                     let block = all.iter().find(|block| block.room == room);
                     Some(block.map(|block| block.reports.clone()).unwrap_or_default())
                 };
-                Done::LateReportsJudged { token, answer: job.run(read) }
+                Done::ReportsScanned { token, answer: job.run(read) }
             }
             Job::ExportSegment { id, to } => {
                 let file = segments.contains_key(&id).then(|| ironfield_core_host::SegmentFile { bytes: vec![host.0 as u8], is_damaged: false });

@@ -210,7 +210,7 @@ pub enum Job {
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
     /// Run [`LateReportsJob::run`](crate::LateReportsJob::run). A room has at most one such job
     /// unfinished in each term.
-    JudgeLateReports { token: u64, job: crate::LateReportsJob },
+    ScanReports { token: u64, job: crate::LateReportsJob },
     /// Read the whole file, even if it is damaged, for a peer that lacks some or all of it.
     ExportSegment { id: SegmentId, to: NodeId },
     /// Verify a file that a peer exported and store it durably, replacing any file of that name. If
@@ -233,7 +233,7 @@ pub enum Done {
         token: u64,
         blocks: Result<Vec<Block>, SegmentNumber>,
     },
-    LateReportsJudged {
+    ReportsScanned {
         token: u64,
         answer: Result<ironfield_core_room::ScanResult, crate::LateReportsError>,
     },

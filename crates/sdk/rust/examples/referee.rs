@@ -1,4 +1,4 @@
-//! A referee for the guide's tug of war. It follows the results feed, and rules on every match.
+//! A referee for the guide's tug of war. It follows the results feed, and rules on every ranked match.
 //!
 //! It reads `IRONFIELD_URL` and `IRONFIELD_KEY`, and `IRONFIELD_TRUST` if the cluster has its own
 //! `trust.pem`. `docs/season.md` explains what it does.
@@ -41,10 +41,12 @@ impl Referee {
         let events = page["events"].as_array().ok_or("the feed has no events")?;
         for status in events.iter().filter_map(|event| event.get("status")) {
             let id = serde_json::from_value(status["id"].clone())?;
-            let result: Option<_> = serde_json::from_value(status["result"].clone())?;
-            // The feed may repeat an event.
-            if let Some(result) = result.filter(|_| !self.rulings.contains_key(&id)) {
-                let ruling = self.rule(id, &result)?;
+            let result: Option<MatchResult> = serde_json::from_value(status["result"].clone())?;
+            // Only a ranked match names its players, and the feed may repeat an event.
+            let ranked =
+                result.filter(|result| result.seats.iter().all(|seat| seat.player.is_some()));
+            if let Some(result) = ranked.filter(|_| !self.rulings.contains_key(&id)) {
+                let ruling = self.rule(id, &result, status["turns_lost"] == true)?;
                 println!("{id}: {ruling}");
                 self.rulings.insert(id, ruling);
             }
@@ -53,9 +55,8 @@ impl Referee {
         Ok(())
     }
 
-    fn rule(&self, id: MatchId, result: &MatchResult) -> Result<String> {
-        let name =
-            |seat: usize| result.seats[seat].player.clone().unwrap_or(format!("seat {seat}"));
+    fn rule(&self, id: MatchId, result: &MatchResult, turns_lost: bool) -> Result<String> {
+        let name = |seat: usize| result.seats[seat].player.clone().unwrap_or_default();
         let names = |seats: Vec<usize>| seats.into_iter().map(name).collect::<Vec<_>>();
         let text = |outcome: Option<&Outcome>| {
             outcome.map_or("undecided".into(), |it| String::from_utf8_lossy(&it.0).into_owned())
@@ -71,6 +72,7 @@ impl Referee {
                 let absent = (0..result.seats.len()).filter(|&seat| result.seats[seat].no_show);
                 format!("forfeited by {:?}", names(absent.collect()))
             }
+            _ if turns_lost => "void, since the replay is lost".into(),
             // The seats disagree, or too few have spoken. Only the game itself can say who won.
             _ => {
                 let file = self.get(&format!("/v1/matches/{id}/replay?version=2"))?.bytes()?;

@@ -93,7 +93,9 @@ impl Rpc for AtLeader {
                 }
             };
             if Instant::now() > deadline {
-                return Err(failure);
+                // The last host asked may not be the leader, which alone knows the real reason.
+                let is_too_new = node.membership.versions().in_use().try_tagged(&call).is_err();
+                return Err(if is_too_new { Refusal::old_format().into() } else { failure });
             }
             // The first hint about the leader is usually right, so it is followed at once. Later
             // ones may go round in a circle during an election.

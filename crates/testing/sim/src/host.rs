@@ -356,13 +356,13 @@ impl HostDriver {
             Job::Read { token, room, segments, .. } => {
                 Done::Read { token, blocks: disk.read(room, &segments) }
             }
-            Job::JudgeLateReports { token, job } => {
+            Job::ScanReports { token, job } => {
                 let room = job.room;
                 let read = |number| {
                     let block = disk.read(room, &[number]).ok()?.pop();
                     Some(block.map(|block| block.reports).unwrap_or_default())
                 };
-                Done::LateReportsJudged { token, answer: job.run(read) }
+                Done::ReportsScanned { token, answer: job.run(read) }
             }
             Job::ExportSegment { id, to } => {
                 Done::SegmentExported { id, to, file: disk.export(id) }

@@ -7,7 +7,7 @@ use crate::group::idempotency::{KeyRequest, OtherKeys};
 use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::format::{Needs, Since};
+use ironfield_protocol::format::{Format, Needs, Since};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId};
 use serde::{Deserialize, Serialize};
@@ -154,6 +154,14 @@ pub enum Refusal {
         "players' ids, policies and officials' orders need format 2, and the cell still uses format 1; it moves on once every node is upgraded and running"
     )]
     OldFormat(Needs<2>),
+}
+
+impl Refusal {
+    /// Makes an [`OldFormat`](Refusal::OldFormat). Only a caller that speaks format 2 can have made
+    /// a call that needs it, so every caller can read this.
+    pub fn old_format() -> Refusal {
+        Refusal::OldFormat(Needs::met_by(Format::NEWEST).expect("this build speaks format 2"))
+    }
 }
 
 /// Where the turns of an ended match are: first its block in each of `segments` on this host, then

@@ -30,7 +30,7 @@ impl Host {
                 self.replicas.wake(id.group);
             }
             Done::Read { token, blocks } => self.on_read(token, blocks),
-            Done::LateReportsJudged { token, answer } => self.on_late_reports_judged(token, answer),
+            Done::ReportsScanned { token, answer } => self.on_reports_scanned(token, answer),
             Done::SnapshotChecked { token, ok } => self.on_snapshot_checked(token, ok),
             Done::Archived { room, ok } => {
                 cx.pending.finish_archiving(room);
@@ -71,7 +71,7 @@ impl Host {
         }
     }
 
-    fn on_late_reports_judged(&mut self, token: u64, answer: Result<ScanResult, LateReportsError>) {
+    fn on_reports_scanned(&mut self, token: u64, answer: Result<ScanResult, LateReportsError>) {
         let Some(Purpose::LateReports { room, term }) = self.cx.pending.finish(token) else {
             return;
         };

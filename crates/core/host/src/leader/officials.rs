@@ -15,8 +15,7 @@ use ironfield_protocol::format::{Format, Needs};
 pub(super) fn require_format_2() -> Result<Needs<2>, Refusal> {
     Needs::met_by(Format::current()).ok_or_else(|| {
         cov_mark::hit!(league_call_refused_in_format_1);
-        // Only an API that speaks format 2 can have made the call, so it can read this answer.
-        Needs::met_by(Format::NEWEST).map_or(Refusal::Unavailable, Refusal::OldFormat)
+        Refusal::old_format()
     })
 }
 

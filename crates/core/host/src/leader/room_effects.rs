@@ -56,14 +56,14 @@ impl Leading<'_> {
                             .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
                     }
                 }
-                RoomEffect::ScanReports(request) => self.judge_late_reports(hosted, request),
+                RoomEffect::ScanReports(request) => self.scan_reports(hosted, request),
             }
         }
     }
 
-    /// Has late reports judged on another thread. If the disk is too busy, or the room's last job
+    /// Has late reports compared on another thread. If the disk is too busy, or the room's last job
     /// is still out, this does nothing and the sequencer asks again.
-    fn judge_late_reports(&mut self, hosted: &Hosted, request: Arc<ReportScan>) {
+    fn scan_reports(&mut self, hosted: &Hosted, request: Arc<ReportScan>) {
         let (room, term) = (hosted.id, self.leader.term);
         if !self.cx.pending.has_room(Urgency::Player)
             || self.cx.pending.is_judging_late_reports(room, term)
@@ -73,10 +73,9 @@ impl Leading<'_> {
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
         let warm = warm.iter().map(|block| block.reports.clone()).collect();
         let token = self.cx.pending.begin(Purpose::LateReports { room, term });
-        self.cx.out.job(Job::JudgeLateReports {
-            token,
-            job: LateReportsJob { room, segments, warm, request },
-        });
+        self.cx
+            .out
+            .job(Job::ScanReports { token, job: LateReportsJob { room, segments, warm, request } });
     }
 
     /// Tells a room's sequencer something, and then does whatever that leads to.

@@ -27,7 +27,7 @@ pub enum LateReportsError {
 }
 
 impl LateReportsJob {
-    /// Judges the reports. `read` gives the room's reports in one segment, or `None` if that
+    /// Runs the scan. `read` gives the room's reports in one segment, or `None` if that
     /// segment is damaged or missing, which the error then names. Only one segment's reports are in
     /// memory at a time.
     pub fn run<Reports: Into<Bytes>>(

@@ -289,7 +289,7 @@ impl Cell {
             Job::Archive(recording) => {
                 Done::Archived { room: recording.status.id, ok: !self.archive_is_down }
             }
-            Job::Read { .. } | Job::JudgeLateReports { .. } | Job::CheckSnapshot { .. } => {
+            Job::Read { .. } | Job::ScanReports { .. } | Job::CheckSnapshot { .. } => {
                 panic!("no story needs {job:?}")
             }
         };

@@ -4,10 +4,11 @@
 use crate::{Running, in_repository, start};
 use ironfield_client::{Client, Options, Request};
 use ironfield_loadtest::workload::Transport;
-use ironfield_protocol::api::{Pass, PassRequest};
+use ironfield_protocol::api::{Created, Pass, PassRequest, PauseCause};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{MatchSpec, NodeId, Seat};
+use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
@@ -194,6 +195,40 @@ fn python_plays_through_a_frozen_host() {
     let running = start(Transport::Tcp);
     let freeze = |host| running.cluster.signal(host, libc::SIGSTOP);
     play_through(&running, freeze, |_, pass| python_player(pass));
+}
+
+/// The Python client knows nothing of officials or outcomes, like a game that is already shipped.
+#[test]
+fn python_plays_through_every_order_and_through_a_pause_for_a_disconnection() {
+    let running = start(Transport::Tcp);
+    let spec = json!({ "seats": 3, "turn_hz": 30 });
+    let body = json!({ "spec": spec, "policy": { "disconnect_pause_s": 600 } });
+    let Created { status, passes } = running.post("/v1/matches", &body);
+    let order = |what: &str, body| {
+        running.post::<Value>(&format!("/v1/matches/{}/{what}", status.id), &body)
+    };
+    let [mut stays, replaced, mut removed] = [0, 1, 2].map(|seat| python_player(&passes[seat]));
+    stays.await_said("saved", 5);
+    order("pause", json!({}));
+    order("seats/2/remove", json!({}));
+    assert!(!removed.child.wait().unwrap().success());
+    order("resume", json!({}));
+
+    drop(replaced);
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while running.api.inspect(status.id).unwrap().room.paused_by != Some(PauseCause::Disconnection)
+    {
+        assert!(Instant::now() < deadline, "the match does not pause");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    let pass = serde_json::from_value(order("seats/1/reissue", json!({}))["pass"].take()).unwrap();
+    let mut substitute = python_player(&pass);
+    substitute.await_said("saved", 5);
+    stays.await_said("saved", INPUTS);
+    running.api.end(status.id).unwrap();
+    [&mut stays, &mut substitute].into_iter().for_each(|player| player.await_said("ended", 1));
+    assert_eq!(stays.said("ended"), substitute.said("ended"));
+    assert!(stays.said("lost").is_empty() && stays.said("out of sync").is_empty());
 }
 
 #[test]

@@ -15,6 +15,19 @@ struct Running {
     dir: TempDir,
 }
 
+impl Running {
+    /// Makes a request that the load tester has no call for, and repeats it after a 503.
+    fn post<T: serde::de::DeserializeOwned>(&self, path: &str, body: &serde_json::Value) -> T {
+        let access = self.cluster.access();
+        let http = ironfield_server_api::Client::builder(Some(&access.trust().unwrap()));
+        let http = reqwest::blocking::ClientBuilder::from(http).build().unwrap();
+        let request = || http.post(format!("{}{path}", access.urls[0])).bearer_auth(&access.key);
+        let mut answers = (0..8).map(|_| request().json(body).send().unwrap());
+        let answer = answers.find(|answer| answer.status() != 503).expect("it is answered");
+        answer.error_for_status().unwrap().json().unwrap()
+    }
+}
+
 fn start(transport: Transport) -> Running {
     let dir = tempfile::tempdir().unwrap();
     let mut launch = Launch::new(env!("CARGO_BIN_EXE_ironfield"), dir.path());

@@ -28,6 +28,8 @@ struct Expected {
     archived_replay: Digest,
     live: MatchId,
     live_turns: Digest,
+    /// A match with players, a reissued seat and an official's pause. Format 1 has none.
+    officiated: Option<MatchStatus>,
 }
 
 fn tar(lab: &Lab, mode: &str, format: Format, members: impl Iterator<Item = String>) {
@@ -72,6 +74,14 @@ fn play_first_turns(api: &Api, id: MatchId) -> Vec<u8> {
     turns.concat()
 }
 
+fn officiated_match(api: &Api) -> MatchStatus {
+    let body = json!({ "spec": { "start_timeout_s": 0 }, "players": ["ann", "bob"], "policy": { "finish_timeout_s": 7 } });
+    let id = api.create("officiated", body).status.id;
+    api.status_once(id, |status| status.room.turns > 0);
+    api.post(&format!("/v1/matches/{id}/seats/1/reissue"), json!({ "player": "cat" })).bytes();
+    api.call(&format!("POST /v1/matches/{id}/pause")).json()
+}
+
 #[test]
 #[ignore = "scripts/record-formats runs it"]
 fn record() {
@@ -85,11 +95,12 @@ fn record() {
     let archived = api.status_once(id, |status| status.replicas.is_empty());
     let archived_replay = Digest::of(&replay(&api, id));
     crate::lab::until("the feed has its result", || has_result(&api, id));
+    let officiated = Some(officiated_match(&api));
     let live = api.create_running("live");
     let live_turns = Digest::of(&play_first_turns(&api, live));
     (1..=3).for_each(|host| lab.kill(host));
 
-    let expected = Expected { archived, archived_replay, live, live_turns };
+    let expected = Expected { archived, archived_replay, live, live_turns, officiated };
     fs::write(lab.path(EXPECTED), serde_json::to_vec_pretty(&expected).unwrap()).unwrap();
     let disks = (1..=3).flat_map(|id| [format!("data-{id}"), format!("data-{id}.archive")]);
     tar(&lab, "-czf", Format::NEWEST, disks.chain([EXPECTED.into()]));
@@ -110,6 +121,10 @@ fn a_cell_carries_on_from_the_disks_of_every_format() {
         assert_eq!(Digest::of(&replay(&api, id)), expected.archived_replay);
         crate::lab::until("the feed has the old result", || has_result(&api, id));
 
+        if let Some(MatchStatus { id, room, policy, result, .. }) = expected.officiated {
+            let now = api.status_once(id, |_| true);
+            assert_eq!((now.room, now.policy, now.result), (room, policy, result));
+        }
         assert_eq!(api.create_running("live"), expected.live, "its idempotency key is remembered");
         let turns = api.status_once(expected.live, |_| true).room.turns;
         api.status_once(expected.live, |status| status.room.turns > turns);

@@ -114,9 +114,9 @@ impl Jobs {
                     blocks: reader.blocks(room, &segments),
                 });
             }
-            Job::JudgeLateReports { token, job } => answer(&self.late_reports, move |reader| {
+            Job::ScanReports { token, job } => answer(&self.late_reports, move |reader| {
                 let room = job.room;
-                Done::LateReportsJudged {
+                Done::ReportsScanned {
                     token,
                     answer: job.run(|number| reader.reports(room, number)),
                 }
