@@ -1,4 +1,5 @@
-//! The state machine that takes each ended match through its three objects.
+//! The state machine that stores each ended match's three objects in order: its replay, its status,
+//! and its batch of the results feed.
 
 use crate::copies::{Copies, Step};
 use crate::feed::FeedWriter;
@@ -33,7 +34,8 @@ pub enum Effect<R> {
     Write { write: WriteId, name: Name, content: Content<R> },
     /// An object is on enough machines. If that is fewer than are wanted, repair should add more.
     Stored { name: Name, copies: usize },
-    /// A match may be released only if `is_safe`. If not, the driver submits it again later.
+    /// A request is complete. Its match may be released only if `is_safe`, and otherwise the driver
+    /// submits it again later.
     Finished { request: RequestId, is_safe: bool },
 }
 
@@ -57,7 +59,8 @@ struct Object<R> {
     purpose: Purpose,
 }
 
-/// One host's way into the archive. Its driver bounds the number of requests that are unfinished.
+/// Stores one host's ended matches in the archive. Its driver limits the number of unfinished
+/// requests.
 pub struct Archiver<R> {
     me: NodeId,
     storage: Storage,
@@ -69,8 +72,9 @@ pub struct Archiver<R> {
 }
 
 impl<R: Clone> Archiver<R> {
-    /// `stream` must be a new random number at every start, because a restored disk could not say
-    /// how far the host's last stream of the feed had got.
+    /// Creates an archiver that writes to the results feed's stream number `stream`. That must be a
+    /// new random number at every start, because a restored disk could not say how far the host's
+    /// last stream had got.
     pub fn new(me: NodeId, storage: Storage, stream: u64) -> Archiver<R> {
         Archiver {
             me,
@@ -179,7 +183,8 @@ impl<R: Clone> Archiver<R> {
     }
 
     fn store(&mut self, name: Name, content: Content<R>, purpose: Purpose) {
-        // A match's copies go to its replicas' hosts, so the archive is spread as evenly as they are.
+        // A match's copies go to the hosts of its replicas, so the archive is spread as evenly as
+        // the replicas are.
         let preferred = match &purpose {
             Purpose::Replay(ended) | Purpose::Status(ended) => &ended.replicas[..],
             Purpose::Batch => &[],

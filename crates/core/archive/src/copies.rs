@@ -5,7 +5,8 @@ use ironfield_protocol::NodeId;
 /// The number of machines that should have each object.
 pub const COPIES_WANTED: usize = 3;
 
-/// A write succeeds with this many, so that one dead host of three does not stop archiving.
+/// The number of copies with which a write succeeds. It is below `COPIES_WANTED` so that one dead
+/// host of three does not stop archiving.
 const COPIES_NEEDED: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,9 +21,10 @@ pub enum Storage {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Keeper {
     pub id: NodeId,
-    /// Hosts on one machine fail together, so their copies count as one.
+    /// The machine that it runs on. Hosts on one machine fail together, so their copies count as
+    /// one.
     pub machine: String,
-    /// It failed to answer lately, so it is tried last.
+    /// Whether it has lately failed to answer, in which case it is tried last.
     pub is_suspect: bool,
 }
 
@@ -84,7 +86,8 @@ impl Copies {
         }
     }
 
-    /// Only this host has the object, so the next hosts are chosen on different machines.
+    /// Chooses the next hosts to write to, each on a different machine, while only this host has
+    /// the object.
     fn try_more_hosts(&mut self) -> Step {
         let mut chosen: Vec<Keeper> = Vec::new();
         self.untried.retain(|keeper| {

@@ -1,7 +1,7 @@
 //! This host's stream of the results feed.
 //!
-//! Each run of each host writes its own stream of numbered batches, one batch at a time. So no clock
-//! orders the feed, and no host has to agree with another.
+//! Each run of each host writes its own stream of numbered batches, one batch at a time. So no
+//! clock orders the feed, and no host has to agree with another.
 
 use crate::{Name, RequestId};
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
@@ -14,8 +14,8 @@ const ANNOUNCED_MAX: usize = 100_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Batch {
-    /// The last batch that is known to be stored. A write that failed leaves a hole in the numbers,
-    /// and this tells such a hole from a batch that is only out of sight.
+    /// The number of the last batch that is known to be stored. A failed write leaves a gap in the
+    /// numbers, and this lets a reader tell such a gap from a batch whose hosts it cannot reach.
     pub previous: Option<u64>,
     pub events: Vec<FeedEvent>,
 }
@@ -29,7 +29,8 @@ struct Pending {
 
 pub struct FeedWriter {
     stream: u64,
-    /// A write that failed may still have landed, so a number is never used twice.
+    /// The number of the next batch. No number is used twice, because a write that seemed to fail
+    /// may still have been stored.
     next_number: u64,
     last_stored: Option<u64>,
     queued: Pending,

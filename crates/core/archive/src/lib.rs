@@ -4,8 +4,9 @@
 //! batch of the results feed that holds its result. They are stored in that order, so whoever reads
 //! a result can fetch the replay.
 //!
-//! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the simulator both
-//! drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write went.
+//! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the
+//! simulator both drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write
+//! went.
 
 #![forbid(unsafe_code)]
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.

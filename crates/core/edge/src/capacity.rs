@@ -7,7 +7,8 @@
 use crate::{ConnId, Settings};
 use std::collections::BTreeMap;
 
-/// Spectators and standbys stop at this share of a limit, which leaves room for players who fail over.
+/// Spectators and standbys are refused above this percentage of a limit, which leaves space for
+/// players who fail over.
 pub const NON_PLAYERS_STOP_AT_PERCENT: usize = 85;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,22 +18,23 @@ pub enum Kind {
     Standby,
 }
 
-/// What one client counts as.
+/// The place that one client takes up under the limits.
 #[derive(Clone, Copy)]
 pub struct Claim {
     pub kind: Kind,
     pub has_socket: bool,
-    /// Orders clients by arrival, and is never used twice.
+    /// A number that orders clients by arrival, and is never used twice.
     pub serial: u64,
 }
 
 pub enum Verdict {
     Admit,
-    /// The client may come in once this one has been sent away.
+    /// The client may come in once the connection named here has been disconnected.
     Replace(ConnId),
     Refuse,
 }
 
+/// The clients that count against one limit. Spectators and standbys are kept in order of arrival.
 #[derive(Default)]
 pub struct Pool {
     max: usize,
@@ -43,7 +45,7 @@ pub struct Pool {
 
 impl Pool {
     fn decide(&self, kind: Kind) -> Verdict {
-        // The newest has the least to lose.
+        // The newest client is the one to evict, because it has the least to lose.
         let newest = |clients: &BTreeMap<u64, ConnId>| clients.values().next_back().copied();
         let share = self.max * NON_PLAYERS_STOP_AT_PERCENT / 100;
         let watching = self.players + self.spectators.len();
@@ -73,11 +75,12 @@ impl Capacity {
         }
     }
 
+    /// Decides whether a new client fits under both limits, and who must be evicted if it does not.
     pub fn decide(&self, Claim { kind, has_socket, .. }: Claim) -> Verdict {
         let by_sockets = if has_socket { self.with_sockets.decide(kind) } else { Verdict::Admit };
         match (by_sockets, self.all.decide(kind)) {
             (Verdict::Admit, verdict) | (_, verdict @ Verdict::Refuse) => verdict,
-            // A client with a socket frees a place under both limits.
+            // Evicting a client that has a socket frees a place under both limits.
             (verdict, _) => verdict,
         }
     }

@@ -1,4 +1,4 @@
-//! One client connection: who it is, and how far it has got.
+//! The state of one client connection: who is on it, and what it is to be sent next.
 
 use crate::capacity::Claim;
 use crate::feed::FeedKey;
@@ -14,42 +14,46 @@ use ironfield_protocol::{Seat, Time, TurnNumber, frame};
 pub struct Conn {
     pub state: ConnState,
     pub has_socket: bool,
-    /// The start of a frame that has not all come yet.
+    /// The first bytes of a frame whose rest has not arrived yet.
     pub partial: Vec<u8>,
-    /// Framed messages other than turns and snapshots, to go out first.
+    /// Encoded messages other than turns and snapshots. They go at the front of the next write.
     pub notices: Vec<u8>,
     pub meter: Meter,
     /// Whether the driver has said that there may be bytes which have not been read yet.
     pub is_readable: bool,
     pub heard_at: Time,
     pub wrote_at: Time,
+    /// Since when its socket has been too full to write to, if it is.
     pub blocked_since: Option<Time>,
 }
 
+/// Where a connection is in its life, from its handshake to its close.
 pub enum ConnState {
     Unauthenticated {
         since: Time,
     },
     Admitted(Client),
     Standby(Standby),
-    /// Its notices end in `Bye`.
+    /// A `Bye` is waiting at the end of its notices, and has not been written yet.
     Closing,
-    /// It has been sent `Bye`. Closing a socket that is still being sent to resets it, and the client
-    /// loses what it has not read, so the edge waits a while for the client to close first.
+    /// It has been sent `Bye`. Closing a socket that is still being sent to resets it, and the
+    /// client loses what it has not read, so the edge waits a while for the client to close first.
     Lingering {
         since: Time,
     },
 }
 
-/// A client with a valid ticket.
+/// A player or spectator that has shown a valid ticket.
 pub struct Client {
-    /// The host knows the connection by this claim's serial number, since a `ConnId` is used again.
+    /// Its place under the edge's limits. The host knows the connection by the claim's serial
+    /// number, because a `ConnId` may be reused.
     pub claim: Claim,
     pub feed: FeedKey,
     pub since: Time,
     pub role: Role,
     pub cursor: Cursor,
-    /// Since when it has been behind its match, if it is. Its bulk writes' deadline counts from here.
+    /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts
+    /// from this time.
     pub catching_up_since: Option<Time>,
 }
 
@@ -57,19 +61,20 @@ pub enum Role {
     Player(Box<Player>),
     Spectator {
         view: u64,
-        /// When a sweep first found a turn waiting for it.
+        /// When a sweep first found a turn waiting for it. That turn is being held for a batch.
         batching_since: Option<Time>,
     },
 }
 
 pub struct Player {
     pub seat: Seat,
-    /// `None` until a leader has given it the seat.
+    /// The epoch with which a leader gave it the seat, or `None` until one has.
     pub epoch: Option<Epoch>,
     /// How much more of a snapshot it may upload without being charged for the bytes.
     pub upload_bytes: usize,
     pub unsaved: Unsaved,
-    /// What it says that the outcome was. No turn acknowledges this, so every new leader is sent it.
+    /// The player's account of how the game ended. No turn acknowledges it, so it is sent to every
+    /// new leader.
     pub outcome: Option<Box<[u8]>>,
 }
 
@@ -152,7 +157,7 @@ impl Role {
         }
     }
 
-    /// The class of its new turns and notices.
+    /// The scheduler's class for writing new turns and notices to this client.
     pub fn write_class(&self) -> Class {
         match self {
             Role::Player(_) => Class::Turn,
@@ -161,13 +166,15 @@ impl Role {
     }
 }
 
+/// All of the edge's connections, indexed by [`ConnId`].
 pub struct Conns {
     by_id: Vec<Option<Conn>>,
     sockets: usize,
 }
 
 impl Conns {
-    /// Room that is not used takes no memory, and growing would hold turns up just as a crowd arrives.
+    /// Reserves space for `count` connections at once. Unused space takes no physical memory,
+    /// whereas growing the table would delay turns just as a crowd arrives.
     pub fn with_capacity(count: usize) -> Conns {
         Conns { by_id: Vec::with_capacity(count), sockets: 0 }
     }

@@ -1,7 +1,8 @@
-//! Telling a client that its match is long gone, when the match's whole group is gone too.
+//! Tells a client that its match no longer exists when the match's whole group has been disbanded.
 //!
 //! An edge opens feeds only at leaders, and a disbanded group has none. So when a group has been
-//! without a leader for longer than an election takes, the edge asks the hosts whether it still exists.
+//! without a leader for longer than an election takes, the edge asks the hosts whether it still
+//! exists.
 
 use crate::Edge;
 use crate::feed::{FeedKey, FeedState};
@@ -10,6 +11,7 @@ use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, GroupId, Time};
 use std::time::Duration;
 
+/// How long a feed waits for a leader before the edge asks whether its group still exists.
 const ASK_AFTER: Duration = Duration::from_millis(500);
 
 impl Edge {
@@ -23,7 +25,8 @@ impl Edge {
         }
     }
 
-    /// FetchQueue once for each group in each sweep, however many of its matches are wanted.
+    /// Asks the hosts whether those groups still exist: once for each group in each sweep, however
+    /// many of its matches have clients here.
     pub(crate) fn ask_about_leaderless_groups(&mut self, now: Time) {
         for (cell, group) in std::mem::take(&mut self.leaderless) {
             let working = self.upstreams.values_mut().filter(|it| it.failing_since(now).is_none());

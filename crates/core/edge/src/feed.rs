@@ -1,10 +1,12 @@
-//! All that an edge knows of one room. It outlives the upstream connections and leaders that it is fed by.
+//! A feed is an edge's subscription to one match, and holds all that the edge knows about that
+//! match. It outlives any one leader or upstream connection.
 
 use crate::ConnId;
 use crate::ring::Ring;
 use crate::scheduler::TURN_WAIT_MAX;
 use crate::snapshot_lookups::SnapshotLookups;
 use crate::unsaved::FeedProgress;
+use crate::upstream::SILENT_AFTER;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
@@ -18,30 +20,36 @@ use std::time::Duration;
 
 const SEATS: usize = SEATS_MAX as usize;
 
-/// Enough for a player that was briefly slow. One further behind is served from pages.
+/// How many recent turns a feed keeps in its ring. That is enough for a player that was briefly
+/// slow, and one that is further behind is served from pages.
 const RING_TURNS: usize = 32;
 const RING_BYTES: usize = 32 * 1024;
 
-/// A watched room's ring spans the spectators' delay as well, so each turn crosses the upstream connection once.
+/// The limits on the ring of a match with spectators. That ring also covers the spectator delay, so
+/// that each turn is fetched from the host only once.
 const WATCHED_RING_TURNS_MAX: usize = 8192;
 const WATCHED_RING_BYTES: usize = 512 * 1024;
 
-/// A new feed may be sent a backlog at once. Its clients get this long to read it.
+/// How long the ring may stay large after a feed opens. The leader may send a backlog of turns all
+/// at once, and the clients need time to read it.
 const BACKLOG_KEPT_FOR: Duration = Duration::from_secs(1);
 
-/// A turn this late may have been held up on its way, so it says nothing of what is saved now.
-const STALL: Duration = Duration::from_millis(500);
-
-/// The end of a delayed match owes every spectator the whole delay. A few get it at once. A crowd gets
-/// this many copies of turns in a sweep, some 20 MB a second, and so leaves the link free for players.
+/// How many turns, summed over a match's spectators, one sweep releases from the spectator delay.
+///
+/// When a match ends, every spectator is owed all the turns that the delay was holding back. A few
+/// spectators get them at once. A crowd gets about 20 MB a second, which leaves bandwidth for
+/// players.
 const LIFTED_COPIES: usize = 10_000;
-/// However large the crowd, it has them all in 5 s: the host lets go of an ended match after a minute.
+/// The most sweeps that releasing the delay may take, however large the crowd is. They add up to 5
+/// s, well within the minute for which a host keeps an ended match.
 const LIFTING_SWEEPS_MAX: TurnNumber = 100;
 
-/// A follower hears that a turn is saved anywhere from at once to a heartbeat later.
+/// How much the gap between two relayed turns may exceed the period. A follower may learn that a
+/// turn is saved at once, or only with the next heartbeat.
 const RELAY_JITTER_MAX: Duration =
     GROUP_HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(30));
 
+/// A match with more spectators than this at one edge has their turns written in batches.
 const UNBATCHED_VIEWS_MAX: usize = 32;
 
 /// Where a feed's turns come from.
@@ -51,51 +59,59 @@ pub struct Route {
     pub id: FeedId,
 }
 
+/// Whether a feed is connected to its match's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FeedState {
-    /// No leader is known, or the one that was has said no.
+    /// No leader is known, or the host that was taken for the leader has closed the feed.
     Unrouted {
         retry_at: Time,
     },
+    /// `Open` has been sent to the leader, which has not answered yet.
     Opening(Route),
     Open(Route),
+    /// The leader has refused it for good, and its clients are disconnected with this reason.
     Refused(CloseReason),
 }
 
 pub struct Feed {
     pub match_id: MatchId,
     pub state: FeedState,
-    /// Since when `state` has been as it is, short of `Open`; or since when it has been `Open`.
+    /// If the feed is open, when it opened. Otherwise, since when it has been waiting for a leader.
     pub state_since: Time,
-    /// `None` until it has been opened once.
+    /// The match's settings, or `None` until the feed has been opened once.
     pub spec: Option<MatchSpec>,
     /// Where its first client wants turns to start.
     pub first_wanted: Option<TurnNumber>,
 
+    /// How many turns the match is known to have saved.
     pub head: TurnNumber,
     pub ended: bool,
-    /// How much of the spectators' delay has been lifted since it ended.
+    /// How many turns of the spectator delay have been released since the match ended.
     lifted: TurnNumber,
     pub ring: Ring,
     saved_inputs: [Option<InputSeq>; SEATS],
     last_turn_at: Option<Time>,
-    /// When a follower was last ahead of the leader.
+    /// When a follower last relayed a turn that the leader had not delivered.
     relayed_at: Option<Time>,
+    /// Since when turns have come from the leader without a stall.
     flowing_since: Time,
+    /// How many times the match has been seen to pause or resume.
     pause_changes: u32,
-    /// A turn has come live, and no pause since. Old turns prove nothing: a match that was made from
-    /// a recorded log has them while it waits for its players.
+    /// Whether a new turn has arrived and the match has not paused since. Old turns do not count,
+    /// because a match made from a recorded log has some while it still waits for its players.
     running: bool,
-    /// How late the newest turns were when they reached this edge. That much of their allowance for
-    /// waiting here is gone. It wears off by the 5% of a period that P10 (keeps the rate) allows.
+    /// How late the newest turns were when they reached this edge, which is taken off the time that
+    /// they may wait here. It falls by 5% of a period with each punctual turn, because P10 (keeps
+    /// the rate) allows turns to be that much slower than the match's rate.
     pub lateness: Duration,
 
     pub players: [Option<ConnId>; SEATS],
     /// Standbys that have lately asked for turns.
     pub standbys: [Option<ConnId>; SEATS],
-    /// For each seat, the newest generation of passes that this edge has heard of. The seat's player
-    /// and standby here, if it has them, have tickets of exactly that generation.
+    /// For each seat, the newest generation of passes that this edge has heard of. The seat's
+    /// player and standby here, if it has them, have tickets of exactly that generation.
     pub pass_generations: [PassGeneration; SEATS],
+    /// The spectators, by the serial number in their ticket.
     pub views: FxHashMap<u64, ConnId>,
     /// Clients that can go no further until the host answers.
     pub waiters: BTreeSet<ConnId>,
@@ -152,8 +168,9 @@ impl Feed {
         Some(self.last_turn_at.filter(|_| self.running && !self.ended)? + self.period())
     }
 
-    /// Whether its spectators are few enough to get each turn as it comes. CacheStatus a turn for a batch
-    /// uses up half of what P10 allows it to be late by, which only a crowd's packets are worth.
+    /// Whether its spectators are few enough to get each turn as it comes. Holding a turn for a
+    /// batch uses up half of the lateness that P10 (keeps the rate) allows, which is worth it only
+    /// for a crowd.
     pub fn has_few_views(&self) -> bool {
         self.views.len() <= UNBATCHED_VIEWS_MAX
     }
@@ -171,8 +188,8 @@ impl Feed {
         self.spec.as_ref().map_or(0, |spec| spec.spectator_delay_turns)
     }
 
-    /// How many turns a client may have now. This is the only place that grants a turn or a
-    /// snapshot, so it is all there is to the spectator delay.
+    /// Returns how many of the match's turns a client may see now. Every turn and snapshot that is
+    /// sent is checked against this, so the spectator delay is enforced here alone.
     pub fn visible(&self, to: Urgency) -> TurnNumber {
         match to {
             Urgency::Spectator => {
@@ -182,7 +199,7 @@ impl Feed {
         }
     }
 
-    /// Once a sweep, lets the spectators of an ended match have more of what was kept from them.
+    /// Releases more of the spectator delay if the match has ended. The sweep calls this.
     pub fn lift_delay(&mut self) {
         if self.ended {
             let affordable = (LIFTED_COPIES / self.views.len().max(1)) as TurnNumber;
@@ -191,9 +208,10 @@ impl Feed {
         }
     }
 
-    /// A leader has opened it, and has saved `head` turns.
+    /// Records that a leader has opened the feed, and that the match has `head` saved turns.
     pub fn opened(&mut self, spec: MatchSpec, head: TurnNumber, ended: bool) {
-        // Nobody here was kept waiting for a match that was over before they came.
+        // If the match was over before the feed first opened, no crowd is waiting, so the whole
+        // delay is released at once.
         if ended && self.spec.is_none() {
             self.lifted = spec.spectator_delay_turns;
         }
@@ -206,6 +224,7 @@ impl Feed {
         self.ended && self.ring.first() <= next && self.ring.next() == self.head
     }
 
+    /// Returns what the feed's turns have shown about which of a seat's actions are saved.
     pub fn seen(&self, seat: Seat) -> FeedProgress {
         let Feed { flowing_since, pause_changes, .. } = *self;
         let last_turn_at = self.last_turn_at.unwrap_or_default();
@@ -217,7 +236,7 @@ impl Feed {
         }
     }
 
-    /// `turn` must be the ring's next.
+    /// Adds a turn from the leader, which must be the next one that the ring expects.
     pub fn push(&mut self, now: Time, turn: Turn) {
         self.running |= turn.number() >= self.head;
         for item in turn.items() {
@@ -242,10 +261,13 @@ impl Feed {
         }
         self.ring.push(turn.bytes());
         self.head = self.head.max(self.ring.next());
-        if gap.is_none_or(|gap| gap > self.period() + STALL) {
+        // A turn this late may have been held up on its way, so it says nothing of what is saved
+        // now.
+        if gap.is_none_or(|gap| gap > self.period() + SILENT_AFTER) {
             self.flowing_since = now;
         }
-        // While turns are relayed there is no leader to fetch a page from.
+        // While turns are relayed, the ring keeps more of them, because there is no leader to fetch
+        // a page from.
         if now - self.state_since < BACKLOG_KEPT_FOR || self.is_relayed(now) {
             self.ring.trim(WATCHED_RING_TURNS_MAX, WATCHED_RING_BYTES);
         } else if self.views.is_empty() {
@@ -256,13 +278,14 @@ impl Feed {
         }
     }
 
-    /// The same for a turn from a follower, which is no sign that the leader hears this edge.
+    /// Adds a turn from a follower. Such a turn does not show that the leader is receiving this
+    /// edge's messages, so it restarts `flowing_since`.
     pub fn push_relayed(&mut self, now: Time, turn: Turn) {
         (self.relayed_at, self.flowing_since) = (Some(now), now);
         self.push(now, turn);
     }
 
-    /// Whether a follower is keeping its turns coming in time.
+    /// Whether a follower is relaying the match's turns on time.
     pub fn is_relayed(&self, now: Time) -> bool {
         self.relayed_at.is_some_and(|at| now - at <= self.period() + RELAY_JITTER_MAX)
     }
@@ -271,6 +294,7 @@ impl Feed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FeedKey(pub usize);
 
+/// All of the edge's feeds, which can be found by key, by match, or by the id that a host knows.
 #[derive(Default)]
 pub struct Feeds {
     feeds: Slab<Feed>,
@@ -284,7 +308,7 @@ impl Feeds {
         self.feeds.len()
     }
 
-    /// More than the highest key in use.
+    /// Returns a number that is greater than every key in use.
     pub fn span(&self) -> usize {
         self.feeds.capacity()
     }
@@ -318,7 +342,7 @@ impl Feeds {
         key
     }
 
-    /// The feed must have no route.
+    /// Removes a feed, which must have no route.
     pub fn remove(&mut self, key: FeedKey) {
         self.by_match.remove(&self.feeds.remove(key.0).match_id);
     }
@@ -332,7 +356,8 @@ impl Feeds {
         route
     }
 
-    /// Takes the feed's route away, so that nothing more that comes by it is heard.
+    /// Puts the feed in `state` and returns the route that it had. Messages that still arrive by
+    /// that route are ignored.
     pub fn unroute(&mut self, now: Time, key: FeedKey, state: FeedState) -> Option<Route> {
         let feed = &mut self.feeds[key.0];
         let route = feed.route();

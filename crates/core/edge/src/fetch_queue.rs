@@ -1,20 +1,21 @@
-//! The pages and snapshot parts that an edge wants from one host. Only a few are asked for at once,
-//! because live turns share the upstream connection and would queue behind the answers.
+//! The queue of pages and snapshot parts that an edge needs from one host. Only a few are requested
+//! at a time, because live turns share the upstream connection and would wait behind the answers.
 
+use crate::upstream::ANSWER_TIMEOUT;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{Time, TurnNumber};
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
-use std::time::Duration;
 
-/// Unanswered asks, for players and for spectators: about 1.5 MiB ahead of a live turn at worst.
+/// The most fetches that may be unanswered, for players and for spectators. At worst, their answers
+/// put about 1.5 MiB in front of a live turn.
 const IN_FLIGHT_MAX: [usize; 2] = [16, 6];
 
-/// An ask that finds the queue full is dropped. Its client asks again at the next sweep.
+/// The most fetches that may wait to be sent. Any more are dropped, and the next sweep adds them
+/// again.
 const WAITING_MAX: usize = 32 * 1024;
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
-
+/// A page of old turns, or one part of a snapshot, to be requested from a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fetch {
     Page { feed: FeedId, from: TurnNumber },
@@ -39,10 +40,11 @@ impl Fetch {
 struct Queue {
     waiting: VecDeque<Fetch>,
     in_flight: Vec<(Fetch, Time)>,
-    /// All that are waiting or in_flight.
+    /// Every fetch that is waiting or in flight, so that clients who need the same one share it.
     known: FxHashSet<Fetch>,
 }
 
+/// One host's fetches, with a queue for players and another for spectators.
 #[derive(Default)]
 pub struct FetchQueue {
     queues: [Queue; 2],
@@ -58,7 +60,7 @@ impl FetchQueue {
         }
     }
 
-    /// Notes the answer, and says who was waiting for it.
+    /// Records that a fetch has been answered, and returns the urgency that it was made with.
     pub fn answered(&mut self, fetch: Fetch) -> Urgency {
         for (queue, urgency) in self.queues.iter_mut().zip(URGENCIES) {
             if let Some(index) =
@@ -72,16 +74,21 @@ impl FetchQueue {
         Urgency::Spectator
     }
 
-    /// Frees the places of asks that will never be answered.
+    /// Forgets the fetches that have timed out or whose feed has closed, which frees their places.
     pub fn give_up(&mut self, now: Time, is_open: impl Fn(FeedId) -> bool) {
         for Queue { in_flight, known, .. } in &mut self.queues {
             in_flight.retain(|&(fetch, sent)| {
-                let hopeful = now - sent < FETCH_TIMEOUT && is_open(fetch.feed());
-                hopeful || !known.remove(&fetch)
+                let is_expected = now - sent < ANSWER_TIMEOUT && is_open(fetch.feed());
+                if !is_expected {
+                    known.remove(&fetch);
+                }
+                is_expected
             });
         }
     }
 
+    /// Returns the next request to send, taking players' first. Unless `limited`, there is no limit
+    /// on how many are in flight.
     pub fn next(
         &mut self,
         now: Time,

@@ -1,4 +1,4 @@
-//! What an edge does with a client's bytes, from its first to its last.
+//! Handles the messages that clients send, and admits and disconnects clients.
 
 use crate::capacity::{Claim, Kind, Verdict};
 use crate::conn::{Client, ConnState, Cursor, Player, Role};
@@ -17,19 +17,22 @@ use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{EdgeAddress, MatchId, Time, frame};
 use std::time::Duration;
 
-/// The most that is buffered for a connection that has shown no ticket. A `Hello` is about 100 bytes.
+/// The most that is buffered for a connection that has shown no ticket. A `Hello` is about 100
+/// bytes.
 const HELLO_FRAME_MAX: usize = 512;
 
+/// How long after its `Hello` a client that has had no `Welcome` is sent `Alive`.
 const FIRST_ALIVE_AFTER: Duration = Duration::from_millis(40);
 
-/// Each costs an upstream connection to every one of its hosts.
+/// The most other cells whose matches an edge serves at once. It needs an upstream connection to
+/// every host of each.
 const FOREIGN_CELLS_MAX: usize = 16;
 
-/// The players of one room resume from nearly the same turn. Opening the feed a little before the
-/// first one's spares the others a `Fetch`.
+/// How many turns before its first client's position a new feed starts. The players of one match
+/// resume from nearly the same turn, so this spares the others the fetch of a page.
 const RESUME_MARGIN_TURNS: u32 = 8;
 
-/// Why a client is sent away, and a line for the person who reads its log.
+/// The reason why a client is disconnected, and a line of detail for whoever reads its log.
 pub type Disconnect = (CloseReason, &'static str);
 
 impl Edge {
@@ -65,7 +68,7 @@ impl Edge {
         }
     }
 
-    /// FetchQueue every client to move to one of `edges`, and admits no more.
+    /// Asks every client to move to one of `edges`, and admits no more.
     pub fn drain(&mut self, now: Time, edges: Vec<EdgeAddress>) {
         self.draining = true;
         let message = ServerMessage::Move { edges };
@@ -93,7 +96,7 @@ impl Edge {
                 ConnState::Unauthenticated { .. },
             ) => self.on_standby(now, id, ticket),
             (_, ConnState::Unauthenticated { .. }) => match body {
-                // Whatever else another version changes, its `Hello` starts with these two bytes.
+                // In every version of the protocol, `Hello` starts with a zero and the version.
                 [0, version, ..] if *version != VERSION => Err((CloseReason::BadVersion, "")),
                 _ => Err((CloseReason::Malformed, "the first message must be Hello or Standby")),
             },
@@ -242,10 +245,11 @@ impl Edge {
         self.check_can_serve(now, ticket.match_id).map(|()| ticket)
     }
 
-    /// Sends away the connection that is using the same ticket at this edge, if there is one.
+    /// Disconnects the client that is using the same ticket at this edge, if there is one.
     fn displace_holder(&mut self, now: Time, ticket: Ticket) -> Result<(), Disconnect> {
         let feed = self.feeds.of_match(ticket.match_id).map(|key| &self.feeds[key]);
-        // Asking the host afresh would take the end of the match from those who are still watching.
+        // Replacing this refused feed would disconnect the clients who are still reading the end of
+        // the match from it.
         if let Some(Feed { state: FeedState::Refused(why), ended: true, .. }) = feed
             && feed.is_some_and(Feed::has_clients)
         {
@@ -261,7 +265,7 @@ impl Edge {
         Ok(())
     }
 
-    /// Exchanges the place that a connection holds for one of another kind, and sends away whoever
+    /// Gives up the place that a connection holds, takes one of the given kind, and evicts whoever
     /// must make way for it. The caller gives the connection its new state.
     pub(crate) fn claim_place(
         &mut self,
@@ -271,7 +275,8 @@ impl Edge {
     ) -> Result<Claim, Disconnect> {
         self.release(now, id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        // A player may send a burst at once, whatever its handshakes cost.
+        // The meter starts afresh, so that a player may send a burst at once whatever its
+        // handshakes cost.
         conn.meter = Meter::default();
         let claim = Claim { kind, has_socket: conn.has_socket, serial: self.next_serial };
         self.next_serial += 1;
@@ -323,7 +328,7 @@ impl Edge {
         Ok(())
     }
 
-    /// Finds the room's feed, or makes one that the caller must open.
+    /// Finds the match's feed, or makes one that the caller must open.
     pub(crate) fn feed_for(&mut self, now: Time, match_id: MatchId, start: Start) -> FeedKey {
         self.feeds.of_match(match_id).unwrap_or_else(|| {
             let first_wanted = match start {
@@ -334,8 +339,9 @@ impl Edge {
         })
     }
 
-    /// A newcomer gets an answer of its own. If it joined a refused feed, a crowd that kept trying
-    /// would never let that feed be swept away, and nobody could come in here again.
+    /// Removes the match's feed if the leader has refused it, so that a new client causes a new
+    /// request. If new clients joined the refused feed, a crowd that kept retrying would keep that
+    /// feed alive, and nobody could join the match at this edge again.
     fn drop_refused_feed(&mut self, now: Time, match_id: MatchId) {
         let Some(key) = self.feeds.of_match(match_id) else { return };
         let feed = &self.feeds[key];
@@ -349,7 +355,7 @@ impl Edge {
         self.feeds.remove(key);
     }
 
-    /// Says `Bye`, after whatever the client has been sent already.
+    /// Disconnects a client: frees its place, and queues a `Bye` behind its other notices.
     pub(crate) fn disconnect(&mut self, now: Time, id: ConnId, why: CloseReason, detail: &str) {
         self.release(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };

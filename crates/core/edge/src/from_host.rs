@@ -1,4 +1,4 @@
-//! What an edge does with each message from a host.
+//! Handles the messages that hosts send to an edge.
 
 use crate::conn::{Client, Cursor};
 use crate::feed::{FeedKey, FeedState, Route};
@@ -12,11 +12,13 @@ use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
-/// A leader that said no may lead after all, with no new term: a handover can fail.
+/// How long a feed waits before it tries again at a host that closed it. A host that was handing
+/// over its leadership may keep it after all, and then no new term is announced.
 const REOPEN_AFTER: Duration = Duration::from_millis(200);
 
 impl Edge {
-    /// Takes one frame's body from `host`. After an error the driver must close that upstream connection.
+    /// Takes one frame's body from `host`. After an error the driver must close that upstream
+    /// connection.
     pub fn upstream_frame(
         &mut self,
         now: Time,
@@ -60,7 +62,7 @@ impl Edge {
         };
         match self.feed_at(host, id) {
             Some(key) => self.on_feed_message(now, key, Route { host, id }, message),
-            // It crossed a `Close`.
+            // The edge closed the feed while this message was on its way.
             None => Ok(()),
         }
     }
@@ -103,7 +105,8 @@ impl Edge {
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });
-                // After an empty page, its waiters ask again at their next sweep.
+                // An empty page wakes nobody. The clients that need it request it again at the next
+                // sweep.
                 if !turns.is_empty() {
                     self.pages.insert(now, self.feeds[key].match_id, from, turns)?;
                     self.counts.pages_received += 1;
@@ -157,7 +160,9 @@ impl Edge {
                 FeedState::Unrouted { retry_at: now + REOPEN_AFTER }
             }
             FeedCloseReason::NoSuchMatch => FeedState::Refused(CloseReason::NoSuchMatch),
-            // The player may have come after the feed was asked for in the name of spectators.
+            // The feed may have been requested for spectators, before a player joined it. It is
+            // requested again with a player's urgency, so that the player does not share their
+            // refusal.
             FeedCloseReason::Overloaded if self.feeds[key].has_players() => {
                 FeedState::Unrouted { retry_at: now + REOPEN_AFTER }
             }
@@ -180,13 +185,14 @@ impl Edge {
         Ok(())
     }
 
+    /// Queues a write for each client that should get the feed's newest turn at once.
     pub(crate) fn pass_on_newest_turn(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
         let since = now - feed.lateness;
         for conn in feed.players.into_iter().chain(feed.standbys).flatten() {
             self.scheduler.push(Class::Turn, Work::Write(conn), since);
         }
-        // A crowd is left to the sweep, which spreads it out in time.
+        // The sweep writes to a crowd of spectators, which spreads those writes out in time.
         if feed.has_few_views() {
             for &conn in feed.views.values() {
                 self.scheduler.push(Class::Spectator, Work::Write(conn), since);
@@ -198,10 +204,11 @@ impl Edge {
         let feed = &self.feeds[key];
         let Some(id) = feed.player(seat) else { return };
         let Some(conn) = self.conns.get_mut(id) else { return };
-        // Before its `Welcome`, the request was meant for the connection that it displaced.
+        // If the player has had no `Welcome` yet, the request was meant for the connection that it
+        // displaced.
         let welcomed = conn.client().filter(|client| !matches!(client.cursor, Cursor::Welcome(_)));
         let Some(player) = welcomed.and_then(|client| client.role.player()) else { return };
-        // LZ4 may make a state a little longer.
+        // The allowance is twice the limit, because LZ4 can make a game state longer than it was.
         player.upload_bytes = feed.spec.as_ref().map_or(0, |s| s.snapshot_bytes_max as usize * 2);
         conn.notify(&ServerMessage::UploadWanted { turn });
         self.scheduler.push(Class::Turn, Work::Write(id), now);
@@ -231,7 +238,7 @@ impl Edge {
         }
     }
 
-    /// The player in `seat`, if it is still the connection that the host means.
+    /// Returns the player in `seat`, if it is still the connection that the host knows by `serial`.
     fn seated(&mut self, key: FeedKey, seat: Seat, serial: u64) -> Option<(ConnId, &mut Client)> {
         let id = self.feeds[key].player(seat)?;
         Some((id, self.conns.client(id).filter(|client| client.claim.serial == serial)?))

@@ -16,13 +16,16 @@ use ironfield_protocol::Time;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
 
-/// The most connections that one address may have waiting: a third of a second of handshakes.
+/// The most connections that one address may have waiting. Their handshakes take about a third of a
+/// second.
 const WAITING_PER_ADDRESS_MAX: usize = 1024;
 
-/// An honest crowd shows its first ticket well within this many reads, even if all of its first
-/// messages are served before any of its second.
+/// How many reads an address gets without showing a ticket before it drops to the lowest class. An
+/// honest crowd shows its first ticket well before that, even if every connection's first message
+/// is read before any second one.
 const READS_WITHOUT_TICKET_MAX: usize = 3 * WAITING_PER_ADDRESS_MAX;
 
+/// One connection's entry in the gate.
 struct Place {
     source: Source,
     arrived: Time,
@@ -30,6 +33,7 @@ struct Place {
     order: u64,
 }
 
+/// The connections in the gate that come from one address.
 #[derive(Default)]
 struct Address {
     /// Connections that wait for the edge to read them. The first is in the scheduler.
@@ -51,7 +55,7 @@ impl Address {
 pub struct Gate {
     places: BTreeMap<ConnId, Place>,
     addresses: BTreeMap<Source, Address>,
-    /// The addresses that hold places, by how many.
+    /// The addresses that hold places, ordered by how many they hold.
     by_size: BTreeSet<(usize, Source)>,
     next_order: u64,
 }
@@ -77,14 +81,14 @@ impl Gate {
         true
     }
 
-    /// The connection that should make way for another. A handshake that has begun is given up
-    /// only if the client has been silent for longer than any other of its address.
+    /// Chooses a connection to evict, from the address that holds the most places. It is the one
+    /// that has been silent for longest, or else the last in that address's queue.
     pub fn victim(&self) -> Option<ConnId> {
         let address = &self.addresses[&self.by_size.last()?.1];
         address.idle.values().next().or(address.waiting.values().next_back()).copied()
     }
 
-    /// The connection has bytes to be read, and joins its address's queue.
+    /// Puts a connection that has bytes to be read at the back of its address's queue.
     pub fn queue_read(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
         let order = self.take_order();
         let Some((place, address)) = self.find(conn) else { return };
@@ -96,7 +100,7 @@ impl Gate {
         }
     }
 
-    /// The connection is being read, so the next of its address takes its turn in the scheduler.
+    /// Notes that the connection is being read, and schedules the next one from its address.
     pub fn begin_read(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
         let order = self.take_order();
         let Some((place, address)) = self.find(conn) else { return };
@@ -109,7 +113,8 @@ impl Gate {
         }
     }
 
-    /// The connection has shown a valid ticket, which clears its address of suspicion.
+    /// Notes that the connection has shown a valid ticket, which gives its address the usual
+    /// priority back.
     pub fn authenticated(&mut self, conn: ConnId) {
         let Some(Place { source, .. }) = self.places.get(&conn) else { return };
         for is_verified in [false, true] {
@@ -163,7 +168,8 @@ impl Gate {
     }
 }
 
-/// One subscriber has a whole /64 of IPv6 addresses, so all of those count as one address.
+/// Returns the address that a source counts as. One IPv6 subscriber has a whole /64, so all of that
+/// counts as one address.
 fn subscriber(source: Source) -> Source {
     let ip = match source.ip.to_canonical() {
         IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),

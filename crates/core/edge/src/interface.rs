@@ -19,12 +19,12 @@ pub struct Source {
     pub is_verified: bool,
 }
 
-/// What a connection's bytes travel on.
+/// Whether a connection has a socket of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SocketKind {
     /// A socket of its own, which takes one of the process's descriptors.
     Dedicated,
-    /// The thread's UDP socket.
+    /// The thread's UDP socket, which all of its UDP clients share.
     Shared,
 }
 
@@ -57,7 +57,7 @@ pub enum Job {
     Transmit,
 }
 
-/// The message for a connection that [`Edge::accept`](crate::Edge::accept) has no room for.
+/// The message for a connection that [`Edge::accept`](crate::Edge::accept) has no place for.
 pub fn refusal() -> Vec<u8> {
     let mut bytes = Vec::new();
     let detail = "too many connections have shown no ticket";
@@ -65,30 +65,35 @@ pub fn refusal() -> Vec<u8> {
     bytes
 }
 
+/// What the driver must do to an upstream connection, from
+/// [`Edge::poll_upstream`](crate::Edge::poll_upstream).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UpstreamEffect {
     /// Send the frames in the caller's buffer.
     Send,
-    /// The host has stopped answering, and the edge has forgotten the upstream connection. Close it and dial again.
+    /// The host has stopped answering, and the edge has forgotten the upstream connection. Close it
+    /// and dial again.
     Reset,
 }
 
+/// The limits of one edge thread.
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub cell: CellId,
-    /// Players, spectators and standbys together.
+    /// The most players, spectators and standbys together.
     pub clients_max: usize,
-    /// Those of them that have a socket of their own.
+    /// The most of those that may have a socket of their own.
     pub socket_clients_max: usize,
-    /// Sockets of every kind, including those that are opening or closing.
+    /// The most client sockets, including those that are opening or closing.
     pub sockets_max: usize,
-    /// Connections that have shown no ticket yet.
+    /// The most connections that may be waiting to show a ticket.
     pub unauthenticated_max: usize,
     /// The least time between two writes of players' actions to one upstream connection.
     pub upstream_batch: Duration,
     pub page_cache_bytes: usize,
     pub snapshot_cache_bytes: usize,
-    /// Whether live turns go before other work. Turning this off is only of use to measure it.
+    /// Whether the scheduler puts live turns before other work, and fetches from hosts are limited.
+    /// It is turned off only to measure what that gains.
     pub budgets: bool,
 }
 
@@ -108,6 +113,7 @@ impl Default for Settings {
     }
 }
 
+/// An edge thread's metrics: first the gauges, and then the counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     pub players: usize,
@@ -128,7 +134,7 @@ pub struct Stats {
     pub player_turns: u64,
     /// Writes of turns to players that began after their deadline, because the thread was behind.
     pub turns_overdue: u64,
-    /// Connections without a ticket that were closed to make room for others.
+    /// Connections without a ticket that were closed to make space for others.
     pub evicted: u64,
     /// Times that a connection was left unread because it had sent too much.
     pub reads_throttled: u64,
@@ -138,7 +144,7 @@ pub struct Stats {
     pub turns_relayed: u64,
     /// Times that a player asked its standby here for turns that were late elsewhere.
     pub standby_fetches: u64,
-    /// Turns sent in answer to those.
+    /// Turns that standbys sent in answer to those requests.
     pub standby_turns: u64,
     pub inputs_taken: u64,
     pub inputs_refused: u64,
@@ -146,10 +152,10 @@ pub struct Stats {
     pub snapshots_received: u64,
     pub feeds_opened: u64,
     pub welcomed: u64,
-    /// Clients sent away because this edge could not reach their match.
+    /// Clients disconnected because this edge could not reach their match.
     pub unreachable: u64,
-    /// Clients sent away because this edge was full.
+    /// Clients disconnected because this edge was full.
     pub overloaded: u64,
-    /// Clients sent away for a bad ticket, a bad message, or silence.
+    /// Clients disconnected for a bad ticket, a bad message, or silence.
     pub rejected: u64,
 }

@@ -1,14 +1,15 @@
 //! The edge holds client connections so that hosts need not, and hides a host's failover from them.
 //!
-//! For each room that it has clients in, it keeps one *feed* open at the room's leader. A client is
-//! a cursor into that feed's recent turns, or into cached pages of older ones, so a slow reader
-//! costs no memory. What a player has sent and not seen saved is held here, and sent again to the
-//! next leader.
+//! For each match that it has clients in, the edge keeps one *feed*, which is a subscription to the
+//! match's turns at its leader. The edge queues no turns for a client. It keeps only the client's
+//! position in the feed's recent turns, or in cached pages of older ones, so a slow reader costs no
+//! memory. Whatever a player has sent is kept here until it is saved, and is sent again if the
+//! leader changes.
 //!
-//! There is no I/O, clock or randomness in this crate. A driver reports what its sockets have ready,
-//! calls [`Edge::tick`] every few milliseconds, and then performs each [`Edge::next_task`] and
-//! drains [`Edge::poll_upstream`]. Three modules control load: `scheduler` orders the work, `meter`
-//! limits each connection, and `gate` limits callers that have shown no ticket.
+//! There is no I/O, clock or randomness in this crate. A driver reports what its sockets have
+//! ready, calls [`Edge::tick`] every few milliseconds, and then performs each [`Edge::next_task`]
+//! and drains [`Edge::poll_upstream`]. Three modules control load: `scheduler` orders the work,
+//! `meter` limits each connection, and `gate` limits callers that have shown no ticket.
 
 #![forbid(unsafe_code)]
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
@@ -43,11 +44,13 @@ pub use capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use interface::{
     ConnId, Job, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,
 };
+pub use sweep::SWEEP;
 
 use ironfield_protocol::ticket::{Grant, TicketKeys};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, PassGeneration, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The whole state of one edge thread. Each module of this crate adds the methods for one subject.
 pub struct Edge {
     settings: Settings,
     keys: TicketKeys,
@@ -61,7 +64,7 @@ pub struct Edge {
     /// Connections that have been sent `Bye` and have not closed yet, oldest first.
     lingering: BTreeSet<(Time, ConnId)>,
     capacity: capacity::Capacity,
-    /// A ticket is good for one standby at a time.
+    /// The standby that is using each ticket. A ticket is good for one standby at a time.
     standbys: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
     next_serial: u64,
 
@@ -71,17 +74,22 @@ pub struct Edge {
 
     upstreams: BTreeMap<NodeId, upstream::Upstream>,
     leaders: BTreeMap<(CellId, GroupId), routing::Leader>,
-    /// The groups that this sweep has found to be wanted, and long without a leader.
+    /// The groups that clients are waiting for and that have had no leader for a while. The hosts
+    /// are asked about them at the end of the sweep.
     leaderless: BTreeSet<(CellId, GroupId)>,
-    /// Since the last tick, who has relayed a turn of each group before its leader sent it.
+    /// For each group, the follower that has relayed a turn ahead of the leader since the last
+    /// tick.
     followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
     /// Other cells that this edge has served a match of, and when it last did.
     foreign_cells: BTreeMap<CellId, Time>,
 
+    /// How far the current sweep has got.
     sweep: sweep::Sweep,
+    /// Whether some host of this edge's own cell answers, and hears from the other hosts.
     is_cell_reachable: bool,
     draining: bool,
     short_of_memory: bool,
+    /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
     counts: Stats,
 }
 
@@ -115,17 +123,19 @@ impl Edge {
         }
     }
 
-    /// Tickets are checked once, at `Hello`, so new keys disturb nobody who is connected.
+    /// Replaces the keys that verify tickets. A ticket is checked only once, at `Hello`, so this
+    /// disturbs nobody who is connected.
     pub fn set_keys(&mut self, keys: TicketKeys) {
         self.keys = keys;
     }
 
-    /// The wall clock, which decides nothing but whether a ticket has expired.
+    /// Sets the wall clock, which is used only to decide whether a ticket has expired.
     pub fn set_unix_s(&mut self, unix_s: u64) {
         self.unix_s = unix_s;
     }
 
-    /// While the driver's buffers are over their budget, new spectators are turned away.
+    /// Says whether the driver's buffers are over their budget. While they are, only players are
+    /// admitted.
     pub fn set_short_of_memory(&mut self, short: bool) {
         self.short_of_memory = short;
     }

@@ -1,11 +1,13 @@
 //! The meter limits how much of an edge one connection can use by sending to it.
 //!
-//! It is a leaky bucket of time. A connection is charged for the raw bytes that it sends, below TLS
-//! and WebSocket, so padding and empty frames cost as much as data. It is also charged for each
-//! message, and for the processor time that its reads took, which covers whatever else is dear.
+//! It is a leaky bucket that is filled with time. A connection is charged for the raw bytes that it
+//! sends, below TLS and WebSocket, so padding and empty frames cost as much as data. It is also
+//! charged for each message, and for the processor time that its reads took, which covers any other
+//! expensive work.
 //!
 //! A connection that is over its limit is left unread for a while, and is never closed for it.
-//! Honest players send their hardest bursts just after a failover, the worst moment to be wrong.
+//! Honest players send their biggest bursts just after a failover, when closing one by mistake
+//! would do the most harm.
 
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -16,7 +18,8 @@ const BURST: Duration = Duration::from_secs(1);
 /// Processor time is charged this many times over, so a connection gets at most 2% of a thread.
 const TIME_MULTIPLIER: u32 = 50;
 
-/// A read that seems longer than this was probably interrupted, which is not the client's doing.
+/// The most time that one read is charged for. A read that seems longer was probably interrupted by
+/// another thread, which is not the client's fault.
 const READ_TIME_MAX: Duration = Duration::from_millis(2);
 
 /// What a connection is charged, which depends on who it has shown itself to be.
@@ -27,18 +30,20 @@ pub struct Rates {
 }
 
 impl Rates {
-    /// 500 KB a second is twice the most that a match lets into its turns. The 5,000 messages a
-    /// second are for a player that reports hashes while it catches up.
+    /// A player may send 500 KB a second, which is twice the most that a match lets into its turns.
+    /// It may send 5,000 messages a second, because it reports many hashes while it catches up.
     pub const PLAYER: Rates =
         Rates { per_byte: Duration::from_micros(2), per_message: Duration::from_micros(200) };
 
-    /// Anybody else needs 16 KB for its handshakes, and then has nothing to say but `Ping`.
+    /// Anybody else may send 16 KB and 20 messages a second. That is enough for the handshakes,
+    /// after which a spectator sends only `Ping`.
     pub const OTHER: Rates =
         Rates { per_byte: Duration::from_micros(60), per_message: Duration::from_millis(50) };
 }
 
 #[derive(Default)]
 pub struct Meter {
+    /// The time by which the charges so far will have drained from the bucket.
     paid_until: Time,
 }
 

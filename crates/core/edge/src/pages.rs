@@ -1,4 +1,5 @@
-//! Runs of old turns, fetched from a host once and shared by every client that needs them.
+//! The cache of pages. A page is a run of old turns, which is fetched from a host once and shared
+//! by every client that needs it.
 
 use crate::ring::Ring;
 use ironfield_protocol::frame::{self, Malformed};
@@ -6,17 +7,20 @@ use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// Long enough for a crowd to share a page, short enough that an idle edge gives the memory back.
+/// How long a page is kept. That is long enough for a crowd to share it, and short enough that an
+/// idle edge soon gives the memory back.
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
-/// What a page costs besides its bytes, so that many tiny ones also meet the budget.
+/// The memory that a page is counted as using besides its turns, so that many tiny pages cannot
+/// exceed the cache's budget.
 const PAGE_OVERHEAD_BYTES: usize = 256;
 
 type Key = (MatchId, TurnNumber);
 
 pub struct Pages {
     pages: BTreeMap<Key, Ring>,
-    /// Oldest first. A page that is missed after it went is only fetched again.
+    /// The pages in order of arrival, which is the order of eviction. A page that is needed after
+    /// its eviction is simply fetched again.
     arrivals: VecDeque<(Time, Key)>,
     bytes: usize,
     bytes_max: usize,
@@ -35,6 +39,7 @@ impl Pages {
         self.bytes
     }
 
+    /// Returns a page that contains `turn`, if the cache has one.
     pub fn holding(&self, match_id: MatchId, turn: TurnNumber) -> Option<&Ring> {
         // Pages start anywhere and may overlap, but one that starts at `turn` is always found.
         let (_, page) = self.pages.range((match_id, 0)..=(match_id, turn)).next_back()?;

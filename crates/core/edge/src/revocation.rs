@@ -2,8 +2,8 @@
 //!
 //! The leader alone decides who holds a seat, and ignores whatever comes with a revoked pass. The
 //! edge's part is to stop sending such a connection turns, and to keep it from displacing the
-//! seat's new player here. It learns of a revocation from the leader, or from a newer ticket: one is
-//! signed only after the revocation of those before it is saved.
+//! seat's new player here. It learns of a revocation from the leader, or from a newer ticket: one
+//! is signed only after the revocation of those before it is saved.
 
 use crate::Edge;
 use crate::feed::FeedKey;
@@ -11,11 +11,13 @@ use crate::from_client::Disconnect;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::{PassGeneration, Seat, Time};
 
-/// Clients that are already shipped know no other reason that means "get a new pass".
+/// What a revoked connection is told. It is `BadTicket` because clients that have already shipped
+/// know no other reason that means "get a new pass".
 const REVOKED: Disconnect = (CloseReason::BadTicket, "an official has revoked this pass");
 
 impl Edge {
-    /// Checks a seat's ticket against what the feed knows, and lets the feed learn from it.
+    /// Refuses a ticket that is older than the seat's known generation. A newer ticket revokes the
+    /// older ones.
     pub(crate) fn check_generation(
         &mut self,
         now: Time,
@@ -32,7 +34,7 @@ impl Edge {
     }
 
     /// Notes that the seat's passes below `generation` are revoked. Whoever is on the feed for that
-    /// seat came with a ticket of the generation known until now, and is sent away.
+    /// seat came with a ticket of the generation known until now, and is disconnected.
     pub(crate) fn revoke_below(
         &mut self,
         now: Time,

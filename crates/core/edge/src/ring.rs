@@ -1,4 +1,5 @@
-//! A room's most recent turns, each already framed for a client, so that sending one is a copy.
+//! A run of consecutive turns, each already encoded as a message to a client, so that sending one
+//! is only a copy. It holds a feed's most recent turns, or one page of old ones.
 
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{TurnNumber, frame};
@@ -50,8 +51,8 @@ impl Ring {
         }
     }
 
-    /// Appends turns `from..until` until `out` is `out_max` long, and returns the first left out.
-    /// `from` must not be before the ring's first turn.
+    /// Appends the turns `from..until` to `out`, stopping early once `out` is `out_max` bytes long.
+    /// Returns the first turn that was left out. `from` must not be before the ring's first turn.
     pub fn copy(
         &self,
         from: TurnNumber,

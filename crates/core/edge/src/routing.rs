@@ -1,4 +1,4 @@
-//! Keeps every feed open at its room's leader, as upstream connections and leaders come and go.
+//! Keeps every feed open at its match's leader, as upstream connections and leaders come and go.
 
 use crate::feed::{FeedKey, FeedState, Route};
 use crate::second_path::RelayRequest;
@@ -8,6 +8,7 @@ use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
+/// The host that claims to lead a group, with the highest term that this edge has heard of.
 #[derive(Clone, Copy)]
 pub struct Leader {
     pub host: NodeId,
@@ -31,7 +32,8 @@ impl Edge {
         }
     }
 
-    /// The next thing to do to an upstream connection. For `Send`, `out` is replaced with the frames.
+    /// Returns the next thing that the driver must do to an upstream connection. For `Send`, `out`
+    /// is replaced with the frames.
     pub fn poll_upstream(
         &mut self,
         now: Time,
@@ -70,7 +72,8 @@ impl Edge {
             let waiting_since = self.leaderless_since(now, key).unwrap_or(now);
             self.close_feed(now, key);
             self.open_feed(now, key);
-            // A leader that answers is worth waiting for afresh. One that does not is not.
+            // If the new leader is answering, the clients' wait for a leader starts again. If it is
+            // not, the time that they have already waited still counts.
             let is_heard = self.upstreams[&host].failing_since(now).is_none();
             self.feeds[key].state_since = if is_heard { now } else { waiting_since };
         }
@@ -92,8 +95,8 @@ impl Edge {
         else {
             return;
         };
-        // What is written to a stalled upstream connection may arrive much later, and unseat a player that has
-        // moved on by then.
+        // What is written to a stalled upstream connection may arrive much later, and unseat a
+        // player that has moved on by then.
         if self.upstreams[&host].failing_since(now).is_some() {
             return;
         }
@@ -108,7 +111,8 @@ impl Edge {
         standbys.into_iter().flatten().for_each(|conn| self.forward_again(now, conn));
     }
 
-    /// FetchQueue for a player's seat, and sends all that it has not seen saved.
+    /// Asks the leader for a player's seat, and resends every action of the player that is not
+    /// known to be saved.
     pub(crate) fn attach(&mut self, now: Time, conn: ConnId) {
         let Some(client) = self.conns.client(conn) else { return };
         let feed = &self.feeds[client.feed];
@@ -116,7 +120,8 @@ impl Edge {
         let upstream =
             self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
         let (seat, epoch) = (player.seat, player.epoch);
-        // A host that speaks only format 1 leads no match with a reissued seat, so it loses nothing.
+        // Format 1 has no generations. A host that speaks only that format leads no match with a
+        // reissued seat, so it does not need one.
         let generation = Needs::<2>::met_by(upstream.format)
             .map(|_| feed.pass_generations[seat.index()])
             .unwrap_or_default();

@@ -1,12 +1,14 @@
 //! The scheduler decides what an edge thread does next when it has more to do than time to do it.
 //!
-//! Every piece of work has a [`Class`] and a deadline. The thread works in short passes, between
-//! which its driver polls the sockets. The first half of a pass goes strictly by class. The second
-//! half goes first to any class that has work past its deadline, so that no class starves.
+//! Every piece of work has a [`Class`] and a deadline. The thread works in short time slices,
+//! between which its driver polls the sockets. The first half of a slice goes strictly by class.
+//! The second half goes first to any class that has work past its deadline, so that no class
+//! starves.
 //!
 //! An overloaded thread needs no separate mechanism to coalesce writes. A queued write names only a
-//! connection, and carries all that the client is owed when its time comes. A turn may wait a little
-//! longer than the usual period, so under pressure two turns share a packet and cost half as much.
+//! connection, and carries all that the client is owed when its time comes. A turn may wait a
+//! little longer than the usual period, so under pressure two turns share a packet and cost half as
+//! much.
 
 use crate::{ConnId, Job};
 use ironfield_protocol::Time;
@@ -26,7 +28,8 @@ pub const TURN_WAIT_MAX: Duration = Duration::from_millis(110);
 /// a full edge makes two, which displace each other and keep the edges full.
 const RESUME_WAIT_MAX: Duration = Duration::from_millis(150);
 
-/// The same for a spectator that is catching up, to which P13 (late joiners) gives 10 s.
+/// How long a spectator that is catching up may wait before it takes time from other work. P13
+/// (late joiners) gives it 10 s in all.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// The kinds of work, most urgent first.
@@ -74,8 +77,8 @@ pub enum Work {
     Job(Job),
 }
 
-/// Work in the order in which it was queued. Taking it in that order, and not by deadline, keeps
-/// one client with an old deadline and much to do from holding up the rest of its class.
+/// One class's work, first in, first out. If it were ordered by deadline, one client with an old
+/// deadline and much to do would hold up the rest of its class.
 #[derive(Default)]
 struct Queue {
     entries: VecDeque<(Class, Work, Time)>,
@@ -100,7 +103,7 @@ impl Queue {
 
 #[derive(Default)]
 pub struct Scheduler {
-    /// Without priorities all work shares one queue. That is only of use to measure what they gain.
+    /// Whether all work shares one queue. That is done only to measure what the classes gain.
     ignores_classes: bool,
     queues: [Queue; Class::ALL.len()],
     /// For each connection, one bit for each kind of work that it has queued in each class.
@@ -127,7 +130,7 @@ impl Scheduler {
         }
     }
 
-    /// Returns the work to do now. `None` ends the pass, and the next call begins another.
+    /// Returns the work to do now. `None` ends the time slice, and the next call begins another.
     pub fn pop(&mut self, now: Time) -> Option<(Class, Work)> {
         let began = *self.slice_began.get_or_insert(now);
         let chosen = self.choose(now, now - began);
@@ -162,7 +165,7 @@ impl Scheduler {
         waiting.next().map(|(class, _)| class)
     }
 
-    /// Where it is noted whether this work is queued in this class.
+    /// Returns the word, and the bit in it, that say whether this work is queued in this class.
     fn flag(&mut self, class: Class, work: Work) -> (&mut u16, u16) {
         let (conn, bit) = match work {
             Work::Job(job) => return (&mut self.queued_jobs, 1 << job as u8),
@@ -185,7 +188,7 @@ mod tests {
         Time::ZERO + Duration::from_millis(ms)
     }
 
-    /// The classes that are served in a pass that begins at `ms`, if each task takes 1 ms.
+    /// The classes that are served in a time slice that begins at `ms`, if each task takes 1 ms.
     fn time_slice(scheduler: &mut Scheduler, ms: u64) -> Vec<Class> {
         (ms..).map_while(|ms| scheduler.pop(at(ms))).map(|(class, _)| class).collect()
     }

@@ -1,31 +1,40 @@
-//! A second path for turns: while the upstream connection to a leader is stalled, a follower relays them.
+//! A second path for turns: while the upstream connection to a leader is stalled, a follower relays
+//! them.
 //!
 //! Most late turns are late at the leader, or the leader is dead, and then no follower has them
-//! either. So an alarm asks for just one room of the group, from every other host. Only a host that
-//! answers with a turn that the leader has not delivered is asked for the rest, and is asked again
-//! for as long as it stays ahead. Nothing needs calling off: what was asked for lapses.
+//! either. So when a turn is overdue, the edge asks the other hosts to relay just one match of the
+//! group. If a host answers with a turn that the leader has not delivered, the edge asks it for the
+//! group's other matches, and asks again for as long as it stays ahead. Relaying never needs to be
+//! cancelled, because each request expires.
 //!
-//! Inputs have no second path. If they wait too long, their players are sent to another edge.
+//! Inputs have no second path from this edge. If they wait too long, their players are disconnected
+//! and move to another edge.
 
 use crate::Edge;
 use crate::feed::{Feed, FeedKey};
-use crate::upstream::Upstream;
+use crate::sweep::RELAYED_FOR_MAX;
+use crate::upstream::{PING_EVERY, Upstream};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, RELAY_LEASE, ToHost};
 use ironfield_protocol::{NodeId, Time, TurnNumber};
 use std::time::Duration;
 
-/// How late a turn must be, and for how long its upstream connection silent. With a sweep and two round trips on
-/// top, the turn is still well within the 250 ms of P10.
+/// How late a turn must be, and how long its leader must have been silent, before followers are
+/// asked for it. Even with a sweep and two round trips on top, the turn arrives well within the 250
+/// ms of P10 (keeps the rate).
 const ALARM_AFTER: Duration = Duration::from_millis(50);
 
-/// By now a stall has ended, or the clients have been sent away.
-const ALARM_UNTIL: Duration = Duration::from_millis(1500);
+/// How late a turn may be and still be asked for. By then the stall has ended, or its clients have
+/// been disconnected: `RELAYED_FOR_MAX` counts from a ping, which may follow the stall by one
+/// interval.
+const ALARM_UNTIL: Duration = RELAYED_FOR_MAX.saturating_add(PING_EVERY);
 
-/// Twice the time that a follower may take to hear that a turn is saved.
+/// The least time between two relay requests for one group. It is twice the time that a follower
+/// may take to learn that a turn is saved.
 const ASK_AGAIN_AFTER: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
 
-// A relayed turn renews the lease, and at the lowest rate the next is a second away.
+// Each relayed turn makes the edge renew its request. At the lowest turn rate the next turn is a
+// second away, and the request must not expire before then.
 const _: () = assert!(RELAY_LEASE.as_millis() > 1000 + ASK_AGAIN_AFTER.as_millis());
 
 /// What was last asked of one group's followers, and when.
@@ -37,7 +46,7 @@ pub enum RelayRequest {
 }
 
 impl Edge {
-    /// Looks for a follower that has the feed's next turn, if a stalled upstream connection may be keeping it.
+    /// Asks the other hosts for the feed's next turn, if it is overdue and its leader is silent.
     pub(crate) fn seek_overdue_turn(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
         let Some(due) = feed.next_turn_due() else { return };
@@ -81,8 +90,9 @@ impl Edge {
         self.pass_on_newest_turn(now, key);
     }
 
-    /// FetchQueue each follower that has been ahead of a silent leader for its whole group. This waits for
-    /// a tick, when every upstream connection has been read: an edge that was held up may read the follower first.
+    /// Asks each follower that has been ahead of a silent leader to relay its whole group. This is
+    /// done at a tick, after every upstream connection has been read. An edge that was itself
+    /// stalled may read a follower's turn first while the leader's is waiting unread.
     pub(crate) fn follow_those_ahead(&mut self, now: Time) {
         while let Some(((cell, group), follower)) = self.followers_ahead.pop_first() {
             let Some(leader) = self.leaders.get_mut(&(cell, group)) else { continue };
@@ -100,12 +110,14 @@ impl Edge {
     }
 }
 
-/// A leader that is late but says anything at all is busy, and its followers are later still.
+/// Whether the leader has sent nothing lately. A leader that is late but still sends anything is
+/// only busy, and its followers would be later still.
 fn is_silent(now: Time, leader: &Upstream) -> bool {
     now - leader.heard_at >= ALARM_AFTER
 }
 
-/// FetchQueue for what a feed lacks, unless that is nothing or is not yet known.
+/// Makes a request to relay the feed's next turns, unless the match has ended or the feed has never
+/// been open.
 fn relay(feed: &Feed) -> Option<ToHost<'static>> {
     let route = feed.route().filter(|_| feed.spec.is_some() && !feed.ended)?;
     Some(ToHost::Relay { feed: route.id, match_id: feed.match_id, from: feed.ring.next() })

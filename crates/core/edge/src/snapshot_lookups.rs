@@ -1,20 +1,23 @@
-//! One feed's questions of the form "which snapshot should a joiner start from?", and their
-//! answers. Every joiner asks about a slightly different turn, and a crowd must not ask one by one.
+//! Finds the snapshot from which a late joiner should start, by asking the leader and caching its
+//! answers. Each joiner needs a snapshot from before a slightly different turn, so the joiners of
+//! one feed share queries. Otherwise a crowd would send one query each.
 
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::{Time, TurnNumber};
 use std::time::Duration;
 
-/// An answer serves joiners who ask up to this long after it came.
+/// An answer is reused for joiners who arrive up to this long after it came.
 const FRESH_FOR: Duration = Duration::from_secs(2);
 
-/// A question serves joiners whose turn is at most this much later. They may miss a snapshot that is
-/// a few seconds old, and replay from the one before.
+/// An answer is reused for joiners whose turn is at most this much later than the query's. They may
+/// miss a snapshot that is a few seconds old, and start from the one before it.
 const NEAR_TURNS: TurnNumber = 30;
 
-/// A host answers within about a second.
+/// How long a query may go unanswered before it is repeated. A host normally answers within about a
+/// second.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
+/// The most unanswered queries, and the most cached answers, of one feed.
 const ASKED_MAX: usize = 4;
 const ANSWERS_MAX: usize = 16;
 
@@ -25,9 +28,11 @@ struct Answer {
 }
 
 pub enum Lookup {
-    /// `None`: start from the seed.
+    /// The snapshot to start from, or `None` if the joiner must start from turn 0.
     Found(Option<SnapshotHeader>),
+    /// The caller must send the leader a query.
     Query,
+    /// The joiner must wait for the answer to a query that has been sent already.
     Wait,
 }
 
@@ -38,7 +43,8 @@ pub struct SnapshotLookups {
 }
 
 impl SnapshotLookups {
-    /// For a joiner that has wanted a snapshot older than turn `before` since `since`.
+    /// Looks for a snapshot older than turn `before`, for a joiner that has been waiting since
+    /// `since`.
     pub fn look_up(&mut self, now: Time, before: TurnNumber, since: Time) -> Lookup {
         let serves = |answer: &&Answer| {
             since - answer.at < FRESH_FOR
@@ -65,7 +71,7 @@ impl SnapshotLookups {
         self.answers.push(Answer { before, header, at: now });
     }
 
-    /// The host no longer has the snapshot of `turn`.
+    /// Forgets the answers that name the snapshot of `turn`, because the host no longer has it.
     pub fn withdraw(&mut self, turn: TurnNumber) {
         self.answers.retain(|answer| answer.header.is_none_or(|header| header.claim.turn != turn));
     }

@@ -1,7 +1,9 @@
-//! Snapshots' bytes, fetched from a host once and shared by every client that starts from them.
+//! The cache of snapshots. Each is fetched from a host once, and shared by every client that starts
+//! from it.
 //!
-//! No byte is sent until all are here. Two players may pack one state differently, so parts from two
-//! leaders must never be joined, and a client cannot be told to forget half a snapshot.
+//! No byte of a snapshot is sent to a client until the whole snapshot is here. Two players may
+//! compress the same state differently, so parts from two leaders must never be joined, and a
+//! client cannot be told to forget half a snapshot.
 
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::FeedId;
@@ -9,9 +11,11 @@ use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// How long a snapshot is kept after it was last used.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 
-/// A snapshot that was read this recently is not pushed out: a newcomer waits instead.
+/// A snapshot that was used this recently is not evicted. A joiner that needs its space waits
+/// instead.
 const IN_USE_FOR: Duration = Duration::from_millis(500);
 
 pub type Key = (MatchId, TurnNumber);
@@ -19,6 +23,7 @@ pub type Key = (MatchId, TurnNumber);
 struct CachedSnapshot {
     header: SnapshotHeader,
     bytes: Vec<u8>,
+    /// The feed that its parts come through, which changes whenever the leader does.
     via: FeedId,
     copy: u64,
     used_at: Time,
@@ -31,12 +36,12 @@ impl CachedSnapshot {
 }
 
 pub enum CacheStatus {
-    /// `copy` tells these bytes from any that are fetched after they have been pushed out.
-    Whole {
-        header: SnapshotHeader,
-        copy: u64,
-    },
+    /// The whole snapshot is here. `copy` tells these bytes apart from any that are fetched again
+    /// after an eviction.
+    Whole { header: SnapshotHeader, copy: u64 },
+    /// The bytes from this offset on must be fetched.
     MissingFrom(u32),
+    /// The cache is full of snapshots that are in use.
     NoRoom,
 }
 
@@ -56,7 +61,7 @@ impl Snapshots {
         self.bytes
     }
 
-    /// Says how much of a snapshot is here, and makes room for it if none is.
+    /// Says how much of a snapshot is here, and makes space for it if none is.
     pub fn want(
         &mut self,
         now: Time,
@@ -111,7 +116,7 @@ impl Snapshots {
         (!held.is_whole()).then_some(held.bytes.len() as u32)
     }
 
-    /// All the bytes, unless that copy has been pushed out.
+    /// Returns the snapshot's bytes, unless that copy has been evicted.
     pub fn read(&mut self, now: Time, key: Key, copy: u64) -> Option<&[u8]> {
         let held = self.held.get_mut(&key).filter(|held| held.copy == copy)?;
         held.used_at = now;

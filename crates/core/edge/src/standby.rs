@@ -1,10 +1,11 @@
 //! A standby is a player's second connection, kept idle at an edge on another machine.
 //!
-//! An idle standby costs the edge its memory and costs the hosts nothing. When a turn is late on its
-//! first connection, the player sends `Fetch` here. The edge then joins the room's feed for a short
-//! while, sends the turns that were asked for as they come, and forwards the player's inputs. None
-//! of that touches the seat, so a false alarm does no harm. If the first connection stays silent,
-//! the player sends `Hello` here and the standby becomes an ordinary connection, with no handshake.
+//! An idle standby costs the edge its memory and costs the hosts nothing. When a turn is late on
+//! its first connection, the player sends `Fetch` here. The edge then joins the match's feed for a
+//! short while, sends the turns that were asked for as they come, and forwards the player's inputs.
+//! None of that touches the seat, so a false alarm does no harm. If the first connection stays
+//! silent, the player sends `Hello` here and the standby becomes an ordinary connection, with no
+//! handshake.
 
 use crate::capacity::{Claim, Kind};
 use crate::conn::ConnState;
@@ -21,7 +22,7 @@ use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{MatchId, PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
 
-/// How long a standby stays on its room's feed after its last `Fetch`. By then the player has its
+/// How long a standby stays on its match's feed after its last `Fetch`. By then the player has its
 /// turns again, or has moved.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
@@ -35,14 +36,14 @@ pub struct Standby {
     active: Option<Box<Active>>,
 }
 
-/// What a standby has only while it is on its room's feed.
+/// What a standby has only while it is on its match's feed.
 struct Active {
     feed: FeedKey,
     seat: Seat,
     /// The first turn that has not been asked for.
     until: TurnNumber,
     asked_at: Time,
-    /// Inputs, to be forwarded again if the leader changes.
+    /// The inputs that are not saved yet, which are forwarded again if the leader changes.
     unsaved: Unsaved,
 }
 
@@ -128,8 +129,8 @@ impl Edge {
         Ok(())
     }
 
-    /// A host that speaks only the first format takes no inputs but from the seat's holder. Those
-    /// then wait until the player moves.
+    /// Forwards an input that came through a standby. A host that speaks only format 1 takes inputs
+    /// from the seat's holder alone, so with such a host they wait until the player moves.
     fn forward(&mut self, key: FeedKey, seat: Seat, action: Action) {
         let (Some(route), Action::Input { seq, payload }) = (self.feeds[key].route(), action)
         else {
@@ -149,7 +150,8 @@ impl Edge {
         }
     }
 
-    /// Forwards a standby's unsaved inputs again, to a leader at which its feed has just been opened.
+    /// Forwards a standby's unsaved inputs again, to a leader at which its feed has just been
+    /// opened.
     pub(crate) fn forward_again(&mut self, now: Time, id: ConnId) {
         let Some(mut active) = self.conns.standby(id).and_then(|it| it.active.take()) else {
             return;
@@ -181,7 +183,8 @@ impl Edge {
         }
     }
 
-    /// The sweep's visit to a standby.
+    /// Makes a standby idle if it has stopped fetching, and checks that this edge can still serve
+    /// it. The sweep calls this.
     pub(crate) fn visit_standby(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let Some(standby) = self.conns.standby(id) else { return Ok(()) };
         let match_id = standby.match_id;

@@ -1,8 +1,9 @@
-//! Everything that happens because time has passed.
+//! The sweep does an edge's periodic work: timeouts, retries, keep-alives and batched writes.
 //!
-//! There are no timers. A sweep visits each connection and feed every [`SWEEP`], a few at each tick,
-//! and does whatever is due. That spreads a crowd's writes evenly, costs a turn nothing, and means
-//! that no lost wake-up can hold a client for longer than one sweep.
+//! There are no timers. The sweep visits each connection and feed every [`SWEEP`], a few at each
+//! tick, and does whatever is due. That spreads a crowd's writes evenly, and no timer has to be
+//! reset for each turn. It also means that a missed wake-up can delay a client by one sweep at
+//! most.
 
 use crate::conn::{ConnState, Cursor, Role};
 use crate::feed::{FeedKey, FeedState};
@@ -13,7 +14,8 @@ use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::upstream::ELECTION_TIMEOUT;
 use std::time::Duration;
 
-const SWEEP: Duration = Duration::from_millis(50);
+/// How often each connection and feed is visited. The driver does its own periodic work as often.
+pub const SWEEP: Duration = Duration::from_millis(50);
 
 /// How long a connection may take to show a ticket. It is enough for TLS on a bad path.
 const UNAUTHENTICATED_FOR_MAX: Duration = Duration::from_secs(5);
@@ -21,34 +23,43 @@ const UNAUTHENTICATED_FOR_MAX: Duration = Duration::from_secs(5);
 /// How long a client has to read its `Bye` and close the connection.
 const LINGER: Duration = Duration::from_secs(15);
 
-/// A player that has missed three pings is taken to be gone.
+/// How long a player or standby may send nothing before it is disconnected. It should ping every 5
+/// s, so by then it has missed three pings.
 const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 
+/// How long a client's socket may stay full before the client is disconnected.
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
 
 /// How long a client is kept while its match has no leader that this edge hears. It outlasts the
-/// slowest failover that is not stuck, and leaves the client time to move within P8 (failover within 2 s).
+/// slowest failover that is not stuck, and leaves the client time to move within P8 (failover
+/// within 2 s).
 const LEADERLESS_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
 
-/// While a follower relays its turns, a client has only its inputs to move for. They have 2 s too (P7),
-/// less a ping's interval, a sweep, a dial that may be across the same path, and a turn.
-const RELAYED_FOR_MAX: Duration = Duration::from_millis(1350);
+/// The same limit while a follower is relaying the match's turns. The client still gets its turns
+/// then, but its inputs are stuck, and P7 (refusals only in failover) gives them 2 s. This is those
+/// 2 s, less the time to notice the stall (a ping's interval and a sweep), to dial another edge
+/// over what may be the same bad path, and to wait for a turn.
+pub const RELAYED_FOR_MAX: Duration = Duration::from_millis(1350);
 
-/// A player that drops its connection is usually back at once, and then finds its feed still open.
+/// How long a feed stays open after its last client has left. A player that loses its connection is
+/// usually back at once, and then finds the feed still open.
 const UNWANTED_FEED_KEPT_FOR: Duration = Duration::from_secs(1);
 
+/// How long the edge stays connected to another cell after the last client of that cell has left.
 const UNWANTED_CELL_KEPT_FOR: Duration = Duration::from_secs(30);
 
-/// How long a client goes with nothing before it is sent `Alive`.
+/// How long a client may be sent nothing before it is sent `Alive`.
 pub fn alive_after(period: Duration) -> Duration {
     period + Duration::from_millis(100)
 }
 
-/// What the client is promised: that, a sweep, and slack for a busy machine.
+/// The longest silence that a client is told to expect: [`alive_after`], plus a sweep and some
+/// slack for a busy machine.
 pub fn silence_max(period: Duration) -> Duration {
     alive_after(period) + SWEEP + Duration::from_millis(150)
 }
 
+/// How far the current sweep has got.
 #[derive(Default)]
 pub struct Sweep {
     started_at: Time,
@@ -57,7 +68,8 @@ pub struct Sweep {
 }
 
 impl Edge {
-    /// Call this every 25 ms or more often, after reporting whatever has come up the upstream connections.
+    /// Advances the sweep. Call this at least every 25 ms, after passing in whatever the hosts have
+    /// sent.
     pub fn tick(&mut self, now: Time) {
         let elapsed = (now - self.sweep.started_at).min(SWEEP);
         let share = |span: usize| (span as u128 * elapsed.as_nanos() / SWEEP.as_nanos()) as usize;
@@ -189,8 +201,8 @@ impl Edge {
             }
             Role::Player(_) => self.scheduler.push(class, Work::Write(id), now),
             Role::Spectator { batching_since, .. } => {
-                // A crowd's turn waits for the next one, to share its packet, until the last sweep
-                // before its deadline.
+                // In a crowd, a spectator's turn is held back so that it can share a packet with
+                // the next one. It is written in the last sweep before its deadline.
                 let since = *batching_since.get_or_insert(now) - feed.lateness;
                 if now + SWEEP > since + TURN_WAIT_MAX {
                     self.scheduler.push(class, Work::Write(id), since);

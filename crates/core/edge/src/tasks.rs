@@ -6,14 +6,15 @@ use crate::scheduler::{Class, Work};
 use crate::{ConnId, Edge, Job, SocketKind, Source, Task};
 use ironfield_protocol::Time;
 
-/// A client that leaves this many bytes of answers unread is not listened to until it reads them.
+/// A client is not read while this many bytes of notices are waiting to be written to it.
 const NOTICES_BYTES_MAX: usize = 4096;
 
 impl Edge {
     /// Takes in a connection that has been waiting since `arrived`.
     ///
-    /// If there is no room, it returns a connection that the edge has forgotten, which may be this
-    /// one. The driver sends it [`refusal`](crate::refusal) if it can, and closes it at once.
+    /// If there is no place for it, it returns a connection that the edge has forgotten, which may
+    /// be this one. The driver sends it [`refusal`](crate::refusal) if it can, and closes it at
+    /// once.
     #[must_use]
     pub fn accept(
         &mut self,
@@ -39,7 +40,8 @@ impl Edge {
         Some(victim)
     }
 
-    /// The connection is gone. This is harmless if the edge has forgotten it already.
+    /// Tells the edge that a connection has closed. This is harmless if the edge has forgotten it
+    /// already.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
         self.release(now, conn);
         if let Some(Conn { state: ConnState::Lingering { since }, .. }) = self.conns.remove(conn) {
@@ -47,8 +49,9 @@ impl Edge {
         }
     }
 
-    /// The client has closed its end, though what it sent before may still be unread. If it returns
-    /// true, the edge has forgotten the connection, and the driver closes it without reading.
+    /// Tells the edge that the client has closed its end, though what it sent before may still be
+    /// unread. If this returns true, the edge has forgotten the connection, and the driver closes
+    /// it without reading.
     ///
     /// A caller that hangs up has given up waiting, and probably has its seat at another edge by
     /// now. Its handshake would be wasted, and its `Hello` would take that seat away.
@@ -62,7 +65,8 @@ impl Edge {
         is_abandoned
     }
 
-    /// The connection may have bytes to be read. A [`Task::Read`] follows when it is its turn.
+    /// Tells the edge that a connection may have bytes to be read. A [`Task::Read`] follows when
+    /// the scheduler gets to it.
     pub fn readable(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
         conn.is_readable = true;
@@ -82,7 +86,7 @@ impl Edge {
         self.scheduler.push(class, Work::Read(id), now);
     }
 
-    /// FetchQueue for a [`Task::Job`] for work of the driver's own that has been waiting since `since`.
+    /// Asks for a [`Task::Job`] for work of the driver's own that has been waiting since `since`.
     pub fn request(&mut self, job: Job, since: Time) {
         let class = match job {
             Job::FlushUpstreams => Class::Input,
@@ -116,7 +120,8 @@ impl Edge {
         }
     }
 
-    /// Whether work was left over from the last pass, in which case the driver should not sleep.
+    /// Whether work was left over from the last time slice, in which case the driver should not
+    /// sleep.
     pub fn has_backlog(&self) -> bool {
         !self.scheduler.is_empty()
     }

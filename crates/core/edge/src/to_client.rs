@@ -1,5 +1,5 @@
-//! What a client is sent next. Nothing is queued for it but a few notices: its turns and its
-//! snapshot are copied from shared stores at the moment that its socket can take them.
+//! Builds each write to a client. Only a few notices are ever queued for a client. Its turns and
+//! its snapshot are copied from shared caches at the moment that its socket can take them.
 
 use crate::conn::{Client, ConnState, Cursor, Role};
 use crate::feed::{Feed, FeedState};
@@ -18,24 +18,26 @@ use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{InputSeq, NodeId, Time, TurnNumber, frame};
 use std::collections::BTreeMap;
 
-/// Where one write stops growing. The bulk size is also the most that a driver holds for a client
-/// whose socket is full, give or take a message.
+/// The sizes at which a write of live turns and a bulk write stop growing. The bulk size is also
+/// the most that a driver holds for a client whose socket is full, give or take one message.
 pub const PROMPT_WRITE_BYTES: usize = 2048;
 const BULK_WRITE_BYTES: usize = 48 * 1024;
 
 /// Why a write ends where it does.
 enum Stop {
-    /// The client has all there is.
+    /// The client has everything that it may have for now.
     CaughtUp,
     /// The write is long enough, or what comes next needs a bulk write.
     More,
     /// The host has been asked for what comes next.
     Waiting,
+    /// The client must be disconnected, for this reason.
     Over(CloseReason, &'static str),
 }
 
 impl Edge {
-    /// Nothing more is written to `conn`, but for a `Bye`, until [`Edge::unblocked`].
+    /// Tells the edge that a connection's socket is full. Nothing but a `Bye` is written to it
+    /// until [`Edge::unblocked`].
     pub fn blocked(&mut self, now: Time, conn: ConnId) {
         if let Some(conn) = self.conns.get_mut(conn) {
             conn.blocked_since.get_or_insert(now);
@@ -51,7 +53,7 @@ impl Edge {
         }
     }
 
-    /// Greets a client of an open feed, unless it has been greeted.
+    /// Queues the `Welcome` for a client whose feed is open, unless it has had one.
     pub(crate) fn welcome(&mut self, now: Time, id: ConnId, first_seq: InputSeq) {
         let Some(conn) = self.conns.get_mut(id) else { return };
         let Some(client) = conn.client() else { return };
@@ -196,8 +198,9 @@ impl Writer<'_> {
         Ok(Cursor::Turn(after))
     }
 
-    /// A resuming player resends inputs that are in turns the feed never saw. Once it has been sent
-    /// those turns it will count its window as free, so the edge must too.
+    /// Marks a player's inputs as saved if they are in the old turns just written, from offset
+    /// `start` on. A resuming player resends inputs that may be in turns which the feed never saw.
+    /// The player frees their space in its window when it gets those turns, so the edge must too.
     fn note_saved_inputs(&mut self, start: usize) {
         let Some(player) = self.client.role.player() else { return };
         let turns = frame::each(&self.out[start..]).flatten().filter_map(|body| {
@@ -248,6 +251,7 @@ impl Writer<'_> {
         Ok(if is_done { Cursor::Turn(turn + 1) } else { Cursor::Chunk { turn, copy, offset: end } })
     }
 
+    /// Queues a fetch from the leader if the feed is open. Either way, the client must wait.
     fn fetch(&mut self, fetch: impl FnOnce(FeedId) -> Fetch) -> Stop {
         if let FeedState::Open(route) = self.feed.state
             && let Some(upstream) = self.upstreams.get_mut(&route.host)

@@ -1,28 +1,35 @@
-//! What one player has done that a failing leader might take with it. All of it is sent again to
-//! the next leader, which is why the player notices nothing.
+//! Keeps the actions of one player that may not be saved yet, and that a failing leader could
+//! therefore lose. They are all sent again to the next leader, so the player notices nothing.
 
+use crate::upstream::SILENT_AFTER;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// No turn shows that a report was saved. But a leader that is still saving turns this long after
-/// it was sent one has saved it too.
+/// How long after it was forwarded a report or a vouch is taken to be saved. No turn acknowledges
+/// either. But if the leader's turns have kept coming for this long without a stall, it has saved
+/// them too.
 const REPORT_SAVED_WITHIN: Duration = Duration::from_secs(1);
 
-/// Two seconds of a report after every turn, at the highest rate.
+// A delay that is too short to count as a stall must not make a report look saved.
+const _: () = assert!(SILENT_AFTER.as_millis() < REPORT_SAVED_WITHIN.as_millis());
+
+/// The most reports that are kept. That is two seconds' worth, with a report after every turn at
+/// the highest turn rate.
 const REPORTS_MAX: usize = 128;
 
-/// What a feed's turns have shown so far.
+/// What a feed's turns have shown so far, from which the edge tells which actions are saved.
 #[derive(Clone, Copy, Default)]
 pub struct FeedProgress {
     /// The seat's newest saved input.
     pub input: Option<InputSeq>,
     pub last_turn_at: Time,
-    /// Since when they have come without a stall.
+    /// Since when turns have come from the leader without a stall.
     pub flowing_since: Time,
-    /// How many times the match has paused or resumed, either of which settles every wants_pause.
+    /// How many times the match has paused or resumed. Either one cancels all earlier requests to
+    /// do so.
     pub pause_changes: u32,
 }
 
@@ -40,15 +47,16 @@ pub struct Unsaved {
     vouch: Option<(Time, SnapshotClaim)>,
 
     ready: bool,
-    /// The wants_pause, and `FeedProgress::pause_changes` when it was made.
+    /// The player's last request to pause or resume, and `FeedProgress::pause_changes` when it was
+    /// made.
     pause: Option<(bool, u32)>,
     finish: bool,
     leave: bool,
 }
 
 impl Unsaved {
-    /// Holds `action`, and says whether the leader should hear of it. A refused input is not held,
-    /// so that copy can never land.
+    /// Keeps `action`, and returns whether it should be forwarded to the leader. A refused input is
+    /// not kept, so that copy of it can never reach a turn.
     pub fn take(&mut self, now: Time, seen: FeedProgress, action: Action) -> Result<bool, Refusal> {
         self.forget(seen);
         match action {
@@ -74,7 +82,8 @@ impl Unsaved {
         if payload.len() > INPUT_BYTES_MAX {
             return Err(Refusal::TooLarge);
         }
-        // `Welcome` had no unused number to offer, so this may be a new input, and it cannot land.
+        // `Welcome` had no unused number to offer, so this may be a new input, which could never
+        // reach a turn. It must be refused, and not dropped as a repeat.
         if self.out_of_numbers && seq == InputSeq::MAX {
             return Err(Refusal::OutOfOrder);
         }
@@ -84,7 +93,8 @@ impl Unsaved {
             return if is_repeat { Ok(false) } else { Err(Refusal::OutOfOrder) };
         }
         if Some(seq) <= self.newest_saved {
-            // A player that has just reconnected, and is about to get the turn that says so.
+            // The input is saved already. Its player has just reconnected, and is about to get the
+            // turn that holds it.
             return Ok(false);
         }
         if self.inputs.len() >= WINDOW_INPUTS || self.payloads.len() + payload.len() > WINDOW_BYTES
@@ -97,7 +107,7 @@ impl Unsaved {
         Ok(true)
     }
 
-    /// A turn holds this seat's input `seq`, so none up to it can land again.
+    /// Forgets the inputs up to `seq`, which a turn holds. None of them can reach a later turn.
     pub fn saved(&mut self, seq: InputSeq) {
         self.newest_saved = self.newest_saved.max(Some(seq));
         let count = self.inputs.partition_point(|&(held, _)| held <= seq);
@@ -121,7 +131,8 @@ impl Unsaved {
         self.pause.take_if(|(_, changes)| *changes != seen.pause_changes);
     }
 
-    /// Everything still held, inputs in their order and `Leave` last.
+    /// Passes every action that is still kept to `send`, with the inputs in their order and `Leave`
+    /// last.
     pub fn resend(&mut self, now: Time, seen: FeedProgress, mut send: impl FnMut(Action)) {
         self.forget(seen);
         if self.ready {

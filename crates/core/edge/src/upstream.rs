@@ -1,4 +1,5 @@
-//! The edge's end of one upstream connection: what is waiting to go up it, and whether its host still answers.
+//! The edge's end of its connection to one host. It batches the messages to be sent, and pings the
+//! host to learn whether it still answers.
 
 use crate::fetch_queue::FetchQueue;
 use ironfield_protocol::format::{Format, Needs};
@@ -6,20 +7,24 @@ use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{CellId, MatchId, Seat, Time, frame};
 use std::time::Duration;
 
-const PING_EVERY: Duration = Duration::from_millis(150);
+pub const PING_EVERY: Duration = Duration::from_millis(150);
 
-/// A ping this old means that the host is dead, or that it cannot hear this edge.
+/// How long a ping may go unanswered, or a turn be late, before the connection counts as stalled.
+/// The host may be dead, or unable to hear this edge.
 ///
-/// No failover waits for this, since a new leader announces itself. It only decides when clients are
-/// sent away, which is costly if it is wrong, so it does not shrink with the hosts' failure timeout.
-const SILENT_AFTER: Duration = Duration::from_millis(500);
+/// No failover waits for this, since a new leader announces itself. It mainly decides when clients
+/// are disconnected, which is costly if it is wrong, so it does not shrink with the hosts' failure
+/// timeout.
+pub const SILENT_AFTER: Duration = Duration::from_millis(500);
 
-/// TCP backs off for many seconds after a partition, and would then deliver what is long stale.
-const RESET_AFTER: Duration = Duration::from_secs(3);
+/// How long a host has to answer a ping or a fetch. A fetch is then forgotten. After a ping, the
+/// connection is closed and dialed again, because TCP backs off for many seconds after a partition
+/// and would then deliver stale messages.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Upstream {
     pub cell: CellId,
-    /// What may be said on it, and how.
+    /// The format that both ends speak, which decides what can be sent and how it is encoded.
     pub format: Format,
     pub fetches: FetchQueue,
     pub heard_at: Time,
@@ -28,7 +33,7 @@ pub struct Upstream {
     flushed_at: Time,
     pinged_at: Time,
     awaits_pong: bool,
-    /// Since when the host has said that it hears no other.
+    /// Since when the host has been reporting that it hears no other host.
     cut_off_since: Option<Time>,
 }
 
@@ -61,15 +66,15 @@ impl Upstream {
         self.urgent = true;
     }
 
-    /// Sends a player's outcome with the next batch. Format 1 has no outcomes, so a host that speaks
-    /// only that hears just the `Finish` which follows.
+    /// Sends a player's outcome with the next batch. Format 1 has no outcomes, so a host that
+    /// speaks only that hears just the `Finish` which follows.
     pub fn send_outcome(&mut self, feed: FeedId, seat: Seat, outcome: &[u8]) {
         if let Some(needs) = Needs::met_by(self.format) {
             self.send(&ToHost::Outcome { needs, feed, seat, outcome });
         }
     }
 
-    /// Swaps the batch into `out`, if it is due.
+    /// Replaces `out` with the batch and returns true, if the batch is due to be sent.
     pub fn flush(&mut self, now: Time, batch: Duration, out: &mut Vec<u8>) -> bool {
         if !self.awaits_pong && now - self.pinged_at >= PING_EVERY {
             (self.pinged_at, self.awaits_pong) = (now, true);
@@ -90,8 +95,9 @@ impl Upstream {
         self.cut_off_since = if connected { None } else { self.cut_off_since.or(Some(now)) };
     }
 
-    /// Since when the host has been of no use, if it is of none. Silence is counted from a ping and
-    /// not from the last pong, so an edge that was itself held up blames nobody.
+    /// Since when the host has been silent or cut off from its cell, if it is. Silence is counted
+    /// from a ping and not from the last pong, so an edge that was itself stalled does not blame
+    /// its hosts.
     pub fn failing_since(&self, now: Time) -> Option<Time> {
         let silent = self.awaits_pong && now - self.pinged_at >= SILENT_AFTER;
         self.cut_off_since.or(silent.then_some(self.pinged_at))
@@ -103,6 +109,6 @@ impl Upstream {
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
-        self.awaits_pong && now - self.pinged_at >= RESET_AFTER
+        self.awaits_pong && now - self.pinged_at >= ANSWER_TIMEOUT
     }
 }

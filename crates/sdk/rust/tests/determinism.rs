@@ -10,7 +10,8 @@ const SAVES_NOISE: u8 = 2;
 const LOADS_WRONG: u8 = 3;
 const FORGETS_A_FIELD: u8 = 4;
 
-/// The reference game with one of those bugs.
+/// The reference game with the determinism bug that `BUG` names, which is one of the constants
+/// above.
 struct Flawed<const BUG: u8> {
     world: World,
     unsaved_steps: u32,

@@ -12,7 +12,8 @@ use ironfield_core_archive::{COPIES_WANTED, Keeper};
 use ironfield_protocol::{NodeId, frame};
 use std::time::Duration;
 
-/// Small objects wait for a sync and not for bandwidth, so several are sent at once.
+/// How many copies are sent at once. Copying a small object mostly waits for a sync, so one at a
+/// time would be slow.
 const COPIES_AT_ONCE: usize = 4;
 pub const COPY_BYTES_PER_S: f64 = 20e6;
 
@@ -23,7 +24,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(2);
 type Missing = (Name, NodeId);
 
 impl Archive {
-    /// Whether an object is short of copies twice in a row, unlike one that is just being stored.
+    /// Whether some object has too few copies in two checks in a row. One check is not enough,
+    /// because an object that is just being stored has too few for a moment.
     pub(crate) async fn stays_short(
         &self,
         cell: &impl Cell,
@@ -103,15 +105,17 @@ impl Archive {
     }
 }
 
-/// Rendezvous hashing: every holder puts the hosts in the same order, so that between them they make
-/// no copy too many, and a partition's objects stay together.
+/// Ranks a host as a target for a partition's new copies, by rendezvous hashing. Every holder of an
+/// object puts the hosts in the same order, so together they make no more copies than are needed,
+/// and a partition's objects stay together.
 fn rank(partition: Partition, host: NodeId) -> [u8; 32] {
     let mut bytes = Vec::new();
     frame::put_value(&mut bytes, &(partition, host));
     blake3::hash(&bytes).into()
 }
 
-/// `holdings` has the hosts in the order in which they get new copies. This host has no difference.
+/// Returns the copies that should be made. `holdings` lists the hosts in the order in which they
+/// get new copies, each with how its folder differs from ours. For this host that is `None`.
 fn plan(names: &[Name], prints: &[u64], holdings: &[(Keeper, Option<Difference>)]) -> Vec<Missing> {
     let (mut missing, mut machines) = (Vec::new(), Vec::new());
     for (&name, &fingerprint) in names.iter().zip(prints) {

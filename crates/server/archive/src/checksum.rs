@@ -1,8 +1,9 @@
 //! Every object carries a BLAKE3 checksum, so that damage is found and never copied.
 //!
 //! A replay file ends with one. A JSON object gets two members in front of its own, and so stays
-//! readable by any tool: `{"checksum":"<hex>","format":1,...}`. That checksum covers all that follows
-//! its comma. Neither depends on the format, so a newer object is never mistaken for a damaged one.
+//! readable by any tool: `{"checksum":"<hex>","format":1,...}`. That checksum covers all that
+//! follows its comma. Neither depends on the format, so a newer object is never mistaken for a
+//! damaged one.
 
 use crate::{Blob, Name, Result};
 use anyhow::Context;
@@ -15,7 +16,8 @@ const JSON_FORMAT: &[u8] = br#""format":1,"#;
 const AFTER_CHECKSUM: &[u8] = br#"","#;
 const HEX_LEN: usize = 2 * blake3::OUT_LEN;
 
-/// Far more than any status or batch. A longer file is damaged, and is not read into memory.
+/// The longest JSON object that is read, which is far more than any status or batch needs. A longer
+/// file is damaged, and is not read into memory.
 const JSON_BYTES_MAX: u64 = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

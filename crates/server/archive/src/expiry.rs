@@ -10,12 +10,14 @@ use anyhow::Context;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-/// How long a backend may be down and still miss nothing in the feed.
+/// How long the results feed is kept, which is how long a studio's backend may be down without
+/// missing a result.
 const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
-/// The cell's time, in seconds since 1970. The true time is within it if at most one clock is wrong.
+/// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
+/// wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Bounds {
     earliest: u64,
@@ -23,7 +25,8 @@ struct Bounds {
 }
 
 impl Bounds {
-    /// One clock alone proves nothing.
+    /// Takes the medians of the machines' clocks. A single clock gives `None`, because nothing
+    /// would show that it is wrong.
     fn of(mut clocks: Vec<u64>) -> Option<Bounds> {
         clocks.sort_unstable();
         let count = clocks.len();

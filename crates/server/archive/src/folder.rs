@@ -69,7 +69,8 @@ impl Folder {
         Ok(partitions)
     }
 
-    /// Reads directories only and opens no object, which keeps it fast for millions of them.
+    /// Lists a partition's objects. It reads only directories and opens no object, which keeps it
+    /// fast for millions of them.
     pub fn list(&self, partition: Partition) -> io::Result<Vec<Name>> {
         let mut names = Vec::new();
         let mut add = |file_name: &str, _: &DirEntry| {

@@ -17,7 +17,8 @@ enum Request {
 
 type Submission = (Request, oneshot::Sender<Result<()>>);
 
-/// Each caller waits for its verdict, so the callers' own limits bound the work in hand.
+/// The queue of requests to the archiver. It needs no limit of its own, because each caller waits
+/// for its result and the callers are limited.
 pub struct Queue {
     sender: mpsc::Sender<Submission>,
     receiver: Mutex<mpsc::Receiver<Submission>>,

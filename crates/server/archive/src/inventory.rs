@@ -1,8 +1,8 @@
 //! Finds which of this host's objects another host has, in one round trip and with little traffic.
 //!
-//! It is a Merkle tree with one level. The asker hashes a partition's names into buckets and sends a
-//! digest of each. The other host answers with its own names' fingerprints, but only for the buckets
-//! that differ. Folders that agree exchange about 9 bytes for every 256 objects.
+//! It is a Merkle tree with one level. The asker hashes a partition's names into buckets and sends
+//! a digest of each. The other host answers with its own names' fingerprints, but only for the
+//! buckets that differ. Folders that agree exchange about 9 bytes for every 256 objects.
 
 use crate::Name;
 use crate::layout::Partition;

@@ -1,9 +1,10 @@
 //! Notices when copies may have been lost, has them checked, and knows whether they are safe.
 //!
-//! No host trusts its folder after a start, because an old folder looks as healthy as a current one.
-//! So a host draws a random *epoch* when it starts, and again if its folder is replaced under it.
-//! Hosts probe each other for their epochs, and each runs anti-entropy whenever the set changes.
-//! A host reports a problem until every host, itself included, has finished a run for its epoch.
+//! No host trusts its folder after a start, because an old folder looks as healthy as a current
+//! one. So a host draws a random *epoch* when it starts, and again if its folder is replaced under
+//! it. Hosts probe each other for their epochs, and each runs anti-entropy whenever the set
+//! changes. A host reports a problem until every host, itself included, has finished a run for its
+//! epoch.
 
 use crate::layout::Partition;
 use crate::{Archive, Cell, Name, Result};
@@ -16,13 +17,15 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
-/// While there is a problem, the gap between rounds grows from the least to the usual.
+/// The shortest gap between two rounds of probes. While there is a problem, the gap starts at this
+/// and grows to the usual one.
 const ROUND_GAP_MIN: Duration = Duration::from_millis(50);
 const ROUND_GAP: Duration = Duration::from_secs(5);
 
 const CANARY_EVERY: Duration = Duration::from_secs(1);
 
-/// A host that is only restarting keeps its folder, so its copies are not made up elsewhere at once.
+/// How long a host may be silent before its copies are made again elsewhere. This gives it time to
+/// restart, which leaves its folder intact.
 const LOST_AFTER: Duration = Duration::from_secs(60);
 
 type Epoch = u64;
@@ -134,7 +137,7 @@ impl Monitor {
         self.state.lock().expect("no holder panics")
     }
 
-    /// The scrub has read enough of the folder to have noticed if much of it is damaged.
+    /// Notes that the scrub has read enough of the folder to notice if much of it is damaged.
     pub fn note_sampled(&self) {
         if !std::mem::replace(&mut self.state().is_sampled, true) {
             self.wake.notify_one();
@@ -240,7 +243,8 @@ impl Archive {
         if is_new_view {
             partitions.extend(self.store.in_folder(|folder| folder.partitions()).await?);
         }
-        // Each holder goes its own way round, so that two seldom send the same object.
+        // Each host takes the partitions in a different order, so that two seldom send the same
+        // object.
         let (mut partitions, keepers) = (Vec::from_iter(partitions), keepers_in(&view));
         fastrand::shuffle(&mut partitions);
         for partition in partitions {

@@ -4,7 +4,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Each piece of work books the time that it is worth, and waits for the bookings before it.
+/// Spaces out pieces of work. Each reserves the time that it takes at the allowed rate, and waits
+/// until the earlier reservations have passed.
 #[derive(Default)]
 pub struct Pacer {
     booked_until: Mutex<Option<Instant>>,

@@ -4,14 +4,16 @@ use crate::anti_entropy::COPY_BYTES_PER_S;
 use crate::{Archive, Cell, Name, Pacer, Result, Search};
 use std::time::{Duration, Instant};
 
-/// A pass reads at most this much a second, and is followed by a rest of three times its length.
+/// The most bytes that the scrub reads in a second. After each scan of the folder, it rests for
+/// three times as long as the scan took.
 const BYTES_PER_S: f64 = 16e6;
 const OBJECTS_PER_S: f64 = 500.0;
 const REST_FACTOR: u32 = 3;
 const REST_MIN: Duration = Duration::from_secs(5);
 
-/// After a start, the folder is not vouched for until it has been scrubbed for this long, or to its
-/// end. A whole pass can take a day, but a random sample shows whether much of it is damaged.
+/// How long the scrub must run after a start, unless it finishes sooner, before the host reports
+/// its folder as safe. A whole scan can take a day, but a random sample shows whether much of the
+/// folder is damaged.
 const SAMPLE_TIME: Duration = Duration::from_secs(3);
 
 impl Archive {
@@ -23,12 +25,14 @@ impl Archive {
             }
             self.monitor.note_sampled();
             tokio::time::sleep(REST_MIN.max(began.elapsed() * REST_FACTOR)).await;
-            // The monitor reports a host that does not answer, and the next pass tries again.
+            // An error is ignored, because the monitor reports a host that does not answer and the
+            // next scan tries again.
             self.look_for_lost_copies(cell).await.ok();
         }
     }
 
-    /// The order is random, so that a host which is often restarted still reaches every object.
+    /// Reads every object once. The order is random, so that a host which is often restarted still
+    /// reaches every object in time.
     async fn scrub(&self, began: Instant) -> Result<()> {
         let pacer = Pacer::default();
         let mut partitions = self.store.in_folder(|folder| folder.partitions()).await?;

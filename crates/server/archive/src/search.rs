@@ -6,14 +6,16 @@ use futures_util::stream::FuturesUnordered;
 
 pub enum Search {
     Found(Blob),
-    /// `silent` hosts could not say whether they have it, or have only a damaged copy.
+    /// No host supplied the object. `silent` counts those that could not say whether they have it,
+    /// or that have only a damaged copy.
     Missing {
         silent: usize,
     },
 }
 
 impl Archive {
-    /// Looks on this host first. Of the others, only the first that has a sound copy sends it.
+    /// Finds an undamaged copy of an object, looking on this host first. Of the other hosts, only
+    /// the first that has one sends it.
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Search {
         let mut silent = match self.store.get(name).await {
             Ok(Some(blob)) => return Search::Found(blob),

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 /// A large object goes to S3 in parts of this size, which is the least that S3 takes.
 const PART_BYTES: usize = 5 << 20;
 
-/// Each upload of a large object holds one part in memory.
+/// The most large objects that are uploaded at once. Each upload holds one part in memory.
 const LARGE_UPLOADS_MAX: usize = 4;
 
 pub struct Location<'a> {
@@ -48,13 +48,15 @@ pub struct Store {
 }
 
 impl Store {
-    /// For S3, the process must already have a default provider for `rustls`.
+    /// Opens the folder or the bucket. For S3, the process must already have a default provider for
+    /// `rustls`.
     pub fn open(location: Location, faults: Faults) -> Result<Store> {
         let Location { archive, cell, host, scratch } = location;
         let (objects, folder): (Box<dyn ObjectStore>, _) = match archive.strip_prefix("s3://") {
             Some(rest) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                // Archiving is retried anyway, and a download should fail while someone still waits.
+                // Archiving is retried anyway, and a download should fail while someone still
+                // waits.
                 let retry_timeout = Duration::from_secs(3);
                 let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
                 let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
@@ -72,7 +74,7 @@ impl Store {
         Ok(Store { objects, folder, cell, scratch, faults, large_uploads, damaged })
     }
 
-    /// A folder may be on this machine's own disk, and die with it.
+    /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
     pub fn is_folder(&self) -> bool {
         self.folder.is_some()
     }
@@ -81,7 +83,7 @@ impl Store {
         if self.is_folder() { Storage::Folders } else { Storage::Bucket }
     }
 
-    /// The objects, unless a fault test has taken them away.
+    /// Returns the object store, or an error while a fault test has made it unreachable.
     fn reach(&self) -> Result<&dyn ObjectStore> {
         let traffic = if self.is_folder() { Traffic::Local } else { Traffic::Peer };
         let is_up = !self.faults.archive_down() && self.faults.can_send(traffic);
@@ -134,12 +136,13 @@ impl Store {
         sent
     }
 
-    /// A damaged copy counts as none, so that a good one on another host is found.
+    /// Reads an object. A damaged copy gives `None`, so that the caller looks for a good one on
+    /// another host.
     pub async fn get(&self, name: Name) -> Result<Option<Blob>> {
         Ok(self.get_verified(name).await?.map(|(blob, _)| blob))
     }
 
-    /// `None` if this host has no sound copy.
+    /// Returns an object's checksum, or `None` if this host has no undamaged copy.
     pub async fn checksum_of(&self, name: Name) -> Result<Option<Checksum>> {
         Ok(self.get_verified(name).await?.map(|(_, checksum)| checksum))
     }

@@ -1,4 +1,5 @@
-//! One client's byte stream, whatever carries it, and the bytes that its socket has yet to take.
+//! One client's byte stream, on any transport and with or without WebSocket. It also buffers the
+//! bytes that the client's socket has not taken yet.
 
 use crate::datagrams::Datagrams;
 use crate::transport::Transport;
@@ -6,10 +7,13 @@ use crate::websocket::WebSocket;
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use std::io::{self, ErrorKind};
 
-/// The edge stops writing to a full socket, so only unread WebSocket pongs can add up to this.
+/// The most unsent bytes that a client may have before it is closed. The edge stops writing to a
+/// full socket, so only a client that sends WebSocket pings and never reads the pongs gets this
+/// far.
 const UNSENT_BYTES_MAX: usize = 2 * SERVER_FRAME_MAX;
 
-/// What one task reads from one client. Even if it is all TLS key updates, that takes a millisecond.
+/// How many bytes one task reads from one client. Even if they are all TLS key updates, they take
+/// only about a millisecond.
 pub const READ_BYTES: usize = 4096;
 
 /// What one read brought.
@@ -20,7 +24,7 @@ pub struct Received<'a> {
     pub bytes: &'a [u8],
 }
 
-/// One thread's buffers and UDP socket, which all its wires use in turn.
+/// One thread's buffers and UDP socket, which all of its client streams use in turn.
 pub struct Scratch {
     raw: Box<[u8]>,
     filtered: Vec<u8>,
@@ -37,7 +41,8 @@ pub struct ClientStream {
     pub transport: Transport,
     websocket: Option<Box<WebSocket>>,
     unsent: Vec<u8>,
-    /// Why reading must end, once the bytes that came before it have been given.
+    /// An error for the next read to return. It is held back so that the bytes before it are
+    /// delivered first.
     failure: Option<io::Error>,
 }
 
@@ -47,8 +52,8 @@ impl ClientStream {
         ClientStream { transport, websocket, unsent: Vec::new(), failure: None }
     }
 
-    /// Reads the client's next bytes. `None` means that there are none yet, and an error that the
-    /// client is gone. With `discards`, no time is spent on making sense of them.
+    /// Reads the client's next bytes. `None` means that there are none yet, and an error means that
+    /// the client is gone. If the caller `discards` the bytes, they are not decrypted or unwrapped.
     pub fn read<'a>(
         &mut self,
         discards: bool,

@@ -18,14 +18,15 @@ use std::io::{self, ErrorKind};
 /// How many connections one task accepts from one listener, which takes about a millisecond.
 const ACCEPT_BATCH: usize = 64;
 
-/// Asking the kernel what a TCP socket has sent costs a system call. So each count of the bytes sent
-/// asks about only one socket in this many, in rotation.
+/// Asking the kernel what a TCP socket has sent costs a system call. So each count of the bytes
+/// sent asks about only one socket in this many, in rotation.
 const COUNTS_PER_ROUND: usize = 100;
 
 /// What a [`ConnId`] stands for.
 enum Slot {
-    /// A UDP socket that waits for the answer to its first packet. Reading it gives that answer and
-    /// frees the slot. If the handshake succeeds, a connection is opened later.
+    /// A UDP caller that waits for the answer to its first packet. The task that reads it sends
+    /// that answer and frees the slot. If the handshake succeeds, the connection gets a new slot
+    /// later.
     Calling(Caller),
     Open(Client),
 }
@@ -62,7 +63,8 @@ impl Clients {
     pub fn new(registry: Registry, share: &Share, udp: Option<Datagrams>) -> Clients {
         Clients {
             registry,
-            // Growing the table would hold turns up just as a crowd arrives.
+            // The table has its full size from the start, because growing it would delay turns just
+            // as a crowd arrives.
             slots: Slab::with_capacity(share.edge.clients_max),
             unsent_bytes: 0,
             unsent_bytes_max: share.unsent_bytes_max,
@@ -84,8 +86,8 @@ impl Clients {
         self.scratch.udp.as_mut()
     }
 
-    /// Returns the bytes put on the wire since the last call. Those of TCP sockets are reported up to
-    /// `COUNTS_PER_ROUND` calls late.
+    /// Returns the bytes put on the wire since the last call. Those of TCP sockets are reported up
+    /// to `COUNTS_PER_ROUND` calls late.
     pub fn take_wire_bytes(&mut self) -> u64 {
         let mut bytes = std::mem::take(&mut self.uncounted_bytes);
         for id in (self.next_to_count..self.slots.capacity()).step_by(COUNTS_PER_ROUND) {
@@ -121,7 +123,7 @@ impl Clients {
         }
     }
 
-    /// Has the poller report a new socket under the id that it is about to be given.
+    /// Registers a new socket with the poller, under the id that it is about to be given.
     fn register(&mut self, mut stream: ClientStream) -> io::Result<Slot> {
         if let Transport::Stream(stream) = &mut stream.transport {
             stream.register(&self.registry, Token(self.slots.vacant_key()))?;
@@ -129,7 +131,7 @@ impl Clients {
         Ok(Client::slot(stream))
     }
 
-    /// Hands a new connection to the edge, and closes whichever the edge has no room for.
+    /// Hands a new connection to the edge, and closes whichever the edge has no place for.
     fn add(&mut self, arrived: Time, slot: Slot, source: Source, edge: &mut Edge) -> ConnId {
         let socket = match &slot {
             Slot::Open(Client {
@@ -237,7 +239,8 @@ impl Clients {
     /// Performs a [`Task::Write`](ironfield_core_edge::Task::Write).
     pub fn write(&mut self, now: Time, id: ConnId, bytes: &[u8], is_last: bool, edge: &mut Edge) {
         let Slot::Open(client) = &mut self.slots[id.0] else {
-            // All that an edge says to a caller is `Bye`, when it has waited for too long.
+            // The only thing that the edge writes to a UDP caller is `Bye`, when the caller has
+            // waited for too long.
             return self.report_and_close(now, id, edge);
         };
         client.is_closing |= is_last;
@@ -262,6 +265,7 @@ impl Clients {
         client.is_blocked = is_full;
     }
 
+    /// Closes a connection that the edge still knows, and tells the edge.
     fn report_and_close(&mut self, now: Time, id: ConnId, edge: &mut Edge) {
         edge.closed(now, id);
         self.close(id);

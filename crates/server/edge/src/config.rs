@@ -8,7 +8,7 @@ use std::time::Duration;
 
 #[derive(Clone)]
 pub struct Config {
-    /// Says who this node is, and which hosts to keep upstream connections to.
+    /// This node's identity, and the hosts to which it keeps upstream connections.
     pub membership: Membership,
     pub keys: Keys,
     pub faults: Faults,
@@ -21,15 +21,19 @@ pub struct Config {
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// A busy thread wakes this often, and not for each packet: the most that a turn waits here.
+    /// How often a busy thread wakes, instead of waking for each packet. This is the longest that a
+    /// turn waits for a sleeping thread.
     pub tick: Duration,
     /// The least time between two writes of inputs to one upstream connection.
     pub upstream_batch: Duration,
-    /// Client connections in all. The process's limit on descriptors may allow fewer over TCP.
+    /// The most client connections of all threads together. The process's limit on descriptors may
+    /// allow fewer over TCP.
     pub connections_max: usize,
-    /// For all threads together: caches of old turns and snapshots, and bytes for full sockets.
+    /// The memory, for all threads together, for the caches of old turns and snapshots and for
+    /// bytes that wait for full sockets.
     pub memory_bytes: usize,
-    /// Off, catching up and handshakes may hold up live turns. Only of use to measure that.
+    /// Whether live turns go before catching up and handshakes. It is turned off only to measure
+    /// what that gains.
     pub budgets: bool,
 }
 
@@ -65,7 +69,8 @@ impl Config {
         let for_clients = Descriptors::shares().clients;
         let connections_max = self.tuning.connections_max.div_ceil(self.threads);
         let sockets_max = for_clients.div_ceil(self.threads).min(connections_max);
-        // The rest are for those who have yet to say who they are, or are being turned away.
+        // One place in 32 is reserved for connections that have shown no ticket yet, or are being
+        // turned away.
         let less_reserve = |max: usize| max - max.div_ceil(32);
         let memory_bytes = self.tuning.memory_bytes / self.threads;
         let edge = Settings {

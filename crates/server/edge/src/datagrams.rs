@@ -1,4 +1,5 @@
-//! One thread's UDP socket, and the datagram server that makes byte streams of its packets.
+//! One thread's UDP socket, and the server that turns its packets into a byte stream for each
+//! client.
 
 use crate::Config;
 use ironfield_core_edge::ConnId;
@@ -8,7 +9,8 @@ use ironfield_transport_udp::{Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerC
 use mio::{Interest, Registry, Token};
 use std::io;
 
-/// How many batches of packets are read between two passes, so that a flood leaves time for turns.
+/// How many batches of packets are read between two time slices. The limit leaves time for turns
+/// during a flood.
 const BATCHES_PER_SLICE: usize = 64;
 
 pub struct Datagrams {
@@ -21,7 +23,8 @@ pub struct Datagrams {
     published: usize,
 }
 
-/// Returns one for each thread that can have one, and replaces a port of 0 with the real one.
+/// Binds a UDP socket for each thread, up to 255 of them, and replaces a port of 0 in `config` with
+/// the real one.
 pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datagrams>> {
     let Some(address) = &mut config.listen.udp else { return Ok(Vec::new()) };
     let steering = Steering { kind: ROUTED_KIND, offset: SHARD_OFFSET };
@@ -49,7 +52,8 @@ impl Datagrams {
         self.owners[handle.0]
     }
 
-    /// Only a thread that waits in its poller needs the socket there. A busy one reads every tick.
+    /// Adds the socket to the poller or removes it. Only an idle thread needs to be woken by
+    /// packets, since a busy one reads the socket at every tick.
     pub fn watch(&mut self, registry: &Registry, token: Token, wanted: bool) {
         let changed = match (self.watched, wanted) {
             (false, true) => registry.register(self.socket.source(), token, Interest::READABLE),
@@ -59,7 +63,8 @@ impl Datagrams {
         self.watched ^= changed.is_ok();
     }
 
-    /// The SDK falls back to TLS without a word, so this is how a closed port shows.
+    /// Publishes the number of UDP connections. The SDK falls back to TLS silently, so this metric
+    /// is how an operator sees that the UDP port is blocked.
     pub fn publish(&mut self) {
         let before = std::mem::replace(&mut self.published, self.server.connections());
         let change = self.published as f64 - before as f64;
@@ -70,7 +75,8 @@ impl Datagrams {
         self.socket.take_wire_bytes()
     }
 
-    /// Says whether packets were left unread.
+    /// Passes the waiting packets to the server, and returns whether some may have been left
+    /// unread.
     pub fn receive(&mut self, now: Time) -> bool {
         let Datagrams { socket, server, .. } = self;
         (0..BATCHES_PER_SLICE)
@@ -82,7 +88,7 @@ impl Datagrams {
         note_refused(self.socket.send(|out| self.server.transmit_prompt(now, out)));
     }
 
-    /// Sends one batch of the packets that follow the first of each client.
+    /// Sends one batch of the remaining packets of clients that have more than one.
     pub fn send_bulk(&mut self, now: Time) {
         let mut batch = 0..UDP_BATCH;
         note_refused(

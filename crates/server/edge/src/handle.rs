@@ -1,4 +1,5 @@
-//! Starts the edge threads, and is the rest of the process's only hold on them.
+//! Starts the edge threads, and gives the rest of the process a [`Handle`] by which to control
+//! them.
 
 use crate::worker::Worker;
 use crate::{Addresses, Config, datagrams, listeners, telemetry};
@@ -46,7 +47,8 @@ impl Shared {
     }
 }
 
-/// Dropping it stops the threads, and closes every client's connection without a word.
+/// Controls the running edge threads. Dropping it stops them, and closes every client's connection
+/// without a `Bye`.
 pub struct Handle {
     addresses: Addresses,
     client_limits: (usize, usize),
@@ -98,7 +100,8 @@ impl Handle {
         self.shared.len()
     }
 
-    /// The sum over its threads, at most 50 ms old. It is `in_touch` if they all are.
+    /// The sum of its threads' metrics, at most 50 ms old. The cell counts as reachable only if
+    /// every thread reaches it.
     pub fn stats(&self) -> Stats {
         let stats = self.shared.iter().map(|shared| *lock(&shared.stats));
         stats.reduce(telemetry::add).unwrap_or_default()
@@ -114,7 +117,8 @@ impl Handle {
         self.shared.iter().flat_map(|shared| lock(&shared.foreign_cells).clone()).collect()
     }
 
-    /// Asks every client to move to one of `edges`, and serves on until they have or `grace` is up.
+    /// Asks every client to move to one of `edges`, and blocks until they all have or `grace` has
+    /// passed. They are served meanwhile.
     pub fn drain(&self, edges: Vec<EdgeAddress>, grace: Duration) {
         self.draining.store(true, Ordering::Relaxed);
         for shared in &self.shared {

@@ -1,8 +1,8 @@
-//! Gives [`ironfield_core_edge`] its threads and sockets. Every host runs this, and a gateway runs
-//! nothing else.
+//! The driver of [`ironfield_core_edge`], which gives that core its threads and sockets. Every host
+//! runs this, and a gateway runs nothing else.
 //!
-//! Each thread is a whole edge with its own listeners, clients and upstream connections. The kernel deals new
-//! connections out among them, and they share nothing on a turn's path.
+//! Each thread is a whole edge, with its own listeners, clients and upstream connections. The
+//! kernel spreads new connections among the threads, and they share nothing on a turn's path.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,5 @@
-//! The ports that clients call. Every thread has its own socket on each, and so its own backlog.
+//! The TCP ports on which clients connect. Every thread has its own socket on each port, and so its
+//! own backlog.
 
 use crate::Config;
 use crate::client_stream::ClientStream;
@@ -10,7 +11,8 @@ use socket2::SockRef;
 use std::io;
 use std::net::SocketAddr;
 
-/// Left alone, the kernel would queue megabytes for each client that has stopped reading.
+/// The most unsent bytes that the kernel queues for one client. Without a limit, it would queue
+/// megabytes for each client that has stopped reading.
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT_BYTES_MAX: u32 = 128 * 1024;
 
@@ -85,7 +87,8 @@ fn bind_shared(address: &mut SocketAddr, threads: usize) -> io::Result<Vec<std::
     Ok(sockets)
 }
 
-/// Other kernels do not deal connections out, so the threads take turns at one socket.
+/// Other kernels do not spread connections among sockets, so there all threads accept from one
+/// socket.
 #[cfg(not(target_os = "linux"))]
 fn bind_shared(address: &mut SocketAddr, threads: usize) -> io::Result<Vec<std::net::TcpListener>> {
     let socket = ironfield_server_net::listen(*address, false)?;

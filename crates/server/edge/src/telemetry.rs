@@ -1,4 +1,5 @@
-//! An edge's figures as metrics. Each thread adds its own changes, so they come out as the sum.
+//! Publishes an edge's [`Stats`] as metrics. Each thread adds its own changes, so each metric is
+//! the sum over the threads.
 
 use ironfield_core_edge::Stats;
 use metrics::{counter, gauge, histogram};

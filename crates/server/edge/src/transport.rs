@@ -1,4 +1,5 @@
-//! What a client's bytes travel on: a socket of its own, or its share of the thread's UDP socket.
+//! The transport under one client's byte stream: a TCP or TLS socket of its own, or a connection on
+//! the thread's shared UDP socket.
 
 use crate::datagrams::Datagrams;
 use ironfield_server_net::{Stream, clock};
@@ -27,8 +28,8 @@ fn read_datagrams(server: &mut Server, handle: Handle, buffer: &mut [u8]) -> io:
 }
 
 impl Transport {
-    /// Reads into `buffer`, and also returns how many raw bytes that took from the socket. With
-    /// `discards`, TLS records are left as they came.
+    /// Reads into `buffer`, and also returns how many raw bytes that took from the socket. If the
+    /// caller `discards` the bytes, TLS records are not decrypted.
     pub fn read(
         &mut self,
         discards: bool,

@@ -7,10 +7,11 @@ use tungstenite::protocol::frame::coding::{Data, OpCode};
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Error, Message};
 
-/// A browser's request, cookies included.
+/// The longest upgrade request that is accepted. It leaves space for a browser's cookies.
 const REQUEST_BYTES_MAX: usize = 8 * 1024;
 
-/// A few chunks of a snapshot, or a full window of inputs.
+/// The longest message that is accepted. It holds a few chunks of a snapshot, or a full window of
+/// inputs.
 const MESSAGE_BYTES_MAX: usize = 128 * 1024;
 
 /// A frame that closes the connection with code 1000, "normal".
@@ -72,7 +73,8 @@ impl WebSocket {
         Ok(())
     }
 
-    /// Appends `bytes` as one message. Before the upgrade there is no way to say anything.
+    /// Appends `bytes` to `out` as one message, followed by a close frame if it is the `last`.
+    /// Before the upgrade nothing can be sent, so the bytes are dropped.
     pub fn wrap(&mut self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
         if let WebSocket::Open(_) = self {
             let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };

@@ -1,8 +1,9 @@
-//! One edge thread's loop: it polls the sockets, and then performs the tasks that the edge gives it.
+//! One edge thread's loop: it polls the sockets, and then performs the tasks that the edge gives
+//! it.
 //!
-//! A thread with clients is not woken by their packets. A wake-up costs about as much as a packet,
-//! so it takes a few milliseconds' packets at a time, which is most of what makes the edge cheap.
-//! Only hosts may wake it early, because what they send is turns.
+//! A thread that has clients is not woken by their packets. A wake-up costs about as much as a
+//! packet, so the thread handles a few milliseconds' packets at a time, which is the main reason
+//! why the edge is cheap. Only a host can wake it early, because hosts send the turns.
 
 use crate::clients::Clients;
 use crate::config::Share;
@@ -11,7 +12,7 @@ use crate::egress::Egress;
 use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
 use crate::{Config, Tuning};
-use ironfield_core_edge::{Edge, Job, Task, UpstreamEffect};
+use ironfield_core_edge::{Edge, Job, SWEEP, Task, UpstreamEffect};
 use ironfield_protocol::Time;
 use ironfield_server_net::{
     PeerConfig, PeerConnections, PeerEvent, Purpose, UDP_BATCH, clock, wait_for_events,
@@ -30,9 +31,6 @@ const FIRST_LISTENER_TOKEN: usize = 1 << 28;
 const UPSTREAMS_TOKEN: usize = 1 << 29;
 
 const EVENTS_MAX: usize = 8192;
-
-/// How often keys, orders and metrics are looked at. A thread without clients also wakes this often.
-const MAINTAIN_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Worker {
     config: Config,
@@ -118,9 +116,9 @@ impl Worker {
         }
     }
 
-    /// Sleeps after a pass that began at `began`. If it brought turns, more are probably coming, and
-    /// they are taken a tick's worth at a time. Otherwise the next turn wakes the thread at once,
-    /// and until then it need only wake to forward inputs.
+    /// Sleeps after the time slice that began at `began`. If that slice received turns, more are
+    /// probably coming, so the thread sleeps for a whole tick and takes them together. Otherwise it
+    /// sleeps until a host sends something or it is time to forward inputs.
     fn sleep(&mut self, began: Time, had_turns: bool) {
         let Tuning { tick, upstream_batch, .. } = self.config.tuning;
         if had_turns {
@@ -163,7 +161,7 @@ impl Worker {
         has_unread
     }
 
-    /// Performs the tasks of one pass, which began at `began`.
+    /// Performs the tasks of one time slice, which began at `began`.
     fn perform_tasks(&mut self, began: Time) {
         let mut writes = 0;
         loop {
@@ -173,7 +171,8 @@ impl Worker {
                 Some(Task::Write { conn, is_last }) => {
                     self.clients.write(now, conn, &self.out, is_last, &mut self.edge);
                     writes += 1;
-                    // Datagrams leave during the pass, so that the scheduler sees their cost too.
+                    // Datagrams are sent during the time slice, so that the scheduler counts their
+                    // cost too.
                     if writes % UDP_BATCH == 0 {
                         self.send_datagrams(now);
                     }
@@ -194,8 +193,8 @@ impl Worker {
                 None => break self.send_datagrams(now),
             }
         }
-        // Upstream connections go by the time at which they were last read. Otherwise a stall of this thread
-        // would be taken for the silence of every host.
+        // The edge is given `began`, which is when the upstream connections were last read. With a
+        // later time, a stall of this thread would look like the silence of every host.
         self.write_upstreams(began);
     }
 
@@ -237,9 +236,10 @@ impl Worker {
         self.upstreams.flush(now);
     }
 
-    /// Picks up new keys and orders, and publishes metrics.
+    /// Picks up new keys and the handle's commands, and publishes metrics. This is done once
+    /// in each [`SWEEP`], and a thread without clients wakes only for it.
     fn maintain(&mut self, now: Time) -> ControlFlow<()> {
-        self.maintenance_due = now + MAINTAIN_EVERY;
+        self.maintenance_due = now + SWEEP;
         if self.keys_version != self.config.keys.version() {
             self.keys_version = self.config.keys.version();
             self.edge.set_keys(self.config.keys.tickets());

@@ -27,12 +27,13 @@ pub struct Batch {
     number: BatchNumber,
     /// The batch's contents, or `None` if they fail their checksum.
     pub bytes: Option<Bytes>,
-    /// What the batch was about. The real log stores this with the next batch, or in a receipt if
-    /// there is no next batch, so it can survive the batch.
+    /// Records that say how far this batch took each group's log, from which recovery learns what
+    /// was lost if the batch is damaged. The real log stores them apart from the batch: with the
+    /// next batch, or in a small trailing record if there is none.
     summary: Bytes,
 }
 
-/// A set of the places in a block that are damaged, with one bit for each.
+/// The damaged parts of one block of a segment, with one bit for each part.
 pub type Flaws = u8;
 
 pub type Segment = Vec<(Block, Flaws)>;

@@ -1,8 +1,8 @@
-//! The cryptography: ring's, in our order of preference.
-//! With the `aws-lc` feature, X25519 alone is that library's.
+//! Chooses the cryptography for TLS: the `ring` library's algorithms, in our order of preference.
+//! With the `aws-lc` feature, the X25519 key exchange comes from that library instead.
 
-// rustls frowns on ring for having no post-quantum key exchange. Nothing that we carry is still
-// secret years later, and ring builds anywhere with a C compiler alone.
+// rustls deprecates ring because it has no post-quantum key exchange. We keep it because nothing
+// that we carry is still secret years later, and ring needs only a C compiler to build.
 #![allow(deprecated)]
 
 use rustls::crypto::CryptoProvider;
@@ -15,11 +15,13 @@ use std::sync::{Arc, LazyLock};
 
 /// The cipher suites and key exchanges that every TLS connection uses.
 pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    // A server picks P-384 wherever it is in the list, and that takes milliseconds: too long when
-    // thousands reconnect. Every TLS client has one of these two.
+    // P-384 is left out. A server would pick it wherever it was in the list, and it takes
+    // milliseconds, which is too long when thousands of clients reconnect. Every TLS client
+    // supports one of these two groups.
     let kx_groups = vec![X25519, kx_group::SECP256R1];
     let mut provider = CryptoProvider { kx_groups, ..default_provider() };
-    // As strong as the key exchange, and processors have instructions for its SHA-256.
+    // AES-128 comes first. It is as strong as the key exchange, and its suite uses SHA-256, for
+    // which processors have instructions.
     provider.cipher_suites.sort_by_key(|suite| *suite != cipher_suite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 });

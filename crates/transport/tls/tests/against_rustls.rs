@@ -1,4 +1,5 @@
-//! Each side of ours against rustls's usual connection, over a socket that cuts and stalls at random.
+//! Runs our client and our server against a plain rustls connection, over a socket that splits
+//! writes and stalls at random.
 
 use fastrand::Rng;
 use ironfield_transport_tls::{PROVIDER, Tls};

@@ -217,13 +217,16 @@ impl Wal {
         self.add_tombstones(now, all);
     }
 
-    /// Whether the log must be kept from before `time` only for its tombstones.
+    /// Whether the batch that holds the tombstones is on disk and is older than `time`, so that
+    /// they must be written again before the log can be trimmed.
     pub fn has_tombstones_before(&self, time: Time) -> bool {
         self.tombstones.is_some_and(|(batch, at)| at < time && self.is_logged(batch))
     }
 
-    /// Writes a record about a group, and its summary. `extent` is the group's once the record is
-    /// saved, or `None` if the group is then gone.
+    /// Adds a record about a group to the open batch, and returns that batch's number. `extent`
+    /// says how far the group's log will reach once the record is saved, and is `None` if the
+    /// record deletes the group. It also goes in the batch's summary, which survives the loss of
+    /// the batch.
     fn write(&mut self, group: GroupId, record: &Record, extent: Option<Extent>) -> BatchNumber {
         self.put(record);
         match extent {

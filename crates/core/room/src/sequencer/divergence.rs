@@ -50,10 +50,10 @@ pub(super) struct DivergenceDetector {
     /// The seats that have reports queued or held as early.
     reporting: SeatSet,
     reports: ReportsByTurn,
-    /// The turn from which `reports` lacks nothing. It is also complete within each reporter's
-    /// `read_ahead`.
+    /// `reports` holds every report about this turn and later ones. For older turns it is complete
+    /// only within each seat's `read_ahead`, and the rest must be read from disk.
     complete_from: TurnNumber,
-    /// The turns that need a flag and have not had it yet.
+    /// The turns at which a divergence has been found but not yet flagged.
     owed: BTreeSet<TurnNumber>,
     /// The turns with late reports that wait for the next scan.
     uncompared: Spans,

@@ -3,7 +3,8 @@
 //! A thread runs thousands of bots and looks at each ten times a second. By then no cache holds
 //! the bot, and waiting for its memory takes longer than its work.
 
-/// About as many loads as a processor can wait for at once.
+/// How many bots are prefetched together. It is about as many memory loads as a processor can have
+/// outstanding at once.
 pub const BATCH: usize = 8;
 
 /// Starts to load `value` into the cache. This changes nothing but the time that things take.

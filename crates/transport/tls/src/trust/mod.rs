@@ -1,4 +1,5 @@
-//! What a client knows of a cluster: whose certificates to believe, and its datagram key.
+//! What a client needs in order to authenticate a cluster: the certificate authorities to trust for
+//! TLS, and the cluster's public key for UDP.
 //!
 //! Games link this through the SDK, so it is kept apart from the code that makes and holds keys.
 
@@ -15,7 +16,8 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-/// Every node's certificate bears this name. No public authority may certify one in `.invalid`.
+/// The name in every node's certificate. No public authority may certify a name in `.invalid`, so
+/// only a cluster's own authority can issue it.
 pub const NODE_NAME: &str = "node.ironfield.invalid";
 
 /// The label of the block in `trust.pem` that holds the cluster's public key for UDP.
@@ -62,7 +64,8 @@ impl Trust {
         self.tls.clone()
     }
 
-    /// The same trust for one client of one match, which resumes its TLS session from edge to edge.
+    /// Returns a copy with a session cache of its own, with which one client can resume its TLS
+    /// session at any edge.
     pub fn for_one_client(&self) -> Trust {
         let mut tls = ClientConfig::clone(&self.tls);
         tls.resumption = Resumption::store(Arc::new(sessions::Sessions::default()));
@@ -75,7 +78,7 @@ impl Trust {
     }
 }
 
-/// The public authorities that browsers believe.
+/// Trusts the same public authorities as browsers do.
 impl Default for Trust {
     fn default() -> Trust {
         static PUBLIC: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
@@ -107,8 +110,8 @@ fn invalid(why: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why.to_string())
 }
 
-/// The usual checks, except that a node's certificate is good at any address: servers come and go,
-/// and nobody should have to certify each one.
+/// A certificate verifier that makes the usual checks, except that it accepts a node's certificate
+/// at any address. Servers come and go, and nobody should have to issue a certificate for each one.
 #[derive(Debug)]
 struct NodeOrName(Arc<WebPkiServerVerifier>);
 

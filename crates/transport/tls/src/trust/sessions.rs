@@ -1,7 +1,8 @@
-//! What one client keeps in order to resume its TLS session, at whichever edge it calls next.
+//! One client's cache of TLS sessions, with which it resumes at whichever edge it dials next.
 //!
-//! rustls files sessions under the server's name, and after a failure that is the one server not to
-//! call. Only a holder of the cluster's keys can resume one, so offering it elsewhere gives nothing away.
+//! rustls's own cache keeps sessions by server name, but after a failure the client dials a
+//! different server. So this cache ignores the name. That is safe, because only a holder of the
+//! cluster's keys can resume one of its sessions.
 
 use rustls::NamedGroup;
 use rustls::client::{ClientSessionStore, Tls12ClientSessionValue, Tls13ClientSessionValue};
@@ -9,7 +10,7 @@ use rustls::pki_types::ServerName;
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-/// As many as an edge gives.
+/// How many sessions are kept, which is the number that an edge issues after each handshake.
 const KEPT_MAX: usize = 2;
 
 #[derive(Debug, Default)]
