@@ -9,7 +9,7 @@ scrape_configs:
   - job_name: ironfield
     scheme: https
     authorization:
-      credentials_file: api-key # ironfield keys show DIR > api-key
+      credentials_file: api-key # ironfield keys show DIR --scope read-only > api-key
     tls_config:
       ca_file: trust.pem
       server_name: node.ironfield.invalid # Every node's certificate bears this name.

@@ -164,3 +164,28 @@ test("over https and wss, the console asks for the key, finds a match and watche
     await page.getByText(next === "Details" ? "Setup" : "Commands in all").waitFor();
   }
 });
+
+test("the console works with a key of each scope, and offers only what that key may do", async (t) => {
+  const { api, keyOf } = (await startHosts(t))[0]!;
+  const page = await openPage(t, api.url);
+  for (const scope of ["read-only", "matchmaker", "operator"]) {
+    const request = { label: `for ${scope}`, spec: { start_timeout_s: 0 } };
+    const { status } = await api.json<{ status: { id: string } }>("/v1/matches", request);
+    await page.getByLabel("API key").fill(keyOf(scope));
+    await press(page, "Open the console");
+    await follow(page, "Matches");
+    await follow(page, request.label);
+    await page.getByText("Setup").waitFor();
+    if (scope === "read-only") {
+      await page.getByText("Read-only key").waitFor();
+      assert.equal(await page.getByText(/End match|Pause match|Reissue|Watch live/).count(), 0);
+      await api.json(`/v1/matches/${status.id}/end`, {});
+    } else {
+      await page.getByText("Watch live").waitFor();
+      await press(page, "End match");
+    }
+    await follow(page, "Watch replay");
+    await page.getByText("Commands in all").waitFor();
+    await press(page, "Sign out");
+  }
+});

@@ -423,7 +423,7 @@ pub struct Problem {
 pub enum ProblemCode {
     /// 400: the request is not valid.
     BadRequest,
-    /// 401: the request has no valid API key.
+    /// 401: the request has no valid API key. 403: the scope of its key is too narrow.
     Unauthorized,
     /// 404: there is no such route, match or node.
     NotFound,

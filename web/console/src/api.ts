@@ -1,4 +1,4 @@
-// Sends API requests, with the operator's key, to the server that served the console.
+// Sends API requests, with the user's key, to the server that served the console.
 
 const KEY_ITEM = "ironfield-key";
 /** The timeout of a request. Without one, a request to a frozen host would never finish. */

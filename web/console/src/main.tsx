@@ -5,7 +5,7 @@ import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { adoptKeyFromLink, ApiError, hasKey, setKey } from "./api.js";
 import { CellContext, usePolledCell, type Cell } from "./cell.js";
-import { plural } from "./format.js";
+import { plural, sentence } from "./format.js";
 import { useWindowValue } from "./hooks.js";
 import { LivePage } from "./pages/live.js";
 import { MatchPage } from "./pages/match.js";
@@ -45,6 +45,9 @@ function Frame() {
         </nav>
         {cell && <CellPicker cell={cell} choose={choose} />}
         {error ? <Badge tone="bad">No contact</Badge> : cell && <Health cell={cell} />}
+        {cell && cell.key.scope !== "operator" && (
+          <Badge tone="idle">{sentence(cell.key.scope)} key</Badge>
+        )}
         <button class="quiet" onClick={() => setKey(null)}>
           Sign out
         </button>

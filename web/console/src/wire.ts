@@ -113,3 +113,9 @@ export interface FeedPage {
   events: ({ kind: "result"; status: MatchStatus } | { kind: "divergence" })[];
   cursor: string;
 }
+
+/** The answer to `GET /v1/key`. */
+export interface Key {
+  name: string;
+  scope: "read-only" | "matchmaker" | "operator";
+}

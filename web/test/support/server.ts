@@ -83,6 +83,8 @@ export interface Host {
   id: number;
   api: Api;
   process: ChildProcess;
+  /** Returns the cluster's API key of that scope. */
+  keyOf(scope: string): string;
 }
 
 /** Three hosts that speak only TLS: https, and wss. */
@@ -90,7 +92,9 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
   const [binary, folder] = [program("ironfield"), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
   const keys = join(folder, "keys");
   execFileSync(binary, ["keys", "new", keys], { stdio: "ignore" });
-  const key = execFileSync(binary, ["keys", "show", keys], { encoding: "utf8" }).trim();
+  const keyOf = (scope: string) =>
+    execFileSync(binary, ["keys", "show", keys, "--scope", scope], { encoding: "utf8" }).trim();
+  const key = keyOf("operator");
   const ca = readFileSync(join(keys, "trust.pem"));
   const free = await freeAddresses(9);
   const places = [1, 2, 3].map((id) => {
@@ -101,7 +105,7 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
     const process = spawn(binary, ["host", ...args, ...peers], { stdio: "ignore" });
-    return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process };
+    return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process, keyOf };
   });
   t.after(async () => {
     await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));

@@ -29,7 +29,7 @@ mod transfer;
 
 pub use client::{Client, ClientError};
 pub use error::Error;
-pub use http::console;
+pub use http::{AUDIT_TARGET, console, forbidden};
 
 use error::Result;
 use ironfield_protocol::NodeInfo;

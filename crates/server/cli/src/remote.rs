@@ -14,7 +14,7 @@ pub struct Remote {
     /// The cluster's keys folder, in place of --key and --trust
     #[arg(long, global = true, env = "IRONFIELD_KEYS", value_name = "DIR")]
     keys: Option<PathBuf>,
-    /// The API key
+    /// An API key. `admin` needs the operator's, except for `health`
     #[arg(long, global = true, env = "IRONFIELD_KEY", hide_env_values = true)]
     key: Option<String>,
     /// The cluster's trust.pem

@@ -45,7 +45,7 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
     let dir = tempfile::tempdir().unwrap();
     let keys = Keys::generate(dir.path(), &[]).unwrap();
     let rotate = |step| {
-        for kind in [Kind::Ticket, Kind::Api, Kind::Datagram] {
+        for kind in [Kind::Ticket, Kind::Api(keys::Scope::Operator), Kind::Datagram] {
             keys::rotate(dir.path(), kind, step).unwrap();
         }
         keys.reload().unwrap();
@@ -58,9 +58,10 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
     };
     let in_use = || (keys.api_key(), keys.tickets().sign(&ticket), keys.trust().datagram_key());
     let old = in_use();
-    let old_accepted = || (keys.accepts_api_key(&old.0), keys.tickets().verify(&old.1, 0).is_ok());
+    let old_accepted =
+        || (keys.identify_api_key(&old.0).is_some(), keys.tickets().verify(&old.1, 0).is_ok());
 
-    assert!(keys::rotate(dir.path(), Kind::Api, RotationStep::Use).is_err());
+    assert!(keys::rotate(dir.path(), Kind::Api(keys::Scope::Operator), RotationStep::Use).is_err());
     rotate(RotationStep::Add);
     assert_eq!(in_use(), old);
     let verifier_one_stage_behind = keys.tickets();
@@ -82,7 +83,7 @@ fn keys_are_never_overwritten_and_a_damaged_file_changes_nothing() {
     assert!(Keys::generate(dir.path(), &[]).is_err());
     fs::write(dir.path().join("api.keys"), "").unwrap();
     assert!(keys.reload().unwrap_err().to_string().contains("api.keys"));
-    assert!(keys.accepts_api_key(&api_key) && !keys.accepts_api_key(""));
+    assert!(keys.identify_api_key(&api_key).is_some() && keys.identify_api_key("").is_none());
 }
 
 #[test]

@@ -2,6 +2,7 @@
 // its settings.
 
 import { download, get, post } from "../api.js";
+import { useMayManageMatches } from "../cell.js";
 import { clock, count, hostList, matchName, plural, seatList, sentence } from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/basics.js";
@@ -86,6 +87,7 @@ export function EndMatch({ match }: { match: MatchStatus }) {
 }
 
 function LiveActions({ match }: { match: MatchStatus }) {
+  if (!useMayManageMatches()) return null;
   return (
     <>
       <MatchFaults id={match.id} leader={match.leader} />

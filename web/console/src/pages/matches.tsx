@@ -2,6 +2,7 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { get } from "../api.js";
+import { useMayManageMatches } from "../cell.js";
 import { clock, count, matchName, plural, sentence } from "../format.js";
 import { pageParameter, useFetched } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
@@ -112,6 +113,7 @@ async function loadPage(search: string, phase: string, after: string): Promise<M
 }
 
 export function MatchTable({ matches }: { matches: MatchStatus[] }) {
+  const mayWatch = useMayManageMatches();
   return (
     <Table columns={["Match", "Id", "Phase", "Seats", "#Turns", "#Length", "#Leader", ""]}>
       {matches.map(({ room, ...match }) => (
@@ -140,7 +142,7 @@ export function MatchTable({ matches }: { matches: MatchStatus[] }) {
             {room.phase === "ended" ? (
               <a href={`#/replays/${match.id}`}>Replay</a>
             ) : (
-              <a href={`#/matches/${match.id}/watch`}>Watch</a>
+              mayWatch && <a href={`#/matches/${match.id}/watch`}>Watch</a>
             )}
           </td>
         </tr>

@@ -27,7 +27,8 @@ export function SignInPage() {
       <Problem error={error} />
       <button class="primary">Open the console</button>
       <p>
-        <code>ironfield keys show DIR</code> prints the key. It is kept until this tab closes.
+        <code>ironfield keys show DIR --scope read-only</code> prints a key, as do the scopes
+        matchmaker and operator. It is kept until this tab closes.
       </p>
     </form>
   );

@@ -2,6 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { post } from "../api.js";
+import { useMayManageMatches } from "../cell.js";
 import { matchName, sentence } from "../format.js";
 import type { Agreement, MatchStatus, SeatResult } from "../wire.js";
 import { Action, Badge, Card, Facts, SeatName, Table, type Tone } from "./basics.js";
@@ -22,9 +23,11 @@ export function PauseOrResume({ match: { id, room } }: { match: MatchStatus }) {
 
 export function Players({ match }: { match: MatchStatus }) {
   const [reissued, setReissued] = useState<{ seat: number } | null>(null);
+  const mayManage = useMayManageMatches();
   const { id, result, room } = match;
   if (!result) return null;
   const isOver = room.end_reason !== null;
+  const hasOrders = mayManage && !isOver;
   const remove = async (seat: number) => {
     if (!confirm(`Remove seat ${seat} from ${matchName(match)} for good?`)) return;
     await post(`/v1/matches/${id}/seats/${seat}/remove`);
@@ -40,7 +43,7 @@ export function Players({ match }: { match: MatchStatus }) {
   const note = agreement && <Badge tone={AGREEMENT_TONES[agreement]}>{sentence(agreement)}</Badge>;
   return (
     <Card title={isOver ? "Result" : "Players"} note={note}>
-      <Table columns={["Seat", "Player", "Outcome", ...(isOver ? [] : ["Orders"])]}>
+      <Table columns={["Seat", "Player", "Outcome", ...(hasOrders ? ["Orders"] : [])]}>
         {result.seats.map((seat, index) => (
           <tr key={index}>
             <td>
@@ -48,7 +51,7 @@ export function Players({ match }: { match: MatchStatus }) {
             </td>
             <td>{seat.player ?? "–"}</td>
             <td class={seat.outcome === null ? "" : "mono"}>{describeOutcome(seat)}</td>
-            {!isOver && (
+            {hasOrders && (
               <td>
                 {!seat.removed && room.seats[index]?.presence !== "left" && (
                   <div class="actions">

@@ -8,6 +8,7 @@ use hyper_util::service::TowerToHyperService;
 use ironfield_server_net::{Faults, Traffic};
 use std::collections::VecDeque;
 use std::io;
+use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -33,9 +34,9 @@ const STREAMS_MAX: u32 = 1024;
 /// How often a connection that a fault test has cut checks whether it has been healed.
 const HEAL_CHECK: Duration = Duration::from_millis(50);
 
-/// Which kind of key a connection has presented so far.
-#[derive(Default)]
+/// Where a connection comes from, and which kind of key it has presented so far.
 pub struct Caller {
+    pub ip: IpAddr,
     has_key: AtomicBool,
     is_peer: AtomicBool,
 }
@@ -70,7 +71,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let slots = Arc::new(Semaphore::new(connections_max));
     let mut unauthenticated: VecDeque<(Arc<Caller>, AbortHandle)> = VecDeque::new();
     while let Ok(slot) = slots.clone().acquire_owned().await {
-        let Ok((tcp, _)) = listener.accept().await else {
+        let Ok((tcp, from)) = listener.accept().await else {
             // The process is most likely out of descriptors, and spinning would not bring any back.
             sleep(Duration::from_millis(100)).await;
             continue;
@@ -81,7 +82,11 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
         {
             task.abort();
         }
-        let caller = Arc::new(Caller::default());
+        let caller = Arc::new(Caller {
+            ip: from.ip().to_canonical(),
+            has_key: false.into(),
+            is_peer: false.into(),
+        });
         let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
         let task = tokio::spawn(async move {
             let _slot = slot;

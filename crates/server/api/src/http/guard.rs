@@ -1,4 +1,5 @@
-//! Keys and budgets. Both are checked before a byte of a request's body is read.
+//! Authenticates requests, and limits how many a node handles at once. Both happen before a byte of
+//! a request's body is read.
 
 use super::Shared;
 use super::connection::Caller;
@@ -14,18 +15,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
-/// Each may hold a call at a core, which takes 2,048 from this node and its peers together.
+/// The most requests under `/v1` in progress. Each may have a call waiting at a core, and a core
+/// takes 2,048 of those from this node and its peers together.
 const REQUESTS_MAX: usize = 1024;
 
-/// Replays being received, checked or loaded. Each takes about 4 MiB of memory, and its own size of
-/// disk. One that was packed with a larger Zstandard window takes that too, up to 128 MiB.
+/// The most replays being received, checked or loaded. Each takes about 4 MiB of memory, and as
+/// much disk as its size. One that was compressed with a larger Zstandard window needs that much
+/// memory too, up to 128 MiB.
 const UPLOADS_MAX: usize = 4;
 
-/// Replays being fetched or sent. Each takes about 4 MiB of memory, and at most its own size of disk.
+/// The most replays being fetched or sent. Each takes about 4 MiB of memory, and at most as much
+/// disk as its size.
 const DOWNLOADS_MAX: usize = 16;
 
+/// The least time between two answers to `/readyz`.
 const PROBE_GAP: Duration = Duration::from_millis(5);
 
+/// The slots that requests must hold while they run.
 pub struct Limits {
     requests: Semaphore,
     probes: Semaphore,
@@ -53,38 +59,44 @@ impl Limits {
     }
 }
 
-fn check(request: &Request, accepts: impl Fn(&str) -> bool) -> Result<()> {
+/// Has `identify` look up the request's bearer token, and fails with a 401 if it finds nothing.
+fn authenticate<T>(request: &Request, identify: impl Fn(&str) -> Option<T>) -> Result<T> {
     let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    match value.and_then(|value| value.split_once(' ')) {
-        Some((scheme, key)) if scheme.eq_ignore_ascii_case("bearer") && accepts(key) => Ok(()),
-        _ => Err(Error::new(ProblemCode::Unauthorized, "send `Authorization: Bearer <API key>`")),
-    }
+    let parts = value.and_then(|value| value.split_once(' '));
+    let bearer = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    bearer.and_then(|(_, token)| identify(token)).ok_or_else(|| {
+        Error::new(ProblemCode::Unauthorized, "send `Authorization: Bearer <API key>`")
+    })
 }
 
+/// Lets through a request with an API key of any scope, and attaches that key's name to it.
 pub async fn require_api_key(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    check(&request, |key| node.keys.accepts_api_key(key))?;
+    let key = authenticate(&request, |key| node.keys.identify_api_key(key))?;
+    request.extensions_mut().insert(key);
     caller.note_key();
     Ok(next.run(request).await)
 }
 
+/// Lets through only the requests of other nodes.
 pub async fn require_peer_key(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    check(&request, |key| node.keys.accepts_peer_key(key))?;
+    authenticate(&request, |key| node.keys.accepts_peer_key(key).then_some(()))?;
     caller.note_peer();
     caller.until_connected(&node.faults).await;
     Ok(next.run(request).await)
 }
 
-pub async fn admit(State(node): Shared, request: Request, next: Next) -> Response {
+/// Refuses a request if too many are in progress, and records the metrics of requests.
+pub async fn limit_requests(State(node): Shared, request: Request, next: Next) -> Response {
     let started = Instant::now();
     let response = match node.limits.requests.try_acquire() {
         Ok(_slot) => next.run(request).await,

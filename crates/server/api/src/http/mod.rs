@@ -1,5 +1,6 @@
 //! The HTTP server: its routes, and the keys and limits that guard them.
 
+mod audit;
 mod connection;
 pub mod console;
 mod download;
@@ -7,9 +8,12 @@ mod extract;
 mod guard;
 mod public;
 mod readiness;
+mod scopes;
 
+pub use audit::AUDIT_TARGET;
 pub use connection::serve;
 pub use guard::Limits;
+pub use scopes::forbidden;
 
 use crate::archive::peers;
 use crate::rpc::{self, Rpc};
@@ -27,6 +31,8 @@ use axum::routing::{get, post};
 use bytes::Bytes;
 use ironfield_protocol::api::NodeState;
 use ironfield_server_membership::heartbeat::Heartbeat;
+use ironfield_server_net::keys::Scope;
+use scopes::ScopedRoutes;
 use std::sync::Arc;
 
 /// The limit on the body of an RPC. It is far more than any needs, since files go by transfers.
@@ -35,10 +41,11 @@ const RPC_BYTES_MAX: usize = 16 << 20;
 type Shared = State<Arc<Node>>;
 
 fn router(node: Arc<Node>) -> Router {
-    let metrics = Router::new().route("/metrics", get(metrics));
+    let metrics = ScopedRoutes::default().add(Scope::ReadOnly, "/metrics", get(metrics));
     let keyed = public::routes()
-        .route_layer(from_fn_with_state(node.clone(), guard::admit))
-        .merge(metrics)
+        .into_router()
+        .route_layer(from_fn_with_state(node.clone(), guard::limit_requests))
+        .merge(metrics.into_router())
         .route_layer(from_fn_with_state(node.clone(), guard::require_api_key));
     let internal = internal()
         .layer(DefaultBodyLimit::max(RPC_BYTES_MAX))

@@ -2,6 +2,7 @@
 
 use super::Shared;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query, SeatOfMatch};
+use super::scopes::ScopedRoutes;
 use crate::admin::AdminCommand;
 use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
@@ -16,11 +17,12 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
-use axum::{Json as Reply, Router};
+use axum::{Extension, Json as Reply};
 use ironfield_core_host::Order;
 use ironfield_protocol::api::*;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
+use ironfield_server_net::keys::{KeyName, Scope};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,45 +32,48 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// more use to the caller than more waiting.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub fn routes() -> Router<Arc<Node>> {
+/// Every route, with the narrowest scope of key that may call it.
+pub fn routes() -> ScopedRoutes {
+    use Scope::{Matchmaker, Operator, ReadOnly};
     let on_node = |command: fn(NodeId) -> AdminCommand| {
-        async move |State(node): Shared, Id(id), Query(scope): Query<InCell>| {
-            node.call_cell(scope.or_own(&node), &command(id)).await.map(Reply)
+        async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
+            node.call_cell(cell.or_own(&node), &command(id)).await.map(Reply)
         }
     };
-    Router::new()
-        .route("/v1/matches", post(create).get(list))
-        .route("/v1/matches/from-replay", post(resume))
-        .route("/v1/matches/{id}", get(inspect))
-        .route("/v1/matches/{id}/passes", post(passes))
-        .route("/v1/matches/{id}/end", post(end))
-        .route("/v1/matches/{id}/pause", post(pause))
-        .route("/v1/matches/{id}/resume", post(end_pause))
-        .route("/v1/matches/{id}/seats/{seat}/remove", post(remove))
-        .route("/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
-        .route("/v1/matches/{id}/replay", get(download))
-        .route("/v1/feed", get(results))
-        .route("/v1/cluster", get(cluster))
-        .route("/v1/node", get(this_node))
-        .route("/v1/groups/{id}/accept-damage", post(accept_damage))
-        .route("/v1/nodes", post(add_node))
-        .route("/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
-        .route("/v1/nodes/{id}/metrics", get(node_metrics))
-        .route("/v1/nodes/{id}/drain", post(on_node(AdminCommand::Drain)))
-        .route("/v1/nodes/{id}/accept-loss", post(on_node(AdminCommand::AcceptLoss)))
-        .route(
-            "/v1/nodes/{id}/give-up",
-            post(on_node(|host| AdminCommand::GiveUp { host, given_up: true }))
-                .delete(on_node(|host| AdminCommand::GiveUp { host, given_up: false })),
-        )
+    let give_up = |host| AdminCommand::GiveUp { host, given_up: true };
+    let take_back = |host| AdminCommand::GiveUp { host, given_up: false };
+    ScopedRoutes::default()
+        .add(ReadOnly, "/v1/matches", get(list))
+        .add(ReadOnly, "/v1/matches/{id}", get(inspect))
+        .add(ReadOnly, "/v1/matches/{id}/replay", get(download))
+        .add(ReadOnly, "/v1/feed", get(results))
+        .add(ReadOnly, "/v1/cluster", get(cluster))
+        .add(ReadOnly, "/v1/node", get(this_node))
+        .add(ReadOnly, "/v1/nodes/{id}/metrics", get(node_metrics))
+        .add(ReadOnly, "/v1/key", get(this_key))
+        .add(Matchmaker, "/v1/matches", post(create))
+        .add(Matchmaker, "/v1/matches/from-replay", post(resume))
+        .add(Matchmaker, "/v1/matches/{id}/passes", post(passes))
+        .add(Matchmaker, "/v1/matches/{id}/end", post(end))
+        .add(Matchmaker, "/v1/matches/{id}/pause", post(pause))
+        .add(Matchmaker, "/v1/matches/{id}/resume", post(end_pause))
+        .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/remove", post(remove))
+        .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
+        .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
+        .add(Operator, "/v1/nodes", post(add_node))
+        .add(Operator, "/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
+        .add(Operator, "/v1/nodes/{id}/drain", post(on_node(AdminCommand::Drain)))
+        .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_node(AdminCommand::AcceptLoss)))
+        .add(Operator, "/v1/nodes/{id}/give-up", post(on_node(give_up)))
+        .add(Operator, "/v1/nodes/{id}/give-up", delete(on_node(take_back)))
 }
 
 async fn accept_damage(
     State(node): Shared,
     Id(group): Id<GroupId>,
-    Query(scope): Query<InCell>,
+    Query(cell): Query<InCell>,
 ) -> Result<impl IntoResponse> {
-    node.call_cell(scope.or_own(&node), &AdminCommand::AcceptDamage(group)).await.map(Reply)
+    node.call_cell(cell.or_own(&node), &AdminCommand::AcceptDamage(group)).await.map(Reply)
 }
 
 async fn slot_of(limit: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
@@ -79,14 +84,19 @@ async fn slot_of(limit: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
         .ok_or_else(|| Error::overloaded("too many replays are in hand"))
 }
 
+/// The answer to a create. The audit line takes the new match's id from its `Location`.
+fn created(body: Created) -> impl IntoResponse {
+    let id = body.status.id;
+    (StatusCode::CREATED, [(header::LOCATION, format!("/v1/matches/{id}"))], Reply(body))
+}
+
 async fn create(
     State(node): Shared,
     IdempotencyKey(key): IdempotencyKey,
     body: JsonText,
 ) -> Result<impl IntoResponse> {
     let (request, seed) = (body.parse()?, Seed::of_request(&body.parse()?));
-    let created = node.create(key.as_deref(), request, seed, None).await?;
-    Ok((StatusCode::CREATED, Reply(created)))
+    node.create(key.as_deref(), request, seed, None).await.map(created)
 }
 
 async fn resume(
@@ -103,7 +113,7 @@ async fn resume(
         blocking(move || Ok((Recorded::check(&file, turns)?, players_in(&file)?))).await?;
     let label = label.unwrap_or(header.label);
     let request = CreateMatch { spec: header.spec, label, players, policy, cell, ticket_ttl_s };
-    Ok((StatusCode::CREATED, Reply(node.create(key.as_deref(), request, Seed::Given, log).await?)))
+    node.create(key.as_deref(), request, Seed::Given, log).await.map(created)
 }
 
 async fn list(State(node): Shared, Query(query): Query<MatchQuery>) -> Result<Reply<MatchPage>> {
@@ -209,8 +219,12 @@ impl InCell {
     }
 }
 
-async fn cluster(State(node): Shared, Query(scope): Query<InCell>) -> Result<Reply<Cluster>> {
-    node.call_cell(scope.or_own(&node), &CheckHealth).await.map(Reply)
+async fn cluster(State(node): Shared, Query(cell): Query<InCell>) -> Result<Reply<Cluster>> {
+    node.call_cell(cell.or_own(&node), &CheckHealth).await.map(Reply)
+}
+
+async fn this_key(Extension(key): Extension<KeyName>) -> impl IntoResponse {
+    Reply(serde_json::json!({ "name": key.to_string(), "scope": key.scope.to_string() }))
 }
 
 async fn this_node(State(node): Shared) -> Result<Reply<NodeStatus>> {
@@ -220,15 +234,15 @@ async fn this_node(State(node): Shared) -> Result<Reply<NodeStatus>> {
 async fn node_metrics(
     State(node): Shared,
     Id(id): Id<NodeId>,
-    Query(scope): Query<InCell>,
+    Query(cell): Query<InCell>,
 ) -> Result<String> {
-    node.call_cell(scope.or_own(&node), &Scrape(id)).await
+    node.call_cell(cell.or_own(&node), &Scrape(id)).await
 }
 
 async fn add_node(
     State(node): Shared,
-    Query(scope): Query<InCell>,
+    Query(cell): Query<InCell>,
     Json(AddNode { api }): Json<AddNode>,
 ) -> Result<Reply<Cluster>> {
-    node.call_cell(scope.or_own(&node), &AdminCommand::Add { api }).await.map(Reply)
+    node.call_cell(cell.or_own(&node), &AdminCommand::Add { api }).await.map(Reply)
 }

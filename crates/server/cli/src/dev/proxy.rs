@@ -4,7 +4,7 @@
 
 use super::Dev;
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
-use axum::http::{HeaderMap, Method, Uri, header};
+use axum::http::{HeaderMap, HeaderName, Method, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
@@ -12,6 +12,7 @@ use axum::{Json, Router};
 use ironfield_protocol::api::{Pass, ProblemCode};
 use ironfield_protocol::{MatchId, NodeId};
 use ironfield_server_api::Error;
+use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -38,9 +39,13 @@ pub fn router(dev: Arc<Dev>) -> Router {
 
 async fn check_key(State(dev): Shared, request: Request, next: Next) -> Response {
     let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    match value.and_then(|value| value.strip_prefix("Bearer ")) {
-        Some(key) if dev.keys.accepts_api_key(key) => next.run(request).await,
-        _ => {
+    match value.and_then(|value| dev.keys.identify_api_key(value.strip_prefix("Bearer ")?)) {
+        // The hosts check the scope of what is forwarded to them.
+        Some(key) if key.scope < Scope::Operator && request.uri().path().starts_with("/dev") => {
+            ironfield_server_api::forbidden(key, Scope::Operator)
+        }
+        Some(_) => next.run(request).await,
+        None => {
             Error::new(ProblemCode::Unauthorized, "use the key that `dev` printed").into_response()
         }
     }
@@ -54,12 +59,14 @@ async fn forward(
     body: axum::body::Bytes,
 ) -> Result<Response, Error> {
     let path = uri.path_and_query().map_or("/", |path| path.as_str());
+    // The caller's key replaces the operator's, which each client would otherwise send.
+    let names = [header::AUTHORIZATION, HeaderName::from_static("idempotency-key")];
+    let given = |name: HeaderName| headers.get(&name).cloned().map(|value| (name, value));
+    let forwarded: HeaderMap = names.into_iter().filter_map(given).collect();
     let mut failure = Error::unavailable("no host is running");
     for client in dev.running_hosts() {
-        let mut request = client.request(method.clone(), path).body(body.clone());
-        if let Some(key) = headers.get("idempotency-key") {
-            request = request.header("idempotency-key", key);
-        }
+        let request = client.request(method.clone(), path).body(body.clone());
+        let request = request.headers(forwarded.clone());
         match request.send().await {
             Ok(response) => {
                 return Ok(axum::http::Response::from(response).map(axum::body::Body::new));

@@ -9,8 +9,8 @@ pub use args::{HostArgs, NodeArgs};
 use anyhow::{Context, Result};
 use args::{LogFormat, ReplicaArgs};
 use ironfield_protocol::format::Unreadable;
-use ironfield_server_api::HostConfig;
 use ironfield_server_api::telemetry::Metrics;
+use ironfield_server_api::{AUDIT_TARGET, HostConfig};
 use ironfield_server_archive::{Archive, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
@@ -65,8 +65,11 @@ fn lower_priority() {
 fn start_log(format: LogFormat) -> WorkerGuard {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_QUEUED_MAX);
     let (writer, guard) = queue.thread_name("logger").finish(std::io::stderr());
-    let filter =
-        EnvFilter::try_from_env("IRONFIELD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    // Lowering the level of the log must not switch the audit off unawares.
+    let audit = format!("{AUDIT_TARGET}=info");
+    let chosen = std::env::var("IRONFIELD_LOG").ok();
+    let filter = chosen.and_then(|levels| EnvFilter::try_new(format!("{audit},{levels}")).ok());
+    let filter = filter.unwrap_or_else(|| EnvFilter::new("info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match format {
         LogFormat::Text => {

@@ -15,6 +15,7 @@ mod openapi;
 mod operator;
 mod passes;
 mod player;
+mod scopes;
 mod season;
 mod settings;
 mod upgrades;

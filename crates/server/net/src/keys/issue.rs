@@ -15,7 +15,7 @@ pub enum Kind {
     /// The cluster's certificate authority, and with it the nodes' certificate.
     Authority,
     Ticket,
-    Api,
+    Api(Scope),
     Datagram,
 }
 
@@ -37,9 +37,11 @@ impl std::str::FromStr for Kind {
         match text {
             "authority" => Ok(Kind::Authority),
             "ticket" => Ok(Kind::Ticket),
-            "api" => Ok(Kind::Api),
+            "api" => Ok(Kind::Api(Scope::Operator)),
             "datagram" => Ok(Kind::Datagram),
-            _ => Err("expected authority, ticket, api or datagram".into()),
+            _ => text.parse().map(Kind::Api).map_err(|_| {
+                "expected authority, ticket, datagram, operator, matchmaker or read-only".into()
+            }),
         }
     }
 }
@@ -80,7 +82,7 @@ impl RotationStep {
 }
 
 pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
-    let secret_files = [TICKET_FILE, API_FILE, DATAGRAM_FILE];
+    let secret_files = [&[TICKET_FILE, DATAGRAM_FILE][..], &Scope::ALL.map(Scope::file)].concat();
     if secret_files.iter().chain(&[AUTHORITY_KEY_FILE]).any(|file| dir.join(file).exists()) {
         return Err(at(dir)("there are keys here already"));
     }
@@ -103,7 +105,12 @@ pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysErro
     };
     match kind {
         Kind::Ticket => rotate_secrets(TICKET_FILE)?,
-        Kind::Api => rotate_secrets(API_FILE)?,
+        // This is how a folder from before there were scopes gains one.
+        Kind::Api(scope) if step == RotationStep::Add && !dir.join(scope.file()).exists() => {
+            read_secrets(&dir.join(Scope::Operator.file()))?;
+            write_secrets(&dir.join(scope.file()), &[new_secret().map_err(at(dir))?])?;
+        }
+        Kind::Api(scope) => rotate_secrets(scope.file())?,
         Kind::Datagram => rotate_secrets(DATAGRAM_FILE)?,
         Kind::Authority => {
             let path = dir.join(AUTHORITY_KEY_FILE);

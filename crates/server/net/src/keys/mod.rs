@@ -8,19 +8,23 @@
 //! | `authority.key` | Their keys, and the names to certify. Only [`rotate`] and [`add_names`] need it: keep it off the servers. |
 //! | `node.pem` | The certificate and key with which servers prove themselves. |
 //! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. |
+//! | `matchmaker.keys`, `read-only.keys` | Optional: like `api.keys`, which is the operator's, for the narrower [`Scope`]s. |
 //! | `public.pem`, `public.key` | Optional: the operator's own certificate, shown to clients instead. |
 //! | `public-authority.pem` | Optional: who signed that one, to be copied into `trust.pem`. |
 //! | `trust.pem` | No secret: what a client needs in order to recognise the cluster. |
 
 mod api_certificate;
+mod api_keys;
 mod issue;
 mod resumption;
 mod tls;
 
+pub use api_keys::{KeyName, Scope};
 pub use ironfield_transport_tls::trust::Trust;
 pub use issue::{Kind, RotationStep, add_names, rotate};
 
 use crate::lock;
+use api_keys::ApiKeys;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_transport_tls::trust::NODE_NAME;
 use rustls::{ClientConfig, ServerConfig};
@@ -35,7 +39,6 @@ const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_KEY_FILE: &str = "authority.key";
 const NODE_FILE: &str = "node.pem";
 const TICKET_FILE: &str = "ticket.keys";
-const API_FILE: &str = "api.keys";
 const DATAGRAM_FILE: &str = "datagram.keys";
 const PUBLIC_FILE: &str = "public.pem";
 const PUBLIC_KEY_FILE: &str = "public.key";
@@ -87,7 +90,7 @@ struct Shared {
 struct Loaded {
     fingerprint: blake3::Hash,
     tickets: TicketKeys,
-    api: Vec<Secret>,
+    api: ApiKeys,
     peer: Vec<Secret>,
     datagram: Vec<Secret>,
     tls: tls::Configs,
@@ -103,7 +106,7 @@ impl Loaded {
         Ok(Loaded {
             fingerprint,
             tickets: TicketKeys::new(tickets[0], tickets[1..].to_vec()),
-            api: read_secrets(&dir.join(API_FILE))?,
+            api: ApiKeys::read(dir)?,
             peer: tickets.iter().map(|key| blake3::derive_key(PEER_KEY_CONTEXT, key)).collect(),
             datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
             tls: tls::Configs::read(dir, &tickets)?,
@@ -114,8 +117,9 @@ impl Loaded {
 
 fn fingerprint(dir: &Path) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    let cluster = [AUTHORITY_FILE, NODE_FILE, TICKET_FILE, API_FILE, DATAGRAM_FILE];
-    for file in cluster.into_iter().chain([PUBLIC_FILE, PUBLIC_KEY_FILE, PUBLIC_AUTHORITY_FILE]) {
+    let cluster = [AUTHORITY_FILE, NODE_FILE, TICKET_FILE, DATAGRAM_FILE];
+    let public = [PUBLIC_FILE, PUBLIC_KEY_FILE, PUBLIC_AUTHORITY_FILE];
+    for file in cluster.into_iter().chain(Scope::ALL.map(Scope::file)).chain(public) {
         hasher.update(file.as_bytes()).update(&std::fs::read(dir.join(file)).unwrap_or_default());
     }
     hasher.finalize()
@@ -167,15 +171,24 @@ impl Keys {
         lock(&self.0.loaded).tickets.clone()
     }
 
-    /// The key to present to the HTTP API.
+    /// The operator's key to the HTTP API, which opens every route.
     pub fn api_key(&self) -> String {
-        hex::encode(lock(&self.0.loaded).api[0])
+        self.scoped_api_key(Scope::Operator).expect("a folder without one does not load")
     }
 
-    pub fn accepts_api_key(&self, offered: &str) -> bool {
-        // Comparing with a `blake3::Hash` takes constant time.
-        blake3::Hash::from_hex(offered)
-            .is_ok_and(|offered| lock(&self.0.loaded).api.iter().any(|key| offered == *key))
+    /// The API key to hand out for `scope`. A folder from before there were scopes may have none.
+    pub fn scoped_api_key(&self, scope: Scope) -> Option<String> {
+        lock(&self.0.loaded).api.in_use(scope)
+    }
+
+    /// The names of all accepted API keys. Within each scope, the one to hand out is first.
+    pub fn api_key_names(&self) -> Vec<KeyName> {
+        lock(&self.0.loaded).api.names()
+    }
+
+    /// The name and scope of the API key `offered`, if it is accepted.
+    pub fn identify_api_key(&self, offered: &str) -> Option<KeyName> {
+        lock(&self.0.loaded).api.identify(offered)
     }
 
     /// The key that servers present to each other's HTTP API. It is derived from the ticket key,
