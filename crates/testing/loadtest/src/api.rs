@@ -63,6 +63,11 @@ struct Host {
 }
 
 impl ApiError {
+    /// Whether the cell's admission control refused the request, because the cell is full.
+    pub fn is_cell_full(&self) -> bool {
+        matches!(self, ApiError::Refused(_, body) if body.contains("has no room for"))
+    }
+
     /// Whether the request itself is at fault, so that repeating it cannot help.
     pub fn is_final(&self) -> bool {
         matches!(self, ApiError::Refused(status, _) if matches!(status.as_u16(), 400 | 401 | 413))

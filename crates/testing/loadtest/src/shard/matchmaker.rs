@@ -21,6 +21,9 @@ use std::time::Duration;
 
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(1);
+
+/// A spectator that a full cell has refused for this long gives up, and counts as a failed join.
+const FULL_CELL_RETRY_FOR: Duration = Duration::from_secs(2);
 /// How long the home shard has to create a match with old turns before the other shards look for
 /// it.
 const HOME_HEAD_START: Duration = Duration::from_secs(2);
@@ -86,7 +89,9 @@ pub fn serve(context: &ShardContext) {
         if let RetryReason::Api(error) = &why {
             context.progress.last_error(error.to_string());
         }
-        if is_final || clock::now() > last_chance(context, job, since) {
+        let is_turned_away = matches!((job, &why), (Job::Watch(_), RetryReason::Api(error)) if error.is_cell_full())
+            && clock::now() > since + FULL_CELL_RETRY_FOR;
+        if is_final || is_turned_away || clock::now() > last_chance(context, job, since) {
             return give_up(context, job, since, &why);
         }
         let pause = RETRY_MAX.min(RETRY_MIN.saturating_mul(failures + 1));
