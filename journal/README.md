@@ -18,6 +18,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
 | [membership](membership.md) | A process has one view of who is in the cluster. |
+| [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
 
 ## Disks, restarts and upgrades
 
@@ -59,6 +60,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [control-plane](control-plane.md) | Any node answers any request, and waits out a failover. |
 | [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
+| [scopes](scopes.md) | API keys have three nested scopes, and every change is logged with its key. |
 
 ## Performance and deployment
 

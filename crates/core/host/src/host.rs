@@ -239,11 +239,12 @@ impl Host {
         self.cx.stats
     }
 
-    /// The size of each group that this host leads.
-    pub fn led_groups(&self) -> Vec<GroupSize> {
-        let sizes = self.replicas.active().filter_map(|group| {
-            let (id, rooms) = (group.consensus.group, group.state.len() as u32);
-            Some(GroupSize { id, rooms, seats: group.leader()?.live_seats() })
+    /// The size of each group that this host has a working replica of. It visits every room.
+    pub fn group_sizes(&self) -> Vec<GroupSize> {
+        let sizes = self.replicas.active().map(|group| {
+            let live = group.state.rooms().filter(|(_, hosted)| !hosted.room.is_ended());
+            let seats = live.map(|(_, hosted)| u32::from(hosted.room.spec().seats)).sum();
+            GroupSize { id: group.consensus.group, rooms: group.state.len() as u32, seats }
         });
         sizes.collect()
     }

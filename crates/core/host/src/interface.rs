@@ -298,7 +298,7 @@ pub struct Stats {
     pub frames_malformed: u64,
 }
 
-/// How much one group holds, as its leader counts it.
+/// How much one group holds.
 #[derive(Clone, Copy, Debug)]
 pub struct GroupSize {
     pub id: GroupId,

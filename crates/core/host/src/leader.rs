@@ -62,8 +62,6 @@ pub struct Leader {
     serial: u64,
     /// The number of rooms that have not ended, as of the last review.
     live_rooms: usize,
-    /// The number of seats in those rooms.
-    live_seats: u32,
     turns_per_s: u32,
     /// The bytes of the snapshots that were being uploaded at the last review, and of those asked
     /// for since.
@@ -108,7 +106,6 @@ impl Leader {
             handover_until: None,
             serial: 0,
             live_rooms: 0,
-            live_seats: 0,
             turns_per_s: 0,
             uploading: 0,
         };
@@ -136,10 +133,7 @@ impl Leader {
         let index = slot.0 as usize;
         self.rooms.resize_with(self.rooms.len().max(index + 1), || None);
         let led = self.rooms[index].get_or_insert_with(|| {
-            if !hosted.room.is_ended() {
-                self.live_rooms += 1;
-                self.live_seats += u32::from(hosted.room.spec().seats);
-            }
+            self.live_rooms += usize::from(!hosted.room.is_ended());
             Led {
                 sequencer: None,
                 subscribers: Subscribers::default(),
@@ -180,10 +174,6 @@ impl Leader {
     /// out.
     pub fn load(&self) -> usize {
         self.live_rooms + self.reserved.len()
-    }
-
-    pub fn live_seats(&self) -> u32 {
-        self.live_seats
     }
 
     pub fn turns_per_s(&self) -> u32 {

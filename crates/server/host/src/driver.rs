@@ -30,6 +30,9 @@ const FIRST_PEER_TOKEN: usize = 2;
 /// How often the core's statistics are copied to the metrics.
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 
+/// How often the seats of every room are counted, for admission control.
+const COUNT_GROUPS_EVERY: Duration = Duration::from_secs(1);
+
 /// The most messages from other threads that are taken in one iteration. A flood of calls is taken
 /// in slices, so that turns still close on time.
 const MESSAGES_PER_PASS: usize = 64;
@@ -71,6 +74,7 @@ pub struct Driver {
     callers: FxHashMap<CallId, Caller>,
     calls_made: u64,
     publish_due: Time,
+    count_groups_due: Time,
 }
 
 impl Driver {
@@ -101,6 +105,7 @@ impl Driver {
             callers: FxHashMap::default(),
             calls_made: 0,
             publish_due: Time::ZERO,
+            count_groups_due: Time::ZERO,
         })
     }
 
@@ -131,7 +136,11 @@ impl Driver {
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.membership.versions().advance_to(self.core.format());
-                self.helpers.board.publish(self.core.stats(), self.core.led_groups());
+                self.helpers.board.publish(self.core.stats());
+            }
+            if now >= self.count_groups_due {
+                self.count_groups_due = now + COUNT_GROUPS_EVERY;
+                self.helpers.board.publish_group_sizes(self.core.group_sizes());
             }
             self.wait(&mut events);
         }

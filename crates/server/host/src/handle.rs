@@ -82,9 +82,9 @@ impl Handle {
         self.board.latest()
     }
 
-    /// The size of each group that the host leads, as fresh as its statistics.
-    pub fn led_groups(&self) -> Vec<GroupSize> {
-        self.board.led_groups()
+    /// The size of each group that the host holds, about a second old at most.
+    pub fn group_sizes(&self) -> Vec<GroupSize> {
+        self.board.group_sizes()
     }
 
     /// Whether every segment on the disk has been read and checked since the host started. The core

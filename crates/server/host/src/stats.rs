@@ -26,7 +26,7 @@ const COUNTS: &[(&str, Read)] = named!("_total":
 #[derive(Clone)]
 pub struct Board {
     latest: Arc<Mutex<Stats>>,
-    led_groups: Arc<Mutex<Vec<GroupSize>>>,
+    group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     levels: Arc<[(metrics::Gauge, Read)]>,
     counts: Arc<[(metrics::Counter, Read)]>,
 }
@@ -35,21 +35,24 @@ impl Board {
     pub fn new() -> Board {
         Board {
             latest: Arc::default(),
-            led_groups: Arc::default(),
+            group_sizes: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
             counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
         }
     }
 
-    pub fn publish(&self, stats: Stats, led_groups: Vec<GroupSize>) {
+    pub fn publish(&self, stats: Stats) {
         self.levels.iter().for_each(|(gauge, read)| gauge.set(read(&stats) as f64));
         self.counts.iter().for_each(|(counter, read)| counter.absolute(read(&stats)));
         *self.latest.lock().expect("no holder panics") = stats;
-        *self.led_groups.lock().expect("no holder panics") = led_groups;
     }
 
-    pub fn led_groups(&self) -> Vec<GroupSize> {
-        self.led_groups.lock().expect("no holder panics").clone()
+    pub fn publish_group_sizes(&self, sizes: Vec<GroupSize>) {
+        *self.group_sizes.lock().expect("no holder panics") = sizes;
+    }
+
+    pub fn group_sizes(&self) -> Vec<GroupSize> {
+        self.group_sizes.lock().expect("no holder panics").clone()
     }
 
     pub fn latest(&self) -> Stats {

@@ -24,8 +24,8 @@ pub struct Load {
     pub spectators: u64,
     /// How many of those players and spectators have a socket of their own, as all but UDP's do.
     pub socket_clients: u64,
-    /// The groups that it leads. They are named, so that a group is counted once when both its old
-    /// leader and its new one report it.
+    /// The groups that it has a replica of. Followers report them too, so a group is still counted
+    /// while its leader is dead, out of reach or changing.
     pub groups: BTreeMap<GroupId, GroupLoad>,
 }
 

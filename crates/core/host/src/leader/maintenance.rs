@@ -134,7 +134,6 @@ impl Leading<'_> {
     fn review_rooms(&mut self) {
         let now = self.cx.now;
         let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
-        let mut live_seats = 0;
         for (slot, hosted) in self.state.rooms() {
             if hosted.room.is_ended() {
                 // An ended room closes no more turns, but a joiner may still be waiting for its
@@ -144,7 +143,6 @@ impl Leading<'_> {
                 if hosted.history.bytes() > self.cx.config.match_bytes_max {
                     self.tell_sequencer(hosted.id, |sequencer, _| sequencer.request_end());
                 }
-                live_seats += u32::from(hosted.room.spec().seats);
                 let hz = hosted.room.spec().turn_hz;
                 (live, turns_per_s, rates) =
                     (live + 1, turns_per_s + u32::from(hz), rates | 1 << hz);
@@ -157,7 +155,6 @@ impl Leading<'_> {
         let leader = &mut *self.leader;
         (leader.live_rooms, leader.turns_per_s, leader.maintenance.unarchived) =
             (live, turns_per_s, unarchived);
-        leader.live_seats = live_seats;
         let sequencers = leader.rooms.iter().flatten().filter_map(|led| led.sequencer.as_ref());
         leader.uploading = sequencers.map(Sequencer::upload_len).fold(0, u32::saturating_add);
         leader.paces.retain(|hz, _| rates & 1 << hz != 0);

@@ -2,7 +2,7 @@
 
 use super::Demand;
 use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
-use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
+use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
 use std::collections::BTreeMap;
 
 /// Each room has this many replicas, on as many machines.
@@ -32,9 +32,9 @@ impl Amount {
 #[derive(Debug)]
 pub struct Capacity {
     pub used: Amount,
-    /// This is `None` if no serving node takes clients, so that there is nothing to go by.
+    /// This is `None` if no node takes clients.
     pub clients_max: Option<u64>,
-    /// This is `None` if no host is serving.
+    /// This is `None` if no host has reported its limit.
     pub rooms_max: Option<u64>,
 }
 
@@ -46,7 +46,13 @@ impl Capacity {
         }
         let loads = || nodes.iter().filter_map(|node| node.load.as_deref());
         let sum = |count: fn(&Load) -> u64| loads().map(count).sum::<u64>();
-        let groups: BTreeMap<_, _> = loads().flat_map(|load| &load.groups).collect();
+        // The replicas of a group report at different moments, so the fullest report is taken.
+        let mut groups = BTreeMap::<_, GroupLoad>::new();
+        for (id, reported) in loads().flat_map(|load| &load.groups) {
+            let group = groups.entry(id).or_default();
+            group.rooms = group.rooms.max(reported.rooms);
+            group.seats = group.seats.max(reported.seats);
+        }
         let used = Amount {
             seats: groups.values().map(|group| u64::from(group.seats)).sum(),
             spectators: sum(|load| load.spectators),
@@ -130,6 +136,8 @@ impl Supply {
     /// one machine provides everything, no room can be kept.
     fn usable(&self) -> Option<u64> {
         let kept_back = if self.machines > 1 { self.on_largest_machine } else { 0 };
-        (self.serving > 0).then(|| self.serving.min(self.total - kept_back))
+        // If no node seems to serve, it is this host that is starting or has been cut off.
+        let serving = if self.serving > 0 { self.serving } else { self.total };
+        (self.total > 0).then(|| serving.min(self.total - kept_back))
     }
 }

@@ -1,8 +1,8 @@
 //! Admission control: a cell takes only as many matches and spectators as it could carry with one
 //! machine gone.
 //!
-//! Every host knows the load of every node from heartbeats (see `capacity`). A heartbeat is up to a
-//! second old, and a spectator takes a while to use a pass, so what has just been admitted is
+//! Every host knows the load of every node from heartbeats (see `capacity`). A load is up to two
+//! seconds old, and a spectator takes a while to use a pass, so what has just been admitted is
 //! remembered until it shows in the loads (see `reservations`). One host, the *coordinator*, does
 //! that for the whole cell, so that requests at different nodes cannot all take the same room. It is
 //! the serving host with the lowest id.
@@ -110,7 +110,7 @@ impl Node {
     pub(crate) fn own_load(&self) -> Load {
         let (edge, (clients, socket_clients)) = (self.edge.stats(), self.edge.client_limits());
         let core = self.host.as_ref().map(|host| &host.core);
-        let groups = core.into_iter().flat_map(|core| core.led_groups());
+        let groups = core.into_iter().flat_map(|core| core.group_sizes());
         Load {
             limits: NodeLimits {
                 clients: clients as u64,

@@ -73,10 +73,10 @@ fn descriptors_limit_a_cell_as_far_as_its_clients_use_sockets() {
 }
 
 #[test]
-fn a_group_counts_once_while_its_dead_leader_and_its_new_one_both_report_it() {
+fn a_group_counts_once_however_many_of_its_replicas_report_it() {
     let mut nodes = cell(3, 0);
-    for node in &mut nodes[..2] {
-        load(node).groups.insert(GroupId([1; 6]), GroupLoad { rooms: 100, seats: 600 });
+    for (node, rooms) in nodes.iter_mut().zip([99, 100, 98]) {
+        load(node).groups.insert(GroupId([1; 6]), GroupLoad { rooms, seats: 6 * rooms });
     }
     let used = Capacity::of(&nodes).unwrap().used;
     assert_eq!(used, Amount { seats: 600, rooms: 100, spectators: 0 });

@@ -74,3 +74,19 @@ fn a_cell_keeps_room_for_the_replicas_of_a_lost_host() {
     (0..30).for_each(|key| drop(api.create(&key.to_string(), body.clone())));
     api.post("/v1/matches", body).assert_refused(503, Overloaded, "has promised 30 rooms");
 }
+
+#[test]
+fn a_host_that_was_cut_off_does_not_take_a_full_cell_for_an_empty_one() {
+    let lab = Lab::new(false).with_cell("--connections-max 42");
+    let eight = json!({ "spec": { "seats": 8, "start_timeout_s": 600 } });
+    let create = |key: u32| lab.api(1).create(&key.to_string(), eight.clone()).status.id;
+    let ids: Vec<_> = (0..8).map(create).collect();
+    await_metric(&lab, &[3], "ironfield_cell_clients", 64);
+
+    lab.switch(3, "isolate_peers on");
+    lab.await_timeouts(3, 2);
+    lab.switch(3, "isolate_peers off");
+    let answer =
+        lab.api(3).post(&format!("/v1/matches/{}/passes", ids[0]), json!({ "spectators": 8 }));
+    answer.assert_refused(503, Overloaded, "has promised 64 connections");
+}

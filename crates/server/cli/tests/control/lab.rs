@@ -146,6 +146,14 @@ impl Lab {
         Api::new(&self.url(id), &self.keys.api_key(), &self.keys.trust())
     }
 
+    /// Waits until node `id` has logged that many timeouts, as it does once it is cut off.
+    pub fn await_timeouts(&self, id: u32, count: usize) {
+        until("it has given up on its peers", || {
+            let log = std::fs::read_to_string(self.path(&format!("node-{id}.log"))).ok()?;
+            (log.matches("timed out").count() >= count).then_some(())
+        });
+    }
+
     /// The value of a metric of node `id`. `name` includes the labels, if it has any.
     pub fn metric(&self, id: u32, name: &str) -> Option<f64> {
         let text = String::from_utf8(self.api(id).try_send("GET /metrics", None, vec![])?.body);

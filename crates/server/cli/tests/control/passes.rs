@@ -1,6 +1,6 @@
 //! The edges that a pass lists.
 
-use crate::lab::{Lab, until};
+use crate::lab::Lab;
 use ironfield_protocol::api::{MatchStatus, Passes};
 use serde_json::json;
 
@@ -11,10 +11,7 @@ fn the_leaders_edge_comes_first_even_from_a_host_whose_heartbeats_are_out_of_dat
     let ids: Vec<_> = (0..12).map(|n| other.create_running(&format!("m{n}"))).collect();
 
     lab.switch(3, "isolate_peers on");
-    until("host 3 has given up on both peers", || {
-        let log = std::fs::read_to_string(lab.path("node-3.log")).ok()?;
-        (log.matches("timed out").count() >= 2).then_some(())
-    });
+    lab.await_timeouts(3, 2);
     let led_elsewhere = |status: &MatchStatus| status.leader.is_some_and(|host| host.0 != 3);
     let leaders: Vec<_> =
         ids.iter().map(|&id| other.status_once(id, led_elsewhere).leader).collect();
