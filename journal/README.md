@@ -14,6 +14,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [groups](groups.md) | Groups are founded on demand, and a match's id names its group. |
 | [batching](batching.md) | How many rooms share a group, and how long the log waits before a sync. |
 | [failover](failover.md) | Elections use our own timers and a fixed order of succession. |
+| [failure-detection](failure-detection.md) | Hosts exchange heartbeats, so a dead leader is noticed in 100 ms. |
 | [slowness](slowness.md) | Timeouts follow measured delays, so that slowness causes no election loop. |
 | [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |

@@ -16,7 +16,8 @@ we started from, and ticking 9,000 groups every 20 ms would be work for nothing.
 - A process that finds it has stood still for 200 ms concludes nothing from silence for the next 150.
 
 Failure detection for whole hosts, and not for groups, was considered. A group at 10 turns a second sends
-something every period anyway, and a host can be alive while one of its groups is stuck.
+something every period anyway, and a host can be alive while one of its groups is stuck. It was
+[added later](failure-detection.md), and these timers are now the fallback.
 
 ## A new leader need not wait a period
 

@@ -67,5 +67,6 @@ windows of 30 s, with a development build on a busy machine.
 
 ## Left undone
 
-The time for which a follower bears a silent leader is not scaled. A steady delay causes no silence, but a
+The time for which a follower bears a silent leader grows by only one round trip
+([failure detection](failure-detection.md)). A steady delay causes no silence, but a
 path that *stalls* for longer than that time, on both followers at once, still costs an election each time.
