@@ -276,3 +276,25 @@ fn an_unauthenticated_peer_whose_tls_records_carry_nothing_is_read_only_a_little
     }
     assert!(passes_since_answered >= 7, "it was all read in {passes_since_answered} passes");
 }
+
+#[test]
+fn unauthenticated_peers_get_one_handshake_in_each_pass() {
+    let (_dir, keys) = new_keys();
+    let mut node = host(1, Some(&keys));
+    let address = node.membership.me().peer_address.clone().unwrap();
+    let mut unanswered = Vec::from_iter((0..6).map(|_| {
+        let mut caller = std::net::TcpStream::connect(&address).unwrap();
+        caller.write_all(&hello_with_early_data()).unwrap();
+        caller.set_nonblocking(true).unwrap();
+        caller
+    }));
+    let mut passes_with_an_answer = 0;
+    while !unanswered.is_empty() {
+        node.step();
+        let before = unanswered.len();
+        unanswered.retain(|caller| caller.peek(&mut [0]).is_err());
+        passes_with_an_answer += usize::from(unanswered.len() < before);
+    }
+    // On a busy machine one answer may be seen a pass late, together with the next.
+    assert!(passes_with_an_answer >= 3, "six were answered in {passes_with_an_answer} passes");
+}

@@ -1,6 +1,7 @@
 //! The gate and the meter, as a driver sees them. The simulator's `load` tests show their effect.
 
 use crate::rig::*;
+use ironfield_protocol::format::Format;
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -115,4 +116,37 @@ fn a_client_that_does_not_close_after_its_bye_is_closed_in_time_or_when_its_sock
     assert_eq!(displaced.map(|it| rig.clients[it].is_closed), [true, false]);
     rig.wait_ms(15_100);
     assert!(rig.clients[displaced[1]].is_closed);
+}
+
+#[test]
+fn a_caller_that_hangs_up_is_never_read_but_a_player_that_does_is() {
+    let mut rig = Rig::new();
+    let player = rig.player(0, 0);
+    rig.wait_ms(50);
+    let caller = call(&mut rig, FLOODER);
+    for client in [caller, player] {
+        if !rig.edge.hung_up(rig.now, ConnId(client)) {
+            rig.edge.readable(rig.now, ConnId(client));
+        }
+    }
+    assert_eq!(served(&mut rig, 2), [player]);
+}
+
+#[test]
+fn only_a_few_pages_are_asked_of_a_host_before_it_answers() {
+    let mut rig = Rig::new();
+    rig.save_empty(5000);
+    rig.player(0, 5000);
+    rig.wait_ms(50);
+    let viewers = Vec::from_iter((0..40).map(|page| rig.spectator(Start::Turn(page * 100))));
+    served(&mut rig, 1000);
+    let (mut out, mut pages_asked) = (Vec::new(), 0);
+    while rig.edge.poll_upstream(rig.now, &mut out).is_some() {
+        let messages = frame::each(&out).map(|body| Format::NEWEST.decode(body.unwrap()).unwrap());
+        pages_asked += messages.filter(|message| matches!(message, ToHost::Fetch { .. })).count();
+    }
+    assert_eq!(pages_asked, 6);
+    // Those six are never answered. They are given up in time, and everybody is served.
+    rig.play(40);
+    assert!(viewers.iter().all(|&viewer| rig.clients[viewer].turns().contains(&5000)));
 }
