@@ -70,6 +70,37 @@ test("players live through a frozen leader, and a latecomer joins from their sna
   });
 });
 
+test("a player whose edge freezes plays on through its standby", async (t) => {
+  const hosts = await startHosts(t);
+  const { api } = hosts[0]!;
+  const { passes } = await api.json<{ passes: Pass[] }>("/v1/matches", { spec: { turn_hz: 30 } });
+  const { leader } = await api.match(passes[0]!.match_id);
+  // The player's home is a follower, so that only its edge fails. Its opponent keeps to the leader.
+  const leaderLast = passes[0]!.edges.toSorted(
+    (a, b) => +(a.node === leader) - +(b.node === leader),
+  );
+  const [home, second] = leaderLast.map(({ node }) => hosts.find(({ id }) => id === node)!);
+  const { client, notices, sent } = join(t, api, { ...passes[0]!, edges: leaderLast.slice(0, 2) });
+  join(t, api, { ...passes[1]!, edges: leaderLast.slice(-1) });
+  await until("it has a standby", () => client.edge === home!.id && client.stats().hasStandby);
+  const orders = setInterval(() => sent.push(client.send(Uint8Array.of(1, 7, 1, 128))), 40);
+  t.after(() => clearInterval(orders));
+
+  home!.process.kill("SIGSTOP");
+  await until("it has moved", () => client.edge === second!.id);
+  clearInterval(orders);
+  await until("the standby's edge has sent turns", async () =>
+    /^ironfield_edge_standby_turns_total\S* [1-9]/m.test(`${await second!.api.bytes("/metrics")}`),
+  );
+  await until("all is saved", () =>
+    notices.some((told) => "seq" in told && told.seq === sent.at(-1)),
+  );
+  assert.deepEqual(
+    notices.flatMap((told) => (told.kind === "input_saved" ? [told.seq] : [])),
+    sent,
+  );
+});
+
 test("a replay of version 2 has the result, and names the duellist who lied", async (t) => {
   const { api } = (await startHosts(t))[0]!;
   const body = { spec: { turn_hz: 30 }, players: ["ann", "bob"] };

@@ -23,7 +23,7 @@ const bytes = (value: string | number[]) =>
 /** How each field of the vectors is spelt in the SDK's types. */
 const FIELDS: Record<string, (value: any) => unknown> = {
   ...{ hash, link: hash, seed: BigInt, why: snake },
-  ...{ payload: bytes, bytes, digest: bytes, present: seats, minority: seats },
+  ...{ payload: bytes, bytes, outcome: bytes, digest: bytes, present: seats, minority: seats },
   hashes: (pairs: [number, string][]) => pairs.map(([seat, hex]) => ({ seat, hash: hash(hex) })),
 };
 
@@ -43,7 +43,7 @@ function variant(json: any, names: Record<string, string> = {}): any {
 
 function clientMessage(json: any): ClientMessage {
   if (json.Act) return variant(json.Act, { Vouch: "claim", WantPause: "pause" });
-  if (!json.Hello) return variant(json);
+  if (!json.Hello) return variant(json, { Outcome: "outcome" });
   return { ...variant(json), start: variant(json.Hello.start, { Turn: "turn" }) };
 }
 
@@ -74,7 +74,7 @@ test("the version and the varints", () => {
 });
 
 test("every client message encodes to its frame", () => {
-  each(vectors.client_messages, ({ frame, message }) => {
+  each([...vectors.client_messages, ...vectors.optional_client_messages], ({ frame, message }) => {
     assert.equal(bytesToHex(encode(clientMessage(message))), frame);
   });
 });

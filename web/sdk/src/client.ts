@@ -35,6 +35,12 @@ export interface Options {
    */
   fromSeed?: boolean;
   /**
+   * Whether to keep a second, idle connection to another machine, so that a failover goes
+   * unnoticed. Without it a failover takes about a second, and the client never returns to its
+   * first edge. The default is true.
+   */
+  standby?: boolean;
+  /**
    * The function that opens a WebSocket. In Node, give your own to trust a private certificate
    * authority.
    */
@@ -47,6 +53,8 @@ export interface Stats {
   roundTripMs: number;
   /** The mean difference between the turn period and the actual gap between two turns. */
   jitterMs: number;
+  /** Whether the client has a standby connection, to use if a turn is late. */
+  hasStandby: boolean;
   /** How many times the client has connected again since it first joined. */
   reconnects: number;
   /** How many turns have arrived that the game has not played yet. */
@@ -80,8 +88,8 @@ export class Client {
 
   /** Starts joining the match. The notice `connected` says when that has worked. */
   constructor(pass: Pass, options: Options = {}) {
-    const { jitterBuffer = true, fromSeed = false, dial = dialDefault } = options;
-    this.session = new Session(pass.seat ?? null, { jitterBuffer, fromSeed, dial });
+    const { jitterBuffer = true, fromSeed = false, standby = true, dial = dialDefault } = options;
+    this.session = new Session(pass.seat ?? null, { jitterBuffer, fromSeed, standby, dial });
     this.renew(pass);
   }
 
@@ -278,10 +286,11 @@ export class Client {
 
   /** Returns the current measurements of the connection and the queues. */
   stats(): Stats {
-    const { route, jitter, welcomes, outbox } = this.session;
+    const { route, standby, jitter, welcomes, outbox } = this.session;
     return {
       roundTripMs: route.current?.roundTripMs ?? 0,
       jitterMs: jitter.meanMs,
+      hasStandby: standby.ready !== null,
       reconnects: Math.max(welcomes - 1, 0),
       turnsWaiting: this.playback.turnsWaiting,
       inputsWaiting: outbox.inputsWaiting,

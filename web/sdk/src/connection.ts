@@ -49,19 +49,20 @@ export class Connection {
   constructor(
     dial: Dial,
     url: string,
-    private readonly listener: Listener,
+    /** It is replaced when a standby becomes an ordinary connection. */
+    public listener: Listener,
   ) {
     try {
       this.socket = dial(url);
     } catch (error) {
       // The URL is invalid, or is `ws:` in an `https:` page. The error is reported later, because
       // the caller is still constructing this connection.
-      queueMicrotask(() => this.isClosed || listener.lost(String(error)));
+      queueMicrotask(() => this.isClosed || this.listener.lost(String(error)));
       return;
     }
-    const lost = (why: string) => this.socket && listener.lost(why);
+    const lost = (why: string) => this.socket && this.listener.lost(why);
     this.socket.binaryType = "arraybuffer";
-    this.socket.addEventListener("open", () => this.socket && listener.opened());
+    this.socket.addEventListener("open", () => this.socket && this.listener.opened());
     this.socket.addEventListener("message", ({ data }) => this.socket && this.receive(data));
     this.socket.addEventListener("close", () => lost("the connection closed"));
     // Node says what went wrong, but a browser only logs it to its own console.

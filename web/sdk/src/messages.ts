@@ -38,6 +38,8 @@ export type Action =
 export type ClientMessage =
   | { kind: "hello"; version: number; ticket: string; start: Start }
   | { kind: "ping"; token: number }
+  | { kind: "standby"; version: number; ticket: string }
+  | { kind: "fetch"; from: number; until: number }
   | { kind: "outcome"; outcome: Uint8Array }
   | Action;
 
@@ -115,6 +117,10 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     else to.u32(1).u32(start.before);
   } else if (message.kind === "ping") {
     to.u32(2).u32(message.token);
+  } else if (message.kind === "standby") {
+    to.u32(3).u8(message.version).string(message.ticket);
+  } else if (message.kind === "fetch") {
+    to.u32(4).u32(message.from).u32(message.until);
   } else if (message.kind === "outcome") {
     to.u32(5).bytes(message.outcome);
   } else {

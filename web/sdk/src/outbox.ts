@@ -33,6 +33,8 @@ interface Pending {
   payload: Uint8Array;
   /** What has happened to this input on the current connection. */
   state: "unsent" | "sent" | "refused";
+  /** When it was last sent, unless the standby has been sent a copy too. */
+  unhedgedSince: number | null;
 }
 
 /** A standing statement by the player, which is sent again on every new connection. */
@@ -41,6 +43,11 @@ type Intent = "ready" | "want_pause" | "outcome" | "finish" | "leave";
 export class Outbox {
   private nextSeq = 0;
   private inputs: Pending[] = [];
+  /**
+   * The saved inputs that only the standby has brought so far. The first edge may not have their
+   * turns yet, and until then still counts them against the window.
+   */
+  private savedAhead: { turn: number; length: number }[] = [];
   private retryAt: number | null = null;
   private lastTurnAt = 0;
   private flowingSince = 0;
@@ -57,6 +64,11 @@ export class Outbox {
     return this.intents.has("leave");
   }
 
+  /** When the oldest input that only the first connection has was sent, or `Infinity`. */
+  get oldestUnhedgedSentAt(): number {
+    return this.inputs.find((input) => input.unhedgedSince !== null)?.unhedgedSince ?? Infinity;
+  }
+
   numberFrom(seq: number): void {
     this.nextSeq = Math.max(this.nextSeq, seq);
   }
@@ -68,7 +80,8 @@ export class Outbox {
     const full = this.inputs.length >= BACKLOG_WINDOWS * WINDOW_INPUTS;
     if (full || bytes > BACKLOG_WINDOWS * WINDOW_BYTES) throw new SendError("backlog");
     // A copy, since the game may reuse its buffer before this is sent for the last time.
-    this.inputs.push({ seq: this.nextSeq, payload: Uint8Array.from(payload), state: "unsent" });
+    const copy = Uint8Array.from(payload);
+    this.inputs.push({ seq: this.nextSeq, payload: copy, state: "unsent", unhedgedSince: null });
     return this.nextSeq++;
   }
 
@@ -94,10 +107,15 @@ export class Outbox {
 
   /** Marks everything as unsent, for a new connection. */
   rewind(): void {
-    this.retryAt = null;
+    [this.retryAt, this.savedAhead] = [null, []];
     for (const input of this.inputs) input.state = "unsent";
     for (const report of this.reports) [report.due, report.sentAt] = [0, null];
     for (const intent of this.intents.values()) intent.sent = false;
+  }
+
+  /** Notes that the connection which carries the inputs has brought `turn`, new or not. */
+  primaryDelivered(turn: number): void {
+    this.savedAhead = this.savedAhead.filter((input) => input.turn > turn);
   }
 
   /** Notes the arrival of a live turn, which shows that the connection reaches the room. */
@@ -114,10 +132,11 @@ export class Outbox {
    * Notes that a turn holds this input from our seat. Inputs are saved in order, so any earlier
    * input that is still waiting has been lost.
    */
-  settle(landed: Input): void {
+  settle(turn: number, landed: Input): void {
     this.numberFrom(landed.seq + 1);
     while (this.inputs[0] && this.inputs[0].seq <= landed.seq) {
       const { seq, payload } = this.inputs.shift()!;
+      this.savedAhead.push({ turn, length: payload.length });
       const saved = seq === landed.seq && equalBytes(payload, landed.payload);
       this.notify({ kind: saved ? "input_saved" : "input_lost", seq });
     }
@@ -142,7 +161,7 @@ export class Outbox {
 
   flush(now: number, send: Send): void {
     if (this.retryAt !== null && now >= this.retryAt) this.takeBackRefused();
-    const sentInput = this.retryAt === null && this.flushInputs(send);
+    const sentInput = this.retryAt === null && this.flushInputs(now, send);
     const intents = [...this.intents.values()].filter(({ sent }) => !sent);
     const reports = this.reports.filter(({ sentAt }) => sentAt === null);
     if (!sentInput && intents.length === 0 && reports.every(({ due }) => now < due)) return;
@@ -160,6 +179,14 @@ export class Outbox {
     }
   }
 
+  /** Sends the standby a copy of each input that only the first connection has. */
+  hedgeInputs(send: Send): void {
+    for (const input of this.inputs.filter((input) => input.unhedgedSince !== null)) {
+      send({ kind: "input", seq: input.seq, payload: input.payload });
+      input.unhedgedSince = null;
+    }
+  }
+
   /**
    * Marks refused inputs for resending. Only those after the last sent input qualify, since any
    * other would arrive out of order.
@@ -170,14 +197,15 @@ export class Outbox {
     for (const input of this.inputs.slice(lastSent + 1)) input.state = "unsent";
   }
 
-  private flushInputs(send: Send): boolean {
-    let [bytes, sentInput] = [0, false];
-    for (const input of this.inputs.slice(0, WINDOW_INPUTS)) {
+  private flushInputs(now: number, send: Send): boolean {
+    let bytes = this.savedAhead.reduce((sum, { length }) => sum + length, 0);
+    let sentInput = false;
+    for (const input of this.inputs.slice(0, Math.max(WINDOW_INPUTS - this.savedAhead.length, 0))) {
       bytes += input.payload.length;
       if (bytes > WINDOW_BYTES) break;
       if (input.state !== "unsent") continue;
       send({ kind: "input", seq: input.seq, payload: input.payload });
-      [input.state, sentInput] = ["sent", true];
+      [input.state, input.unhedgedSince, sentInput] = ["sent", now, true];
     }
     return sentInput;
   }

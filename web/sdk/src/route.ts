@@ -4,7 +4,7 @@
 // silence as failure, and then tries the pass's edges in a staggered race. It keeps the old
 // connection until a new one is welcomed, so a false alarm costs no turn.
 
-import { Connection, type Dial } from "./connection.js";
+import { Connection, type Dial, type Listener } from "./connection.js";
 import { isTemporary, VERSION } from "./messages.js";
 import type { EdgeAddress, CloseReason, ServerMessage, Start } from "./messages.js";
 import { Failure, type Notify } from "./notice.js";
@@ -21,6 +21,8 @@ const ELECTION_MS = 1500;
  * slow path, and other edges are tried in the meantime.
  */
 const ATTEMPT_TIMEOUT_MS = 4000;
+/** How long a standby has to answer its `hello`, which needs no handshake. */
+const PROMOTION_TIMEOUT_MS = 900;
 const BACKOFF_MS_MIN = 50;
 const BACKOFF_MS_MAX = 750;
 /**
@@ -38,7 +40,7 @@ const ABANDONED_HELLOS_MAX = 8;
  * The longest that an abandoned `hello` can take to arrive. No connection survives a longer outage.
  */
 const ABANDONED_HELLO_LIFE_MS = 600_000;
-const EDGES_MAX = 16;
+export const EDGES_MAX = 16;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
 
@@ -52,19 +54,27 @@ interface Candidate {
   rejected: boolean;
 }
 
-/** A connection to an edge: either an attempt in progress, or the current connection. */
-export interface EdgeConnection {
+/** A connection to an edge, whatever it is used for. */
+export interface OpenConnection {
   node: number;
   url: string;
   connection: Connection;
+  roundTripMs: number | null;
+}
+
+/** A connection to an edge: either an attempt in progress, or the current connection. */
+export interface EdgeConnection extends OpenConnection {
   /** Where its `hello` asked to start, or `null` until the `hello` is sent. */
   start: Start | null;
   dialed: number;
   helloSent: number;
   heard: number;
-  roundTripMs: number | null;
+  /** When an attempt is given up. */
+  expires: number;
   /** Whether the edge has sent `move`, which means that it is about to shut down. */
   leaving: boolean;
+  /** Whether it was the standby, so that turns which were fetched may come before its welcome. */
+  wasStandby: boolean;
 }
 
 /** What a route needs from the session that owns it. */
@@ -101,6 +111,24 @@ export class Route {
 
   get hasEdges(): boolean {
     return this.edges.length > 0;
+  }
+
+  /** Whether no move to another edge is under way. */
+  get isFreeToMove(): boolean {
+    return this.attempts.length === 0;
+  }
+
+  /** Whether the connection has closed, gone silent or been asked to move. */
+  wantsAnother(now: number): boolean {
+    return !this.current || this.current.leaving || now >= this.silenceDeadline(this.current);
+  }
+
+  /** Sends `hello` on the standby. It is then an attempt like any other, but needs no handshake. */
+  promote(standby: OpenConnection, now: number): void {
+    const conn = this.begin(standby, now);
+    standby.connection.listener = this.listener(() => conn);
+    this.sendHello(conn);
+    [conn.wasStandby, conn.expires] = [true, now + PROMOTION_TIMEOUT_MS];
   }
 
   /** Puts `addresses` ahead of the edges already known, and clears every backoff and rejection. */
@@ -163,8 +191,7 @@ export class Route {
 
   tick(): void {
     const now = performance.now();
-    for (const conn of this.attempts)
-      if (now >= conn.heard + ATTEMPT_TIMEOUT_MS) this.drop(conn, "no answer came");
+    for (const conn of this.attempts) if (now >= conn.expires) this.drop(conn, "no answer came");
     const { current } = this;
     const silent = current !== null && now >= this.silenceDeadline(current);
     if (silent) {
@@ -174,7 +201,7 @@ export class Route {
       this.interrupted = false;
       this.owner.notify({ kind: "connected", node: current.node, again: true });
     }
-    if ((current && !current.leaving && !silent) || now < this.nextDial) return;
+    if (!this.wantsAnother(now) || now < this.nextDial) return;
     // An edge that said `move` is not dialled again while its connection works. Once that goes
     // silent, the edge may have restarted, so it is worth trying.
     const busy =
@@ -186,35 +213,44 @@ export class Route {
   }
 
   private dial(edge: Candidate, now: number): void {
-    const connection = new Connection(this.owner.dial, edge.url, {
-      opened: () => this.sendHello(conn),
-      heard: () => this.heard(conn),
-      message: (message) => this.owner.message(conn, message),
-      lost: (why) => this.drop(conn, why),
-    });
-    const times = { dialed: now, helloSent: now, heard: now, roundTripMs: null };
-    const conn: EdgeConnection = {
-      node: edge.node,
-      url: edge.url,
-      connection,
-      start: null,
-      leaving: false,
-      ...times,
-    };
+    const { node, url } = edge;
+    const listener = this.listener(() => conn);
+    const connection = new Connection(this.owner.dial, url, listener);
+    const conn: EdgeConnection = this.begin({ node, url, connection, roundTripMs: null }, now);
+    this.nextEdge = this.edges.indexOf(edge) + 1;
+  }
+
+  /** Makes an attempt of a connection that has sent no `hello` yet. */
+  private begin(open: OpenConnection, now: number): EdgeConnection {
+    const times = { dialed: now, helloSent: now, heard: now, expires: now + ATTEMPT_TIMEOUT_MS };
+    const conn = { ...open, ...times, start: null, leaving: false, wasStandby: false };
     this.attempts.push(conn);
-    [this.nextEdge, this.nextDial] = [this.edges.indexOf(edge) + 1, now + STAGGER_MS];
+    this.nextDial = now + STAGGER_MS;
+    return conn;
+  }
+
+  /** `conn` is a function because a connection is given its listener before it is an attempt. */
+  private listener(conn: () => EdgeConnection): Listener {
+    return {
+      opened: () => this.sendHello(conn()),
+      heard: () => this.heard(conn()),
+      message: (message) => this.owner.message(conn(), message),
+      lost: (why) => this.drop(conn(), why),
+    };
   }
 
   private sendHello(conn: EdgeConnection): void {
     const { ticket, start } = this.owner.hello();
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
+    conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
     conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
   }
 
   private heard(conn: EdgeConnection): void {
     const now = (conn.heard = performance.now());
     if (conn === this.current) return;
+    conn.expires = now + ATTEMPT_TIMEOUT_MS;
     conn.roundTripMs ??= now - conn.helloSent;
     const wait = Math.min(now + 2 * STAGGER_MS, conn.dialed + ELECTION_MS);
     this.nextDial = Math.max(this.nextDial, wait);
@@ -268,6 +304,8 @@ export class Route {
   }
 
   private interrupt(): void {
+    // A game is not told of an interruption while its standby is taking over.
+    if (this.attempts.some((conn) => conn.wasStandby)) return;
     if (!this.interrupted) this.owner.notify({ kind: "interrupted" });
     this.interrupted = true;
   }

@@ -2,6 +2,7 @@
 // edge's messages. `client.ts` is the half that faces the game.
 
 import type { Dial } from "./connection.js";
+import { Hedge } from "./hedge.js";
 import { Jitter } from "./jitter.js";
 import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "./messages.js";
 import { Failure, type Notice } from "./notice.js";
@@ -9,6 +10,7 @@ import { Outbox } from "./outbox.js";
 import { Malformed } from "./postcard.js";
 import { Route, type EdgeConnection } from "./route.js";
 import { periodMs, type MatchSpec } from "./spec.js";
+import { Standby } from "./standby.js";
 import { Stream } from "./stream.js";
 import { parseTurn, type Turn } from "./turn.js";
 import { CHUNK_TOKEN, Uploads } from "./uploads.js";
@@ -32,12 +34,14 @@ const CHAIN_BREAKS_MAX = 4;
 /** After this many bad snapshots, the client plays the match from the seed instead. */
 const REJECTIONS_MAX = 3;
 
+const TURN_NUMBER_MAX = 2 ** 32 - 1;
 const FROM_SEED: Start = { kind: "turn", turn: 0 };
-const FROM_NEWEST: Start = { kind: "snapshot", before: 2 ** 32 - 1 };
+const FROM_NEWEST: Start = { kind: "snapshot", before: TURN_NUMBER_MAX };
 
 export interface Settings {
   jitterBuffer: boolean;
   fromSeed: boolean;
+  standby: boolean;
   dial: Dial;
 }
 
@@ -55,6 +59,8 @@ export class Session {
   readonly uploads = new Uploads();
   readonly jitter = new Jitter();
   readonly route: Route;
+  readonly standby: Standby;
+  private readonly hedge = new Hedge();
   private ticket = "";
   private rejections = 0;
   private chainBreaks = 0;
@@ -72,12 +78,19 @@ export class Session {
       hello: () => ({ ticket: this.ticket, start: this.stream.start }),
       message: (conn, message) => this.read(conn, message),
     });
+    this.standby = new Standby({
+      dial: settings.dial,
+      isPlayer: seat !== null,
+      ticket: () => this.ticket,
+      turn: (bytes) => this.readFetched(bytes),
+    });
   }
 
   /** Takes a ticket and edges, and starts connecting if the session is new or has failed. */
   renew(ticket: string, edges: EdgeAddress[]): void {
     this.ticket = ticket;
     this.route.prefer(edges);
+    this.standby.learn(edges);
     if (this.stage === "failed") this.start();
   }
 
@@ -88,7 +101,7 @@ export class Session {
   stop(stage: "complete" | "ended" | "failed"): void {
     this.stage = stage;
     clearInterval(this.timer);
-    this.route.closeAll();
+    this.closeAll();
     if (stage === "complete") this.outbox.abandon();
   }
 
@@ -101,6 +114,8 @@ export class Session {
     };
     // An input sent before the stream has begun could land in a turn that a snapshot then skips.
     if (this.stream.isFlowing) this.outbox.flush(now, send);
+    const standby = this.standby.ready?.connection;
+    if (standby && this.hedge.isActive(now)) this.outbox.hedgeInputs((copy) => standby.send(copy));
     this.uploads.flush(now, send);
     if (now >= this.lastSent + PING_AFTER_MS) send({ kind: "ping", token: 0 });
   }
@@ -137,8 +152,34 @@ export class Session {
   }
 
   private tick(): void {
-    if (!this.stream.playback.isFull) this.route.tick();
+    if (!this.stream.playback.isFull) {
+      if (this.spec && this.stream.isFlowing) this.tickStandby(this.spec);
+      this.route.tick();
+    }
     this.flush();
+  }
+
+  /** Moves to the standby if it is time to, keeps one up, and asks it for turns that are late. */
+  private tickStandby(spec: MatchSpec): void {
+    const { route, standby, hedge } = this;
+    const now = performance.now();
+    if (route.isFreeToMove && (route.wantsAnother(now) || standby.isTimeToReturnHome(now))) {
+      const taken = standby.take(now);
+      if (taken) route.promote(taken, now);
+    }
+    if (route.isFreeToMove) standby.tick(now);
+    if (!standby.ready || this.seat === null) return;
+    const roundTripMs = route.current?.roundTripMs ?? 0;
+    if (hedge.isDue(now, this.outbox.oldestUnhedgedSentAt + roundTripMs + periodMs(spec))) {
+      const from = this.stream.received;
+      const until = Math.min(from + hedge.fetch(now, periodMs(spec)), TURN_NUMBER_MAX);
+      standby.ready.connection.send({ kind: "fetch", from, until });
+    }
+  }
+
+  private closeAll(): void {
+    this.route.closeAll();
+    this.standby.closeAll();
   }
 
   private fail(why: Failure["why"]): void {
@@ -149,12 +190,15 @@ export class Session {
   private read(conn: EdgeConnection, message: ServerMessage): void {
     const welcomed = conn === this.route.current;
     if (message.kind === "move") {
+      this.standby.learn(message.edges);
       this.route.moved(conn, message.edges);
     } else if (message.kind === "bye") {
       if (message.why === "ended" && welcomed) this.stop("complete");
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);
+    } else if (message.kind === "turn" && conn.wasStandby) {
+      this.readFetched(message.bytes);
     } else if (message.kind === "welcome") {
       this.readWelcome(conn, message.welcome);
     } else if (message.kind !== "alive" && message.kind !== "pong") {
@@ -172,6 +216,7 @@ export class Session {
       throw new Malformed("a welcome that does not fit what came before");
     }
     this.route.adopt(conn, silenceMs);
+    if (this.settings.standby) this.standby.welcomed(performance.now(), conn.node);
     this.notify({ kind: "connected", node: conn.node, again: this.welcomes > 0 });
     if (this.welcomes++ === 0) this.outbox.numberFrom(firstSeq);
     [this.spec, this.seat, this.head] = [spec, seat, Math.max(this.head, head)];
@@ -184,8 +229,15 @@ export class Session {
   private readWelcomed(conn: EdgeConnection, message: ServerMessage, spec: MatchSpec): void {
     const now = performance.now();
     switch (message.kind) {
-      case "turn":
-        return this.readTurn(parseTurn(message.bytes), spec);
+      case "turn": {
+        const turn = parseTurn(message.bytes);
+        this.readTurn(turn, spec);
+        this.outbox.primaryDelivered(turn.number);
+        if (turn.number < this.head) return;
+        // Only the connection that carries the reports can show that it leads to the room.
+        this.outbox.turnArrived(now);
+        return this.hedge.primaryDelivered(now, periodMs(spec));
+      }
       case "snapshot":
         if (!this.stream.header(message.header, spec)) this.reject(message.header.claim.turn);
         return;
@@ -207,6 +259,11 @@ export class Session {
     }
   }
 
+  private readFetched(bytes: Uint8Array): void {
+    if (this.spec) this.readTurn(parseTurn(bytes), this.spec);
+  }
+
+  /** Takes a turn from any connection. The first copy to arrive is the one that counts. */
   private readTurn(turn: Turn, spec: MatchSpec): void {
     const verdict = this.stream.turn(turn, spec);
     if (verdict === "next") {
@@ -222,9 +279,11 @@ export class Session {
     const [now, live] = [performance.now(), turn.number >= this.head];
     let [release, last] = [now, false];
     for (const item of turn.items) {
-      if (item.kind === "input" && item.seat === this.seat) this.outbox.settle(item);
+      if (item.kind === "input" && item.seat === this.seat) this.outbox.settle(turn.number, item);
       if (live && item.kind === "paused") this.outbox.granted(true);
       if (live && item.kind === "resumed") this.outbox.granted(false);
+      if (item.kind === "paused") this.hedge.isPaused = true;
+      if (item.kind === "resumed") this.hedge.isPaused = false;
       last ||= item.kind === "ended";
       last ||= item.kind === "left" && item.seat === this.seat && this.outbox.isLeaving;
     }
@@ -232,10 +291,10 @@ export class Session {
       const even = this.jitter.release(now, periodMs(spec));
       if (this.settings.jitterBuffer) release = even;
       this.route.progressed(this.jitter.meanMs);
-      this.outbox.turnArrived(now);
+      this.hedge.newTurn(now, periodMs(spec), this.jitter.meanMs);
     }
     this.stream.playback.push(turn, release);
     if (last) this.stop("complete");
-    else if (this.stream.playback.isFull) this.route.closeAll();
+    else if (this.stream.playback.isFull) this.closeAll();
   }
 }

@@ -102,6 +102,10 @@ export class Edge extends EventTarget {
     return this.say(header.u32(packed.length)).say(new Writer().u32(3).bytes(packed));
   }
 
+  alive(): this {
+    return this.say(new Writer().u32(6));
+  }
+
   bye(closeReason: number): this {
     return this.say(new Writer().u32(9).u32(closeReason).string(""));
   }
@@ -120,7 +124,7 @@ export const counting: Game<{ turns: bigint }> = {
   load: (state) => ({ turns: new Reader(state).hash() }),
 };
 
-/** A client of `counting` with a pass for edges a, b and c. */
+/** A client of `counting` with a pass for edges a, b and c. It has no standby unless asked. */
 export function scripted(t: TestContext, seat: number | null = 0, options: Options = {}) {
   let now = 0;
   t.mock.method(performance, "now", () => now);
@@ -129,7 +133,7 @@ export function scripted(t: TestContext, seat: number | null = 0, options: Optio
   const dial = (url: string) => (dialed.push(new Edge(url)), dialed.at(-1) as never);
   const edges = ["a", "b", "c"].map((websocket, index) => ({ node: index + 1, websocket }));
   const pass = { match_id: "", seat, ticket: "T", edges };
-  const client = new Client(pass, { jitterBuffer: false, dial, ...options });
+  const client = new Client(pass, { jitterBuffer: false, standby: false, dial, ...options });
   const runner = new Runner(client, counting);
   return {
     ...{ client, runner, dialed, log: new Log() },

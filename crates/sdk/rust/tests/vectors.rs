@@ -62,12 +62,21 @@ fn client_messages() -> Vec<Value> {
         hello(Start::Snapshot { before: u32::MAX }),
         ClientMessage::Ping { token: 200 },
     ];
-    let messages = others.into_iter().chain(actions.map(ClientMessage::Act));
-    messages
-        .map(
-            |message| json!({"message": message, "frame": hex_of(|out| frame::put(out, &message))}),
-        )
-        .collect()
+    others.into_iter().chain(actions.map(ClientMessage::Act)).map(client_vector).collect()
+}
+
+/// These have a list of their own, so that a client which does without them still passes the rest.
+fn optional_client_messages() -> Vec<Value> {
+    let messages = [
+        ClientMessage::Standby { version: VERSION, ticket: "TICKET" },
+        ClientMessage::Fetch { from: 41_200, until: 41_204 },
+        ClientMessage::Outcome(&[1, 2, 3]),
+    ];
+    messages.map(client_vector).into()
+}
+
+fn client_vector(message: ClientMessage) -> Value {
+    json!({"message": message, "frame": hex_of(|out| frame::put(out, &message))})
 }
 
 fn server_messages(turn: &[u8]) -> Vec<Value> {
@@ -245,6 +254,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "version": VERSION,
         "varints": varints(),
         "client_messages": client_messages(),
+        "optional_client_messages": optional_client_messages(),
         "server_messages": server_messages(&log[1]),
         "malformed_server_frames": malformed_server_frames(),
         "chain": chain(&log),

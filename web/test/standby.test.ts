@@ -1,0 +1,183 @@
+// The standby connection against scripted edges. The Rust SDK has the same tests.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import type { Options } from "../sdk/src/index.js";
+import { WINDOW_INPUTS } from "../sdk/src/limits.js";
+import type { ClientMessage } from "../sdk/src/messages.js";
+import { framed, items, scripted, type Edge } from "./support/script.js";
+
+const PERIOD_MS = 100;
+const [DISPLACED, MALFORMED] = [4, 5];
+const CONNECTION_NOTICES = ["connected", "interrupted", "failed"] as const;
+
+const input = (seq: number): ClientMessage => ({ kind: "input", seq, payload: Uint8Array.of(7) });
+const hello = (turn: number): ClientMessage => {
+  return { kind: "hello", version: 1, ticket: "T", start: { kind: "turn", turn } };
+};
+
+/** `Fetch` frames for these ranges of turns, counted from `first`. */
+function fetches(first: number, ...ranges: [number, number][]): string[] {
+  const fetch = ([from, until]: [number, number]): ClientMessage => {
+    return { kind: "fetch", from: first + from, until: first + until };
+  };
+  return framed(...ranges.map(fetch));
+}
+
+/** The frames that `edge` has had with this tag, which follows a length of one byte. */
+const tagged = (frames: string[], tag: string) => frames.filter((hex) => hex.slice(2, 4) === tag);
+const [HELLO, ACTION, FETCH] = ["00", "01", "04"];
+
+/** A scripted client. It has the SDK's own default for `standby`, unless `options` gives one. */
+function rig(t: TestContext, seat: number | null = 0, options: Options = {}) {
+  const script = scripted(t, seat, { standby: undefined, ...options });
+  const { dialed, log, wait } = script;
+  /** Lets a period pass, and then `edge` sends a turn. */
+  const turn = (edge: Edge, ...parts: Uint8Array[]) => {
+    wait(PERIOD_MS);
+    edge.turns(log.add(...parts));
+  };
+  const live = (edge: Edge, turns: number) => {
+    for (let count = 0; count < turns; count++) turn(edge);
+  };
+  /** Plays on `primary` for up to a minute, until another connection is dialled. */
+  const nextDial = (primary: Edge): Edge | undefined => {
+    const before = dialed.length;
+    for (let count = 0; count < 600 && !dialed[before]; count++) turn(primary);
+    return dialed[before]?.open();
+  };
+  return { ...script, turn, live, nextDial };
+}
+
+/** A player at edge a whose standby at edge b has been accepted. */
+function withStandby(t: TestContext) {
+  const script = rig(t);
+  const primary = script.newest().open().welcome();
+  const standby = script.nextDial(primary)!;
+  assert.equal(standby.url, "b");
+  assert.deepEqual(standby.heard(), framed({ kind: "standby", version: 1, ticket: "T" }));
+  standby.alive();
+  assert.ok(script.client.stats().hasStandby);
+  script.play();
+  return { ...script, primary, standby, first: script.log.turns.length };
+}
+
+test("a false alarm costs one message and keeps the seat", (t) => {
+  const { client, live, log, play, primary, standby, wait } = withStandby(t);
+  live(primary, 10);
+  const [late, turn] = [log.turns.length, log.add()];
+  wait(160);
+  for (const edge of [primary, standby]) edge.turns(turn);
+  live(primary, 10);
+  assert.deepEqual(standby.heard(), fetches(late, [0, 1]));
+  assert.deepEqual(play(...CONNECTION_NOTICES), []);
+  assert.deepEqual([client.playedTurns, client.edge], [log.turns.length, 1]);
+});
+
+test("the standby carries turns and inputs, and then takes the seat with no interruption", (t) => {
+  const { client, dialed, first, live, log, play, primary, standby, turn, wait } = withStandby(t);
+  const seq = client.send(Uint8Array.of(7));
+  wait(40);
+  live(standby, 3);
+  wait(20);
+  const heard = standby.heard();
+  assert.deepEqual(tagged(heard, FETCH), fetches(first, [0, 1], [1, 5], [2, 6], [3, 7]));
+  assert.deepEqual(tagged(heard, ACTION), framed(input(seq)));
+
+  turn(standby, items.input(0, seq, [7]));
+  live(standby, 2);
+  assert.equal(tagged(standby.heard(), HELLO).length, 1);
+  standby.welcome({ head: log.turns.length });
+  assert.deepEqual(play("input_saved", ...CONNECTION_NOTICES), [
+    { kind: "input_saved", seq },
+    { kind: "connected", node: 2, again: true },
+  ]);
+  assert.deepEqual([client.playedTurns, dialed.length, primary.closed], [first + 6, 2, true]);
+});
+
+test("a standby that is dead too is given up, and the game is told", (t) => {
+  const { dialed, first, play, standby, wait } = withStandby(t);
+  wait(800);
+  assert.deepEqual(tagged(standby.heard(), HELLO), framed(hello(first)));
+  assert.deepEqual([dialed[2]?.url, play("interrupted")], ["c", []]);
+  wait(700);
+  assert.deepEqual([standby.closed, play("interrupted")], [true, [{ kind: "interrupted" }]]);
+});
+
+test("an unanswered fetch is repeated a few times", (t) => {
+  const { first, primary, standby, wait } = withStandby(t);
+  for (let count = 0; count < 15; count++) {
+    wait(PERIOD_MS);
+    primary.alive();
+  }
+  assert.deepEqual(standby.heard(), fetches(first, [0, 1], [0, 4], [0, 4], [0, 4]));
+});
+
+test("an input that no turn brings goes to the standby too", (t) => {
+  const { client, live, primary, standby, turn } = withStandby(t);
+  turn(primary, items.input(0, client.send(Uint8Array.of(7)), [7]));
+  const stuck = client.send(Uint8Array.of(7));
+  live(primary, 3);
+  assert.deepEqual(tagged(standby.heard(), ACTION), framed(input(stuck)));
+});
+
+test("no turn is late during a pause", (t) => {
+  const { primary, standby, turn, wait } = withStandby(t);
+  turn(primary, items.paused);
+  for (let count = 0; count < 10; count++) {
+    wait(200);
+    primary.alive();
+  }
+  assert.deepEqual(standby.heard(), []);
+});
+
+test("a standby that is refused or stops answering is replaced", (t) => {
+  const { nextDial, play, primary, standby } = withStandby(t);
+  const second = nextDial(primary)!;
+  assert.deepEqual([second.url, standby.closed], ["c", true]);
+  // This is what a server that knows nothing of standbys says.
+  second.bye(MALFORMED);
+  assert.equal(nextDial(primary)?.url, "b");
+  assert.deepEqual(play(...CONNECTION_NOTICES), []);
+});
+
+for (const seat of [0, null]) {
+  test(`a ${seat === null ? "spectator" : "player"} returns to its first edge`, (t) => {
+    const { log, newest, nextDial, play, turn, wait } = rig(t, seat);
+    newest().reset();
+    wait(20);
+    const away = newest().open().welcome({ seat });
+    const home = nextDial(away)!;
+    assert.equal(home.url, "a");
+    for (let turns = 0; tagged(home.alive().heard(), HELLO).length === 0; turns++) {
+      assert.ok(turns * PERIOD_MS < 21_000);
+      turn(away);
+    }
+    play();
+    away.bye(DISPLACED);
+    home.welcome({ seat, head: log.turns.length });
+    assert.deepEqual(play(...CONNECTION_NOTICES), [{ kind: "connected", node: 1, again: true }]);
+  });
+}
+
+test("a client with `standby: false` keeps one connection", (t) => {
+  const { newest, nextDial } = rig(t, 0, { standby: false });
+  assert.equal(nextDial(newest().open().welcome()), undefined);
+});
+
+test("closing the client closes its standby", (t) => {
+  const { client, standby } = withStandby(t);
+  client.close();
+  assert.ok(standby.closed);
+});
+
+test("a turn that only the standby has brought frees no room at the first edge", (t) => {
+  const { client, log, primary, standby, turn } = withStandby(t);
+  const seqs = Array.from({ length: WINDOW_INPUTS + 1 }, () => client.send(Uint8Array.of(7)));
+  primary.heard();
+  turn(standby, items.input(0, seqs[0]!, [7]));
+  turn(standby);
+  assert.deepEqual(primary.heard(), []);
+  primary.turns(log.turns.at(-2)!);
+  assert.deepEqual(primary.heard(), framed(input(seqs.at(-1)!)));
+});
