@@ -15,13 +15,18 @@ namespace Ironfield
         /// <exception cref="IronfieldException">The pass or the options are not valid.</exception>
         public Client(string passJson, Options options = null)
         {
-            var native = (options ?? new Options()).ToNative();
-            handle = Native.ironfield_connect(Native.ToCString(passJson), ref native);
+            options = options ?? new Options();
+            var native = options.ToNative();
+            uint flags = options.Standby ? 0 : Native.NoStandby;
+            handle = Native.ironfield_connect_with_flags(Native.ToCString(passJson), ref native, flags);
             if (handle.IsInvalid) throw new IronfieldException(Native.LastError());
         }
 
         /// <summary>The client's current state and measurements.</summary>
         public Status Status => Native.ironfield_status(handle);
+
+        /// <summary>Whether the client has a standby connection, to use if a turn is late.</summary>
+        public bool HasStandby => Native.ironfield_has_standby(handle) != 0;
 
         /// <summary>Why the client last stopped trying. The notice <c>Failed</c> sets it.</summary>
         public string Failure { get; private set; }
@@ -120,6 +125,12 @@ namespace Ironfield
 
         /// <summary>Whether to play every turn from the start instead of loading a snapshot.</summary>
         public bool FromSeed { get; set; }
+
+        /// <summary>
+        /// Whether to keep a second, idle connection to another machine, so that a failover goes
+        /// unnoticed. Without it a failover takes about a second.
+        /// </summary>
+        public bool Standby { get; set; } = true;
 
         internal Native.Options ToNative() => new Native.Options
         {

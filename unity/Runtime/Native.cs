@@ -24,6 +24,8 @@ namespace Ironfield
     {
         private const string Library = "ironfield_c";
 
+        public const uint NoStandby = 1;
+
         // A C `bool` is one byte, but .NET marshals `bool` as four, so this file uses `byte`.
 
         [StructLayout(LayoutKind.Sequential)]
@@ -61,7 +63,8 @@ namespace Ironfield
         }
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern ClientHandle ironfield_connect(byte[] pass, ref Options options);
+        public static extern ClientHandle ironfield_connect_with_flags(
+            byte[] pass, ref Options options, uint flags);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern void ironfield_close(IntPtr client);
@@ -113,6 +116,9 @@ namespace Ironfield
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern byte ironfield_final_hash(ClientHandle client, out ulong hash);
+
+        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
+        public static extern byte ironfield_has_standby(ClientHandle client);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern Status ironfield_status(ClientHandle client);

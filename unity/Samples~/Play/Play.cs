@@ -1,6 +1,6 @@
 // A whole game in C#. Its world is a running hash of every turn and every input.
 //
-//   mono Play.exe PASS_JSON INPUTS [TRANSPORT [TRUST_PEM]]
+//   mono Play.exe PASS_JSON INPUTS [TRANSPORT [TRUST_PEM [--no-standby]]]
 //
 // A player sends INPUTS inputs, one in each turn, and then keeps playing until the match is ended.
 // In Unity, call Frame from a MonoBehaviour's Update and leave out Main.
@@ -16,6 +16,7 @@ namespace Ironfield.Samples
         private readonly Client client;
         private int inputsLeft;
         private ulong world;
+        private bool hadStandby;
 
         public Play(Client client, int inputs)
         {
@@ -27,6 +28,8 @@ namespace Ironfield.Samples
         {
             while (client.TryNextRequest(out Request request)) Perform(request);
             while (client.TryNextNotice(out Notice notice)) Show(notice);
+            if (client.HasStandby && !hadStandby) Console.WriteLine("standby");
+            hadStandby = client.HasStandby;
         }
 
         private void Perform(Request request)
@@ -92,6 +95,7 @@ namespace Ironfield.Samples
         private static int Main(string[] args)
         {
             var options = new Options { TrustPem = args.ElementAtOrDefault(3) };
+            if (args.Contains("--no-standby")) options.Standby = false;
             if (args.Length > 2) options.Transport = (Transport)Enum.Parse(typeof(Transport), args[2], true);
             using (var client = new Client(args[0], options))
             {

@@ -2,13 +2,14 @@
  *
  *   cargo build --release -p ironfield-client-c
  *   cc crates/sdk/c/examples/play.c -Icrates/sdk/c/include -Ltarget/release -lironfield_c -o play
- *   LD_LIBRARY_PATH=target/release ./play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM]]
+ *   LD_LIBRARY_PATH=target/release ./play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM [--no-standby]]]
  *
  * A player sends INPUTS inputs, one in each turn, and then keeps playing until the match is ended. */
 
 #include <inttypes.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 
 #include "ironfield.h"
 
@@ -69,14 +70,15 @@ static bool show(const IronfieldClient *client, const IronfieldNotice *notice) {
 }
 
 int main(int argc, char **argv) {
-    if (argc < 3) return fprintf(stderr, "usage: play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM]]\n"), 2;
+    if (argc < 3) return fprintf(stderr, "usage: play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM [--no-standby]]]\n"), 2;
     setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
     IronfieldOptions options = {.transport = argc > 3 ? argv[3] : NULL, .trust_pem = argc > 4 ? argv[4] : NULL};
-    IronfieldClient *client = ironfield_connect(argv[1], &options);
+    uint32_t flags = argc > 5 && strcmp(argv[5], "--no-standby") == 0 ? IRONFIELD_NO_STANDBY : 0;
+    IronfieldClient *client = ironfield_connect_with_flags(argv[1], &options, flags);
     if (!client) return fprintf(stderr, "%s\n", ironfield_error()), 1;
 
     int inputs_left = atoi(argv[2]);
-    bool ok = true;
+    bool ok = true, had_standby = false;
     while (!ironfield_status(client).over) {
         ironfield_wait(client, 16); /* An engine would draw a frame here. */
         for (IronfieldRequest request; ironfield_next_request(client, &request);) {
@@ -87,6 +89,8 @@ int main(int argc, char **argv) {
             if (ironfield_send(client, (uint8_t *)order, len, NULL) == IRONFIELD_SEND_QUEUED) inputs_left--;
         }
         for (IronfieldNotice notice; ironfield_next_notice(client, &notice);) ok &= show(client, &notice);
+        if (ironfield_has_standby(client) && !had_standby) printf("standby\n");
+        had_standby = ironfield_has_standby(client);
     }
     ironfield_close(client);
     return !ok;

@@ -22,6 +22,11 @@
 #define IRONFIELD_DUTY_KIND_HASH IRONFIELD_REQUEST_KIND_HASH
 #define IRONFIELD_DUTY_KIND_SAVE IRONFIELD_REQUEST_KIND_SAVE
 
+// A flag for `ironfield_connect_with_flags`: keep no standby. A standby is a second, idle
+// connection to another machine. Without it a failover takes about a second, and the client never
+// returns to its first edge.
+#define IRONFIELD_NO_STANDBY 1
+
 // The kinds of thing that a game must do to stay in sync.
 typedef enum IronfieldRequestKind {
   // Create the world from `seats`, `seed` and the match's setup, which is in `bytes`. This
@@ -211,6 +216,14 @@ extern "C" {
 struct IronfieldClient *ironfield_connect(const char *pass_json,
                                           const struct IronfieldOptions *options);
 
+// The same as `ironfield_connect`, with further settings. `flags` is 0 or `IRONFIELD_NO_STANDBY`.
+//
+// # Safety
+// Every string ends with a zero.
+struct IronfieldClient *ironfield_connect_with_flags(const char *pass_json,
+                                                     const struct IronfieldOptions *options,
+                                                     uint32_t flags);
+
 // Disconnects and frees the client, which may be null. A new client can still rejoin the seat.
 //
 // # Safety
@@ -298,6 +311,9 @@ bool ironfield_renew(struct IronfieldClient *client, const char *pass_json);
 // not played that turn. This is the hash that the server records in `final_hashes`. A few more
 // turns follow it, so the world's hash after the last turn differs in any game with a clock.
 bool ironfield_final_hash(const struct IronfieldClient *client, uint64_t *hash);
+
+// Returns whether the client has a standby connection, to use if a turn is late.
+bool ironfield_has_standby(const struct IronfieldClient *client);
 
 // Returns the client's current state and measurements.
 struct IronfieldStatus ironfield_status(const struct IronfieldClient *client);

@@ -32,6 +32,8 @@ pub struct IronfieldClient {
 }
 
 /// Settings for `ironfield_connect`. A struct of all zeros gives the defaults.
+// No field may be added, even in the padding, which compiled programs leave uninitialised. A new
+// setting is a flag of `ironfield_connect_with_flags`.
 #[repr(C)]
 pub struct IronfieldOptions {
     /// One of "tcp", "tls", "websocket" and "udp". If it is null, the client uses TLS where an edge
@@ -44,6 +46,11 @@ pub struct IronfieldOptions {
     /// If true, the client plays every turn from the start instead of loading a snapshot.
     pub from_seed: bool,
 }
+
+/// A flag for `ironfield_connect_with_flags`: keep no standby. A standby is a second, idle
+/// connection to another machine. Without it a failover takes about a second, and the client never
+/// returns to its first edge.
+pub const IRONFIELD_NO_STANDBY: u32 = 1;
 
 fn set_error(error: impl ToString) {
     ERROR.set(CString::new(error.to_string().replace('\0', "")).unwrap_or_default());
@@ -102,10 +109,30 @@ pub unsafe extern "C" fn ironfield_connect(
     options: Option<&IronfieldOptions>,
 ) -> *mut IronfieldClient {
     // SAFETY: as the caller promises.
+    unsafe { ironfield_connect_with_flags(pass_json, options, 0) }
+}
+
+/// The same as `ironfield_connect`, with further settings. `flags` is 0 or `IRONFIELD_NO_STANDBY`.
+///
+/// # Safety
+/// Every string ends with a zero.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ironfield_connect_with_flags(
+    pass_json: *const c_char,
+    options: Option<&IronfieldOptions>,
+    flags: u32,
+) -> *mut IronfieldClient {
+    // SAFETY: as the caller promises.
     let (pass, options) =
         unsafe { (read_text(pass_json), options.map(|given| read_options(given))) };
     let connect = || {
-        let options = options.transpose()?.unwrap_or_default();
+        if flags & !IRONFIELD_NO_STANDBY != 0 {
+            return Err(format!(
+                "the flags {flags:#x} include one that this library does not know"
+            ));
+        }
+        let mut options = options.transpose()?.unwrap_or_default();
+        options.config.standby = flags & IRONFIELD_NO_STANDBY == 0;
         Client::connect(read_pass(pass)?, options).map_err(|error| error.to_string())
     };
     match connect().map_err(set_error) {
@@ -316,6 +343,12 @@ pub extern "C" fn ironfield_final_hash(
     hash: &mut MaybeUninit<u64>,
 ) -> bool {
     client.client.final_hash().map(|found| hash.write(found.into())).is_some()
+}
+
+/// Returns whether the client has a standby connection, to use if a turn is late.
+#[unsafe(no_mangle)]
+pub extern "C" fn ironfield_has_standby(client: &IronfieldClient) -> bool {
+    client.client.stats().has_standby
 }
 
 /// Returns the client's current state and measurements.

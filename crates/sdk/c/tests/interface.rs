@@ -41,6 +41,8 @@ fn bad_arguments_give_an_error_that_says_why() {
             assert!(ironfield_connect(pass, options.as_ref()).is_null());
             assert!(error().starts_with(message), "{}", error());
         }
+        assert!(ironfield_connect_with_flags(pass.as_ptr(), None, 2).is_null());
+        assert!(error().starts_with("the flags"), "{}", error());
         let client = ironfield_connect(pass.as_ptr(), None);
         assert!(ironfield_next_notice(&mut *client, &mut MaybeUninit::uninit()));
         assert_eq!(error(), "the pass lists no edge");

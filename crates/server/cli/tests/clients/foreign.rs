@@ -85,12 +85,17 @@ fn compile_c(running: &Running) {
 }
 
 fn c_player(running: &Running, pass: &Pass, transport: &str) -> Player {
+    Player::spawn(&mut c_command(running, pass, transport))
+}
+
+fn c_command(running: &Running, pass: &Pass, transport: &str) -> Command {
     // Names as well as numbers, so that the resolver has its turn.
     let pass = serde_json::to_string(pass).unwrap().replace("127.0.0.1", "localhost");
     let arguments = [&pass, &INPUTS.to_string(), transport, &running.cluster.access().trust_pem];
     // Cargo's search path may lead to an older build of the library than the one beside this test.
     let mut play = Command::new(running.dir.path().join("play"));
-    Player::spawn(play.env_remove("LD_LIBRARY_PATH").args(arguments))
+    play.env_remove("LD_LIBRARY_PATH").args(arguments);
+    play
 }
 
 /// Compiles the Unity package's code, and its sample, with Mono. A public item without a
@@ -113,13 +118,14 @@ fn compile_csharp(running: &Running) {
     }
 }
 
-fn csharp_player(running: &Running, pass: &Pass, transport: &str) -> Player {
+fn csharp_command(running: &Running, pass: &Pass, transport: &str) -> Command {
     let pass = serde_json::to_string(pass).unwrap();
     let arguments = [&pass, &INPUTS.to_string(), transport, &running.cluster.access().trust_pem];
     let test = std::env::current_exe().unwrap();
     let mut mono = Command::new("mono");
     mono.env("LD_LIBRARY_PATH", test.parent().unwrap()).arg(running.dir.path().join("Play.exe"));
-    Player::spawn(mono.args(arguments))
+    mono.args(arguments);
+    mono
 }
 
 /// Two players lose their edge, which is also their leader; then two spectators join from a snapshot.
@@ -257,9 +263,50 @@ fn csharp_and_c_play_each_other_through_a_killed_host_over_tls() {
     compile_c(&running);
     compile_csharp(&running);
     let spawn = |at, pass: &Pass| {
-        if at == 0 { csharp_player(&running, pass, "tls") } else { c_player(&running, pass, "tls") }
+        let command = if at == 0 { csharp_command } else { c_command };
+        Player::spawn(&mut command(&running, pass, "tls"))
     };
     play_through(&running, |host| running.cluster.kill(host), spawn);
+}
+
+#[test]
+fn c_and_csharp_get_turns_through_their_standbys_unless_those_are_turned_off() {
+    let running = start(Transport::Tls);
+    compile_c(&running);
+    compile_csharp(&running);
+    let spec = MatchSpec { seats: 4, turn_hz: 30, ..MatchSpec::default() };
+    let mut passes = running.api.create("standby", &spec).unwrap().passes;
+    // Everyone's first edge is one follower, so that an edge fails and the leader does not. The C
+    // player's standby is at the leader, and the C# player's is at the other follower.
+    let [leader, other, frozen] = passes[0].edges.clone().try_into().unwrap();
+    let standby_edges = [leader, other];
+    for (pass, second) in passes.iter_mut().zip(standby_edges.iter().cycle()) {
+        pass.edges = vec![frozen.clone(), second.clone()];
+    }
+    let command =
+        |seat: usize| [c_command, csharp_command][seat % 2](&running, &passes[seat], "tls");
+    let mut with = [0, 1].map(|seat| Player::spawn(&mut command(seat)));
+    let mut without = [2, 3].map(|seat| Player::spawn(command(seat).arg("--no-standby")));
+
+    with.iter_mut().for_each(|player| player.await_said("standby", 1));
+    // A standby would have been dialled within 5 s, which is 150 turns.
+    for player in &mut without {
+        player.await_said("turn", 180);
+        assert!(player.said("standby").is_empty());
+    }
+    running.cluster.signal(frozen.node, libc::SIGSTOP);
+    for (player, edge) in with.iter_mut().zip(standby_edges) {
+        player.await_said("connected", 2);
+        let has_sent_turns = |line: &str| {
+            line.starts_with("ironfield_edge_standby_turns_total") && !line.ends_with(" 0")
+        };
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        let api = running.api.only(edge.node.0 as usize - 1);
+        while !api.metrics().unwrap().lines().any(has_sent_turns) {
+            assert!(Instant::now() < deadline, "{:?} sent its standby no turn", edge.node);
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
 }
 
 /// The C# enums are written by hand, so a value that is added to the C ones could be forgotten.
@@ -288,7 +335,8 @@ fn csharp_has_the_enum_values_and_functions_of_the_c_header() {
     }
     for line in header.lines().filter(|line| !line.starts_with(['/', ' ', '#'])) {
         let function = line.split_once('(').and_then(|(start, _)| start.rsplit([' ', '*']).next());
-        if let Some(function) = function.filter(|&name| name != "ironfield_next_duty") {
+        let is_superseded = |name| matches!(name, "ironfield_next_duty" | "ironfield_connect");
+        if let Some(function) = function.filter(|&name| !is_superseded(name)) {
             assert!(csharp.contains(&format!(" {function}(")), "Native.cs lacks {function}");
         }
     }
