@@ -33,7 +33,10 @@ alone, since its players are on gateways that stay up. The gap includes the peri
 | Overloaded by other work | 900 | 1,672, 456, 530 | 239, 236, 524 |
 
 On the overloaded machine five of the six runs broke P10 (keeps the rate), and in the run of 524 ms the disk's syncs took 160 ms.
-None had an unplanned election.
+None had an unplanned election. Nor did one run of `evening.toml` with a load average of 70 on 32 cores, though hosts suspected
+each other ten times. That run was so short of processor time that it missed its bounds on delay.
+
+Still to be measured are the full 3,000 rooms, and `steady.toml` and `evening.toml` on a quiet machine.
 
 **Processor time.** In `steady.toml --scale 0.3` over `udp` on that machine, the replica threads took 15.5, 16.9 and 16.2 µs a
 match-turn with 400, and 19.0, 18.5 and 16.5 with 100. So heartbeats cost about 2 µs there, with noise of the same size, where
