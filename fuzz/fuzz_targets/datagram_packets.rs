@@ -1,10 +1,10 @@
 //! Somebody on the path drops, delays, replays, spoils and readdresses packets. The bytes that come
-//! out must be those that went in, and a stranger's address is never sent more than it sent.
+//! out must be those that went in, and an unverified address is never sent more than it sent.
 #![no_main]
 
-use ironfield_transport_udp::*;
 use ironfield_fuzz::Edit;
 use ironfield_protocol::Time;
+use ironfield_transport_udp::*;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ enum Step {
         up: bool,
         age: u8,
         edit: Option<Edit>,
-        from_stranger: bool,
+        from_attacker: bool,
     },
 }
 
@@ -30,7 +30,7 @@ fn stream(from: usize, len: usize) -> Vec<u8> {
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
-    let [home, stranger] = [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
+    let [home, attacker] = [1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
     let config =
         ServerConfig { secrets: vec![[7; 32]], node: 1, shard: 0, shards: 1, connections_max: 1 };
     let (mut now, mut server) = (Time::ZERO, Server::new(config).unwrap());
@@ -56,19 +56,19 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                     .for_each(|packet| server.receive(now, home, packet));
                 delivered = [packets[0].len(), packets[1].len()];
             }
-            Step::Deliver { up, age, edit, from_stranger } => {
+            Step::Deliver { up, age, edit, from_attacker } => {
                 let mut packet = packets[usize::from(up)]
                     .iter()
                     .nth_back(age.into())
                     .cloned()
                     .unwrap_or_default();
                 edit.iter().for_each(|edit| edit.apply(&mut packet));
-                match (up, from_stranger) {
+                match (up, from_attacker) {
                     (false, _) => client.receive(now, &packet),
                     (true, false) => server.receive(now, home, &packet),
-                    (true, true) => server.receive(now, stranger, &packet),
+                    (true, true) => server.receive(now, attacker, &packet),
                 }
-                credit += if up && from_stranger { packet.len() } else { 0 };
+                credit += if up && from_attacker { packet.len() } else { 0 };
             }
         }
         while let Some(caller) = server.next_caller() {
@@ -93,8 +93,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         }
         while let Some(to) = server.transmit(now, &mut packet) {
             assert!(packet.len() <= PACKET_MAX);
-            // The stranger hears nothing, so it can prove nothing.
-            if to == stranger {
+            // The attacker hears nothing, so it can prove nothing.
+            if to == attacker {
                 credit = credit.checked_sub(std::mem::take(&mut packet).len()).expect("amplified");
             } else {
                 packets[0].push(std::mem::take(&mut packet));

@@ -2,10 +2,10 @@
 //! more than a window, or keep it sending or waking without end.
 #![no_main]
 
-use ironfield_transport_udp::PACKET_MAX;
-use ironfield_transport_udp::fuzzing::{Body, Channel, Side};
 use ironfield_fuzz::Edit;
 use ironfield_protocol::Time;
+use ironfield_transport_udp::PACKET_MAX;
+use ironfield_transport_udp::fuzzing::{Body, Channel, Side};
 use std::time::Duration;
 
 #[derive(arbitrary::Arbitrary, Debug)]

@@ -1,12 +1,13 @@
-//! Every message and text that is read without any state. What is accepted must survive a round trip.
+//! Every message and text that is read without any state. What is accepted must survive a round
+//! trip.
 #![no_main]
 
+use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, Pass};
 use ironfield_protocol::client::{ClientMessage, ServerMessage};
-use ironfield_protocol::upstream::{ToEdge, ToHost};
 use ironfield_protocol::turn::Turn;
+use ironfield_protocol::upstream::{ToEdge, ToHost};
 use ironfield_protocol::{MatchSpec, NodeInfo, frame};
-use ironfield_core_host::{Call, Refusal, Reply};
 
 macro_rules! round_trip {
     ($bytes:expr, $($message:ty),*) => {$(

@@ -2,11 +2,11 @@
 //! then resumed from it.
 #![no_main]
 
+use ironfield_core_room::{Room, Sequencer, UploadPolicy};
 use ironfield_fuzz::Edit;
 use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::TurnWriter;
 use ironfield_protocol::{MatchSpec, Seat, Time, client::Action, frame};
-use ironfield_core_room::{Sequencer, Room, UploadPolicy};
 use std::time::Duration;
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Vec<u8>>, Vec<Edit>)| {

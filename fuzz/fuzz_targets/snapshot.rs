@@ -2,8 +2,8 @@
 //! reference game loads only what it would have saved.
 #![no_main]
 
-use ironfield_fuzz::Edit;
 use ironfield_demo_game::World;
+use ironfield_fuzz::Edit;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::{Link, MatchSpec};
 

@@ -7,7 +7,12 @@ use ironfield_protocol::{MatchId, Seat};
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let keys = TicketKeys::new([1; 32], vec![[2; 32]]);
-    let ticket = Ticket { match_id: MatchId([3; 16]), grant: Grant::Seat(Seat(1)), expires_unix_s: 9, generation: Default::default() };
+    let ticket = Ticket {
+        match_id: MatchId([3; 16]),
+        grant: Grant::Seat(Seat(1)),
+        expires_unix_s: 9,
+        generation: Default::default(),
+    };
     let real = keys.sign(&ticket);
     let mut bytes = real.clone().into_bytes();
     edits.iter().for_each(|edit| edit.apply(&mut bytes));

@@ -1,5 +1,6 @@
 //! The TLS driver, as a server or a client, against a peer whose records are spoilt on their way.
-//! It may be read, sent to and closed in any state. Until it fails, it reads just what the peer said.
+//! It may be read, sent to and closed in any state. Until it fails, it reads just what the peer
+//! said.
 #![no_main]
 
 use arbitrary::Arbitrary;

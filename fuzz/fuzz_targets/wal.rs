@@ -1,5 +1,5 @@
-//! Whatever happens to the log's files, each batch that comes back is the one that was written under
-//! its number, every hole is owned up to, and the log can be written on.
+//! Whatever happens to the log's files, each batch that comes back is the one that was written
+//! under its number, every hole is owned up to, and the log can be written on.
 #![no_main]
 
 use ironfield_fuzz::Edit;

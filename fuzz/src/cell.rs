@@ -1,15 +1,16 @@
 //! Three real hosts, an edge, three players and two spectators, through one short match that uses
-//! nearly every message: a snapshot, compactions, a stall, restarts, a wiped disk, an election and the end.
+//! nearly every message: a snapshot, compactions, a stall, restarts, a wiped disk, an election and
+//! the end.
 
 use crate::player::Player;
 use crate::tamper::{Hop, Tamperer};
 use ironfield_client::Effect as ClientEffect;
-use ironfield_core_edge::{SocketKind, ConnId, Edge, Source, Task, UpstreamEffect};
+use ironfield_core_edge::{ConnId, Edge, SocketKind, Source, Task, UpstreamEffect};
+use ironfield_core_host::*;
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::ticket::{Grant, Ticket, TicketKeys};
 use ironfield_protocol::{CellId, EdgeAddress, MatchId, MatchSpec, NodeId, Seat, Time, frame};
-use ironfield_core_host::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -141,7 +142,12 @@ impl Cell {
 
     fn join(&mut self, grant: Grant) {
         let seat = if let Grant::Seat(seat) = grant { Some(seat) } else { None };
-        let ticket = keys().sign(&Ticket { match_id: self.room, grant, expires_unix_s: u64::MAX, generation: Default::default() });
+        let ticket = keys().sign(&Ticket {
+            match_id: self.room,
+            grant,
+            expires_unix_s: u64::MAX,
+            generation: Default::default(),
+        });
         let pass = Pass { match_id: self.room, seat, ticket, edges: vec![EdgeAddress::default()] };
         self.players.push(Player::new(self.now, pass, self.players.len() == 4));
     }
@@ -171,7 +177,12 @@ impl Cell {
                 match effect {
                     ClientEffect::Dial { conn, .. } => {
                         let source = Source { ip: [127, 0, 0, 1].into(), is_verified: true };
-                        let victim = self.edge.accept(self.now, ConnId(self.conns.len()), source, SocketKind::Dedicated);
+                        let victim = self.edge.accept(
+                            self.now,
+                            ConnId(self.conns.len()),
+                            source,
+                            SocketKind::Dedicated,
+                        );
                         assert_eq!(victim, None, "a few players cannot fill an edge");
                         self.conns.push(Some((index, conn)));
                     }
@@ -180,9 +191,9 @@ impl Cell {
                         if index == SUSPECT {
                             bytes = framed(self.tamperer.pass(Hop::ClientToEdge, &bytes));
                         }
-                        bytes
-                            .chunks(97)
-                            .for_each(|part| self.edge.receive(self.now, ConnId(id), part.len(), part));
+                        bytes.chunks(97).for_each(|part| {
+                            self.edge.receive(self.now, ConnId(id), part.len(), part)
+                        });
                     }
                     ClientEffect::Close { conn } => {
                         let Some(id) = find(conn) else { continue };
@@ -273,7 +284,13 @@ impl Cell {
                     start_timeout_s: 1,
                     ..MatchSpec::default()
                 };
-                let create = Call::Create { id, spec, label: String::new(), recorded: false , registration: Default::default()};
+                let create = Call::Create {
+                    id,
+                    spec,
+                    label: String::new(),
+                    recorded: false,
+                    registration: Default::default(),
+                };
                 self.room = id;
                 self.give(from, Input::Call(CallId(1), create));
             }
@@ -309,7 +326,10 @@ impl Cell {
                 Done::ReportsScanned { token, answer: job.run(read) }
             }
             Job::ExportSegment { id, to } => {
-                let file = segments.contains_key(&id).then(|| ironfield_core_host::SegmentFile { bytes: vec![host.0 as u8], is_damaged: false });
+                let file = segments.contains_key(&id).then(|| ironfield_core_host::SegmentFile {
+                    bytes: vec![host.0 as u8],
+                    is_damaged: false,
+                });
                 Done::SegmentExported { id, to, file }
             }
             Job::InstallSegment { id, file } => {

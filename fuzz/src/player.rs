@@ -1,6 +1,6 @@
 //! The SDK and the reference game, doing what an honest game does.
 
-use ironfield_client::{Config, Request, Notice, Session};
+use ironfield_client::{Config, Notice, Request, Session};
 use ironfield_demo_game::World;
 use ironfield_protocol::Time;
 use ironfield_protocol::api::Pass;

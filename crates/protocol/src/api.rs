@@ -427,7 +427,8 @@ pub enum ProblemCode {
     Unauthorized,
     /// 404: there is no such route, match or node.
     NotFound,
-    /// 409: the match is not in a state for that, or an idempotency key was used for another request.
+    /// 409: the match is not in a state for that, or an idempotency key was used for another
+    /// request.
     Conflict,
     /// 413: the request's body is too large.
     TooLarge,

@@ -33,8 +33,8 @@ pub enum ClientMessage<'a> {
         /// The ticket from the client's pass.
         ticket: &'a str,
     },
-    /// Asks a player's standby for some turns, each as soon as it is saved. For a second afterwards,
-    /// the standby also forwards copies of the player's inputs.
+    /// Asks a player's standby for some turns, each as soon as it is saved. For a second
+    /// afterwards, the standby also forwards copies of the player's inputs.
     Fetch {
         /// The first turn that is wanted.
         from: TurnNumber,

@@ -31,7 +31,8 @@ impl EdgeOrder {
 /// Moves `rest` to the end of `list`, so that as few neighbours as possible share a machine. The
 /// first edge counts as following the last, and otherwise the order of `rest` is kept.
 ///
-/// A client keeps its standby connection at the edge after its own, so the two must not fail together.
+/// A client keeps its standby connection at the edge after its own, so the two must not fail
+/// together.
 pub fn alternate_machines<T, M: Ord + Copy>(
     list: &mut Vec<T>,
     mut rest: Vec<T>,

@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// What a match's status, the results feed and a replay say about how the match went.
 ///
-/// The order of the fields is part of a replay's layout. The times are seconds since 1970, by the clock of the host that led the match at that moment.
+/// The order of the fields is part of a replay's layout. The times are seconds since 1970, by the
+/// clock of the host that led the match at that moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct MatchResult {

@@ -98,8 +98,8 @@ pub enum ToHost<'a> {
     /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
     /// not at all.
     CheckGroup { group: GroupId },
-    /// A copy of an input from a standby, whose feed does not hold the seat. It is ignored unless it
-    /// is the very next input that the room expects of that seat.
+    /// A copy of an input from a standby, whose feed does not hold the seat. It is ignored unless
+    /// it is the very next input that the room expects of that seat.
     Forward {
         /// This message came with format 2.
         needs: Needs<2>,
@@ -115,7 +115,8 @@ pub enum ToHost<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
-    /// What a player says that the match's outcome was. It is ignored unless this feed holds the seat.
+    /// What a player says that the match's outcome was. It is ignored unless this feed holds the
+    /// seat.
     Outcome {
         needs: Needs<2>,
         feed: FeedId,

@@ -1,7 +1,7 @@
 //! What this host knows of the other hosts in its cell.
 //!
-//! Each host sends every other its [`Status`] ten times a second. That knowledge may be out of date,
-//! so it never decides what is saved. It only says where to place things and whom to ask.
+//! Each host sends every other its [`Status`] ten times a second. That knowledge may be out of
+//! date, so it never decides what is saved. It only says where to place things and whom to ask.
 //!
 //! A host that stops sending is first *suspected* by the [`failure_detector`], which starts
 //! elections. Later it is *silent*, and gets no new work. Last it is *given up*, and is replaced.
@@ -236,8 +236,8 @@ impl Cell {
         self.others_heard(now).map(|peer| peer.contact.round_trip()).min().unwrap_or_default()
     }
 
-    /// Whether this host's own network is slow. A round trip does not say which end is at fault,
-    /// so it is only if every round trip from here is long, and another host has a much shorter one.
+    /// Whether this host's own network is slow. A round trip does not say which end is at fault, so
+    /// it is only if every round trip from here is long, and another host has a much shorter one.
     pub fn has_slow_network(&self, now: Time) -> bool {
         let ours = self.least_round_trip(now);
         ours >= SLOW_ROUND_TRIP
@@ -329,7 +329,7 @@ impl Cell {
         self.get(host).is_some_and(|peer| now - peer.heard <= peer.silent_after())
     }
 
-    /// Whether this host is in touch with any other.
+    /// Whether this host hears from any other.
     pub fn is_connected(&self, now: Time) -> bool {
         self.others().any(|host| !self.is_silent(now, host))
     }
@@ -368,7 +368,8 @@ impl Cell {
             && doubtful.next().is_none()
     }
 
-    /// Records that an operator gives a host up, or takes that back. Returns false if it is no change.
+    /// Records that an operator gives a host up, or takes that back. Returns false if it is no
+    /// change.
     pub fn give_up(&mut self, host: NodeId, given_up: bool) -> bool {
         let is_change = given_up != self.is_given_up(host);
         if is_change {

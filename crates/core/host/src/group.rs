@@ -159,8 +159,9 @@ impl Group {
     /// Drops the leader's state, if any, and tells its edges and callers who leads now.
     /// Whether this replica, which leads in `term`, has applied every entry of the earlier terms.
     ///
-    /// After an election that is so once its own first entry is applied. In a handover the old leader
-    /// says what is committed, so the first turn need not wait for that entry's sync and round trip.
+    /// After an election that is so once its own first entry is applied. In a handover the old
+    /// leader says what is committed, so the first turn need not wait for that entry's sync and
+    /// round trip.
     fn has_applied_all_before(&self, term: u64) -> bool {
         let next = self.consensus.log().get(self.applied.index + 1);
         self.applied.term == term
@@ -249,7 +250,7 @@ impl Group {
             learners: consensus.members.learners.clone(),
             rooms: self.state.len() as u32,
             commits: self.leader().is_some_and(|leader| {
-                !leader.is_stuck(cx.now) && consensus.is_in_touch_with_a_majority(cx)
+                !leader.is_stuck(cx.now) && consensus.hears_from_a_majority(cx)
             }),
             recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
             log_lost: false,

@@ -162,7 +162,7 @@ impl Leader {
     pub fn resign(mut self, successor: Option<NodeId>, cx: &mut Context) {
         self.waiters.refuse_all(successor, cx);
         for led in self.rooms.into_iter().flatten() {
-            led.subscribers.dismiss(FeedCloseReason::NotLeader { hint: successor }, cx);
+            led.subscribers.close_all(FeedCloseReason::NotLeader { hint: successor }, cx);
         }
     }
 
@@ -272,7 +272,7 @@ impl Leading<'_> {
             }
             Outcome::Released(slot) => {
                 if let Some(led) = self.leader.rooms[slot.0 as usize].take() {
-                    led.subscribers.dismiss(FeedCloseReason::NoSuchMatch, self.cx);
+                    led.subscribers.close_all(FeedCloseReason::NoSuchMatch, self.cx);
                 }
             }
             _ => {}

@@ -336,7 +336,7 @@ impl Recovery {
             }
             Some((None, ..)) => self.log.take().into_iter().for_each(|log| self.adopt(log, cx)),
             // This replica was replaced while it was away. It keeps its copy until a leader
-            // dismisses it.
+            // tells it that it is no longer a member.
             _ if self.log.is_some() => self.ask_again(cx.now + ASK_EVERY * 10, cx),
             _ => return false,
         }

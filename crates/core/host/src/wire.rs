@@ -106,7 +106,8 @@ pub enum GroupMessage {
     Stray,
     /// The leader says that the receiver is no member as of `index`, and that every member knows
     /// it.
-    Dismiss {
+    #[serde(rename = "Dismiss")]
+    NotAMember {
         index: u64,
     },
     /// This entry is committed, and the sender is waiting for a segment that applying it would

@@ -262,7 +262,8 @@ impl Preamble {
         Preamble { codec, encoded_result: result.map(encode) }
     }
 
-    /// Reads a preamble with `read`, which gives the file's next bytes: fewer than asked at its end.
+    /// Reads a preamble with `read`, which gives the file's next bytes: fewer than asked at its
+    /// end.
     fn read<E: From<ReplayError>>(
         mut read: impl FnMut(usize) -> Result<Vec<u8>, E>,
     ) -> Result<Preamble, E> {

@@ -48,8 +48,8 @@ pub fn result(file: impl Read, len: u64) -> Result<Option<MatchResult>, StreamEr
     Ok(super::parse_result(split(file, len)?.0.encoded_result.as_deref())?)
 }
 
-/// A file of `len` bytes, whose checksum the caller has checked, with this result in it. The body is
-/// copied as it is.
+/// A file of `len` bytes, whose checksum the caller has checked, with this result in it. The body
+/// is copied as it is.
 pub fn with_result<R: Read>(
     file: R,
     len: u64,

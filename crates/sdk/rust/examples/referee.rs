@@ -1,4 +1,5 @@
-//! A referee for the guide's tug of war. It follows the results feed, and rules on every ranked match.
+//! A referee for the guide's tug of war. It follows the results feed, and rules on every ranked
+//! match.
 //!
 //! It reads `IRONFIELD_URL` and `IRONFIELD_KEY`, and `IRONFIELD_TRUST` if the cluster has its own
 //! `trust.pem`. `docs/season.md` explains what it does.

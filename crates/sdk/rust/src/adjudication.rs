@@ -1,7 +1,7 @@
 //! Settles a disputed match by playing its replay with the real game.
 //!
-//! In a duel there is no majority, so the server can say only that the seats disagree. But the turns
-//! decide the game, and nobody can alter those. A backend that plays them learns the truth.
+//! In a duel there is no majority, so the server can say only that the seats disagree. But the
+//! turns decide the game, and nobody can alter those. A backend that plays them learns the truth.
 
 use crate::Game;
 use ironfield_protocol::replay::Replay;
@@ -36,8 +36,8 @@ pub enum AdjudicationError {
 
 /// Plays `replay` from its seed, and compares what each seat said with what really happened.
 ///
-/// `outcome_of` is the function that the game's players use for `finish_with`. It gives `None` while
-/// the game is undecided. Its first answer other than `None` is the true outcome.
+/// `outcome_of` is the function that the game's players use for `finish_with`. It gives `None`
+/// while the game is undecided. Its first answer other than `None` is the true outcome.
 ///
 /// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
 pub fn adjudicate<G: Game>(

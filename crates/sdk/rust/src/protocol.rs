@@ -1,6 +1,7 @@
 //! The types of Ironfield's protocol that a game meets.
 //!
-//! To speak the protocol yourself, depend on the crate `ironfield-protocol`, which has the messages.
+//! To speak the protocol yourself, depend on the crate `ironfield-protocol`, which has the
+//! messages.
 
 pub use ironfield_protocol::client::{CloseReason, Refusal};
 pub use ironfield_protocol::{

@@ -258,7 +258,8 @@ impl Route {
     }
 
     /// Makes the next attempt go to the edge that has just reported a displacement. When those
-    /// repeat, the next edge in line is a slow one, and each `Hello` abandoned there causes another.
+    /// repeat, the next edge in line is a slow one, and each `Hello` abandoned there causes
+    /// another.
     fn return_to(&mut self, node: NodeId) {
         if let Some(at) = self.edges.iter().position(|edge| edge.address.node == node) {
             cov_mark::hit!(displaced_client_returns_to_its_edge);

@@ -57,7 +57,8 @@ fn replay(events: impl IntoIterator<Item = Event>, outcomes: [Option<u8>; 2]) ->
     replay
 }
 
-/// A match whose `Ending` is in its turn number `turns` - 1, so that its true final hash is `turns`.
+/// A match whose `Ending` is in its turn number `turns` - 1, so that its true final hash is
+/// `turns`.
 fn played(turns: usize, first: &[Event], final_hashes: &[u64]) -> Vec<Event> {
     let mut events = first.to_vec();
     events.resize(turns - 1, Event::SnapshotDue);

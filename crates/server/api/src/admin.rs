@@ -157,8 +157,8 @@ impl Node {
         }
     }
 
-    /// Drops the hosts that have stopped from `hosts`. One that has only just stopped still counts as
-    /// heard, so the others are given time to notice.
+    /// Drops the hosts that have stopped from `hosts`. One that has only just stopped still counts
+    /// as heard, so the others are given time to notice.
     async fn keep_those_still_heard(&self, hosts: &mut Vec<NodeId>) {
         let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
         while !hosts.is_empty() {

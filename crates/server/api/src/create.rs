@@ -69,7 +69,8 @@ impl Node {
                     if !after.is_zero() {
                         tokio::time::sleep(after).await;
                     }
-                    // Only a new match is allocated, so a retry gets its match from a full cell too.
+                    // Only a new match is allocated, so a retry gets its match from a full cell
+                    // too.
                     if matches!(call, Call::Allocate)
                         && let Err(no_room) = admission.in_cell(self, cell).await
                     {

@@ -83,7 +83,7 @@ pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
         Ok((format, request)) => (format, request.handle(node).await),
         Err(why) => {
             let format = body.first().map_or(newest, |&asked_in| newest.min(Format(asked_in)));
-            (format, Err(Error::caused_by("the question", why)))
+            (format, Err(Error::caused_by("the RPC request", why)))
         }
     };
     let refusal = |why| format.tagged(&Err::<(), _>(Error::unavailable(why)));

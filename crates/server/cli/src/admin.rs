@@ -24,7 +24,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show the nodes, and what is wrong. Exits with 0 only if it is safe to take one more host away
+    /// Show the nodes, and what is wrong. Exits with 0 only if it is safe to take one more host
+    /// away
     Health,
     /// Add a running node to the cell. One that names a member with --peer adds itself
     Add {

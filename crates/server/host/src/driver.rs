@@ -35,7 +35,7 @@ const COUNT_GROUPS_EVERY: Duration = Duration::from_secs(1);
 
 /// The most messages from other threads that are taken in one iteration. A flood of calls is taken
 /// in slices, so that turns still close on time.
-const MESSAGES_PER_PASS: usize = 64;
+const MESSAGES_PER_ITERATION: usize = 64;
 
 const _: () = assert!(ironfield_core_host::PEER_FRAME_MAX <= ironfield_server_net::PEER_FRAME_MAX);
 
@@ -213,7 +213,7 @@ impl Driver {
     }
 
     fn read_mailbox(&mut self, now: Time) -> ControlFlow<()> {
-        for _ in 0..MESSAGES_PER_PASS {
+        for _ in 0..MESSAGES_PER_ITERATION {
             let Ok(message) = self.helpers.inbox.try_recv() else { break };
             let input = match message {
                 Message::Logged(batch) => Input::Logged(batch),

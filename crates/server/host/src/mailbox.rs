@@ -84,14 +84,14 @@ impl Alarm {
 
     pub fn raise(&mut self, why: impl std::fmt::Display) {
         if !std::mem::replace(&mut self.raised, true) {
-            tracing::error!(trouble = ?self.error, %why, "the disk is failing");
+            tracing::error!(error = ?self.error, %why, "the disk is failing");
             self.mailbox.post(Message::Disk(self.error, true));
         }
     }
 
     pub fn clear(&mut self) {
         if std::mem::take(&mut self.raised) {
-            tracing::info!(trouble = ?self.error, "the disk works again");
+            tracing::info!(error = ?self.error, "the disk works again");
             self.mailbox.post(Message::Disk(self.error, false));
         }
     }

@@ -29,7 +29,7 @@ pub fn spawn(root: PathBuf, tuning: &Tuning, mailbox: &Mailbox) -> io::Result<Mo
     let (reserve, free_gauge) =
         (tuning.disk_reserve_bytes, metrics::gauge!("ironfield_disk_free_bytes"));
     let (running, stopped) = crossbeam_channel::bounded(0);
-    let thread = thread::Builder::new().name("housekeeping".into()).spawn(move || {
+    let thread = thread::Builder::new().name("monitor".into()).spawn(move || {
         loop {
             if let Some(free) = free_bytes(&root) {
                 free_gauge.set(free as f64);

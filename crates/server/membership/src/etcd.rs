@@ -79,7 +79,8 @@ impl Etcd {
     async fn post(&self, path: &str, body: Value) -> Result<reqwest::Response> {
         let base = &self.endpoints[self.current.load(Ordering::Relaxed) % self.endpoints.len()];
         let request = self.http.post(format!("{}/v3/{path}", base.trim_end_matches('/')));
-        // Without this a member that is cut off from its leader keeps a watch open and says nothing.
+        // Without this a member that is cut off from its leader keeps a watch open and says
+        // nothing.
         let request = request.header("grpc-metadata-hasleader", "true").json(&body);
         Ok(tokio::time::timeout(REQUEST_TIMEOUT, request.send()).await??.error_for_status()?)
     }

@@ -248,7 +248,8 @@ impl View {
     /// The cells in which new matches may be placed.
     ///
     /// This node's cell is left out while it is too small to be published, as every other cell
-    /// leaves it out. Its size decides, since the others may see it published before this node does.
+    /// leaves it out. Its size decides, since the others may see it published before this node
+    /// does.
     pub fn cells_for_matches(&self) -> Vec<CellId> {
         let (mut cells, own) = (self.cells(), self.me.info.cell);
         if cells.len() > 1 && self.contacts(own).is_none() && self.hosts(own).len() < HOSTS_MIN {

@@ -104,9 +104,9 @@ impl Stream {
         }
     }
 
-    /// Like `read`, but takes no more from the socket than `buffer` could hold, and also returns how
-    /// many raw bytes it took. A peer that sends TLS records with nothing in them thus cannot hold
-    /// the thread, and can be charged for them. `WouldBlock` is final only if none were taken.
+    /// Like `read`, but takes no more from the socket than `buffer` could hold, and also returns
+    /// how many raw bytes it took. A peer that sends TLS records with nothing in them thus cannot
+    /// hold the thread, and can be charged for them. `WouldBlock` is final only if none were taken.
     pub fn read_counted(&mut self, buffer: &mut [u8]) -> (io::Result<usize>, usize) {
         let mut socket = Limited { socket: &mut self.socket, bytes_left: buffer.len() };
         let read = match &mut self.tls {

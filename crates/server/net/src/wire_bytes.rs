@@ -43,7 +43,8 @@ impl TcpCounter {
 /// The packets and the payload bytes that the connection has sent.
 #[cfg(target_os = "linux")]
 fn totals(tcp: &TcpStream) -> Option<(u32, u64)> {
-    // These are offsets in the kernel's `struct tcp_info`, which not every C library declares whole.
+    // These are offsets in the kernel's `struct tcp_info`, which not every C library declares
+    // whole.
     const SEGS_OUT: usize = 136;
     const BYTES_SENT: usize = 200;
 

@@ -31,9 +31,9 @@ fn a_client_resumes_its_own_session_at_another_server() {
     let first = Keys::generate(dir.path(), &[]).unwrap();
     let second = Keys::open(dir.path()).unwrap();
     let trust = first.trust();
-    let [client, stranger] = [(); 2].map(|()| trust.for_one_client());
+    let [client, other_client] = [(); 2].map(|()| trust.for_one_client());
     assert_eq!(handshake(&first, &client, "192.0.2.1"), Ok(HandshakeKind::Full));
-    assert_eq!(handshake(&second, &stranger, "192.0.2.2"), Ok(HandshakeKind::Full));
+    assert_eq!(handshake(&second, &other_client, "192.0.2.2"), Ok(HandshakeKind::Full));
     assert_eq!(handshake(&second, &client, "192.0.2.2"), Ok(HandshakeKind::Resumed));
 
     let other = tempfile::tempdir().unwrap();
@@ -91,8 +91,8 @@ fn a_node_is_good_at_any_address_and_an_operators_certificate_only_at_its_name()
     let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let keys = Keys::generate(dir.path(), &[]).unwrap();
     assert_eq!(handshake(&keys, &keys.trust(), "10.1.2.3"), Ok(HandshakeKind::Full));
-    let stranger = Keys::generate(other.path(), &[]).unwrap();
-    assert!(handshake(&stranger, &keys.trust(), "localhost").is_err());
+    let other_cluster = Keys::generate(other.path(), &[]).unwrap();
+    assert!(handshake(&other_cluster, &keys.trust(), "localhost").is_err());
 
     let own = rcgen::generate_simple_self_signed(["play.example".into()]).unwrap();
     fs::write(dir.path().join("public.key"), own.signing_key.serialize_pem()).unwrap();

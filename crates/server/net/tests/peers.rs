@@ -196,7 +196,7 @@ fn a_caller_that_talks_nonsense_or_nothing_is_hung_up_on() {
 }
 
 #[test]
-fn servers_one_stage_apart_in_a_rotation_still_connection_and_the_retired_authority_does_not() {
+fn servers_one_stage_apart_in_a_rotation_still_connect_and_the_retired_authority_does_not() {
     let (dir, ahead) = new_keys();
     let copy = || {
         let behind = tempfile::tempdir().unwrap();

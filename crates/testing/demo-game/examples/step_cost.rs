@@ -1,4 +1,5 @@
-//! Prints what the game costs a bot: `cargo run --release -p ironfield-demo-game --example step_cost`.
+//! Prints what the game costs a bot: `cargo run --release -p ironfield-demo-game --example
+//! step_cost`.
 
 use ironfield_demo_game::{Script, World, setup};
 use ironfield_protocol::turn::{Input, Turn, TurnWriter};

@@ -38,7 +38,8 @@ pub struct Options {
     /// Which shard this is, from 0, and how many there are
     #[arg(long, value_name = "K/N", value_parser = parse_shard, requires_all = ["hosts", "keys", "start_at"])]
     pub shard: Option<(u32, u32)>,
-    /// A file with the API of each host, one to a line, cell by cell: a URL, or HOST:PORT for plain HTTP
+    /// A file with the API of each host, one to a line, cell by cell: a URL, or HOST:PORT for plain
+    /// HTTP
     #[arg(long, value_name = "FILE", requires = "shard")]
     hosts: Option<PathBuf>,
     /// The cluster's keys
@@ -50,13 +51,15 @@ pub struct Options {
     /// How long before that the matches begin to be created
     #[arg(long, default_value_t = 90.0)]
     ramp_s: f64,
-    /// Hosts and shards are both split into this many equal runs. A match's players stay in its cell
+    /// Hosts and shards are both split into this many equal runs. A match's players stay in its
+    /// cell
     #[arg(long, default_value_t = 1)]
     cells: u32,
     /// Which edge bots dial first
     #[arg(long, value_enum, default_value_t = Edges::Leader)]
     edges: Edges,
-    /// Shards whose machines will be made to fail. Sampled matches are near them but have no bot there
+    /// Shards whose machines will be made to fail. Sampled matches are near them but have no bot
+    /// there
     #[arg(long, value_name = "K,K", value_delimiter = ',')]
     failing: Vec<u32>,
     /// How many matches the whole league records

@@ -250,7 +250,8 @@ impl Bot {
         }
     }
 
-    /// Gives an outcome once the game is decided. A cheat gives a false one, and a silent seat none.
+    /// Gives an outcome once the game is decided. A cheat gives a false one, and a silent seat
+    /// none.
     fn finish_if_decided(&mut self, world: &mut World) {
         let orders = &mut world.oracle.models[self.checker.room].orders;
         let Some(seat) = self.pass.seat.filter(|_| orders.is_decided) else { return };

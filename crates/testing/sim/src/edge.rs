@@ -276,7 +276,7 @@ impl EdgeDriver {
         let World { net, events, .. } = world;
         while let Some((host, effect)) = self.core.poll_upstream(now, &mut self.buffer) {
             let upstream = &mut self.upstreams[machine_of(host)];
-            let socket = upstream.expect("an edge writes to open trunks");
+            let socket = upstream.expect("an edge writes to open upstream connections");
             match effect {
                 UpstreamEffect::Send => net.send(socket, self.buffer.clone(), events),
                 UpstreamEffect::Reset => {

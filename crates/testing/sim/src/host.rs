@@ -281,7 +281,7 @@ impl HostDriver {
             Effect::ToPeer { to, channel, frames } => {
                 world.oracle.on_peer_frames(node(self.process.machine), to, &frames);
                 if let Some(socket) =
-                    self.peers.get(machine_of(to)).and_then(|lanes| lanes[channel as usize])
+                    self.peers.get(machine_of(to)).and_then(|channels| channels[channel as usize])
                 {
                     world.net.send(socket, frames, &mut world.events);
                 }

@@ -174,7 +174,8 @@ impl Sim<'_> {
         self.call_again_after(room, RETRY_AFTER);
     }
 
-    /// Has every player whose pass was refused start afresh with it, for as long as there are faults.
+    /// Has every player whose pass was refused start afresh with it, for as long as there are
+    /// faults.
     pub(crate) fn retry_revoked_passes(&mut self) {
         if self.world.events.now < Time::ZERO + self.world.scenario.heal_at {
             self.bots.iter_mut().for_each(|bot| bot.retry_if_revoked(&mut self.world));

@@ -78,10 +78,10 @@ impl Operator {
         Some(replicas.into_iter().map(machine_of).collect())
     }
 
-    /// Whether this machine may still hold a replica that was replaced. Such a replica is dismissed
+    /// Whether this machine may still hold a replica that was replaced. Such a replica is deleted
     /// only once every member knows that it is out, and a member on a slow host may never catch up
     /// that far.
-    fn awaits_dismissal(&self, machine: usize, group: GroupId, hosts: &[Machine]) -> bool {
+    fn awaits_deletion(&self, machine: usize, group: GroupId, hosts: &[Machine]) -> bool {
         let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);
         let is_slow = |host: &Machine| !host.is_healthy() && !host.is_lost();
         leaders.max_by_key(|view| view.term).is_some_and(|view| {
@@ -111,7 +111,7 @@ impl Operator {
             if host.stats().segments_missing > 0 || machine.disk.damaged_segments().any(is_held) {
                 return Some(format!("machine {index} lacks a segment"));
             }
-            let is_kept = |view: &&GroupView| self.awaits_dismissal(index, view.id, hosts);
+            let is_kept = |view: &&GroupView| self.awaits_deletion(index, view.id, hosts);
             groups.extend(overview.groups.iter().filter(|view| !is_kept(view)));
         }
         let machine = |node: &NodeId| &hosts[machine_of(*node)];

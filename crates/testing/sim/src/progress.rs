@@ -34,7 +34,8 @@ const ELECTIONS_STOP_WITHIN: Duration = Duration::from_secs(30);
 const PLACES_PER_MATCH: usize = 3;
 const SPARE_GROUPS_PER_HOST: usize = 4;
 
-/// Time is skipped a minute at a time, because a group counts at most that long between two compactions.
+/// Time is skipped a minute at a time, because a group counts at most that long between two
+/// compactions.
 const LEAP: Duration = Duration::from_secs(60);
 
 impl Sim<'_> {
@@ -84,7 +85,8 @@ impl Sim<'_> {
     fn check_group_count(&mut self) {
         let (scenario, groups) = (self.world.scenario, self.world.operator.group_count());
         let filled = scenario.matches.len().div_ceil(scenario.config.rooms_per_group);
-        // A caller that starts again leaves a place reserved for a while, so a match may take several.
+        // A caller that starts again leaves a place reserved for a while, so a match may take
+        // several.
         let spare = groups.saturating_sub(1 + PLACES_PER_MATCH * filled);
         self.world.oracle.tally.peak("spare groups at most", spare as u64);
         let is_few = spare <= SPARE_GROUPS_PER_HOST * scenario.hosts;

@@ -1,4 +1,5 @@
-//! Matches on their way into the archive. The oracle checks that none is released before it is safe.
+//! Matches on their way into the archive. The oracle checks that none is released before it is
+//! safe.
 
 mod script;
 

@@ -1,4 +1,5 @@
-//! All disks are damaged at once, again and again, and often while the last damage is being repaired.
+//! All disks are damaged at once, again and again, and often while the last damage is being
+//! repaired.
 
 use ironfield_sim::{Scenario, Tally, repeat_command, run};
 

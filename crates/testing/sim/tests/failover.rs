@@ -47,7 +47,8 @@ fn ms_late(tally: &Tally) -> u64 {
     peaks.map(|peak| tally.get(peak)).into_iter().max().unwrap_or(0)
 }
 
-/// The worst lateness when the leader meets `fault_of_leader` at each of `phases` points of a period.
+/// The worst lateness when the leader meets `fault_of_leader` at each of `phases` points of a
+/// period.
 fn worst_ms_late(
     phases: u64,
     timeout: Duration,
@@ -140,7 +141,8 @@ fn a_stalled_follower_unseats_nobody() {
     }
 }
 
-/// It loses its groups at the first stall, and gets them back only once it has been well for a while.
+/// It loses its groups at the first stall, and gets them back only once it has been well for a
+/// while.
 #[test]
 fn a_host_that_stalls_again_and_again_causes_one_election() {
     for stall in [120, 200, 300] {

@@ -50,7 +50,7 @@ fn a_crowd_reconnects_to_full_edges_in_time_and_delays_nobody_else() {
         scenario.faults = vec![fault(7000, Fault::PowerLoss, Target::Machine(GATEWAYS[0]), 4000)];
         let tally = play(&scenario);
         assert!(standbys || tally.get("ms late at most, in a failover") > 400);
-        assert!(tally.get("turns overdue at an edge") > 0, "the edges were never short of time");
+        assert!(tally.get("turns overdue at an edge") > 0, "the edges were never overloaded");
     }
 }
 

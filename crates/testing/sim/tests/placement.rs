@@ -1,4 +1,5 @@
-//! A faulty host costs only itself: the others go on recovering, founding groups and taking matches.
+//! A faulty host costs only itself: the others go on recovering, founding groups and taking
+//! matches.
 
 mod script;
 

@@ -180,7 +180,7 @@ fn a_leader_that_was_taken_for_lost_with_its_follower_gives_way_when_it_is_heard
     sweep(5, 8, |cell, step| {
         cell.edges = vec![5];
         if step >= 4 {
-            // With the short timeout, the two are usually dismissed before they notice the new era.
+            // With the short timeout, the two are usually removed before they notice the new era.
             cell.config.failure_timeout = ironfield_core_host::FAILURE_TIMEOUT_MAX;
         }
         // Frozen, the two save no turn that the others lack, but they wake as a majority.

@@ -4,8 +4,8 @@
 //! sends bytes again before it knows that they are lost, so a loss costs no round trip, and
 //! acknowledgements can be rare. `docs/datagram.md` has the design and the wire format.
 //!
-//! [`Client`] and [`Server`] do no I/O and read no clock. They do draw keys from the system's random
-//! source, which changes the bytes of a packet but never its size or its timing.
+//! [`Client`] and [`Server`] do no I/O and read no clock. They do draw keys from the system's
+//! random source, which changes the bytes of a packet but never its size or its timing.
 
 #![forbid(unsafe_code)]
 #![deny(missing_docs)]

@@ -1,7 +1,7 @@
 //! Decides how much to send again before anything is known to be lost.
 //!
-//! Redundancy repairs a loss without a round trip, but a server's operator pays for every byte. So a
-//! server adds it in two steps, according to what it knows of the path:
+//! Redundancy repairs a loss without a round trip, but a server's operator pays for every byte. So
+//! a server adds it in two steps, according to what it knows of the path:
 //!
 //! | The path | Each packet repeats the one before | Each packet is sent twice |
 //! |---|---|---|

@@ -1,13 +1,14 @@
 //! Notices that another host has died, sooner than any one group could.
 //!
 //! A group's leader speaks about once a turn, so its followers need several turns to be sure that
-//! it is gone. A host, however, leads many groups, and one stream of heartbeats can vouch for all of
-//! them. Each host therefore sends something to every other several times in each *failure
+//! it is gone. A host, however, leads many groups, and one stream of heartbeats can vouch for all
+//! of them. Each host therefore sends something to every other several times in each *failure
 //! timeout*. Any message will do, so a busy host sends few heartbeats or none.
 //!
 //! A host that has been silent for its timeout is *suspected*, and the groups that it leads hold
 //! elections. A suspicion may be wrong, since a machine can stall and then go on. That costs an
-//! election and never a turn: Raft is safe whenever elections are held, and nothing here is a lease.
+//! election and never a turn: Raft is safe whenever elections are held, and nothing here is a
+//! lease.
 
 use crate::FAILURE_TIMEOUT_MAX;
 use crate::cell::Cell;

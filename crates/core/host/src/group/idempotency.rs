@@ -69,7 +69,8 @@ pub struct Keys {
     cleared: BTreeSet<CellId>,
     /// The time until which this cell may hold keys from [`Keys::claim`], whose home may be any
     /// cell.
-    guests_until_s: u32,
+    #[serde(rename = "guests_until_s")]
+    foreign_keys_until_s: u32,
 }
 
 impl Keys {
@@ -79,7 +80,7 @@ impl Keys {
 
     /// Whether any command about a key has been applied. Each of them leaves a lasting trace.
     pub fn has_been_asked(&self) -> bool {
-        !self.cells.is_empty() || self.guests_until_s > 0
+        !self.cells.is_empty() || self.foreign_keys_until_s > 0
     }
 
     /// Ties a key to `candidate`, unless it is tied already. This cell need not be the key's home.
@@ -90,7 +91,7 @@ impl Keys {
         candidate: MatchId,
         now_s: u32,
     ) -> Result<Reply, Refusal> {
-        self.guests_until_s = expiry(now_s);
+        self.foreign_keys_until_s = expiry(now_s);
         self.find(key, request).unwrap_or_else(|| self.insert(key, request, candidate, now_s))
     }
 
@@ -142,8 +143,10 @@ impl Keys {
         if self.cells.extract_if(.., |cell, _| asking.retired.contains(cell)).count() > 0 {
             // The retired cell's keys have new homes, and their copies may be in any cell.
             self.cleared.clear();
-            let guests_until_s = self.guests_until_s;
-            self.cells.values_mut().for_each(|until_s| *until_s = guests_until_s.max(*until_s));
+            let foreign_keys_until_s = self.foreign_keys_until_s;
+            self.cells
+                .values_mut()
+                .for_each(|until_s| *until_s = foreign_keys_until_s.max(*until_s));
         }
         self.find(asking.key, asking.request).or_else(|| {
             let known = self.cells.keys().copied();

@@ -94,7 +94,8 @@ impl Host {
     }
 
     /// A replica whose checkpoint is damaged cannot tell whether its group is the key group. A new
-    /// one would forget the keys without a word, so the cell waits for the repair or for an operator.
+    /// one would forget the keys without a word, so the cell waits for the repair or for an
+    /// operator.
     pub(super) fn a_recovering_replica_may_be_the_key_group(&self) -> bool {
         let (cell, now) = (&self.cx.cell, self.cx.now);
         cell.hosts()

@@ -96,7 +96,7 @@ impl Host {
             return self.cx.out.peer(from, &PeerMessage::Tombstones(vec![id]));
         }
         if !message.is_answer() {
-            self.dismiss_if_stray(from, id);
+            self.notify_if_removed(from, id);
         }
         // A full host takes no new replica. It will be asked again, and catch up once it has room.
         let has_room = !self.is_full();
@@ -161,7 +161,7 @@ impl Host {
                 self.replicas.insert(id, Replica::Recovering(recovery));
             }
             // A log that goes beyond `index` may hold a later change that took this host back in.
-            (GroupMessage::Dismiss { index }, Some(replica))
+            (GroupMessage::NotAMember { index }, Some(replica))
                 if replica.log().is_none_or(|log| log.last().index <= index)
                     && replica.damage().is_none_or(|damage| damage.extent.last.index <= index) =>
             {
@@ -195,12 +195,12 @@ impl Host {
         self.replicas.insert(id, Replica::Recovering(Recovery::new(id, None, &mut self.cx)));
     }
 
-    fn dismiss_if_stray(&mut self, host: NodeId, id: GroupId) {
+    fn notify_if_removed(&mut self, host: NodeId, id: GroupId) {
         if let Some(leading) = self.replicas.leading(id, &mut self.cx)
-            && leading.may_dismiss(host)
+            && leading.may_notify_of_removal(host)
         {
             let index = leading.consensus.committed();
-            self.cx.out.group(host, id, GroupMessage::Dismiss { index });
+            self.cx.out.group(host, id, GroupMessage::NotAMember { index });
         }
     }
 

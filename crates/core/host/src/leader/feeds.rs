@@ -82,8 +82,8 @@ struct Holder {
 }
 
 impl Holder {
-    /// Turns away a connection whose pass is revoked, if its edge speaks only format 1 and so cannot
-    /// be sent `Revoked`. Such an edge can only be a gateway of another cell.
+    /// Turns away a connection whose pass is revoked, if its edge speaks only format 1 and so
+    /// cannot be sent `Revoked`. Such an edge can only be a gateway of another cell.
     fn turn_away_at_an_old_edge(self, seat: Seat, cx: &mut Context) {
         let Holder { feed, conn } = self;
         if Needs::<2>::met_by(cx.out.edge_format(feed.edge)).is_none() {
@@ -117,7 +117,7 @@ impl Subscribers {
     }
 
     /// Closes every feed, for the reason given.
-    pub fn dismiss(self, why: FeedCloseReason, cx: &mut Context) {
+    pub fn close_all(self, why: FeedCloseReason, cx: &mut Context) {
         for (feed, _) in self.feeds {
             cx.feeds.rooms.remove(&feed);
             cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
@@ -323,7 +323,8 @@ impl Leading<'_> {
         }
         let Some(Holder { feed, conn }) = loser else { return };
         // The old connection is told only after the new one's welcome, so a player that is moving
-        // keeps getting turns meanwhile. After a change of leader, either may be the first to attach.
+        // keeps getting turns meanwhile. After a change of leader, either may be the first to
+        // attach.
         cov_mark::hit!(displacement_waits_for_the_welcome);
         self.tell_once_confirmed(feed, slot, ToEdge::Displaced { feed: feed.id, seat, conn });
     }

@@ -3,9 +3,9 @@
 //! A leader hands over when its host is leaving or unwell, or when the group's preferred leader is
 //! able to lead again. Raft calls this a leadership transfer.
 //!
-//! A handover stops turns for three syncs. One that is abandoned is worse, since the successor's late
-//! request for votes deposes the leader and then loses. Three rules keep a slow disk or link from
-//! making that happen again and again:
+//! A handover stops turns for three syncs. One that is abandoned is worse, since the successor's
+//! late request for votes deposes the leader and then loses. Three rules keep a slow disk or link
+//! from making that happen again and again:
 //!
 //! - A group goes only to a host that is measured to answer quickly enough.
 //! - The leader waits for as long as that host should need.
@@ -143,7 +143,8 @@ impl Leading<'_> {
     }
 }
 
-/// The first voter in the order of succession that does not avoid leading, or else the first of all.
+/// The first voter in the order of succession that does not avoid leading, or else the first of
+/// all.
 fn preferred_leader(voters: &[NodeId], cell: &Cell) -> Option<NodeId> {
     voters.iter().copied().min_by_key(|&host| cell.avoids_leading(host))
 }

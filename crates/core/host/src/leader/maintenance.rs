@@ -255,7 +255,7 @@ impl Leading<'_> {
     /// Whether a host that is no longer a member may drop its copy. It may only once every member
     /// knows that it is out, because until then a member that recovers from an old disk may need
     /// its answer.
-    pub fn may_dismiss(&self, host: NodeId) -> bool {
+    pub fn may_notify_of_removal(&self, host: NodeId) -> bool {
         let (consensus, members) = (&self.consensus, &self.consensus.members);
         let settled = members.voters.len() == REPLICAS && !consensus.is_changing_members();
         let knows = |member| {

@@ -23,7 +23,8 @@ impl Leading<'_> {
     /// Carries out an order, and proposes the record that it makes.
     pub(super) fn officiate(&mut self, id: MatchId, order: &Order) -> Result<(), Refusal> {
         let (needs, (slot, _), now) = (require_format_2()?, self.state.find(id)?, self.cx.now);
-        // The sequencer cannot take an order back, so its record must be sure of a place in the log.
+        // The sequencer cannot take an order back, so its record must be sure of a place in the
+        // log.
         if !self.consensus.can_propose() {
             return Err(Refusal::NotLeader { hint: None });
         }

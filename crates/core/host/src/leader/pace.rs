@@ -1,8 +1,8 @@
 //! When a leader closes turns.
 //!
-//! Turns close on a *grid*, a series of instants one period apart. A turn that closes late moves the
-//! whole grid later, because P9 (never faster) forbids making up for lost time. That
-//! must hold across leaders too, so every replica notes when the group's turns reached it.
+//! Turns close on a *grid*, a series of instants one period apart. A turn that closes late moves
+//! the whole grid later, because P9 (never faster) forbids making up for lost time. That must hold
+//! across leaders too, so every replica notes when the group's turns reached it.
 
 use ironfield_protocol::Time;
 use std::collections::{BTreeMap, VecDeque};
@@ -89,7 +89,8 @@ impl Closings {
         Closings { started: now, by_rate: BTreeMap::new() }
     }
 
-    /// Records that turns had closed by that time. Bit `n` of `rates` stands for `n` turns a second.
+    /// Records that turns had closed by that time. Bit `n` of `rates` stands for `n` turns a
+    /// second.
     pub fn note(&mut self, mut rates: u64, by: Time) {
         while rates != 0 {
             self.by_rate.insert(rates.trailing_zeros(), by);

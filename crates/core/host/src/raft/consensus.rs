@@ -25,9 +25,10 @@ use std::time::Duration;
 const QUORUM_TIMEOUT: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(5);
 const QUORUM_RESPONSES: u32 = 3;
 
-/// A follower that has answered this recently is in touch. This is no lease: the follower may have
-/// helped to elect another leader since, so it only guides handovers and reports on health.
-const IN_TOUCH: Duration = QUORUM_TIMEOUT.checked_div(2).unwrap();
+/// A follower that has answered this recently counts as responsive. This is no lease: the follower
+/// may have helped to elect another leader since, so it only guides handovers and reports on
+/// health.
+const RESPONSIVE_FOR: Duration = QUORUM_TIMEOUT.checked_div(2).unwrap();
 
 /// A follower keeps up while it lacks no more than this many committed entries.
 const KEEPING_UP_ENTRIES: u64 = 16;
@@ -345,7 +346,8 @@ impl Consensus {
         self.timer.due(place, reluctance, response_time).max(cx.unsure_until)
     }
 
-    /// Does what is due: a follower stands for election, and a leader sends a heartbeat or steps down.
+    /// Does what is due: a follower stands for election, and a leader sends a heartbeat or steps
+    /// down.
     pub fn tick(&mut self, cx: &mut Context) {
         if !self.is_leader() {
             self.leading_since = None;
@@ -403,8 +405,9 @@ impl Consensus {
         due
     }
 
-    /// Appends a command and returns its index, or `None` if this replica does not lead or is handing
-    /// over. The role is checked first, since the crate would forward a deposed leader's turn.
+    /// Appends a command and returns its index, or `None` if this replica does not lead or is
+    /// handing over. The role is checked first, since the crate would forward a deposed leader's
+    /// turn.
     pub fn propose(&mut self, command: &Command, now: Time) -> Option<u64> {
         if !self.can_propose() {
             return None;
@@ -441,12 +444,14 @@ impl Consensus {
         }
     }
 
-    /// Whether a majority is in touch with this leader. Answers that were queued while this process
-    /// stood still do not count. It is for reports on health, and no proof that it still leads.
-    pub fn is_in_touch_with_a_majority(&self, cx: &Context) -> bool {
-        let is_in_touch = |&&voter: &&NodeId| voter == cx.me() || self.has_saved(voter, 0, cx.now);
-        let in_touch = self.members.voters.iter().filter(is_in_touch).count();
-        cx.now >= cx.unsure_until && in_touch >= self.members.majority()
+    /// Whether a majority has lately answered this leader. Answers that were queued while this
+    /// process stood still do not count. It is for reports on health, and no proof that it still
+    /// leads.
+    pub fn hears_from_a_majority(&self, cx: &Context) -> bool {
+        let is_responsive =
+            |&&voter: &&NodeId| voter == cx.me() || self.has_saved(voter, 0, cx.now);
+        let responsive = self.members.voters.iter().filter(is_responsive).count();
+        cx.now >= cx.unsure_until && responsive >= self.members.majority()
     }
 
     /// For how long this leader has had no answer from that follower.
@@ -455,11 +460,11 @@ impl Consensus {
         now - answered.max(self.leading_since).unwrap_or(now)
     }
 
-    /// Whether that follower is in touch and has saved the log up to `index`.
+    /// Whether that follower is responsive and has saved the log up to `index`.
     pub fn has_saved(&self, follower: NodeId, index: u64, now: Time) -> bool {
         let matched = self.node.raft.prs().get(follower.0.into()).map(|progress| progress.matched);
         matched >= Some(index)
-            && self.answered.get(&follower).is_some_and(|&at| now - at < IN_TOUCH)
+            && self.answered.get(&follower).is_some_and(|&at| now - at < RESPONSIVE_FOR)
     }
 
     /// Whether this leader's own disk has the log up to `index`.
@@ -467,7 +472,7 @@ impl Consensus {
         self.node.raft.raft_log.persisted >= index
     }
 
-    /// Whether that follower is in touch and no more than a moment behind.
+    /// Whether that follower is responsive and no more than a moment behind.
     pub fn keeps_up(&self, follower: NodeId, now: Time) -> bool {
         self.has_saved(follower, self.committed().saturating_sub(KEEPING_UP_ENTRIES).max(1), now)
     }

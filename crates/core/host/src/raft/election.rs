@@ -19,8 +19,8 @@ use ironfield_protocol::{NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
 
-/// A follower that has heard from its leader this recently ignores pre-votes, so one follower with a
-/// bad link cannot unseat a leader. It ends one heartbeat before the first in line stands.
+/// A follower that has heard from its leader this recently ignores pre-votes, so one follower with
+/// a bad link cannot unseat a leader. It ends one heartbeat before the first in line stands.
 const LEADER_STICKINESS: Duration = ELECTION_TIMEOUT.saturating_sub(GROUP_HEARTBEAT_INTERVAL);
 
 /// An election is given this many response times, in percent. It takes a sync at the candidate and
@@ -114,7 +114,8 @@ impl ElectionTimer {
         (self.goes_first, self.responses_percent) = (true, None);
     }
 
-    /// A rival with a better claim has asked for a pre-vote. Returns whether this replica gives way.
+    /// A rival with a better claim has asked for a pre-vote. Returns whether this replica gives
+    /// way.
     ///
     /// Where a round trip is longer than a step, two replicas would otherwise grant each other's
     /// pre-votes and then split the vote. It gives way only once, since that rival may never win.

@@ -200,8 +200,9 @@ impl Repair {
         if findings.answers.values().flatten().any(is_founder) {
             damaged.retain(|_, extent| *extent != Extent::UNKNOWN);
         }
-        // A host that has lost all trace of the group cannot say in which era. Its doubt is set aside
-        // only while an accepted loss is the last thing that has happened, before any election.
+        // A host that has lost all trace of the group cannot say in which era. Its doubt is set
+        // aside only while an accepted loss is the last thing that has happened, before any
+        // election.
         let is_new_era = term > 0 && term.is_multiple_of(TERMS_PER_ERA);
         damaged.retain(|_, extent| match *extent {
             Extent::UNKNOWN => !is_new_era,

@@ -22,7 +22,8 @@ fn new_cell(running: &[NodeId]) -> Cell {
     cell
 }
 
-/// `a` and `b` have been given a key. Now `a` is down, `b` is wiped, and `c` runs with an empty disk.
+/// `a` and `b` have been given a key. Now `a` is down, `b` is wiped, and `c` runs with an empty
+/// disk.
 fn assert_key_is_kept(mut cell: Cell, [a, b, c]: [NodeId; 3]) {
     let first = claim(&mut cell, &[a, b], 1);
     cell.stop(a);

@@ -115,7 +115,8 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     assert!(overview(&mut cell, a).groups.iter().all(|group| group.id != old.id));
 }
 
-/// The hosts that boot first are a majority of the cell, and none of them has saved a word of its directory.
+/// The hosts that boot first are a majority of the cell, and none of them has saved a word of its
+/// directory.
 #[test]
 fn no_second_directory_is_founded_when_its_hosts_are_the_last_to_boot() {
     cov_mark::check!(key_group_awaited_from_silent_hosts);
@@ -144,7 +145,8 @@ fn a_new_cell_is_ready_though_two_of_five_hosts_never_came_up() {
     assert!(overview(&mut cell, NodeId(1)).ready);
 }
 
-/// Its next bulletin would withdraw the loss, so the order would be answered and then come to nothing.
+/// Its next bulletin would withdraw the loss, so the order would be answered and then come to
+/// nothing.
 #[test]
 fn the_loss_of_a_host_that_runs_but_cannot_be_dialled_is_refused() {
     let mut cell = Cell::new(4);

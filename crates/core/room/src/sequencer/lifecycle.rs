@@ -200,8 +200,8 @@ impl Lifecycle {
         };
     }
 
-    /// The seats that the match should pause for: those that are away or far behind, and have some of
-    /// their `disconnect_pause_s` left. Nobody is waited for once the game is decided.
+    /// The seats that the match should pause for: those that are away or far behind, and have some
+    /// of their `disconnect_pause_s` left. Nobody is waited for once the game is decided.
     pub fn awaited(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let allowance_s = state.policy.disconnect_pause_s;
         if allowance_s == 0 || self.finish_deadline != Time::NEVER {

@@ -12,8 +12,8 @@ use ironfield_protocol::registration::{check_player_id, check_time};
 use ironfield_protocol::{PassGeneration, Seat, Time};
 
 impl Sequencer {
-    /// Carries out `order`. Appends a record to `out` and returns `true`, unless there is nothing to
-    /// save. After an error nothing has changed.
+    /// Carries out `order`. Appends a record to `out` and returns `true`, unless there is nothing
+    /// to save. After an error nothing has changed.
     pub fn obey(
         &mut self,
         now: Time,
@@ -51,12 +51,14 @@ impl Sequencer {
         Ok(self.record.finish_without_turn(out))
     }
 
-    /// Whether a ticket of this generation is revoked, or will be once the records so far are saved.
+    /// Whether a ticket of this generation is revoked, or will be once the records so far are
+    /// saved.
     pub fn is_revoked(&self, seat: Seat, generation: PassGeneration) -> bool {
         generation < self.record.state.officials.pass_generation(seat)
     }
 
-    /// Checks an order. One that was carried out before is no error, even if the match has ended since.
+    /// Checks an order. One that was carried out before is no error, even if the match has ended
+    /// since.
     fn would_change_anything(&self, order: &Order) -> Result<bool, OrderError> {
         let state = &self.record.state;
         match order {

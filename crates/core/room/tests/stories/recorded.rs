@@ -49,14 +49,14 @@ fn its_snapshot_votes_stay_open_while_the_players_replay_it() {
 #[test]
 fn a_bad_log_is_refused_by_turn_and_changes_nothing() {
     let (log, mut room) = (log(), Room::new(spec(3), true));
-    let mut stranger = Vec::new();
-    let mut writer = TurnWriter::new(&mut stranger, 0);
+    let mut foreign_turn = Vec::new();
+    let mut writer = TurnWriter::new(&mut foreign_turn, 0);
     writer.input(Input { seat: Seat(3), seq: 1, payload: b"" });
     writer.finish(Link::genesis(&spec(3)));
 
     assert_eq!(room.preload(b"not a turn at all"), Err(PreloadError::Malformed(0)));
     assert_eq!(room.preload(&log[1]), Err(PreloadError::OutOfPlace { expected: 0, found: 1 }));
-    assert_eq!(room.preload(&stranger), Err(PreloadError::BadInput(0)));
+    assert_eq!(room.preload(&foreign_turn), Err(PreloadError::BadInput(0)));
     assert_eq!(room, Room::new(spec(3), true));
     assert_eq!(log.iter().try_for_each(|turn| room.preload(turn)), Err(PreloadError::Ends(1301)));
 

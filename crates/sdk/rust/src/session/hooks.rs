@@ -1,4 +1,5 @@
-//! Methods for Ironfield's own load tester and simulator, which audit a session or make it misbehave.
+//! Methods for Ironfield's own load tester and simulator, which audit a session or make it
+//! misbehave.
 
 use super::Session;
 use crate::saved_states::SavedStates;

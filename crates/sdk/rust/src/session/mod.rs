@@ -40,8 +40,8 @@ pub struct Config {
     pub jitter_buffer: bool,
     /// Whether to play every turn from the start instead of loading a snapshot.
     pub from_seed: bool,
-    /// Keep a second, idle connection to another machine, so that a failover goes unnoticed. Without
-    /// it a failover takes about a second, and the client never returns to its first edge.
+    /// Keep a second, idle connection to another machine, so that a failover goes unnoticed.
+    /// Without it a failover takes about a second, and the client never returns to its first edge.
     pub standby: bool,
     /// Whether to keep a record for [`Session::next_trace`].
     #[cfg(feature = "test-hooks")]
@@ -70,7 +70,7 @@ enum Position {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
+enum SessionState {
     Receiving,
     /// Every turn has arrived, but the game has not played them all yet.
     Complete,
@@ -92,7 +92,7 @@ pub struct Session {
     /// The match's settings, which arrive with the first `Welcome`.
     spec: Option<MatchSpec>,
     head: TurnNumber,
-    stage: Stage,
+    state: SessionState,
     position: Position,
     caught_up: bool,
     held: bool,
@@ -129,7 +129,7 @@ impl Session {
             seat: pass.seat,
             spec: None,
             head: 0,
-            stage: Stage::Receiving,
+            state: SessionState::Receiving,
             position: Position::Undecided { start, download: None },
             caught_up: false,
             held: false,
@@ -208,7 +208,7 @@ impl Session {
 
     /// Runs the timers. Call it at `deadline`, after passing in whatever has been received.
     pub fn tick(&mut self, now: Time) {
-        if self.stage != Stage::Receiving {
+        if self.state != SessionState::Receiving {
             return;
         }
         if !self.route.has_edges() {
@@ -227,7 +227,7 @@ impl Session {
 
     /// The time at which [`tick`](Self::tick) should next be called.
     pub fn deadline(&self) -> Time {
-        if self.stage != Stage::Receiving {
+        if self.state != SessionState::Receiving {
             return Time::NEVER;
         }
         let route = if self.wants_bytes() {
@@ -262,7 +262,7 @@ impl Session {
     }
 
     fn fail(&mut self, failure: Failure) {
-        self.stage = Stage::Failed;
+        self.state = SessionState::Failed;
         self.close_all();
         self.out.notify(Notice::Failed(failure));
     }
@@ -273,8 +273,8 @@ impl Session {
         self.ticket = pass.ticket;
         self.standby.learn(&pass.edges);
         self.route.prefer(pass.edges);
-        if self.stage == Stage::Failed {
-            (self.stage, self.chain_breaks) = (Stage::Receiving, 0);
+        if self.state == SessionState::Failed {
+            (self.state, self.chain_breaks) = (SessionState::Receiving, 0);
         }
         self.tick(now);
     }
@@ -320,7 +320,7 @@ impl Session {
 
     /// Whether the session has ended or failed.
     pub fn is_over(&self) -> bool {
-        matches!(self.stage, Stage::Ended | Stage::Failed)
+        matches!(self.state, SessionState::Ended | SessionState::Failed)
     }
 
     /// Returns the current measurements of the connection and the queues.

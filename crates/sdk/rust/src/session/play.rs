@@ -1,6 +1,6 @@
 //! The part of a session that faces the game. It hands out requests, and takes inputs and hashes.
 
-use super::{Position, Session, Stage};
+use super::{Position, Session, SessionState};
 use crate::outbox::Report;
 use crate::playback::{Desync, Playback, World};
 use crate::saved_states::claim;
@@ -38,7 +38,7 @@ impl Session {
             self.flush(now);
         }
         if self.is_played_out() {
-            self.stage = Stage::Ended;
+            self.state = SessionState::Ended;
             self.out.notify(Notice::Ended);
         }
         if self.playback.is_full() {
@@ -61,7 +61,7 @@ impl Session {
     }
 
     fn is_played_out(&self) -> bool {
-        self.stage == Stage::Complete && self.playback.is_empty()
+        self.state == SessionState::Complete && self.playback.is_empty()
     }
 
     /// The hash that the server records. See [`Client::final_hash`](crate::Client::final_hash).
@@ -100,8 +100,8 @@ impl Session {
         self.position = Position::Undecided { start, download: None };
         self.playback = Playback::default();
         (self.caught_up, self.chain_breaks) = (false, 0);
-        if self.stage == Stage::Complete {
-            self.stage = Stage::Receiving;
+        if self.state == SessionState::Complete {
+            self.state = SessionState::Receiving;
         }
         self.out.loaded(None);
         self.out.trace(now, || Trace::Restarted);
@@ -153,7 +153,7 @@ impl Session {
         if self.seat.is_none() {
             return Err(SendError::Spectator);
         }
-        if self.stage != Stage::Receiving || self.outbox.intents.leave {
+        if self.state != SessionState::Receiving || self.outbox.intents.leave {
             return Err(SendError::Over);
         }
         if self.spec.is_none() {
@@ -176,8 +176,9 @@ impl Session {
         self.flush(now);
     }
 
-    /// Says that the whole game is decided, and how. The match's result shows `outcome`, which may be
-    /// 1,024 bytes long, and whether the other players gave the same bytes. Only the first one counts.
+    /// Says that the whole game is decided, and how. The match's result shows `outcome`, which may
+    /// be 1,024 bytes long, and whether the other players gave the same bytes. Only the first one
+    /// counts.
     ///
     /// Once half of the players have called this, the match ends after its `finish_timeout_s`.
     pub fn finish_with(&mut self, now: Time, outcome: &[u8]) -> Result<(), SendError> {
@@ -187,7 +188,7 @@ impl Session {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err(SendError::TooLarge);
         }
-        if self.stage != Stage::Receiving {
+        if self.state != SessionState::Receiving {
             return Err(SendError::Over);
         }
         self.outbox.set_outcome(outcome);
@@ -198,7 +199,7 @@ impl Session {
     /// Gives up the seat for good, or stops watching. `Notice::Ended` says when that is done.
     pub fn leave(&mut self, now: Time) {
         self.outbox.intents.leave = true;
-        if self.seat.is_none() && self.stage == Stage::Receiving {
+        if self.seat.is_none() && self.state == SessionState::Receiving {
             self.complete();
         }
         self.flush(now);

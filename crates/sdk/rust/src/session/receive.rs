@@ -1,6 +1,6 @@
 //! Handles an edge's messages. A turn reaches the game only if it continues the hash chain.
 
-use super::{Position, Session, Stage};
+use super::{Position, Session, SessionState};
 use crate::download::Download;
 use crate::output::ConnId;
 use crate::trace::Trace;
@@ -284,7 +284,7 @@ impl Session {
     }
 
     pub(super) fn complete(&mut self) {
-        self.stage = Stage::Complete;
+        self.state = SessionState::Complete;
         self.close_all();
         self.outbox.abandon(&mut self.out);
     }

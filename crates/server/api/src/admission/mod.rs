@@ -4,8 +4,8 @@
 //! Every host knows the load of every node from heartbeats (see `capacity`). A load is up to two
 //! seconds old, and a spectator takes a while to use a pass, so what has just been admitted is
 //! remembered until it shows in the loads (see `reservations`). One host, the *coordinator*, does
-//! that for the whole cell, so that requests at different nodes cannot all take the same room. It is
-//! the serving host with the lowest id.
+//! that for the whole cell, so that requests at different nodes cannot all take the same room. It
+//! is the serving host with the lowest id.
 //!
 //! This is a safety margin, and nothing that is saved depends on it. So it fails open: if the
 //! coordinator does not answer, a host decides alone, and a cell with an older build in it admits
@@ -94,7 +94,8 @@ impl Rpc for Reserve {
 }
 
 impl Node {
-    /// Sets room aside in `cell`, or fails with `overloaded`. A cell that cannot be asked admits it.
+    /// Sets room aside in `cell`, or fails with `overloaded`. A cell that cannot be asked admits
+    /// it.
     pub(crate) async fn admit(&self, cell: CellId, demand: Demand) -> Result<()> {
         match self.call_cell(cell, &Reserve { demand, is_forwarded: false }).await {
             Err(error) if error.code() == ProblemCode::Overloaded => {

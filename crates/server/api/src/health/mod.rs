@@ -1,9 +1,9 @@
 //! Whether it is safe to take one more host away from a cell, and if not, why not.
 //!
 //! The verdict fails closed. Each request asks every member for a new [`GetReport`], and each check
-//! looks in those reports for evidence that its part is sound. Evidence that is missing is a problem
-//! like any other, so a host that is silent, or has not yet looked at its own disk, is never taken
-//! to be well. `journal/health.md` has the reasoning.
+//! looks in those reports for evidence that its part is sound. Evidence that is missing is a
+//! problem like any other, so a host that is silent, or has not yet looked at its own disk, is
+//! never taken to be well. `journal/health.md` has the reasoning.
 
 mod damage;
 mod groups;

@@ -32,7 +32,7 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
         let mut views = sound.flat_map(|(_, core)| &core.hosts);
         views.any(|host| host.id == id && host.health == health)
     };
-    let trouble = match report.status.state {
+    let problem = match report.status.state {
         _ if is_seen_as(Health::GivenUp) => "has been given up",
         NodeState::Unreachable => "does not answer",
         NodeState::Draining => "is draining",
@@ -40,7 +40,7 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
         NodeState::Unready => "is not ready: it is catching up, or hears too few hosts",
         NodeState::Ready => return None,
     };
-    Some(format!("{} {id} {trouble}.", if is_host { "Host" } else { "Gateway" }))
+    Some(format!("{} {id} {problem}.", if is_host { "Host" } else { "Gateway" }))
 }
 
 /// The hosts that get the messages of host `id`, while it does not get theirs.

@@ -35,7 +35,8 @@ impl Rpc for GetReport {
     type Response = NodeReport;
 
     async fn handle(self, node: &Node) -> Result<NodeReport> {
-        // This is read before the core is asked, so that the overview includes all the damage found.
+        // This is read before the core is asked, so that the overview includes all the damage
+        // found.
         let segments_verified = node.host.as_ref().is_some_and(|host| host.core.has_scrubbed());
         let overview = match &node.host {
             Some(host) => match host.core.call(Call::Overview).await {

@@ -190,8 +190,8 @@ impl AsyncWrite for FaultySocket {
         Poll::Ready(Ok(()))
     }
 
-    /// A lingering close. Closing a socket with unread bytes resets the connection, and a client that
-    /// was still sending its body would lose the answer that refused it.
+    /// A lingering close. Closing a socket with unread bytes resets the connection, and a client
+    /// that was still sending its body would lose the answer that refused it.
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let socket = self.get_mut();
         if socket.linger.is_none() {

@@ -56,7 +56,8 @@ pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
 }
 
 fn lower_priority() {
-    // SAFETY: no pointer is passed. On Linux it concerns only this thread, and those that it starts.
+    // SAFETY: no pointer is passed. On Linux it concerns only this thread, and those that it
+    // starts.
     unsafe { libc::nice(NICENESS_STEP) };
 }
 

@@ -128,8 +128,8 @@ fn csharp_command(running: &Running, pass: &Pass, transport: &str) -> Command {
     mono
 }
 
-/// Two players lose their edge, which is also their leader; then two spectators join from a snapshot.
-/// `spawn` gets 0 or 1, for which of the two it is.
+/// Two players lose their edge, which is also their leader; then two spectators join from a
+/// snapshot. `spawn` gets 0 or 1, for which of the two it is.
 fn play_through(
     running: &Running,
     fault: impl FnOnce(NodeId),

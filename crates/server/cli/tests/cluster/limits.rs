@@ -62,7 +62,10 @@ fn a_host_out_of_descriptors_turns_spectators_away_and_keeps_saving() {
     game.advance();
     drop((admitted, mutes));
     let log = std::fs::read_to_string(&leader.log).unwrap();
-    assert!(!log.contains("the disk is failing"), "strangers took the descriptors for segments");
+    assert!(
+        !log.contains("the disk is failing"),
+        "unauthenticated callers took the descriptors for segments"
+    );
 
     until("there is room again", || spectate().is_ok());
     cell.await_health();

@@ -71,20 +71,24 @@ fn a_leader_frozen_past_failover_wakes_and_tells_its_client_nothing_of_its_own()
     let mut game = cell.create(&spec(3));
     game.seat_bots(2);
     let (leader, _) = game.replicas();
-    let mut loyal = Wire::join(cell.cluster.node(leader).edge, &game.passes[2].ticket).unwrap();
-    loyal.act(Action::Ready);
+    let mut player_at_leader =
+        Wire::join(cell.cluster.node(leader).edge, &game.passes[2].ticket).unwrap();
+    player_at_leader.act(Action::Ready);
     game.advance();
 
     cell.cluster.signal(leader, libc::SIGSTOP);
-    loyal.act(Action::Input { seq: loyal.first_seq, payload: b"sent to a frozen leader" });
+    player_at_leader.act(Action::Input {
+        seq: player_at_leader.first_seq,
+        payload: b"sent to a frozen leader",
+    });
     game.advance();
     game.advance();
     let missed_until = game.head() as usize;
     cell.cluster.signal(leader, libc::SIGCONT);
-    loyal.read_turns(missed_until + 60).expect("the woken edge serves on");
+    player_at_leader.read_turns(missed_until + 60).expect("the woken edge serves on");
 
     let replay = game.finish();
-    assert!(replay.turns().zip(&loyal.turns).all(|(saved, got)| saved.bytes() == got));
+    assert!(replay.turns().zip(&player_at_leader.turns).all(|(saved, got)| saved.bytes() == got));
     let inputs = replay.turns().flat_map(|turn| turn.inputs());
     assert_eq!(inputs.filter(|input| input.seat == Seat(2)).count(), 1);
 }

@@ -16,7 +16,7 @@ fn health_never_passes_after_a_start_with_a_segment_that_is_damaged_everywhere()
         files.sort();
         files
     };
-    until("segments are sealed", || (1..=3).all(|h| segments(&lab, h).len() >= 4).then_some(()));
+    until("segments are written", || (1..=3).all(|h| segments(&lab, h).len() >= 4).then_some(()));
     (1..=3).for_each(|host| lab.kill(host));
     for host in 1..=3 {
         let oldest = &segments(&lab, host)[0];

@@ -88,7 +88,8 @@ fn a_match_goes_on_when_two_of_its_three_hosts_are_accepted_as_lost() {
     until("it can be removed", || lab.run(4, "admin remove 2").status.success().then_some(()));
 }
 
-/// Hosts 1 and 2 come back from a power cut, which leaves them no proof that their disks are current.
+/// Hosts 1 and 2 come back from a power cut, which leaves them no proof that their disks are
+/// current.
 fn cut_power(lab: &mut Lab) {
     (1..=3).for_each(|host| lab.kill(host));
     for host in 1..=2 {

@@ -169,9 +169,9 @@ fn an_edge_cut_off_from_its_hosts_sends_its_clients_elsewhere() {
 }
 
 #[test]
-fn more_callers_than_are_greeted_at_once_all_get_an_answer() {
+fn more_callers_than_are_admitted_at_once_all_get_an_answer() {
     let site = site(|config| config.threads = 1);
-    // Some hang up before they are greeted, and must give their places back too.
+    // Some hang up before they are answered, and must give their places back too.
     (0..300).for_each(|_| drop(site.tcp()));
     let view =
         |serial| site.join(site.tcp(), site.host.match_id(), Grant::View { serial }, OLD_TURNS);

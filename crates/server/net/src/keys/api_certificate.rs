@@ -1,8 +1,8 @@
 //! Chooses which certificate the HTTP API shows.
 //!
 //! An operator's own certificate bears public names, but other nodes, `ironfield admin` and
-//! Prometheus reach the API at private addresses that no public authority would certify. So a caller
-//! is shown the operator's certificate only if it dialled one of that certificate's names.
+//! Prometheus reach the API at private addresses that no public authority would certify. So a
+//! caller is shown the operator's certificate only if it dialled one of that certificate's names.
 
 use rustls::client::verify_server_name;
 use rustls::pki_types::ServerName;

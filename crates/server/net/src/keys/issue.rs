@@ -122,8 +122,8 @@ pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysErro
     write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
 }
 
-/// Issues a new certificate for the nodes that bears `new_names` too, and returns all the names that
-/// the operator has given. The authority stays the same, so clients need no new `trust.pem`.
+/// Issues a new certificate for the nodes that bears `new_names` too, and returns all the names
+/// that the operator has given. The authority stays the same, so clients need no new `trust.pem`.
 pub fn add_names(dir: &Path, new_names: &[String]) -> Result<Vec<String>, KeysError> {
     check_names(new_names).map_err(at(dir))?;
     let path = dir.join(AUTHORITY_KEY_FILE);

@@ -3,8 +3,8 @@
 //! When a machine dies, all its clients connect to the others at once. Resuming a session spares
 //! both ends the certificate's signatures. Each connection still makes a fresh key exchange.
 //!
-//! TLS resumes a session only under the name that it began with. So this works between edges that are
-//! dialled by address or by one name, and any other gets a full handshake.
+//! TLS resumes a session only under the name that it began with. So this works between edges that
+//! are dialled by address or by one name, and any other gets a full handshake.
 
 use super::Secret;
 use crate::clock;

@@ -33,7 +33,7 @@ pub(super) enum Control {
     UnversionedHello,
     /// Sent in place of a hello, with the reason.
     Refused(String),
-    /// The nodes that a host is in touch with.
+    /// The nodes that a host hears from.
     Nodes(Vec<NodeInfo>),
     KeepAlive,
     Hello(Box<Hello>),

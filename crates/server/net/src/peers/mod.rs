@@ -203,7 +203,7 @@ impl PeerConnections {
         }
     }
 
-    /// The one unauthenticated connection that may be read in this pass. Each may cost a TLS
+    /// The one unauthenticated connection that may be read in this poll. Each may cost a TLS
     /// handshake, and this thread also closes turns, so they are served one at a time.
     fn next_unauthenticated(&self) -> Option<usize> {
         let connections = self.connections.iter();
@@ -394,7 +394,8 @@ impl PeerConnections {
         }
     }
 
-    /// Publishes the bytes sent to other nodes. An edge's connection to its own host does not count.
+    /// Publishes the bytes sent to other nodes. An edge's connection to its own host does not
+    /// count.
     fn count_bytes(&mut self) {
         let me = self.config.membership.me().id;
         let is_remote = |it: &&mut Connection| it.remote.is_some_and(|remote| remote.node != me);

@@ -76,7 +76,8 @@ impl Adversary {
         })
     }
 
-    /// Does whatever misbehaviour is due. Returns whether the bot must now lose its state and rejoin.
+    /// Does whatever misbehaviour is due. Returns whether the bot must now lose its state and
+    /// rejoin.
     pub fn act(
         &mut self,
         now: Time,
@@ -187,8 +188,8 @@ impl Adversary {
         }
     }
 
-    /// Saves a snapshot when the SDK asks for one, with a forged hash or wrong bytes if the schedule
-    /// says so.
+    /// Saves a snapshot when the SDK asks for one, with a forged hash or wrong bytes if the
+    /// schedule says so.
     pub fn save(
         &mut self,
         now: Time,

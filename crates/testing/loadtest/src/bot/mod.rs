@@ -31,8 +31,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use timings::Timings;
 
-/// How long after the measured time a bot that is still missing turns or inputs waits before it counts as dropped. It is a little
-/// more than the 30 s that the promises allow for recovery from a lost majority.
+/// How long after the measured time a bot that is still missing turns or inputs waits before it
+/// counts as dropped. It is a little more than the 30 s that the promises allow for recovery from a
+/// lost majority.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(35);
 
 pub struct Bot {

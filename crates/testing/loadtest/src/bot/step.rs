@@ -19,7 +19,8 @@ const LINGER: Duration = Duration::from_millis(1500);
 const REFERENCE_LINGER: Duration = Duration::from_millis(2500);
 
 impl Bot {
-    /// Does whatever is due, but at most `requests_max` of the things that the SDK asks of the game.
+    /// Does whatever is due, but at most `requests_max` of the things that the SDK asks of the
+    /// game.
     pub fn step(&mut self, requests_max: usize, env: &mut BotEnv) -> Next {
         let mut now = clock::now();
         if let Some(adversary) = &mut self.adversary

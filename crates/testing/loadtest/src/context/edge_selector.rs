@@ -82,7 +82,8 @@ impl EdgeSelector {
         };
         if let Some(first) = first.cloned() {
             edges.retain(|edge| edge.node != first.node);
-            // Edges on the same machine as the first would fail with it, so they are the first to go.
+            // Edges on the same machine as the first would fail with it, so they are the first to
+            // go.
             edges.sort_by_key(|edge| machine(edge.node) == machine(first.node));
             edges.insert(0, first);
             edges.truncate(if self.edges == Edges::Local { 1 } else { EDGES_MAX });

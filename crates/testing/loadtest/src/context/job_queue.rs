@@ -15,7 +15,8 @@ struct State<T> {
     jobs: BTreeMap<(Time, u64), T>,
     posted: u64,
     running: usize,
-    /// Whether some thread is waiting for the first job's time. The rest sleep until they are woken.
+    /// Whether some thread is waiting for the first job's time. The rest sleep until they are
+    /// woken.
     timed: bool,
     closed: bool,
 }

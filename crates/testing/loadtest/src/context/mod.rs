@@ -99,8 +99,8 @@ impl ShardContext {
         self.api.among(hosts.start as usize..hosts.end as usize, first as usize)
     }
 
-    /// Returns a client of the hosts in the slot's cell. It prefers this shard's nearest host if the
-    /// shards are on different machines, and otherwise a random one.
+    /// Returns a client of the hosts in the slot's cell. It prefers this shard's nearest host if
+    /// the shards are on different machines, and otherwise a random one.
     pub fn api_for(&self, slot: u32) -> Api {
         let Assignment { layout, index, .. } = &self.assignment;
         let first = if layout.scattered { layout.rank(*index) } else { fastrand::u32(..) };

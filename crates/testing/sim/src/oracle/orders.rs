@@ -55,7 +55,8 @@ impl Orders {
             let generation = shown.pass_generation;
             let forgotten = || format!("the revocation of seat {seat} was forgotten");
             require("revocation", generation >= self.generation(seat), forgotten)?;
-            // A player's outcome goes ahead of its `Finish`, so one is never saved without the other.
+            // A player's outcome goes ahead of its `Finish`, so one is never saved without the
+            // other.
             let said = self.outcomes.get(&(seat, generation));
             let is_true = match &shown.outcome {
                 Some(outcome) => Some(&outcome.0) == said,

@@ -231,7 +231,8 @@ impl Server {
         Some(to)
     }
 
-    /// Whether some connection has packets left that [`transmit_prompt`](Self::transmit_prompt) held back.
+    /// Whether some connection has packets left that [`transmit_prompt`](Self::transmit_prompt)
+    /// held back.
     pub fn has_bulk(&self) -> bool {
         !self.bulk.is_empty()
     }

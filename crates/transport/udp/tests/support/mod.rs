@@ -109,8 +109,8 @@ pub struct Path {
     pub jitter: Duration,
     /// The share of packets lost, each way.
     pub loss: f64,
-    /// The mean length of an outage. If it is not zero, loss comes in outages that take every packet
-    /// in one direction, and that cover the share `loss` of the time.
+    /// The mean length of an outage. If it is not zero, loss comes in outages that take every
+    /// packet in one direction, and that cover the share `loss` of the time.
     pub outage: Duration,
     pub duplicates: f64,
     /// The time that a full packet takes at the bottleneck, whose queue holds 100 ms of them.

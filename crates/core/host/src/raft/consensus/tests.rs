@@ -238,23 +238,17 @@ fn an_idle_leader_sends_heartbeats_and_steps_down_when_no_majority_answers() {
 }
 
 #[test]
-fn a_leader_is_in_touch_only_while_a_majority_has_just_answered() {
+fn a_leader_hears_from_a_majority_only_while_one_has_just_answered() {
     let mut rig = Rig::leader();
-    assert!(rig.consensus.is_in_touch_with_a_majority(&rig.cx));
+    assert!(rig.consensus.hears_from_a_majority(&rig.cx));
     rig.wait_ms(299);
-    assert!(!rig.consensus.is_in_touch_with_a_majority(&rig.cx));
+    assert!(!rig.consensus.hears_from_a_majority(&rig.cx));
     rig.hear(2, message(Kind::HeartbeatHeard, 1, at(0, 0)));
-    assert!(
-        !rig.consensus.is_in_touch_with_a_majority(&rig.cx),
-        "that answer was to an earlier leader"
-    );
+    assert!(!rig.consensus.hears_from_a_majority(&rig.cx), "that answer was to an earlier leader");
     rig.hear(2, saved_up_to(2));
-    assert!(rig.consensus.is_in_touch_with_a_majority(&rig.cx));
+    assert!(rig.consensus.hears_from_a_majority(&rig.cx));
     rig.cx.unsure_until = rig.cx.now + std::time::Duration::from_millis(1);
-    assert!(
-        !rig.consensus.is_in_touch_with_a_majority(&rig.cx),
-        "this process has just stood still"
-    );
+    assert!(!rig.consensus.hears_from_a_majority(&rig.cx), "this process has just stood still");
 }
 
 #[test]

@@ -143,7 +143,8 @@ impl Match<'_> {
     }
 }
 
-/// The seat's inputs are in order and as sent, and none before its last acknowledged one is missing.
+/// The seat's inputs are in order and as sent, and none before its last acknowledged one is
+/// missing.
 fn check_inputs(bot: &Bot, turns: &[Turn]) {
     let inputs = turns.iter().flat_map(Turn::inputs).filter(|input| Some(input.seat) == bot.seat);
     let inputs: Vec<_> = inputs.map(|input| (input.seq, input.payload)).collect();

@@ -18,7 +18,7 @@ use ironfield_protocol::{MatchSpec, NodeId, Seat, TurnNumber};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Longer than any failover: what has not happened in this time is not going to.
 pub const SILENCE: Duration = Duration::from_secs(3);
@@ -117,7 +117,7 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     while !holds() {
         let waited = began.elapsed();
-        assert!(waited < PATIENCE, "gave up waiting until {what}");
+        assert!(waited < WAIT_MAX, "gave up waiting until {what}");
         std::thread::sleep(
             (waited / 20).clamp(Duration::from_millis(1), Duration::from_millis(100)),
         );
@@ -127,7 +127,7 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
 /// Repeats a request until it is answered.
 #[track_caller]
 pub fn ask<T>(request: impl FnMut() -> Result<T, ApiError>) -> T {
-    retry_for(PATIENCE, request).unwrap()
+    retry_for(WAIT_MAX, request).unwrap()
 }
 
 /// Fast turns keep the tests short.

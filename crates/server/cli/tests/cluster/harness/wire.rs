@@ -1,6 +1,6 @@
 //! A client with no SDK: it stays on one connection, however long that is silent.
 
-use super::PATIENCE;
+use super::WAIT_MAX;
 use ironfield_protocol::client::{
     Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION,
 };
@@ -20,7 +20,7 @@ impl Wire {
     /// Returns once the edge has answered.
     pub fn join(edge: SocketAddr, ticket: &str) -> Result<Wire, CloseReason> {
         let socket = TcpStream::connect(edge).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(WAIT_MAX)).unwrap();
         let mut wire = Wire { socket, unread: Vec::new(), first_seq: 0, turns: Vec::new() };
         wire.send(ClientMessage::Hello { version: VERSION, ticket, start: Start::Turn(0) });
         while !wire.read_one()? {}

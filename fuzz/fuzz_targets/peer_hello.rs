@@ -1,16 +1,20 @@
-//! A caller on the peer connection port of a host that runs without TLS: its hello, and the gossip after it.
+//! A caller on the peer connection port of a host that runs without TLS: its hello, and the gossip
+//! after it.
 #![no_main]
 
 use ironfield_fuzz::Edit;
-use ironfield_server_membership::Membership;
-use ironfield_server_net::{Faults, Purpose, PeerConfig, PeerEvent, PeerConnections, clock};
 use ironfield_protocol::{NodeId, NodeInfo, frame};
+use ironfield_server_membership::Membership;
+use ironfield_server_net::{Faults, PeerConfig, PeerConnections, PeerEvent, Purpose, clock};
 use std::io::Write;
 use std::time::Duration;
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
-    let node =
-        |id| NodeInfo { id: NodeId(id), peer_address: Some("[::1]:1".into()), ..Default::default() };
+    let node = |id| NodeInfo {
+        id: NodeId(id),
+        peer_address: Some("[::1]:1".into()),
+        ..Default::default()
+    };
     let mut bytes = vec![0];
     frame::put(&mut bytes, &(4u8, (1u8, 1u8), Purpose::Edge, node(2)));
     bytes.push(0);
