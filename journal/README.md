@@ -79,6 +79,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 |---|---|
 | [simulator](simulator.md) | How the simulator works, and the bugs that its seeds found. |
 | [tests-that-can-fail](tests-that-can-fail.md) | Coverage marks, planted bugs and mutants keep the tests honest. |
+| [readability](readability.md) | A new reader checked the tree, the comments and the size of a turn's path. |
 | [fuzzing](fuzzing.md) | Fuzz targets corrupt real traffic instead of sending random bytes. |
 | [league](league.md) | How the load tester measures, and checks the promises. |
 | [reference-game](reference-game.md) | The demo game is cheap to run, yet exposes any wrong byte. |

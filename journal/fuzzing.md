@@ -37,7 +37,7 @@ All runs were on a busy machine, with overflow checks on and no sanitizer.
 | `segment` | damage gives an error, never other turns | 300,000 | 0 |
 | `wal` | right batches, every hole reported, and it can be written on | 35,000 | 0 |
 | `websocket` | output is bounded by input | 1.6 M | 0 |
-| `trunk_hello` | no frame or gossip counts before the hello | 130,000 | 0 |
+| `peer_hello` | no frame or gossip counts before the hello | 130,000 | 0 |
 
 ## What it found
 

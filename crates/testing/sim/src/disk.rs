@@ -63,7 +63,7 @@ pub struct Disk {
     pub full: bool,
 }
 
-/// A segment on its way to a peer.
+/// A segment as it is sent to a peer: its id, and its blocks with their damage.
 type Exported = (SegmentId, Vec<(MatchId, u32, u32, Bytes, Bytes, Flaws)>);
 
 impl Disk {

@@ -193,7 +193,8 @@ impl Wal {
         self.note(Note::Standing(group, standing))
     }
 
-    /// Writes the host's note if it has changed, and then returns the batch that it is in.
+    /// Writes the host's note to the log and returns the number of its batch, or returns `None` if
+    /// the note has not changed.
     pub fn set_host_note(&mut self, note: HostNote) -> Option<BatchNumber> {
         (note != self.notes.host).then(|| {
             self.notes.host = note.clone();
@@ -211,7 +212,7 @@ impl Wal {
         self.tombstones.get_or_insert((self.issued + 1, now));
     }
 
-    /// Writes all the tombstones out again, so that older batches can go.
+    /// Writes all the tombstones again, so that the older batches which hold them can be trimmed.
     pub fn renew_tombstones(&mut self, now: Time, all: Vec<GroupId>) {
         self.tombstones = None;
         self.add_tombstones(now, all);

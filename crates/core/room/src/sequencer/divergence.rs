@@ -47,7 +47,8 @@ const TURNS_ADDED_MAX: usize = 2048;
 #[derive(Debug)]
 pub(super) struct DivergenceDetector {
     reporters: Vec<Reporter>,
-    /// The seats that have reports queued or held as early.
+    /// The seats that have reports waiting: either queued to be recorded, or held until their turn
+    /// exists.
     reporting: SeatSet,
     reports: ReportsByTurn,
     /// `reports` holds every report about this turn and later ones. For older turns it is complete
@@ -78,7 +79,8 @@ struct Reporter {
     /// fill the disk.
     late_recorded: u32,
     newest_late: Option<TurnNumber>,
-    /// The old turns whose reports are kept in memory for this seat.
+    /// The old turns whose reports a scan has loaded into memory, because this seat is catching up
+    /// and will report on them next.
     read_ahead: Option<Turns>,
 }
 
