@@ -6,13 +6,13 @@ Each edge knew its own limit, but nothing knew the cell's.
 
 ## The design
 
-Heartbeats carry each node's limits, its clients, and the seats and rooms of each group that it holds. A cell's
+Gossip carries each node's limits, its clients, and the seats and rooms of each group that it holds. A cell's
 limit is what is left without its largest machine, or what is serving now if that is less. A dead machine still
 counts in the total, which is how the reserve gets used without a separate mode.
 
 | Question | Choice | Why not the alternative |
 |---|---|---|
-| Who decides? | The serving host with the lowest id | If each node decided, each could hand out the same room before the next heartbeat. A Raft group would be exact, but would add a synced write to every pass. |
+| Who decides? | The serving host with the lowest id | If each node decided, each could hand out the same room before the next gossip message. A Raft group would be exact, but would add a synced write to every pass. |
 | What if it is silent? | After 250 ms, the asking host decides alone | Waiting until the call fails takes 1.5 s, just when spectators are joining after a failover. |
 | What is a player? | A seat of a live match | Connections miss those who have yet to come, and count twice those who have just failed over. |
 | What is a standby? | Nothing | It gives way to any client, and replaces the first connection in a failover. Counting it would refuse 82,000 players on four machines. |

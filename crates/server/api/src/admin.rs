@@ -10,7 +10,7 @@ use crate::{Error, Node, Result, edge_list};
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{EdgeOrder, GroupId, NodeId};
-use ironfield_server_membership::heartbeat::Introduction;
+use ironfield_server_membership::gossip::Introduction;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::sync::atomic::Ordering;

@@ -143,7 +143,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         limits: Default::default(),
     });
     node.spawn(|node| http::serve(node, listener, tls));
-    node.spawn(async |node| node.membership.send_heartbeats(&*node).await);
+    node.spawn(async |node| node.membership.keep_gossiping(&*node).await);
     node.spawn(async |node| node.keep_looking_up_cells().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
     if let Some(jobs) = archive_jobs {

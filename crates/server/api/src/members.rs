@@ -1,12 +1,12 @@
 //! Connects the node's [`Membership`](ironfield_server_membership::Membership) to the API, which
-//! carries its heartbeats and its lookups of other cells.
+//! carries its gossip and its lookups of other cells.
 
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
-use ironfield_server_membership::heartbeat::{Heartbeat, HeartbeatReply, LocalNode};
+use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
 use ironfield_server_membership::{Load, Member, Status};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -70,7 +70,7 @@ impl Node {
 
     /// The members of a match's cell, among which its leader is to be preferred.
     ///
-    /// A list from heartbeats may be seconds old. If it says that the leader is not serving, though
+    /// A list from gossip may be seconds old. If it says that the leader is not serving, though
     /// the leader has only just answered for this match, then the leader is asked for its own list.
     pub(crate) async fn members_for_players_of(
         &self,
@@ -107,19 +107,19 @@ impl LocalNode for Node {
         self.own_load()
     }
 
-    async fn send(&self, url: &str, heartbeat: &Heartbeat) -> Result<HeartbeatReply> {
-        self.call_at(url, heartbeat).await
+    async fn send(&self, url: &str, gossip: &Gossip) -> Result<GossipReply> {
+        self.call_at(url, gossip).await
     }
 }
 
-impl Rpc for Heartbeat {
+impl Rpc for Gossip {
     const NAME: &str = "greet";
-    type Response = HeartbeatReply;
+    type Response = GossipReply;
 
-    async fn handle(self, node: &Node) -> Result<HeartbeatReply> {
+    async fn handle(self, node: &Node) -> Result<GossipReply> {
         let NodeInfo { id, cell, .. } = node.info;
         let wrong_cell = || Error::bad_request(format_args!("node {id} belongs to cell {cell}"));
-        node.membership.on_heartbeat(node, self).ok_or_else(wrong_cell)
+        node.membership.on_gossip(node, self).ok_or_else(wrong_cell)
     }
 }
 

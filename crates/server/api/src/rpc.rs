@@ -29,7 +29,8 @@ const PING_AFTER: Duration = Duration::from_millis(400);
 /// A peer that does not answer a ping, or a connection attempt, in this time is taken for dead.
 const PING_TIMEOUT: Duration = Duration::from_millis(1100);
 
-/// This is longer than the interval between heartbeats, so only connections to other cells expire.
+/// This is longer than the interval between gossip messages, so only connections to other cells
+/// expire.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The limit on a whole call. Only a peer that answers pings and nothing else reaches it.

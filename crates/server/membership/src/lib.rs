@@ -7,7 +7,7 @@
 //! | Source | What it contributes |
 //! |---|---|
 //! | The `--peer` flags | Where to find the first members |
-//! | [Heartbeats](heartbeat) between the nodes of a cell | Every member, and who takes clients |
+//! | [Gossip](gossip) between the nodes of a cell | Every member, and who takes clients |
 //! | The hellos on peer connections | A new member, as soon as it connects |
 //! | The [`Registry`] in etcd | The cell's members, and the other cells |
 //! | The node's own copy on disk | What it knew before it restarted |
@@ -18,7 +18,7 @@
 
 mod cache;
 mod etcd;
-pub mod heartbeat;
+pub mod gossip;
 mod liveness;
 mod load;
 mod other_cells;

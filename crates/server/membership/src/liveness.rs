@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 /// How long an address is suspected after a call to it has failed, unless another succeeds.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
 
-/// What a node says about itself in each heartbeat.
+/// What a node says about itself in each gossip message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// Whether it takes clients: it answers, it reaches its cell's hosts, and it is not draining.
@@ -41,8 +41,8 @@ pub struct Liveness {
 struct Heard {
     status: Status,
     load: Option<Arc<Load>>,
-    /// When the node's own latest heartbeat arrived.
-    heartbeat_at: Option<Instant>,
+    /// When the node's own latest gossip message arrived.
+    gossip_at: Option<Instant>,
 }
 
 impl Liveness {
@@ -82,17 +82,18 @@ impl Liveness {
         lock(&self.statuses).get(&node).is_none_or(|heard| heard.status.serving)
     }
 
-    pub(crate) fn on_heartbeat(&self, from: &NodeInfo, status: Status, load: Option<Load>) {
-        let heard = Heard { status, load: load.map(Arc::new), heartbeat_at: Some(Instant::now()) };
+    pub(crate) fn on_gossip(&self, from: &NodeInfo, status: Status, load: Option<Load>) {
+        let heard = Heard { status, load: load.map(Arc::new), gossip_at: Some(Instant::now()) };
         lock(&self.statuses).insert(from.id, heard);
         self.on_call(from.api.as_deref().unwrap_or_default(), true);
     }
 
-    /// Records the reply to a heartbeat that was sent at `sent_at`, or `None` if there was none.
+    /// Records the reply to a gossip message that was sent at `sent_at`, or `None` if there was
+    /// none.
     ///
-    /// A reply and the peer's own heartbeat travel on different connections, so an older reply can
-    /// arrive after a newer heartbeat. The heartbeat is believed then. If it is in fact the older
-    /// one, no harm is done, because the peer sends another whenever its status changes.
+    /// A reply and the peer's own message travel on different connections, so an older reply can
+    /// arrive after a newer message. The peer's own message is believed then. If it is in fact the
+    /// older one, no harm is done, because the peer sends another whenever its status changes.
     pub(crate) fn on_reply(
         &self,
         from: NodeId,
@@ -101,7 +102,7 @@ impl Liveness {
     ) {
         let mut statuses = lock(&self.statuses);
         let heard = statuses.entry(from).or_default();
-        if heard.heartbeat_at.is_some_and(|at| at >= sent_at) {
+        if heard.gossip_at.is_some_and(|at| at >= sent_at) {
             return;
         }
         let (status, load) = reply.unwrap_or_else(|| {
@@ -117,13 +118,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reply_that_was_overtaken_by_a_heartbeat_does_not_undo_it() {
+    fn a_reply_that_was_overtaken_by_gossip_does_not_undo_it() {
         let peer = NodeInfo { id: NodeId(2), api: Some("http://b".into()), ..NodeInfo::default() };
         let (starting, serving) =
             (Status::default(), Status { serving: true, ..Status::default() });
         for late_reply in [Some((starting, None)), None] {
             let (liveness, sent_at) = (Liveness::default(), Instant::now());
-            liveness.on_heartbeat(&peer, serving, None);
+            liveness.on_gossip(&peer, serving, None);
             liveness.on_reply(peer.id, sent_at, late_reply.clone());
             assert!(liveness.status(&peer).serving);
             liveness.on_reply(peer.id, Instant::now() + Duration::from_secs(1), late_reply);

@@ -1,4 +1,4 @@
-//! How much a node carries, and how much it can. Heartbeats take this to the hosts of its cell,
+//! How much a node carries, and how much it can. Gossip takes this to the hosts of its cell,
 //! which decide from it whether the cell has room for more.
 
 use ironfield_protocol::{GroupId, NodeInfo};

@@ -4,7 +4,7 @@ use ironfield_protocol::format::{Format, Unreadable};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
-/// Hellos and heartbeats carry the cell's format, so every node learns when it changes.
+/// Hellos and gossip carry the cell's format, so every node learns when it changes.
 pub struct Versions {
     newest: Format,
     in_use: AtomicU8,

@@ -1,7 +1,7 @@
 //! Admission control: a cell takes only as many matches and spectators as it could carry with one
 //! machine gone.
 //!
-//! Every host knows the load of every node from heartbeats (see `capacity`). A load is up to two
+//! Every host knows the load of every node from gossip (see `capacity`). A load is up to two
 //! seconds old, and a spectator takes a while to use a pass, so what has just been admitted is
 //! remembered until it shows in the loads (see `reservations`). One host, the *coordinator*, does
 //! that for the whole cell, so that requests at different nodes cannot all take the same room. It
@@ -22,7 +22,7 @@ use capacity::{Amount, Capacity};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::format::Format;
-use ironfield_server_membership::heartbeat::LocalNode;
+use ironfield_server_membership::gossip::LocalNode;
 use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
 use metrics::gauge;
 pub use reservations::Reservations;
@@ -107,7 +107,7 @@ impl Node {
         }
     }
 
-    /// What this node carries at present, for its heartbeats.
+    /// What this node carries at present, for its gossip.
     pub(crate) fn own_load(&self) -> Load {
         let (edge, (clients, socket_clients)) = (self.edge.stats(), self.edge.client_limits());
         let core = self.host.as_ref().map(|host| &host.core);

@@ -9,7 +9,7 @@ use super::capacity::{Amount, Capacity};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// A new match shows in the hosts' heartbeats within about two seconds, unless its creation failed.
+/// A new match shows in the hosts' gossip within about two seconds, unless its creation failed.
 pub const MATCH_SHOWS_WITHIN: Duration = Duration::from_secs(5);
 
 /// A spectator who has not connected this long after getting a pass is no longer expected.

@@ -30,7 +30,7 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use bytes::Bytes;
 use ironfield_protocol::api::NodeState;
-use ironfield_server_membership::heartbeat::Heartbeat;
+use ironfield_server_membership::gossip::Gossip;
 use ironfield_server_net::keys::Scope;
 use scopes::ScopedRoutes;
 use std::sync::Arc;
@@ -118,7 +118,7 @@ fn rpcs() -> Vec<Route> {
         route::<matches::End>(),
         route::<matches::Inspect>(),
         route::<matches::List>(),
-        route::<Heartbeat>(),
+        route::<Gossip>(),
         route::<members::ListMembers>(),
         route::<officials::Officiate>(),
         route::<peers::ChecksumOf>(),

@@ -5,7 +5,7 @@ use ironfield_protocol::api::{MatchStatus, Passes};
 use serde_json::json;
 
 #[test]
-fn the_leaders_edge_comes_first_even_from_a_host_whose_heartbeats_are_out_of_date() {
+fn the_leaders_edge_comes_first_even_from_a_host_whose_gossip_is_out_of_date() {
     let lab = Lab::new(false).with_cell("");
     let (stale, other) = (lab.api(3), lab.api(1));
     let ids: Vec<_> = (0..12).map(|n| other.create_running(&format!("m{n}"))).collect();

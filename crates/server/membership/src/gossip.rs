@@ -1,8 +1,8 @@
-//! The heartbeats that the nodes of one cell exchange over their APIs.
+//! The gossip that the nodes of one cell exchange over their APIs.
 //!
-//! A heartbeat carries the sender's own entry, its [`Status`], its [`Load`] and a digest of its
-//! view. If the receiver's digest differs, the reply carries all of the receiver's entries. Every
-//! node does this with every host, so the views of a cell converge soon after any change.
+//! A gossip message carries the sender's own entry, its [`Status`], its [`Load`] and a digest of
+//! its view. If the receiver's digest differs, the reply carries all of the receiver's entries.
+//! Every node does this with every host, so the views of a cell converge soon after any change.
 
 use crate::{Contacts, Entry, Load, Membership, Status};
 use futures_util::StreamExt;
@@ -17,14 +17,14 @@ use std::time::{Duration, Instant};
 /// How often a node checks whether it has something new to say.
 const TICK: Duration = Duration::from_millis(200);
 
-/// How often a node sends a heartbeat although nothing has changed.
+/// How often a node sends a gossip message although nothing has changed.
 const INTERVAL: Duration = Duration::from_secs(5);
 
 /// The interval for a peer that did not answer the last one, and for a host that has yet to hear
 /// of a change of load. A busy node's load changes all the time, so that is not sent at once.
 const SHORT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What the heartbeats need from the process that they run in.
+/// What gossip needs from the process that it runs in.
 pub trait LocalNode: Sync {
     type Error: Display + Send;
 
@@ -34,16 +34,16 @@ pub trait LocalNode: Sync {
     /// What this node carries at present.
     fn load(&self) -> Load;
 
-    /// Has the node at `url` call [`Membership::on_heartbeat`], and returns the reply.
+    /// Has the node at `url` call [`Membership::on_gossip`], and returns the reply.
     fn send(
         &self,
         url: &str,
-        heartbeat: &Heartbeat,
-    ) -> impl Future<Output = Result<HeartbeatReply, Self::Error>> + Send;
+        gossip: &Gossip,
+    ) -> impl Future<Output = Result<GossipReply, Self::Error>> + Send;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Heartbeat {
+pub struct Gossip {
     from: Entry,
     digest: [u8; 32],
     status: Status,
@@ -53,17 +53,17 @@ pub struct Heartbeat {
     load: Option<Load>,
 }
 
-impl Heartbeat {
+impl Gossip {
     /// Whether this says something that peers should hear at once, which `earlier` did not.
-    fn is_urgent_after(&self, earlier: &Heartbeat) -> bool {
+    fn is_urgent_after(&self, earlier: &Gossip) -> bool {
         // The digest covers the sender's own entry.
-        let urgent_parts = |it: &Heartbeat| (it.digest, it.status, it.wants_cells);
+        let urgent_parts = |it: &Gossip| (it.digest, it.status, it.wants_cells);
         urgent_parts(self) != urgent_parts(earlier)
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct HeartbeatReply {
+pub struct GossipReply {
     id: NodeId,
     /// A gateway learns from this that its cell has moved to a newer format.
     format_in_use: Format,
@@ -83,9 +83,9 @@ pub enum Introduction {
 }
 
 impl Membership {
-    /// Sends each peer a heartbeat now and then, and at once when there is a change. Never returns.
-    pub async fn send_heartbeats(&self, node: &impl LocalNode) {
-        let mut sent: HashMap<NodeId, (Instant, Heartbeat)> = HashMap::new();
+    /// Sends each peer a message now and then, and at once when there is a change. Never returns.
+    pub async fn keep_gossiping(&self, node: &impl LocalNode) {
+        let mut sent: HashMap<NodeId, (Instant, Gossip)> = HashMap::new();
         let (mut exchanges, mut awaited) = (FuturesUnordered::new(), HashSet::new());
         let mut tick = tokio::time::interval(TICK);
         tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -94,42 +94,38 @@ impl Membership {
                 Some(id) = exchanges.next() => { awaited.remove(&id); continue }
                 _ = tick.tick() => {}
             }
-            let heartbeat = self.heartbeat(node);
-            for peer in self.heartbeat_targets() {
+            let gossip = self.gossip(node);
+            for peer in self.gossip_targets() {
                 let is_due = sent.get(&peer.id).is_none_or(|(at, said)| {
-                    let needs_load = peer.peer_address.is_some() && said.load != heartbeat.load;
+                    let needs_load = peer.peer_address.is_some() && said.load != gossip.load;
                     let is_soon = needs_load || self.liveness().suspects(&peer);
                     let interval = if is_soon { SHORT_INTERVAL } else { INTERVAL };
-                    at.elapsed() > interval || heartbeat.is_urgent_after(said)
+                    at.elapsed() > interval || gossip.is_urgent_after(said)
                 });
                 if is_due && awaited.insert(peer.id) {
-                    sent.insert(peer.id, (Instant::now(), heartbeat.clone()));
-                    exchanges.push(self.exchange(node, peer, heartbeat.clone()));
+                    sent.insert(peer.id, (Instant::now(), gossip.clone()));
+                    exchanges.push(self.exchange(node, peer, gossip.clone()));
                 }
             }
         }
     }
 
-    /// Answers a peer's heartbeat, or returns `None` if the sender belongs to another cell.
-    pub fn on_heartbeat(
-        &self,
-        node: &impl LocalNode,
-        heartbeat: Heartbeat,
-    ) -> Option<HeartbeatReply> {
-        if heartbeat.from.info.cell != self.me().cell {
+    /// Answers a peer's gossip message, or returns `None` if the sender belongs to another cell.
+    pub fn on_gossip(&self, node: &impl LocalNode, gossip: Gossip) -> Option<GossipReply> {
+        if gossip.from.info.cell != self.me().cell {
             return None;
         }
-        self.liveness().on_heartbeat(&heartbeat.from.info, heartbeat.status, heartbeat.load);
-        self.update(|view| view.merge(heartbeat.from));
+        self.liveness().on_gossip(&gossip.from.info, gossip.status, gossip.load);
+        self.update(|view| view.merge(gossip.from));
         let view = self.view();
-        let agrees = view.digest() == heartbeat.digest;
-        Some(HeartbeatReply {
+        let agrees = view.digest() == gossip.digest;
+        Some(GossipReply {
             id: self.me().id,
             format_in_use: self.versions().in_use(),
             status: node.status(),
             load: Some(node.load()),
             entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
-            cells: if heartbeat.wants_cells { view.contacts.clone() } else { BTreeMap::new() },
+            cells: if gossip.wants_cells { view.contacts.clone() } else { BTreeMap::new() },
         })
     }
 
@@ -140,7 +136,7 @@ impl Membership {
         url: &str,
     ) -> Result<Introduction, N::Error> {
         let members = self.view().members();
-        let reply = node.send(url, &self.heartbeat(node)).await?;
+        let reply = node.send(url, &self.gossip(node)).await?;
         if reply.entries.is_empty() && members.iter().any(|member| member.id == reply.id) {
             return Ok(Introduction::AlreadyKnown(reply.id));
         }
@@ -148,15 +144,15 @@ impl Membership {
         Ok(Introduction::Made)
     }
 
-    fn heartbeat(&self, node: &impl LocalNode) -> Heartbeat {
+    fn gossip(&self, node: &impl LocalNode) -> Gossip {
         let view = self.view();
         let (from, wants_cells) = (view.me().clone(), !view.knows_cells());
         let (status, load) = (node.status(), Some(node.load()));
-        Heartbeat { from, digest: view.digest(), status, wants_cells, load }
+        Gossip { from, digest: view.digest(), status, wants_cells, load }
     }
 
     /// A host sends to every member. A gateway sends only to hosts, as it never calls a gateway.
-    fn heartbeat_targets(&self) -> Vec<NodeInfo> {
+    fn gossip_targets(&self) -> Vec<NodeInfo> {
         let (view, me) = (self.view(), self.me());
         let mut peers =
             if me.peer_address.is_some() { view.members() } else { view.hosts(me.cell) };
@@ -164,15 +160,10 @@ impl Membership {
         peers
     }
 
-    /// Sends one heartbeat, takes in the reply, and returns the peer's id.
-    async fn exchange(
-        &self,
-        node: &impl LocalNode,
-        peer: NodeInfo,
-        heartbeat: Heartbeat,
-    ) -> NodeId {
+    /// Sends one gossip message, takes in the reply, and returns the peer's id.
+    async fn exchange(&self, node: &impl LocalNode, peer: NodeInfo, gossip: Gossip) -> NodeId {
         let sent_at = Instant::now();
-        let said = match self.send_to(node, &peer, &heartbeat).await {
+        let said = match self.send_to(node, &peer, &gossip).await {
             Ok(reply) => {
                 self.update(|view| {
                     view.merge_all(reply.entries) | view.adopt_contacts(reply.cells)
@@ -197,14 +188,14 @@ impl Membership {
         &self,
         node: &impl LocalNode,
         peer: &NodeInfo,
-        heartbeat: &Heartbeat,
-    ) -> Result<HeartbeatReply, String> {
+        gossip: &Gossip,
+    ) -> Result<GossipReply, String> {
         let view = self.view();
         let mut urls = Vec::from_iter(peer.api.as_deref());
         urls.extend(view.configured_api(peer.id).filter(|&url| peer.api.as_deref() != Some(url)));
         let mut failure = "it has no API".to_owned();
         for url in urls {
-            match node.send(url, heartbeat).await {
+            match node.send(url, gossip).await {
                 Ok(reply) if reply.id == peer.id => return Ok(reply),
                 Ok(reply) => failure = format!("node {} answered in its place", reply.id),
                 Err(error) => failure = error.to_string(),
