@@ -98,8 +98,8 @@ pub enum ToHost<'a> {
     /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
     /// not at all.
     CheckGroup { group: GroupId },
-    /// A copy of an input from a standby, whose feed does not hold the seat. It is ignored unless
-    /// it is the very next input that the room expects of that seat.
+    /// A copy of an input or a hash report from a standby, whose feed does not hold the seat. An
+    /// input is ignored unless it is the very next one that the room expects of that seat.
     Forward {
         /// This message came with format 2.
         needs: Needs<2>,
@@ -107,13 +107,11 @@ pub enum ToHost<'a> {
         feed: FeedId,
         /// The player's seat.
         seat: Seat,
-        /// The generation of the standby's ticket. If that is revoked, the input is ignored.
+        /// The generation of the standby's ticket. If that is revoked, the copy is ignored.
         generation: PassGeneration,
-        /// The input's number.
-        seq: InputSeq,
-        /// The input's bytes.
-        #[serde(with = "serde_bytes")]
-        payload: &'a [u8],
+        /// The input or the report.
+        #[serde(borrow)]
+        action: Action<'a>,
     },
     /// What a player says that the match's outcome was. It is ignored unless this feed holds the
     /// seat.

@@ -43,7 +43,7 @@ struct Active {
     /// The first turn that has not been asked for.
     until: TurnNumber,
     asked_at: Time,
-    /// The inputs that are not saved yet, which are forwarded again if the leader changes.
+    /// The inputs and reports that are not saved yet. They are forwarded again if the leader changes.
     unsaved: Unsaved,
 }
 
@@ -87,12 +87,15 @@ impl Edge {
             (ClientMessage::Fetch { from, until }, Grant::Seat(seat)) => {
                 self.on_fetch(now, id, seat, from, until)?;
             }
-            (ClientMessage::Act(input @ Action::Input { .. }), Grant::Seat(_)) => {
+            (
+                ClientMessage::Act(copy @ (Action::Input { .. } | Action::Report { .. })),
+                Grant::Seat(_),
+            ) => {
                 // The first connection has a copy too, so this one is dropped and never refused.
                 let Some(active) = &mut standby.active else { return Ok(()) };
                 let (key, seat) = (active.feed, active.seat);
-                if active.unsaved.take(now, self.feeds[key].seen(seat), input) == Ok(true) {
-                    self.forward(key, seat, input);
+                if active.unsaved.take(now, self.feeds[key].seen(seat), copy) == Ok(true) {
+                    self.forward(key, seat, copy);
                 }
             }
             _ => return Err((CloseReason::Malformed, "a standby cannot send that message")),
@@ -129,24 +132,16 @@ impl Edge {
         Ok(())
     }
 
-    /// Forwards an input that came through a standby. A host that speaks only format 1 takes inputs
+    /// Forwards an input or a report that came through a standby. A format 1 host takes those
     /// from the seat's holder alone, so with such a host they wait until the player moves.
     fn forward(&mut self, key: FeedKey, seat: Seat, action: Action) {
-        let (Some(route), Action::Input { seq, payload }) = (self.feeds[key].route(), action)
-        else {
+        let Some(route) = self.feeds[key].route() else {
             return;
         };
         let generation = self.feeds[key].pass_generations[seat.index()];
         let upstream = self.upstream(route);
         if let Some(needs) = Needs::met_by(upstream.format) {
-            upstream.send(&ToHost::Forward {
-                needs,
-                feed: route.id,
-                seat,
-                generation,
-                seq,
-                payload,
-            });
+            upstream.send(&ToHost::Forward { needs, feed: route.id, seat, generation, action });
         }
     }
 

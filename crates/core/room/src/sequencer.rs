@@ -119,17 +119,25 @@ impl Sequencer {
         }
     }
 
-    /// Takes a copy of an input that came through the player's standby, and not from the connection
-    /// that holds the seat. It counts only if it directly follows the seat's last input, so it can
-    /// neither skip an input nor take a number that a newly started client was told to use.
-    pub fn hedged_input(&mut self, seat: Seat, seq: InputSeq, payload: &[u8]) {
+    /// Takes a copy of an input or a report that came through the player's standby, and not from the
+    /// connection that holds the seat. An input counts only if it directly follows the seat's last
+    /// one, so it can neither skip an input nor take a number that a newly started client was told
+    /// to use.
+    pub fn act_by_standby(&mut self, seat: Seat, action: Action) {
         let state = &self.record.state;
-        if state.playing.contains(seat)
-            && self.inputs.is_next(seat, seq, payload)
-            && self.lifecycle.admits_input(seat, state)
-        {
-            cov_mark::hit!(hedged_input_taken);
-            self.inputs.offer(seat, seq, payload);
+        if !state.playing.contains(seat) || state.phase == Phase::Ended {
+            return;
+        }
+        match action {
+            Action::Input { seq, payload }
+                if self.inputs.is_next(seat, seq, payload)
+                    && self.lifecycle.admits_input(seat, state) =>
+            {
+                cov_mark::hit!(hedged_input_taken);
+                self.inputs.offer(seat, seq, payload);
+            }
+            Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
+            _ => {}
         }
     }
 

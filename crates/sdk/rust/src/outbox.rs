@@ -43,6 +43,15 @@ pub(crate) enum Report {
     Vouch(Box<SnapshotClaim>),
 }
 
+impl Report {
+    fn turn_and_hash(&self) -> (TurnNumber, StateHash) {
+        match self {
+            Report::Hash(turn, hash) => (*turn, *hash),
+            Report::Vouch(claim) => (claim.turn, claim.hash),
+        }
+    }
+}
+
 /// The player's standing statements, which are sent again on every new connection.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Intents {
@@ -67,6 +76,8 @@ pub(crate) struct Outbox {
     /// The reports, each with the time at which it was last sent.
     reports: VecDeque<(Report, Time)>,
     reports_sent: usize,
+    /// How many of the sent reports the standby has been sent too.
+    reports_hedged: usize,
     reports_due: Time,
     last_turn_at: Time,
     flowing_since: Time,
@@ -87,6 +98,7 @@ impl Outbox {
             retry_at: Time::NEVER,
             reports: VecDeque::new(),
             reports_sent: 0,
+            reports_hedged: 0,
             reports_due: Time::NEVER,
             last_turn_at: Time::ZERO,
             flowing_since: Time::ZERO,
@@ -127,8 +139,7 @@ impl Outbox {
     pub fn push_report(&mut self, report: Report, due: Time) {
         self.forget_saved_reports();
         if self.reports.len() == REPORTS_MAX {
-            self.reports.pop_front();
-            self.reports_sent = self.reports_sent.saturating_sub(1);
+            self.pop_report();
         }
         self.reports.push_back((report, Time::NEVER));
         self.reports_due = self.reports_due.min(due);
@@ -149,7 +160,7 @@ impl Outbox {
     pub fn rewind(&mut self, now: Time) {
         self.forget_saved_reports();
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
-        (self.reports_sent, self.reports_due) = (0, now);
+        (self.reports_sent, self.reports_hedged, self.reports_due) = (0, 0, now);
         self.intents_sent = Intents::default();
         self.saved_ahead.clear();
     }
@@ -175,9 +186,14 @@ impl Outbox {
         while self.reports_sent > 0
             && self.reports[0].1.max(self.flowing_since) + REPORT_RESEND_WINDOW <= self.last_turn_at
         {
-            self.reports.pop_front();
-            self.reports_sent -= 1;
+            self.pop_report();
         }
+    }
+
+    fn pop_report(&mut self) {
+        self.reports.pop_front();
+        self.reports_sent = self.reports_sent.saturating_sub(1);
+        self.reports_hedged = self.reports_hedged.saturating_sub(1);
     }
 
     /// Notes that a turn holds this input from our seat. Inputs are saved in order, so any earlier
@@ -246,8 +262,17 @@ impl Outbox {
         self.inputs.iter().find_map(|input| input.unhedged_since)
     }
 
-    /// Sends the standby a copy of each input that only the first connection has.
+    /// Sends the standby a copy of each input that only the first connection has. The recent reports
+    /// go first, or a player whose inputs all took this path could diverge without being flagged.
     pub fn hedge_inputs(&mut self, now: Time, standby: ConnId, out: &mut Output) {
+        if self.oldest_unhedged_sent_at().is_none() {
+            return;
+        }
+        for (report, _) in self.reports.range(self.reports_hedged..self.reports_sent) {
+            let (turn, hash) = report.turn_and_hash();
+            out.send_on_standby(standby, ClientMessage::Act(Action::Report { turn, hash }));
+        }
+        self.reports_hedged = self.reports_sent;
         for Pending { seq, payload, unhedged_since, .. } in &mut self.inputs {
             if unhedged_since.take().is_some() {
                 out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
@@ -289,9 +314,10 @@ impl Outbox {
 
     fn flush_reports(&mut self, now: Time, conn: ConnId, out: &mut Output) {
         for (report, sent_at) in self.reports.range_mut(self.reports_sent..) {
-            let (turn, hash, action) = match *report {
-                Report::Hash(turn, hash) => (turn, hash, Action::Report { turn, hash }),
-                Report::Vouch(ref claim) => (claim.turn, claim.hash, Action::Vouch(**claim)),
+            let (turn, hash) = report.turn_and_hash();
+            let action = match report {
+                Report::Hash(..) => Action::Report { turn, hash },
+                Report::Vouch(claim) => Action::Vouch(**claim),
             };
             out.trace(now, || Trace::Reported { turn, hash });
             out.act(now, conn, action);

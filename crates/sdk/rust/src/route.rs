@@ -75,6 +75,8 @@ pub(crate) struct Route {
     next_edge: usize,
     /// Whether a working connection has ever been displaced.
     was_displaced: bool,
+    /// How long the next attempt will run alone.
+    stagger: Duration,
     next_dial: Time,
     /// The connection that was welcomed last.
     current: Option<Conn>,
@@ -99,6 +101,7 @@ impl Route {
             edges: Vec::new(),
             next_edge: 0,
             was_displaced: false,
+            stagger: STAGGER,
             next_dial: now,
             current: None,
             attempts: Vec::new(),
@@ -257,13 +260,14 @@ impl Route {
             || now >= since + REJECTION_GRACE
     }
 
-    /// Makes the next attempt go to the edge that has just reported a displacement. When those
-    /// repeat, the next edge in line is a slow one, and each `Hello` abandoned there causes
+    /// Makes the next attempt go to the edge that has just reported a displacement, and run alone.
+    /// When those repeat, the leader is far away, and each `Hello` that loses a race causes
     /// another.
     fn return_to(&mut self, node: NodeId) {
         if let Some(at) = self.edges.iter().position(|edge| edge.address.node == node) {
             cov_mark::hit!(displaced_client_returns_to_its_edge);
             (self.next_edge, self.edges[at].not_before) = (at, Time::ZERO);
+            self.stagger = ELECTION;
         }
     }
 
@@ -431,7 +435,7 @@ impl Route {
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {
             self.abandoned_hellos = 0;
         }
-        self.next_dial = now + STAGGER;
+        self.next_dial = now + std::mem::replace(&mut self.stagger, STAGGER);
     }
 }
 

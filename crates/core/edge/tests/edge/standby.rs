@@ -46,16 +46,22 @@ fn a_fetch_gets_only_the_turns_that_it_asks_for_and_each_of_them_once() {
 }
 
 #[test]
-fn a_standbys_inputs_are_forwarded_again_to_the_next_leader() {
+fn a_standbys_inputs_and_reports_are_forwarded_again_to_the_next_leader() {
     let mut rig = Rig::new();
     let client = standby(&mut rig, seat(0));
     rig.says(client, &ClientMessage::Fetch { from: 0, until: 1 });
+    let report = Action::Report { turn: 0, hash: Default::default() };
+    rig.acts(client, report);
     rig.acts(client, input(7));
     rig.wait_ms(20);
     rig.elect(1);
     rig.wait_ms(20);
     for host in &rig.hosts {
-        assert_eq!(host.count(|it| matches!(it, ToHost::Forward { seq: 7, .. })), 1);
+        for sent in [report, input(7)] {
+            let is_copy =
+                |it: &ToHost| matches!(*it, ToHost::Forward { action, .. } if action == sent);
+            assert_eq!(host.count(is_copy), 1);
+        }
         assert_eq!(host.actions(), []);
     }
 }

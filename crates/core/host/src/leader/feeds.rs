@@ -239,9 +239,7 @@ impl Leading<'_> {
                 cov_mark::hit!(leader_ignores_a_revoked_pass);
                 Holder { feed, conn }.turn_away_at_an_old_edge(seat, self.cx);
             }
-            ToHost::Forward { seat, seq, payload, .. } => {
-                return sequencer.hedged_input(seat, seq, payload);
-            }
+            ToHost::Forward { seat, action, .. } => return sequencer.act_by_standby(seat, action),
             ToHost::Attach { seat, conn, epoch, .. } if seat.0 < hosted.room.spec().seats => {
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
             }

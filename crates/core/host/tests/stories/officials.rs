@@ -35,7 +35,13 @@ fn input(seq: InputSeq) -> ToHost<'static> {
 
 fn forward(generation: u32, seq: InputSeq, payload: &[u8]) -> ToHost<'_> {
     let generation = PassGeneration(generation);
-    ToHost::Forward { needs: needs(), feed: FEED, seat: SEAT, generation, seq, payload }
+    ToHost::Forward {
+        needs: needs(),
+        feed: FEED,
+        seat: SEAT,
+        generation,
+        action: Action::Input { seq, payload },
+    }
 }
 
 /// A match in a cell that uses format 2, whose first seat has had input 1 saved.

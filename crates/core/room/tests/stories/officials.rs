@@ -100,7 +100,7 @@ fn a_removed_seat_leaves_without_its_waiting_inputs_or_its_outcome() {
     table.act(2, input(1));
     table.finish_with(2, b"2 won");
     table.order(Order::Remove(Seat(2))).unwrap();
-    table.sequencer.hedged_input(Seat(2), 1, b"move");
+    table.sequencer.act_by_standby(Seat(2), Action::Input { seq: 1, payload: b"move" });
     table.run(1);
     table.order(Order::Remove(Seat(2))).unwrap();
     assert_eq!(

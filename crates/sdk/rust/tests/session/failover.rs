@@ -63,6 +63,22 @@ fn a_frozen_edge_is_raced_and_its_late_hello_is_not_fatal() {
 }
 
 #[test]
+fn a_client_that_keeps_displacing_itself_stops_racing() {
+    let mut rig = Rig::playing(5);
+    rig.hang_up(0);
+    for _ in 0..2 {
+        rig.wait(260);
+        rig.welcome(rig.newest());
+        rig.live(rig.newest(), 10);
+        rig.bye(rig.newest(), CloseReason::Displaced);
+    }
+    let alone = rig.newest();
+    assert_eq!(rig.conns[alone].node, rig.conns[alone - 1].node);
+    rig.wait(800);
+    assert_eq!(rig.newest(), alone);
+}
+
+#[test]
 fn an_edge_that_has_answered_the_handshake_is_given_twice_as_long() {
     let mut rig = Rig::playing(5);
     rig.hang_up(0);

@@ -1,6 +1,6 @@
 use crate::rig::*;
 use ironfield_client::Notice;
-use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start};
+use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{NodeId, Seat};
@@ -100,6 +100,20 @@ fn an_input_that_no_turn_brings_goes_to_the_standby_too() {
     let stuck = rig.send(b"stop");
     rig.live(PRIMARY, 3);
     assert_eq!(rig.conns[STANDBY].input_seqs(), [stuck]);
+}
+
+#[test]
+fn an_input_does_not_overtake_a_report_by_way_of_the_standby() {
+    let mut rig = with_standby();
+    rig.live(PRIMARY, 25);
+    let reported = rig.conns[PRIMARY].reported_turns();
+    let stuck = rig.send(b"stop");
+    rig.live(PRIMARY, 3);
+    let copies = rig.conns[STANDBY].actions();
+    assert!(
+        matches!(copies[..], [Action::Report { .. }, .., Action::Input { seq, .. }] if seq == stuck)
+    );
+    assert!(rig.conns[STANDBY].reported_turns().contains(reported.last().unwrap()));
 }
 
 #[test]
