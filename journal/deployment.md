@@ -22,7 +22,7 @@ The steps were prose, and nothing ran them.
 `scripts/rehearse-runbook` takes the command blocks from the runbook and runs them on a minimal Debian 12 under
 `systemd-nspawn`. It needs root and a system image, so it is not part of `scripts/test`.
 
-It ran with the production build of `703b378`, and passed. With one of three hosts dead, a match resumed after
+It passed with the production builds of `703b378` and `354a53a`. With one of three hosts dead, a match resumed after
 `systemctl restart`, after a SIGKILL, and after a reboot of the container. To see that it can fail, we took
 `RuntimeDirectoryPreserve` out of the unit. It then failed at the first restart, which found no restart marker.
 
@@ -31,7 +31,8 @@ container, so the kernel and its page cache stay up.
 
 ## The container image
 
-The Dockerfile built with `buildah` 1.28 in 5 min 5 s on a busy machine, at `703b378`. No image registry could be
+The Dockerfile built with `buildah` 1.28 on a busy machine, in 5 min 5 s at `703b378` and 4 min 37 s at `354a53a`.
+No image registry could be
 reached, so its two base images were stand-ins, made with `debootstrap` and the machine's own Rust.
 
 Under `buildah run`, as user 7000, the image joined a cell and stopped cleanly on SIGTERM. With `/dev/shm` mounted
