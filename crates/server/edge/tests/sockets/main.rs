@@ -180,6 +180,23 @@ fn more_callers_than_are_admitted_at_once_all_get_an_answer() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_hello_from_a_caller_that_has_hung_up_takes_nobodys_seat() {
+    let site = site(|config| config.threads = 1);
+    let mut player = site.player(site.tcp(), 0, OLD_TURNS);
+    let caller = TcpStream::connect(site.edge.addresses().tcp.unwrap()).unwrap();
+    until("it is accepted", || site.edge.stats().unauthenticated == 1);
+    // The `Hello` is held back, so that it arrives in one packet with the end of the stream.
+    socket2::SockRef::from(&caller).set_tcp_cork(true).unwrap();
+    let peer = Peer::over(caller.try_clone().unwrap());
+    site.join(peer, site.host.match_id(), Grant::Seat(Seat(0)), OLD_TURNS);
+    drop(caller);
+    until("it is gone", || site.edge.stats().unauthenticated == 0);
+    player.say(&ClientMessage::Act(Action::Input { seq: 1, payload: b"move" }));
+    assert_eq!(player.get(), Got::Turn(OLD_TURNS));
+}
+
+#[test]
 fn empty_websocket_messages_are_metered() {
     let site = site(|config| config.threads = 1);
     let peer = Peer::connect(site.edge.addresses().websocket.unwrap(), None, true);
