@@ -174,6 +174,23 @@ test("two rivals for a seat do not displace each other for ever", (t) => {
   assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("displaced") }]);
 });
 
+test("a client that keeps displacing itself stops racing", (t) => {
+  const { newest, wait } = scripted(t);
+  newest().open().welcome().reset();
+  for (let displacements = 0; displacements < 2; displacements++) {
+    wait(20);
+    newest().open();
+    wait(280);
+    newest().open().welcome().bye(DISPLACED);
+  }
+  const displaced = newest();
+  wait(20);
+  const alone = newest();
+  assert.deepEqual([alone.url, alone.closed], [displaced.url, false]);
+  wait(800);
+  assert.equal(newest(), alone);
+});
+
 test("a game that stops playing holds a bounded number of turns, and misses none", (t) => {
   const { client, dialed, log, newest, play, wait } = scripted(t, null, { fromSeed: true });
   const edge = newest().open().welcome({ seat: null });

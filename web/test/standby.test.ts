@@ -24,9 +24,9 @@ function fetches(first: number, ...ranges: [number, number][]): string[] {
   return framed(...ranges.map(fetch));
 }
 
-/** The frames that `edge` has had with this tag, which follows a length of one byte. */
-const tagged = (frames: string[], tag: string) => frames.filter((hex) => hex.slice(2, 4) === tag);
-const [HELLO, ACTION, FETCH] = ["00", "01", "04"];
+/** The frames that have this tag, which follows a length of one byte. */
+const tagged = (frames: string[], tag: string) => frames.filter((hex) => hex.startsWith(tag, 2));
+const [HELLO, ACTION, INPUT, FETCH] = ["00", "01", "0100", "04"];
 
 /** A scripted client. It has the SDK's own default for `standby`, unless `options` gives one. */
 function rig(t: TestContext, seat: number | null = 0, options: Options = {}) {
@@ -82,7 +82,7 @@ test("the standby carries turns and inputs, and then takes the seat with no inte
   wait(20);
   const heard = standby.heard();
   assert.deepEqual(tagged(heard, FETCH), fetches(first, [0, 1], [1, 5], [2, 6], [3, 7]));
-  assert.deepEqual(tagged(heard, ACTION), framed(input(seq)));
+  assert.deepEqual(tagged(heard, INPUT), framed(input(seq)));
 
   turn(standby, items.input(0, seq, [7]));
   live(standby, 2);
@@ -118,7 +118,7 @@ test("an input that no turn brings goes to the standby too", (t) => {
   turn(primary, items.input(0, client.send(Uint8Array.of(7)), [7]));
   const stuck = client.send(Uint8Array.of(7));
   live(primary, 3);
-  assert.deepEqual(tagged(standby.heard(), ACTION), framed(input(stuck)));
+  assert.deepEqual(tagged(standby.heard(), INPUT), framed(input(stuck)));
 });
 
 test("no turn is late during a pause", (t) => {
@@ -180,4 +180,15 @@ test("a turn that only the standby has brought frees no room at the first edge",
   assert.deepEqual(primary.heard(), []);
   primary.turns(log.turns.at(-2)!);
   assert.deepEqual(primary.heard(), framed(input(seqs.at(-1)!)));
+});
+
+test("an input does not overtake a report by way of the standby", (t) => {
+  const { client, live, log, play, primary, standby } = withStandby(t);
+  live(primary, 10);
+  play();
+  const turn = Math.floor((log.turns.length - 1) / 10) * 10;
+  const stuck = client.send(Uint8Array.of(7));
+  live(primary, 3);
+  const report: ClientMessage = { kind: "report", turn, hash: BigInt(turn + 1) };
+  assert.deepEqual(tagged(standby.heard(), ACTION).slice(-2), framed(report, input(stuck)));
 });

@@ -37,6 +37,16 @@ interface Pending {
   unhedgedSince: number | null;
 }
 
+type Report = Action & { kind: "report" | "vouch" };
+
+interface QueuedReport {
+  action: Report;
+  due: number;
+  sentAt: number | null;
+  /** Whether the standby has been sent a copy too. */
+  isHedged: boolean;
+}
+
 /** A standing statement by the player, which is sent again on every new connection. */
 type Intent = "ready" | "want_pause" | "outcome" | "finish" | "leave";
 
@@ -51,7 +61,7 @@ export class Outbox {
   private retryAt: number | null = null;
   private lastTurnAt = 0;
   private flowingSince = 0;
-  private reports: { action: Action; due: number; sentAt: number | null }[] = [];
+  private reports: QueuedReport[] = [];
   private readonly intents = new Map<Intent, { action: ClientMessage; sent: boolean }>();
 
   constructor(private readonly notify: Notify) {}
@@ -86,8 +96,9 @@ export class Outbox {
   }
 
   /** Queues a report. It is sent with the next input, which saves a packet, or else at `due`. */
-  pushReport(action: Action, due: number): void {
-    if (this.reports.push({ action, due, sentAt: null }) > REPORTS_MAX) this.reports.shift();
+  pushReport(action: Report, due: number): void {
+    this.reports.push({ action, due, sentAt: null, isHedged: false });
+    if (this.reports.length > REPORTS_MAX) this.reports.shift();
   }
 
   setIntent(action: ClientMessage & { kind: Intent }): void {
@@ -109,7 +120,8 @@ export class Outbox {
   rewind(): void {
     [this.retryAt, this.savedAhead] = [null, []];
     for (const input of this.inputs) input.state = "unsent";
-    for (const report of this.reports) [report.due, report.sentAt] = [0, null];
+    for (const report of this.reports)
+      [report.due, report.sentAt, report.isHedged] = [0, null, false];
     for (const intent of this.intents.values()) intent.sent = false;
   }
 
@@ -179,8 +191,18 @@ export class Outbox {
     }
   }
 
-  /** Sends the standby a copy of each input that only the first connection has. */
+  /**
+   * Sends the standby a copy of each input that only the first connection has. The recent reports
+   * go first, or a player whose inputs all took this path could diverge without being flagged.
+   */
   hedgeInputs(send: Send): void {
+    if (this.oldestUnhedgedSentAt === Infinity) return;
+    for (const report of this.reports) {
+      if (report.sentAt === null || report.isHedged) continue;
+      const { turn, hash } = report.action.kind === "vouch" ? report.action.claim : report.action;
+      send({ kind: "report", turn, hash });
+      report.isHedged = true;
+    }
     for (const input of this.inputs.filter((input) => input.unhedgedSince !== null)) {
       send({ kind: "input", seq: input.seq, payload: input.payload });
       input.unhedgedSince = null;

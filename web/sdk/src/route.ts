@@ -95,6 +95,8 @@ export class Route {
   private edges: Candidate[] = [];
   private nextEdge = 0;
   private wasDisplaced = false;
+  /** How long the next attempt will run alone. */
+  private staggerMs = STAGGER_MS;
   private nextDial = 0;
   /**
    * The times at which attempts were abandoned after sending `hello`. Each of those messages may
@@ -225,7 +227,7 @@ export class Route {
     const times = { dialed: now, helloSent: now, heard: now, expires: now + ATTEMPT_TIMEOUT_MS };
     const conn = { ...open, ...times, start: null, leaving: false, wasStandby: false };
     this.attempts.push(conn);
-    this.nextDial = now + STAGGER_MS;
+    [this.nextDial, this.staggerMs] = [now + this.staggerMs, STAGGER_MS];
     return conn;
   }
 
@@ -282,12 +284,13 @@ export class Route {
   }
 
   /**
-   * Makes the next attempt go to the edge that has just reported a displacement. When those repeat,
-   * the next edge in line is a slow one, and each `hello` abandoned there causes another.
+   * Makes the next attempt go to the edge that has just reported a displacement, and run alone.
+   * When those repeat, the leader is far away, and each `hello` that loses a race causes another.
    */
   private returnTo(node: number): void {
     const edge = this.edges.find((edge) => edge.node === node);
-    if (edge) [this.nextEdge, edge.notBefore] = [this.edges.indexOf(edge), 0];
+    if (!edge) return;
+    [this.nextEdge, edge.notBefore, this.staggerMs] = [this.edges.indexOf(edge), 0, ELECTION_MS];
   }
 
   /**
