@@ -151,6 +151,15 @@ mod sys {
             socket_option::set(socket, libc::SOL_SOCKET, forced, &(KERNEL_BUFFER as libc::c_int))
                 .ok();
         }
+        // Packets are never fragmented, so the kernel need not draw an IP id for each. They are small
+        // enough for any path. This fails harmlessly on a socket that takes only IPv6.
+        socket_option::set(
+            socket,
+            libc::IPPROTO_IP,
+            libc::IP_MTU_DISCOVER,
+            &libc::IP_PMTUDISC_PROBE,
+        )
+        .ok();
         socket.set_reuse_port(shared)
     }
 

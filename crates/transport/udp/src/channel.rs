@@ -18,9 +18,13 @@ const SILENCE_MAX: Duration = Duration::from_secs(15);
 /// How long a closed connection may go on delivering what was written to it.
 const LINGER_MAX: Duration = Duration::from_secs(30);
 
-/// A client that has sent nothing for this long sends an empty packet, so that neither a NAT nor
-/// the server forgets it.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(3);
+/// A client that has sent or heard nothing for this long asks for an acknowledgement, so that
+/// neither a NAT nor the server forgets it. A standby's pings come a little more often, and so make
+/// this unnecessary.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(6);
+
+/// How often a client asks again while it hears nothing.
+const KEEP_ALIVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// This many packets at the start ask for an immediate acknowledgement. They carry the hello and
 /// its answer, and no later turn would reveal their loss.
@@ -215,7 +219,10 @@ impl Channel {
             // The packet that completes the handshake may have been lost, so it is repeated until
             // the server has been heard.
             Side::Client if self.newest.0 == 0 => self.last_sent + self.sender.round_trip.timeout(),
-            Side::Client => self.last_sent + KEEP_ALIVE_AFTER,
+            Side::Client => {
+                let quiet_since = self.last_sent.min(self.newest.1);
+                (quiet_since + KEEP_ALIVE_AFTER).max(self.last_sent + KEEP_ALIVE_AGAIN_AFTER)
+            }
         }
     }
 
