@@ -5,11 +5,11 @@
 //! is reused after a restart, and replaying a handshake achieves nothing.
 
 use crate::wire::{
-    self, ConnectionId, Form, HandshakeRequest, HandshakeResponse, PACKET_MAX, Packet, Token,
+    self, ConnectionId, Form, HandshakeRequest, HandshakeResponse, PACKET_MAX, Packet, TAG_LEN,
+    Token,
 };
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
-use snow::{Builder, HandshakeState};
+use snow::{Builder, HandshakeState, StatelessTransportState};
 
 const PATTERN: &str = "Noise_NK_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"ironfield datagram 1";
@@ -70,8 +70,7 @@ pub fn respond(
 
 /// One connection's keys. A packet's number is its nonce, and is accepted once.
 pub struct Cipher {
-    sending: LessSafeKey,
-    receiving: LessSafeKey,
+    noise: StatelessTransportState,
     sent: u32,
     newest: u32,
     /// The replay window. Bit `n` is set once packet `newest - n` has been accepted.
@@ -89,14 +88,9 @@ pub enum Direction {
 pub type Scratch = [u8; PACKET_MAX];
 
 impl Cipher {
-    fn new(mut noise: HandshakeState) -> Option<Cipher> {
-        let (up, down) =
-            noise.is_handshake_finished().then(|| noise.dangerously_get_raw_split())?;
-        let (sending, receiving) = if noise.is_initiator() { (up, down) } else { (down, up) };
-        let key =
-            |bytes: [u8; 32]| UnboundKey::new(&AES_256_GCM, &bytes).ok().map(LessSafeKey::new);
-        let (sending, receiving) = (key(sending)?, key(receiving)?);
-        Some(Cipher { sending, receiving, sent: 0, newest: 0, accepted: 1 })
+    fn new(noise: HandshakeState) -> Option<Cipher> {
+        let noise = noise.into_stateless_transport_mode().ok()?;
+        Some(Cipher { noise, sent: 0, newest: 0, accepted: 1 })
     }
 
     pub fn next_number(&self) -> u32 {
@@ -120,10 +114,9 @@ impl Cipher {
         };
         header.put(out);
         let start = out.len();
-        out.extend_from_slice(plain);
-        let tag =
-            self.sending.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
-        out.extend_from_slice(tag.expect("a packet is far shorter than AES-GCM's limit").as_ref());
+        out.resize(start + plain.len() + TAG_LEN, 0);
+        let written = self.noise.write_message(number.into(), plain, &mut out[start..]);
+        written.expect("there is room for the message and its tag");
         true
     }
 
@@ -139,9 +132,7 @@ impl Cipher {
         if age.is_some_and(|age| self.accepted.checked_shr(age).is_none_or(|bits| bits & 1 == 1)) {
             return None;
         }
-        let to = &mut to[..ciphertext.len()];
-        to.copy_from_slice(ciphertext);
-        let len = self.receiving.open_in_place(nonce(number), Aad::empty(), to).ok()?.len();
+        let len = self.noise.read_message(number.into(), ciphertext, to).ok()?;
         if let Some(age) = age {
             self.accepted |= 1 << age;
         } else {
@@ -154,13 +145,6 @@ impl Cipher {
     pub fn newest(&self) -> u32 {
         self.newest
     }
-}
-
-/// Noise's nonce for AES-GCM: four zeros, and then the packet's number in eight big-endian bytes.
-fn nonce(number: u32) -> Nonce {
-    let mut bytes = [0; 12];
-    bytes[8..].copy_from_slice(&number.to_be_bytes());
-    Nonce::assume_unique_for_key(bytes)
 }
 
 #[cfg(test)]

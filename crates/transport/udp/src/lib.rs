@@ -7,6 +7,7 @@
 //! [`Client`] and [`Server`] do no I/O and read no clock. They do draw keys from the system's
 //! random source, which changes the bytes of a packet but never its size or its timing.
 
+#![forbid(unsafe_code)]
 #![deny(missing_docs)]
 
 mod channel;

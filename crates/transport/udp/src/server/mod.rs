@@ -170,7 +170,6 @@ impl Server {
     /// all, [`Event::Ready`] follows when there is room.
     pub fn write(&mut self, handle: Handle, bytes: &[u8]) -> usize {
         let connection = &mut self.connections[handle.0];
-        prefetch(connection);
         let taken = connection.channel.write(bytes);
         connection.wants_room |= taken < bytes.len();
         self.queue_to_send(handle.0);
@@ -274,15 +273,4 @@ impl Server {
 
 fn hints(secrets: &[[u8; 32]]) -> Vec<KeyHint> {
     secrets.iter().map(|secret| wire::prefix(&cipher::public_key(secret))).collect()
-}
-
-/// Starts loading a connection into the processor's cache. Its packet is made a few dozen writes later.
-fn prefetch(connection: &Connection) {
-    #[cfg(target_arch = "x86_64")]
-    for offset in (0..size_of::<Connection>()).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        let line = std::ptr::from_ref(connection).cast::<i8>().wrapping_add(offset);
-        // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line) };
-    }
 }
