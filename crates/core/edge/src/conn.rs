@@ -114,10 +114,9 @@ impl Conn {
     }
 
     pub fn rates(&self) -> Rates {
-        match self.state {
-            ConnState::Admitted(Client { role: Role::Player(_), .. }) | ConnState::Standby(_) => {
-                Rates::PLAYER
-            }
+        match &self.state {
+            ConnState::Admitted(Client { role: Role::Player(_), .. }) => Rates::PLAYER,
+            ConnState::Standby(standby) if standby.is_a_players() => Rates::PLAYER,
             _ => Rates::OTHER,
         }
     }

@@ -36,6 +36,13 @@ pub struct Standby {
     active: Option<Box<Active>>,
 }
 
+impl Standby {
+    /// Whether its ticket is for a seat. A spectator's standby has a spectator's rate and priority.
+    pub fn is_a_players(&self) -> bool {
+        matches!(self.grant, Grant::Seat(_))
+    }
+}
+
 /// What a standby has only while it is on its match's feed.
 struct Active {
     feed: FeedKey,

@@ -80,7 +80,8 @@ impl Edge {
                 return self.gate.queue_read(now, id, &mut self.scheduler);
             }
             ConnState::Admitted(client) => client.role.read_class(),
-            ConnState::Standby(_) => Class::Input,
+            ConnState::Standby(standby) if standby.is_a_players() => Class::Input,
+            ConnState::Standby(_) => Class::Spectator,
             ConnState::Closing | ConnState::Lingering { .. } => Class::Replay,
         };
         self.scheduler.push(class, Work::Read(id), now);

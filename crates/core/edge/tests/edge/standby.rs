@@ -99,6 +99,26 @@ fn a_spectators_standby_cannot_fetch_its_way_past_the_delay() {
     );
 }
 
+/// Spectators' tickets are easy to come by, so they must not buy a player's share of the edge.
+#[test]
+fn a_spectators_standby_may_send_no_more_than_a_spectator() {
+    let mut rig = Rig::new();
+    let clients = [standby(&mut rig, Grant::View { serial: 1 }), standby(&mut rig, seat(0))];
+    for client in clients {
+        (0..100).for_each(|token| rig.says(client, &ClientMessage::Ping { token }));
+    }
+    assert_eq!(clients.map(|it| rig.is_read(it)), [false, true]);
+}
+
+#[test]
+fn a_spectators_standby_is_read_after_the_players() {
+    let mut rig = Rig::new();
+    let spectator = standby(&mut rig, Grant::View { serial: 1 });
+    let player = standby(&mut rig, seat(0));
+    [spectator, player].into_iter().for_each(|it| rig.edge.readable(rig.now, ConnId(it)));
+    assert_eq!(rig.edge.next_task(rig.now, &mut Vec::new()), Some(Task::Read(ConnId(player))));
+}
+
 #[test]
 fn a_ticket_is_good_for_one_standby_at_a_time() {
     let mut rig = Rig::new();
