@@ -49,14 +49,17 @@ fn a_key_group_that_outlives_its_founder_is_not_founded_again() {
 #[test]
 fn a_key_group_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
     cov_mark::check!(overtaken_key_group_dropped);
-    sweep(4, 30, |cell, _| {
-        let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
-        cell.matches = (0..20).map(created).collect();
-        // The others found a key group without this anchor only once its loss is accepted.
-        let taken_for_lost = fault(1500, Fault::AcceptLoss, FOUNDER, 0);
-        cell.faults = vec![fault(99, Fault::IsolateFromServers, FOUNDER, 5000), taken_for_lost];
-        (cell.sync_time, cell.heal_at) = (ms(15), ms(5500));
-    });
+    // The others found a key group without this anchor only once its loss is accepted. Otherwise
+    // they must wait for it.
+    for taken_for_lost in [None, Some(fault(1500, Fault::AcceptLoss, FOUNDER, 0))] {
+        sweep(4, 30, |cell, _| {
+            let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
+            cell.matches = (0..20).map(created).collect();
+            cell.faults = vec![fault(99, Fault::IsolateFromServers, FOUNDER, 5000)];
+            cell.faults.extend(taken_for_lost);
+            (cell.sync_time, cell.heal_at) = (ms(15), ms(5500));
+        });
+    }
 }
 
 #[test]
