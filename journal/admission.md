@@ -24,8 +24,44 @@ full of spectators still takes matches.
 
 ## A wrong guess
 
-At first only a group's leader reported it. In one of the first three runs below, the cell admitted 500 more
+At first only a group's leader reported it. In one of the first two runs of the workload below, the cell admitted 500 more
 spectators in the second after the isolated host came back. That host had not yet heard its peers, so it took itself
 for the coordinator of an empty cell. Every replica now reports its group, so a host that hears nobody still knows
 of its own share, and goes by the limits that it last heard.
 
+## Measured
+
+The review's case at a tenth of its size: three hosts that take 1,812 clients each are offered 2,800 players and
+1,300 spectators over TCP, and one is cut off for 15 s. The runs alternated between a build with admission taken out
+and one with it. Both were development builds, with their data in memory, on a machine with a load average of 28 to
+54 on 32 cores.
+
+```sh
+ironfield league workloads/overfull.toml --out out --host-flag=--connections-max=1870
+```
+
+| | Without | With |
+|---|---|---|
+| Spectators admitted | 1,300 | 278 |
+| Players' gap p99, ms | 1,812, 1,308, 2,403 | 512, 504, 489 |
+| Players' longest gap, ms | 2,313, 1,802, 2,403 | 513, 512, 495 |
+| Worst spectator in the history | 13 to 15 s behind | Within P8 (failover within 2 s) |
+| Promises broken | P8 in every run | None |
+
+Three earlier runs with admission had a low priority, while the machine was also compiling and testing. They broke
+P10 (keeps the rate) and P8, two of them P7 (refusals only in failover) too, and had gaps of 1.6 to 3.7 s. Two showed
+stalls well before the fault, as did the runs without admission beside them. One admitted 332 spectators instead of
+278, probably because hosts stopped waiting for a stalled coordinator.
+
+The full-size workloads were offered to real processes with default limits, as creates and passes without clients:
+
+| Cell | Promised | Could carry with a machine gone | Refused |
+|---|---|---|---|
+| 4 machines, 8 processes | 82,200 | 108,732 | 0, also with a machine dead |
+| 4 machines, 12 processes | 82,200 | 163,098 | 0, also with a machine dead |
+| 3 hosts and 4 gateways | 35,005 | 108,732 | 0 |
+| 5 hosts | 8,500 | 72,488 | 0 |
+| The review's 3 hosts | 33,000 | 36,244 | All 8,000 spectators |
+
+**What is not counted** is processor time and bandwidth. With UDP, a node's default limit of 200,000 clients is far
+above what it can serve, so admission protects such a cell only once an operator has set `connections_max`.
