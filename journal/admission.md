@@ -50,7 +50,7 @@ ironfield league workloads/overfull.toml --out out --host-flag=--connections-max
 
 Three earlier runs with admission had a low priority, while the machine was also compiling and testing. They broke
 P10 (keeps the rate) and P8, two of them P7 (refusals only in failover) too, and had gaps of 1.6 to 3.7 s. Two showed
-stalls well before the fault, as did the runs without admission beside them. One admitted 332 spectators instead of
+stalls well before the fault, as did one run without admission beside them. One admitted 332 spectators instead of
 278, probably because hosts stopped waiting for a stalled coordinator.
 
 The full-size workloads were offered to real processes with default limits, as creates and passes without clients:
