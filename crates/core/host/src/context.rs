@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
-use crate::leader::stagger::Stagger;
+use crate::leader::cohorts::Cohorts;
 use crate::leader::{Feeds, Pending};
 use crate::outbox::Outbox;
 use crate::storage::cache::Cache;
@@ -53,7 +53,7 @@ pub struct Context {
     pub pending: Pending,
     pub blocks: Cache<(MatchId, SegmentNumber), Block>,
     pub snapshots: Cache<(MatchId, TurnNumber), (SnapshotHeader, Bytes)>,
-    pub stagger: Stagger,
+    pub cohorts: Cohorts,
     pub stats: Stats,
     /// The total turns per second of all rooms that this host leads.
     pub turns_per_s: u32,
@@ -87,7 +87,7 @@ impl Context {
             pending: Pending::default(),
             blocks: Cache::new(BLOCK_CACHE_BYTES),
             snapshots: Cache::new(config.snapshot_cache_bytes),
-            stagger: Stagger::default(),
+            cohorts: Cohorts::new(config.cohort_seats_max),
             stats: Stats::default(),
             turns_per_s: 0,
             uploading: 0,

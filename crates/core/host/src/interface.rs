@@ -33,6 +33,9 @@ pub struct Config {
     pub seed: u64,
     /// The number of live rooms at which a group takes no more.
     pub rooms_per_group: usize,
+    /// Groups close their turns at the same instant, and so share syncs and messages, as long as
+    /// they have at most this many seats together.
+    pub cohort_seats_max: u32,
     /// No new match is placed on a host that holds this many replicas of rooms.
     pub rooms_max: usize,
     /// A host that has been silent this long, and a round trip, loses the groups that it leads.
@@ -69,6 +72,7 @@ impl Config {
             cell,
             seed,
             rooms_per_group: 100,
+            cohort_seats_max: 1500,
             rooms_max: 30_000,
             failure_timeout: Duration::from_millis(100),
             replace_after: Duration::from_secs(60),

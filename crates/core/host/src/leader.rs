@@ -2,6 +2,7 @@
 //! the next leader rebuilds it from the group's state and from what edges send again.
 
 mod calls;
+pub mod cohorts;
 mod feeds;
 mod handover;
 mod maintenance;
@@ -9,8 +10,8 @@ mod officials;
 mod opening;
 pub mod pace;
 mod pending;
+mod queued_actions;
 mod room_effects;
-pub mod stagger;
 
 pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
 pub use handover::HandoverBackoff;
@@ -19,8 +20,8 @@ pub use pending::{Pending, Purpose, page_read};
 use crate::context::Context;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State};
+use crate::leader::cohorts::Load;
 use crate::leader::pace::{Closings, Pace};
-use crate::leader::stagger::Load;
 use crate::raft::consensus::Consensus;
 use crate::wire::PeerMessage;
 use calls::Waiters;
@@ -28,8 +29,9 @@ use feeds::Subscribers;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
-use ironfield_protocol::{MatchId, NodeId, Seat, Time};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat, Time};
 use maintenance::{Maintenance, Retirement};
+use queued_actions::QueuedActions;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -51,6 +53,7 @@ pub struct Leader {
     waiters: Waiters,
     /// The entries that revoke a seat's passes and are not yet saved.
     revocations: VecDeque<(u64, Slot, Seat)>,
+    queued: QueuedActions,
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     reserved: BTreeMap<MatchId, Time>,
     maintenance: Maintenance,
@@ -100,6 +103,7 @@ impl Leader {
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),
             revocations: VecDeque::new(),
+            queued: QueuedActions::default(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
             is_opening: false,
@@ -221,6 +225,7 @@ impl Leading<'_> {
         if self.leader.deadline(self.consensus, self.cx) > now {
             return;
         }
+        self.take_queued_actions();
         let mut due_rates = 0u64;
         for (hz, pace) in self.leader.paces.iter_mut().filter(|(_, pace)| pace.due() <= now) {
             self.cx.stats.time_lost_us += pace.closed(now).as_micros() as u64;
@@ -228,7 +233,7 @@ impl Leading<'_> {
         }
 
         let mut records = Vec::with_capacity(64 * self.state.len());
-        let mut rooms_by_rate = [0; u64::BITS as usize];
+        let mut load_by_rate = [Load::default(); u64::BITS as usize];
         for (slot, hosted) in self.state.rooms() {
             let turn_hz = hosted.room.spec().turn_hz;
             if due_rates & 1 << turn_hz != 0
@@ -238,7 +243,9 @@ impl Leading<'_> {
             {
                 command::put_record(&mut records, slot, |out| sequencer.close(now, unix_s, out));
                 self.perform_room_effects(slot);
-                rooms_by_rate[usize::from(turn_hz)] += 1;
+                let load = &mut load_by_rate[usize::from(turn_hz)];
+                load.rooms += 1;
+                load.seats += u32::from(hosted.room.spec().seats);
             }
         }
         if !records.is_empty() {
@@ -248,11 +255,22 @@ impl Leading<'_> {
             self.leader.unsaved.push_back((index.expect("a leader that may propose"), now));
         }
         for (&turn_hz, pace) in &mut self.leader.paces {
-            if let rooms @ 1.. = rooms_by_rate[usize::from(turn_hz)] {
-                let load = Load { turn_hz, rooms, host_turns_per_s: self.cx.turns_per_s };
-                self.cx.stagger.book(now, pace, load);
+            let load = load_by_rate[usize::from(turn_hz)];
+            if load.rooms > 0 {
+                self.cx.cohorts.book(turn_hz, pace, load, self.cx.turns_per_s);
             }
         }
+    }
+
+    /// Where in the period a new schedule for rooms like this one starts. It joins a cohort that has
+    /// room for a whole group of them, or else starts its own at a random time.
+    fn start_of_schedule(&mut self, spec: &MatchSpec) -> Time {
+        let cx = &mut *self.cx;
+        let rooms = u32::try_from(cx.config.rooms_per_group).unwrap_or(u32::MAX);
+        let random = cx.now + spec.period() * cx.rng.u32(..1000) / 1000;
+        cx.cohorts
+            .vacancy(cx.now, spec.turn_hz, rooms.saturating_mul(spec.seats.into()))
+            .unwrap_or(random)
     }
 
     /// Acts on an entry that has just been applied, and answers the calls that waited for it.
@@ -264,10 +282,8 @@ impl Leading<'_> {
         match *outcome {
             Outcome::Grown(slot) => {
                 if let Some(hosted) = self.state.get(slot) {
-                    // A new schedule starts at a random point in the period, so that groups do not
-                    // all close at once.
-                    let phase = hosted.room.spec().period() * self.cx.rng.u32(..1000) / 1000;
-                    self.leader.take_on(slot, hosted, self.cx.now + phase, self.cx);
+                    let start = self.start_of_schedule(hosted.room.spec());
+                    self.leader.take_on(slot, hosted, start, self.cx);
                 }
             }
             Outcome::Released(slot) => {

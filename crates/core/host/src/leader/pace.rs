@@ -20,6 +20,7 @@ const SLOWER_BY_ONE_IN: u32 = 4000;
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     period: Duration,
+    was_due: Time,
     due: Time,
 }
 
@@ -27,11 +28,21 @@ impl Pace {
     /// A grid for rooms whose last turn closed no later than `last_close`, on any leader.
     pub fn after(last_close: Time, now: Time, period: Duration) -> Pace {
         let period = period + period / SLOWER_BY_ONE_IN;
-        Pace { period, due: now.max(last_close + period) }
+        Pace { period, was_due: last_close, due: now.max(last_close + period) }
     }
 
     pub fn due(&self) -> Time {
         self.due
+    }
+
+    /// When the last turn was due.
+    pub fn was_due(&self) -> Time {
+        self.was_due
+    }
+
+    /// The time from one turn to the next, when neither is late.
+    pub fn period(&self) -> Duration {
+        self.period
     }
 
     /// Records that a turn closed at `now`, and returns by how much that moved the grid. The clock
@@ -39,6 +50,7 @@ impl Pace {
     pub fn closed(&mut self, now: Time) -> Duration {
         assert!(now >= self.due, "a turn closed early");
         let lost = (now - self.due).saturating_sub(SLACK);
+        self.was_due = self.due;
         self.due += lost + self.period;
         lost
     }

@@ -36,6 +36,8 @@ pub struct Cell {
     pub stalled: BTreeSet<NodeId>,
     held: Vec<(NodeId, Effect)>,
     pub archive_is_down: bool,
+    /// Changes the settings of every host that starts from now on.
+    pub configure: Option<fn(&mut Config)>,
     /// Each turn that reached the edge, and when it first did.
     pub turns: Vec<(Time, Vec<u8>)>,
     /// Each relayed turn, and when it came.
@@ -57,7 +59,11 @@ pub struct Cell {
 
 impl Cell {
     pub fn new(hosts: u32) -> Cell {
-        let mut cell = Cell::default();
+        Cell::configured(hosts, |_| {})
+    }
+
+    pub fn configured(hosts: u32, configure: fn(&mut Config)) -> Cell {
+        let mut cell = Cell { configure: Some(configure), ..Cell::default() };
         cell.disks.extend((1..=hosts).map(|id| (NodeId(id), Disk::default())));
         (1..=hosts).for_each(|id| cell.start(NodeId(id)));
         cell.run_ms(1000);
@@ -74,7 +80,7 @@ impl Cell {
             *number = 0;
         }
         disk.segments.keys().for_each(|&segment| restored.segment(segment));
-        let config = Config {
+        let mut config = Config {
             compact_every: Duration::from_secs(2),
             match_bytes_max: MATCH_BYTES_MAX as u64,
             replace_after: Duration::from_secs(30),
@@ -82,6 +88,7 @@ impl Cell {
             avoid_leading: self.avoid_leading.contains(&id),
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
+        self.configure.inspect(|configure| configure(&mut config));
         let mut host = Host::new(config, restored, self.now);
         let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
@@ -111,6 +118,11 @@ impl Cell {
 
     pub fn stats(&self, id: NodeId) -> Stats {
         self.hosts[&id].stats()
+    }
+
+    /// How many committed entries that host has yet to apply.
+    pub fn unapplied(&self, id: NodeId) -> u64 {
+        self.hosts[&id].active_replicas().map(|it| it.log.hard_state.commit - it.applied).sum()
     }
 
     pub fn call(&mut self, host: NodeId, call: Call) -> Result<Reply, Refusal> {

@@ -3,6 +3,7 @@
 mod anchors;
 mod answers;
 mod cell;
+mod costs;
 mod damage;
 mod decisions;
 mod disbanding;

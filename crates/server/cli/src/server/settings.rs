@@ -138,6 +138,7 @@ impl NodeArgs {
 impl ReplicaArgs {
     pub fn replica(&self, node: &NodeArgs) -> ironfield_core_host::Config {
         let mut config = ironfield_core_host::Config::new(node.id, node.cell, 0);
+        set(&mut config.cohort_seats_max, self.cohort_seats);
         set(&mut config.rooms_per_group, self.rooms_per_group.map(|count| count as usize));
         set(&mut config.rooms_max, self.rooms_max.map(|count| count as usize));
         set(&mut config.failure_timeout, self.failure_timeout_ms);

@@ -1,0 +1,119 @@
+//! Arranging a host's groups over the period, in *cohorts* that close their turns together.
+//!
+//! Closing an entry has a fixed cost: three syncs, and the messages and wake-ups between them.
+//! Groups that close at the same instant pay it once. But their players are all due a turn at once,
+//! and the last of them waits while an edge serves the rest. So a cohort is limited by its seats,
+//! and cohorts are kept apart.
+//!
+//! A cohort is nothing more than groups whose schedules are equal, and it has no fixed place in the
+//! period. When the host is late, all its groups slip by the same amount and stay together, so a
+//! slip costs no more than it would cost a group alone.
+//!
+//! A schedule can only be moved later, because of P9 (never faster), and that costs its matches
+//! time. So after each close a group books its next one here, and is put off only in two cases:
+//!
+//! - Its time is taken, as after a stall that made every group due at once. It gives way quickly,
+//!   since players are waiting too long until it has.
+//! - Its cohort would fit into the next. It drifts there very slowly, since that only saves CPU.
+
+use crate::leader::pace::Pace;
+use ironfield_protocol::Time;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Roughly how long an edge takes to send one room's turn to its players.
+const SEND_TIME_PER_ROOM: Duration = Duration::from_micros(50);
+
+/// The most of each second that a host's cohorts reserve together. The rest lets one group move
+/// without pushing every other.
+const RESERVED_PER_S_MAX: Duration = Duration::from_millis(800);
+
+/// A group gives way by at most one part in this many of its period at each turn. P10 (keeps the
+/// rate) allows one in twenty.
+const GIVES_WAY_ONE_IN: u32 = 25;
+
+/// A cohort drifts by one part in this many of its period at each turn, so gathering never costs a
+/// match more than 0.1% of its turns.
+const DRIFTS_ONE_IN: u32 = 1000;
+
+/// The cohorts of one host.
+pub struct Cohorts {
+    /// For each rate, the cohorts by the time of their next close. Rates are kept apart because
+    /// schedules of two rates cannot avoid each other, and would lose time for ever in trying.
+    by_rate: BTreeMap<u8, BTreeMap<Time, Cohort>>,
+    seats_max: u32,
+}
+
+/// The groups that have booked the same time for their next close.
+#[derive(Clone, Copy, Default)]
+struct Cohort {
+    seats: u32,
+    /// How long after the close the edges are expected to be busy with its turns.
+    send_time: Duration,
+    is_drifting: bool,
+}
+
+/// The turns that a group has just closed at one rate.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    pub rooms: u32,
+    pub seats: u32,
+}
+
+impl Cohorts {
+    /// No groups are gathered into a cohort of more than `seats_max`.
+    pub fn new(seats_max: u32) -> Cohorts {
+        Cohorts { by_rate: BTreeMap::new(), seats_max }
+    }
+
+    /// The next close of the fullest cohort that has room for `seats` more. A new schedule can start
+    /// there at no cost.
+    pub fn vacancy(&self, now: Time, turn_hz: u8, seats: u32) -> Option<Time> {
+        let upcoming = self.by_rate.get(&turn_hz)?.range(now..);
+        let with_room =
+            upcoming.filter(|(_, cohort)| cohort.seats.saturating_add(seats) <= self.seats_max);
+        with_room.max_by_key(|(_, cohort)| cohort.seats).map(|(&due, _)| due)
+    }
+
+    /// Books the next close of a schedule that has just closed a turn, and puts it off if it should
+    /// move. `host_turns_per_s` counts all the rooms that this host leads.
+    pub fn book(&mut self, turn_hz: u8, pace: &mut Pace, load: Load, host_turns_per_s: u32) {
+        let cohorts = self.by_rate.entry(turn_hz).or_default();
+        let (was_due, period, seats_max) = (pace.was_due(), pace.period(), self.seats_max);
+        while cohorts.first_key_value().is_some_and(|(&due, _)| due < was_due) {
+            cohorts.pop_first();
+        }
+        // Every group of a cohort sees the same past bookings, so they all decide alike.
+        let own = cohorts.get(&was_due).copied().unwrap_or_default();
+        let own_seats = own.seats.max(load.seats);
+        let fits = |other: &Cohort| other.seats + own_seats <= seats_max;
+        let mut later = cohorts.range(was_due..).filter(|(due, _)| **due > was_due);
+        // No cohort sets out after one that is drifting, or they could all chase each other for ever.
+        let target = later.next().filter(|&(&due, next)| {
+            due < was_due + period && fits(next) && (own.is_drifting || !next.is_drifting)
+        });
+        let goal = target.map_or(pace.due(), |(&due, _)| due + period);
+        let wanted = goal.clamp(pace.due(), pace.due() + period / DRIFTS_ONE_IN);
+
+        let in_the_way = cohorts.range(..=wanted).next_back().filter(|&(&due, other)| {
+            let may_share =
+                if due == wanted { other.seats + load.seats <= seats_max } else { fits(other) };
+            wanted < due + other.send_time && !may_share
+        });
+        match in_the_way {
+            Some((&due, other)) => {
+                pace.put_off((due + other.send_time).min(pace.due() + period / GIVES_WAY_ONE_IN));
+            }
+            None => pace.put_off(wanted),
+        }
+
+        let per_room = SEND_TIME_PER_ROOM.min(RESERVED_PER_S_MAX / host_turns_per_s.max(1));
+        let cohort = cohorts.entry(pace.due()).or_default();
+        cohort.seats += load.seats;
+        cohort.send_time += per_room * load.rooms;
+        cohort.is_drifting |= pace.due() < goal;
+    }
+}
+
+#[cfg(test)]
+mod tests;
