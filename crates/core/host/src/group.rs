@@ -30,10 +30,6 @@ use std::collections::VecDeque;
 /// replica that is catching up does not delay the turns of other groups.
 const APPLY_BYTES_MAX: usize = 128 << 10;
 
-/// A follower applies its turns once it has this many entries of them. The fewer, the less it has
-/// left to do when it must take over.
-const DEFERRED_ENTRIES_MAX: usize = 10;
-
 /// This host's active replica of one group.
 pub struct Group {
     pub consensus: Consensus,
@@ -86,11 +82,6 @@ impl Group {
         self.leader.as_deref()
     }
 
-    /// The index of the last entry that is reflected in `state`.
-    pub fn applied(&self) -> u64 {
-        self.applied.index
-    }
-
     /// Whether nothing is known to have been committed since the group's founding.
     pub fn is_being_founded(&self) -> bool {
         self.consensus.committed() == Position::FOUNDING.index
@@ -138,7 +129,7 @@ impl Group {
 
     /// The time at which [`tick`](Self::tick) next has something to do.
     pub fn deadline(&self, cx: &Context) -> Time {
-        if self.can_apply() && !self.defers_applying() {
+        if self.can_apply() {
             return cx.now;
         }
         let leader =
@@ -183,19 +174,6 @@ impl Group {
         }
     }
 
-    /// Whether the committed entries can be left until there are more of them. Nobody waits for a
-    /// follower's turns unless it relays them, and applying several at once brings each room into
-    /// the processor's cache once for them all.
-    fn defers_applying(&self) -> bool {
-        let (consensus, applied) = (&self.consensus, self.applied.index);
-        let follows = consensus.leader().is_some() && !consensus.is_leader();
-        let count = (consensus.committed() - applied) as usize;
-        follows
-            && self.relays.is_empty()
-            && count < DEFERRED_ENTRIES_MAX
-            && consensus.log().after(applied).take(count).all(holds_only_turns)
-    }
-
     fn can_apply(&self) -> bool {
         self.applied.index < self.consensus.committed() && !self.compaction.is_backed_up()
     }
@@ -205,9 +183,6 @@ impl Group {
     /// it.
     fn apply(&mut self, cx: &mut Context) -> Result<(), FormatError> {
         let mut bytes = 0;
-        if self.defers_applying() {
-            return Ok(());
-        }
         while self.can_apply() && bytes < APPLY_BYTES_MAX {
             let entry = self.consensus.log().get(self.applied.index + 1).cloned();
             let Entry { at, body } = entry.expect("committed entries are in the log");
@@ -285,10 +260,6 @@ impl Group {
             waiting_for: self.leader().map_or(Vec::new(), |_| consensus.stragglers(cx).collect()),
         }
     }
-}
-
-fn holds_only_turns(entry: &Entry) -> bool {
-    matches!(&entry.body, Body::Command(command) if matches!(wire::decode(command), Ok(Command::Records(_))))
 }
 
 /// Decodes the group's state from a checkpoint, for a build that speaks formats up to `newest`.

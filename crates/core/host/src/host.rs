@@ -225,7 +225,6 @@ impl Host {
             group: group.consensus.group,
             leads: group.consensus.is_leader(),
             log: group.consensus.log(),
-            applied: group.applied(),
         })
     }
 

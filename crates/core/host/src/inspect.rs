@@ -15,8 +15,6 @@ pub struct ActiveReplica<'a> {
     pub group: GroupId,
     pub leads: bool,
     pub log: &'a Log,
-    /// The index of the last entry that it has applied.
-    pub applied: u64,
 }
 
 /// The Raft message in one frame between hosts, if that is what it holds.

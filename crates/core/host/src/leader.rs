@@ -10,7 +10,6 @@ mod officials;
 mod opening;
 pub mod pace;
 mod pending;
-mod queued_actions;
 mod room_effects;
 
 pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
@@ -31,7 +30,6 @@ use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat, Time};
 use maintenance::{Maintenance, Retirement};
-use queued_actions::QueuedActions;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -53,7 +51,6 @@ pub struct Leader {
     waiters: Waiters,
     /// The entries that revoke a seat's passes and are not yet saved.
     revocations: VecDeque<(u64, Slot, Seat)>,
-    queued: QueuedActions,
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     reserved: BTreeMap<MatchId, Time>,
     maintenance: Maintenance,
@@ -103,7 +100,6 @@ impl Leader {
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),
             revocations: VecDeque::new(),
-            queued: QueuedActions::default(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
             is_opening: false,
@@ -225,7 +221,6 @@ impl Leading<'_> {
         if self.leader.deadline(self.consensus, self.cx) > now {
             return;
         }
-        self.take_queued_actions();
         let mut due_rates = 0u64;
         for (hz, pace) in self.leader.paces.iter_mut().filter(|(_, pace)| pace.due() <= now) {
             self.cx.stats.time_lost_us += pace.closed(now).as_micros() as u64;

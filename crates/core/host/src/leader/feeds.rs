@@ -8,6 +8,7 @@ use crate::group::command::Slot;
 use crate::group::history::{self, Found, History};
 use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
+use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
@@ -214,13 +215,6 @@ impl Leading<'_> {
     /// Handles an edge's message about a feed that is open.
     pub fn on_feed(&mut self, edge: EdgeId, id: FeedId, slot: Slot, message: ToHost) {
         let (feed, now) = (Feed { edge, id }, self.cx.now);
-        if let ToHost::Act { seat, action, .. } = message
-            && self.leader.queued.push(feed, slot, seat, action)
-        {
-            return;
-        }
-        // This message must not overtake them: it may give their seat to another connection.
-        self.take_queued_actions();
         let Some(hosted) = self.state.get(slot) else { return };
         let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
         else {
@@ -229,6 +223,9 @@ impl Leading<'_> {
         match message {
             ToHost::Act { seat, action, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.act(now, seat, action);
+                if matches!(action, Action::Input { .. } | Action::Report { .. }) {
+                    return;
+                }
             }
             ToHost::Outcome { seat, outcome, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.report_outcome(seat, outcome);

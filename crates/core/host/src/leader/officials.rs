@@ -28,8 +28,6 @@ impl Leading<'_> {
         if !self.consensus.can_propose() {
             return Err(Refusal::NotLeader { hint: None });
         }
-        // The order must not overtake inputs that arrived before it.
-        self.take_queued_actions();
         let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
         else {
             return Err(refusal(OrderError::NotStarted));

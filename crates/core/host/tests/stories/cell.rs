@@ -120,11 +120,6 @@ impl Cell {
         self.hosts[&id].stats()
     }
 
-    /// How many committed entries that host has yet to apply.
-    pub fn unapplied(&self, id: NodeId) -> u64 {
-        self.hosts[&id].active_replicas().map(|it| it.log.hard_state.commit - it.applied).sum()
-    }
-
     pub fn call(&mut self, host: NodeId, call: Call) -> Result<Reply, Refusal> {
         self.give(host, Input::Call(CallId(0), call));
         self.next_reply()

@@ -3,7 +3,7 @@
 mod anchors;
 mod answers;
 mod cell;
-mod costs;
+mod cohorts;
 mod damage;
 mod decisions;
 mod disbanding;
