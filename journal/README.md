@@ -70,6 +70,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 |---|---|
 | [baseline](baseline.md) | The first measured version, with which later ones are compared. |
 | [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
+| [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
 | [build](build.md) | One quick build for trying Ironfield, and one for production. |

@@ -55,8 +55,6 @@ pub struct Context {
     pub snapshots: Cache<(MatchId, TurnNumber), (SnapshotHeader, Bytes)>,
     pub cohorts: Cohorts,
     pub stats: Stats,
-    /// The total turns per second of all rooms that this host leads.
-    pub turns_per_s: u32,
     /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.
     pub uploading: u32,
     /// The groups whose logs are being copied from a peer right now.
@@ -89,7 +87,6 @@ impl Context {
             snapshots: Cache::new(config.snapshot_cache_bytes),
             cohorts: Cohorts::new(config.cohort_seats_max),
             stats: Stats::default(),
-            turns_per_s: 0,
             uploading: 0,
             transfers: BTreeSet::new(),
             next_handover: now,

@@ -252,7 +252,7 @@ impl Leading<'_> {
         for (&turn_hz, pace) in &mut self.leader.paces {
             let load = load_by_rate[usize::from(turn_hz)];
             if load.rooms > 0 {
-                self.cx.cohorts.book(turn_hz, pace, load, self.cx.turns_per_s);
+                self.cx.cohorts.book(turn_hz, pace, load);
             }
         }
     }

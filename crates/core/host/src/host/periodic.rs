@@ -98,7 +98,8 @@ impl Host {
                 groups_leaderless += u32::from(consensus.leader().is_none());
             }
         }
-        (self.cx.stats, self.cx.turns_per_s, self.cx.uploading) = (stats, turns_per_s, uploading);
+        (self.cx.stats, self.cx.uploading) = (stats, uploading);
+        self.cx.cohorts.set_host_load(turns_per_s);
 
         let status = Status {
             draining: self.cx.draining,

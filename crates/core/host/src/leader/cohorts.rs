@@ -3,7 +3,8 @@
 //! Closing an entry has a fixed cost: three syncs, and the messages and wake-ups between them.
 //! Groups that close at the same instant pay it once. But their players are all due a turn at once,
 //! and the last of them waits while an edge serves the rest. So a cohort is limited by its seats,
-//! and cohorts are kept apart.
+//! and cohorts are kept apart. A host with so many rooms that their turns fill the whole period has
+//! no idle time to trade, and keeps every group apart.
 //!
 //! A cohort is nothing more than groups whose schedules are equal, and it has no fixed place in the
 //! period. When the host is late, all its groups slip by the same amount and stay together, so a
@@ -42,6 +43,8 @@ pub struct Cohorts {
     /// schedules of two rates cannot avoid each other, and would lose time for ever in trying.
     by_rate: BTreeMap<u8, BTreeMap<Time, Cohort>>,
     seats_max: u32,
+    /// The turns a second of all the rooms that this host leads.
+    host_turns_per_s: u32,
 }
 
 /// The groups that have booked the same time for their next close.
@@ -63,7 +66,18 @@ pub struct Load {
 impl Cohorts {
     /// No groups are gathered into a cohort of more than `seats_max`.
     pub fn new(seats_max: u32) -> Cohorts {
-        Cohorts { by_rate: BTreeMap::new(), seats_max }
+        Cohorts { by_rate: BTreeMap::new(), seats_max, host_turns_per_s: 0 }
+    }
+
+    /// Sets the turns a second of all the rooms that this host leads.
+    pub fn set_host_load(&mut self, turns_per_s: u32) {
+        self.host_turns_per_s = turns_per_s;
+    }
+
+    /// The most seats that may close together at the host's present load.
+    fn capacity(&self) -> u32 {
+        let has_idle_time = SEND_TIME_PER_ROOM * self.host_turns_per_s <= RESERVED_PER_S_MAX;
+        if has_idle_time { self.seats_max } else { 0 }
     }
 
     /// The next close of the fullest cohort that has room for `seats` more. A new schedule can start
@@ -71,15 +85,15 @@ impl Cohorts {
     pub fn vacancy(&self, now: Time, turn_hz: u8, seats: u32) -> Option<Time> {
         let upcoming = self.by_rate.get(&turn_hz)?.range(now..);
         let with_room =
-            upcoming.filter(|(_, cohort)| cohort.seats.saturating_add(seats) <= self.seats_max);
+            upcoming.filter(|(_, cohort)| cohort.seats.saturating_add(seats) <= self.capacity());
         with_room.max_by_key(|(_, cohort)| cohort.seats).map(|(&due, _)| due)
     }
 
     /// Books the next close of a schedule that has just closed a turn, and puts it off if it should
-    /// move. `host_turns_per_s` counts all the rooms that this host leads.
-    pub fn book(&mut self, turn_hz: u8, pace: &mut Pace, load: Load, host_turns_per_s: u32) {
+    /// move.
+    pub fn book(&mut self, turn_hz: u8, pace: &mut Pace, load: Load) {
+        let (was_due, period, seats_max) = (pace.was_due(), pace.period(), self.capacity());
         let cohorts = self.by_rate.entry(turn_hz).or_default();
-        let (was_due, period, seats_max) = (pace.was_due(), pace.period(), self.seats_max);
         while cohorts.first_key_value().is_some_and(|(&due, _)| due < was_due) {
             cohorts.pop_first();
         }
@@ -107,7 +121,7 @@ impl Cohorts {
             None => pace.put_off(wanted),
         }
 
-        let per_room = SEND_TIME_PER_ROOM.min(RESERVED_PER_S_MAX / host_turns_per_s.max(1));
+        let per_room = SEND_TIME_PER_ROOM.min(RESERVED_PER_S_MAX / self.host_turns_per_s.max(1));
         let cohort = cohorts.entry(pace.due()).or_default();
         cohort.seats += load.seats;
         cohort.send_time += per_room * load.rooms;

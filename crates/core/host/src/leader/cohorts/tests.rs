@@ -33,6 +33,7 @@ impl Host {
     /// Runs for `seconds`, waking `late()` after each deadline. Returns the fewest turns of a group.
     fn run(&mut self, seconds: u64, mut late: impl FnMut() -> Duration) -> u32 {
         let turns_per_s = self.groups.iter().map(|group| GROUP.rooms * u32::from(group.0)).sum();
+        self.cohorts.set_host_load(turns_per_s);
         let until = self.now + ms(1000 * seconds);
         self.groups.iter_mut().for_each(|group| group.2 = 0);
         loop {
@@ -43,7 +44,7 @@ impl Host {
             }
             for (hz, pace, turns) in self.groups.iter_mut().filter(|it| it.1.due() <= self.now) {
                 pace.closed(self.now);
-                self.cohorts.book(*hz, pace, GROUP, turns_per_s);
+                self.cohorts.book(*hz, pace, GROUP);
                 *turns += 1;
             }
         }
@@ -62,17 +63,27 @@ impl Host {
 
 #[test]
 fn groups_that_a_stall_has_bunched_move_apart_in_full_cohorts_and_then_lose_no_time() {
-    let mut host = Host::new([(10, 0); 39]);
+    let mut host = Host::new([(10, 0); 15]);
     host.run(10, Duration::default);
-    assert_eq!(host.sizes(), [3; 13]);
-    assert!(host.cohorts().windows(2).all(|pair| pair[1].0 - pair[0].0 >= ms(6)));
+    assert_eq!(host.sizes(), [3; 5]);
+    assert!(host.cohorts().windows(2).all(|pair| pair[1].0 - pair[0].0 >= ms(15)));
+    assert!(host.run(400, Duration::default) >= 3998);
+}
+
+#[test]
+fn a_host_without_idle_time_spreads_its_groups_one_by_one() {
+    let mut host = Host::new([(10, 0); 40]);
+    host.run(10, Duration::default);
+    assert_eq!(host.sizes(), [1; 40]);
+    assert!(host.cohorts().windows(2).all(|pair| pair[1].0 - pair[0].0 >= ms(2)));
+    assert_eq!(host.cohorts.vacancy(host.now, 10, 1), None);
     assert!(host.run(400, Duration::default) >= 3998);
 }
 
 #[test]
 fn scattered_groups_gather_for_a_thousandth_of_their_turns_and_then_stop() {
     let mut rng = fastrand::Rng::with_seed(1);
-    for groups in (2..=30).cycle().take(87) {
+    for groups in (2..=16).cycle().take(90) {
         let spacing_us = 100_000 / groups;
         let starts = (0..groups).map(|n| (10, n * spacing_us + rng.u64(..spacing_us / 5)));
         let mut host = Host::new(starts.collect::<Vec<_>>());
