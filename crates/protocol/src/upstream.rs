@@ -29,7 +29,8 @@ pub const ELECTION_TIMEOUT: Duration =
 pub const RELAY_LEASE: Duration = Duration::from_millis(1500);
 
 /// The id of a feed. The edge chooses it, and never uses it twice on one connection, so a late
-/// answer cannot be taken for another match's.
+/// answer cannot be taken for another match's. Its ids rise across all of its connections, so a
+/// host can tell which of a player's two feeds is the newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FeedId(pub u64);
 

@@ -299,7 +299,11 @@ impl Leading<'_> {
             return;
         };
         let place = &mut subscribers.places[seat.index()];
-        let loser = if Some(epoch) < place.epoch {
+        // One epoch means one connection, whose edge has attached it through two feeds. The edge
+        // has given up the feed with the lower id, even if that one's `Attach` arrives last.
+        let is_overtaken = Some(epoch) == place.epoch
+            && place.holder.is_some_and(|current| holder.feed.id < current.feed.id);
+        let loser = if Some(epoch) < place.epoch || is_overtaken {
             Some(holder)
         } else {
             let first_seq = sequencer.attach(self.cx.now, seat);

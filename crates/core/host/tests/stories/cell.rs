@@ -46,6 +46,8 @@ pub struct Cell {
     pub closed: Vec<FeedId>,
     /// For each seat that was taken, whether it had input numbers left.
     pub attached: Vec<bool>,
+    /// The feeds that were told of a displaced connection, once for each time.
+    pub displaced: Vec<FeedId>,
     /// The feeds that were told of a revoked pass, once for each time.
     pub revoked: Vec<FeedId>,
     hosts: BTreeMap<NodeId, Host>,
@@ -261,6 +263,7 @@ impl Cell {
             }
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
             ToEdge::Attached { out_of_numbers, .. } => self.attached.push(!out_of_numbers),
+            ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
             _ => {}

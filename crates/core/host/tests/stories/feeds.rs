@@ -2,7 +2,7 @@
 
 use crate::cell::Cell;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
+use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, Seat};
 
 fn attach(feed: u64, seat: u8) -> ToHost<'static> {
@@ -46,4 +46,23 @@ fn an_edge_is_told_when_a_seat_has_used_its_last_input_number() {
         cell.run_ms(300);
     }
     assert_eq!(cell.attached, [true, true, false]);
+}
+
+/// An edge that gives up on its connection to the leader attaches its players again over a new
+/// one. What it sent over the old one may still arrive, before or afterwards.
+#[test]
+fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given_up() {
+    let (old, new) = (FeedId(1000), FeedId(1001));
+    for arrivals in [[old, new], [new, old]] {
+        let mut cell = Cell::new(3);
+        let (match_id, [leader, ..]) = cell.play();
+        let (seat, epoch) = (Seat(0), Some(Epoch { term: 1, count: 1 }));
+        let (urgency, generation) = (Urgency::Player, Default::default());
+        for feed in arrivals {
+            cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
+            cell.tell(leader, &ToHost::Attach { feed, seat, conn: 7, epoch, generation });
+            cell.run_ms(200);
+        }
+        assert_eq!(cell.displaced, [old]);
+    }
 }
