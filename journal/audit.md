@@ -210,7 +210,8 @@ promise if such a client counts as a spectator, whose word never counts; it can 
 ### Left open
 
 - Simulator seed 2000251625 flagged a late report too late, at 60 turns a second, just after the leader's segments had rotted.
-  That matches the limit that the guarantees admit, but it was not traced further.
+  That matches the limit that the guarantees admit, but it was not traced further. Followers now
+  [scan for a damaged leader](divergence.md#late-reports-and-a-damaged-leader).
 - A group whose every record is gone from every disk gets a 404, as the guarantees admit.
 - Of 4,500 fresh seeds at add4b35, seed 77200828 failed P7 (refusals only in failover). Five inputs of a flooding
   player were refused for a full window, and then lost. A copy sent through the standby may have overtaken them; it was not traced.

@@ -62,6 +62,23 @@ cache line and 5% in polling uploads that did not exist; both were moved. The sl
 two to three times the fastest, so trust the direction more than the size. An ordinary turn allocates
 nothing, and a test holds it to that.
 
+## Late reports and a damaged leader
+
+A scan reads every segment since the report's turn, and it used to wait until the leader had repaired them
+all. The simulator missed P17 (divergence flagged) that way at 60 turns a second, where 40 turns are 667 ms.
+Fetching 32 segments at once instead of 16 only moved the limit: in a match that was 90 s old, with about 70%
+of the leader's segments damaged, 2 runs of 120 still missed it. In the traced one the scan took 954 ms.
+
+| Option | Verdict |
+|---|---|
+| Fetch still more at once | Not built. The wait grows with the damage, and real repairs are limited to 32 MiB/s. |
+| Flag from the readable segments | Not built. It cannot help if the first report is in a damaged one. |
+| Have the followers run the scan | Chosen. It costs one round trip, however much is damaged. |
+
+A scan was already a pure function of a request and of segments that every replica has, so the change is two
+messages. They use the live channel, because the bulk channel is busy with the repair. Afterwards 360 runs
+of that script passed. A cell in format 1, or one with no sound follower, still waits for the repair.
+
 ## Wrong guesses
 
 - Reads were first limited to one in 2 s. At 30 turns a second a flag is due in 1.3 s, and the simulator
@@ -70,4 +87,4 @@ nothing, and a test holds it to that.
   for the new one's and lack the reports sealed in between. It is now repeated, not abandoned.
 - If the leader's own segments are damaged, a late report waits for their repair. They were found one read
   at a time, which missed the deadline at 60 turns a second; now the first failure probes the rest at once.
-  If no peer can supply them in time the flag is late, and nothing short of stopping the match would help.
+  We then took the remaining wait for unavoidable, which it was not: see the section above.

@@ -11,6 +11,7 @@ mod founding;
 mod goodbye;
 mod jobs;
 mod key_group;
+mod late_reports;
 mod lookup;
 mod losses;
 mod overview;

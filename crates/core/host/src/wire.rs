@@ -1,6 +1,5 @@
 //! The messages between the hosts of a cell.
 
-use crate::SegmentId;
 use crate::cell::Status;
 use crate::cell::contact::Probe;
 use crate::cell::decisions::Decisions;
@@ -12,8 +11,10 @@ use crate::recovery::damage::Extent;
 use crate::recovery::repair::Remains;
 use crate::recovery::restart::{Incarnation, Receipt};
 use crate::storage::segments::Lack;
+use crate::{LateReportsJob, SegmentId};
+use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::{Format, FormatError, Needs};
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::{GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,19 @@ pub enum PeerMessage<'a> {
     },
     /// The sender is alive, and has had nothing else to say for a while.
     Heartbeat(Needs<2>),
+    /// The leader of this term cannot read a segment that `job` needs, and asks the receiver to run
+    /// the job on its own copies. A receiver that cannot do so sends no answer.
+    ScanReports {
+        needs: Needs<2>,
+        term: u64,
+        job: LateReportsJob,
+    },
+    ReportsScanned {
+        needs: Needs<2>,
+        term: u64,
+        room: MatchId,
+        result: ScanResult,
+    },
 }
 
 /// What each host tells the others every second, and whenever it changes.

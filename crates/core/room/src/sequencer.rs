@@ -294,8 +294,9 @@ impl Sequencer {
     }
 
     /// Notes that a scan met a damaged segment, which the host is now fetching from a peer.
-    pub fn scan_failed(&mut self, now: Time) {
-        self.detector.scans.failed(now);
+    /// Returns true if this is the scan's first failure.
+    pub fn scan_failed(&mut self, now: Time) -> bool {
+        self.detector.scans.failed(now)
     }
 
     /// Returns the next piece of work for the host. Call it until it returns `None`, after every

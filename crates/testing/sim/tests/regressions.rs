@@ -185,6 +185,19 @@ fn an_old_lie_is_flagged_in_time_though_many_of_the_leaders_segments_are_damaged
     });
 }
 
+/// Some ninety segments are damaged here, and repairing them takes longer than a flag may.
+#[test]
+fn an_old_lie_is_flagged_in_time_without_waiting_for_the_leaders_repair() {
+    cov_mark::check!(follower_scanned_reports_for_its_leader);
+    sweep(3, 4, |cell, _| {
+        (cell.config.compact_every, cell.upstream_delay) = (ms(700), ms(8));
+        cell.matches = vec![MatchPlan { misbehaves_from: ms(90_000), ..duel(60) }];
+        cell.matches[0].players[1] = Behaviour::Equivocating;
+        cell.faults = vec![fault(90_000, Fault::BitRot, LEADER, 0); 3];
+        cell.heal_at = ms(93_000);
+    });
+}
+
 #[test]
 fn a_host_is_back_in_its_groups_soon_though_its_first_copied_log_is_lost() {
     cov_mark::check!(copied_log_timed_out);

@@ -3,9 +3,8 @@
 use super::Host;
 use super::replicas::Replica;
 use crate::leader::{self, Purpose};
-use crate::{Block, Done, LateReportsError, SegmentId, SegmentNumber};
-use ironfield_core_room::{ScanResult, Sequencer};
-use ironfield_protocol::format::FormatError;
+use crate::{Block, Done, SegmentId, SegmentNumber};
+use ironfield_core_room::Sequencer;
 use ironfield_protocol::{MatchId, Time};
 
 impl Host {
@@ -71,46 +70,6 @@ impl Host {
         }
     }
 
-    fn on_reports_scanned(&mut self, token: u64, answer: Result<ScanResult, LateReportsError>) {
-        let Some(Purpose::LateReports { room, term }) = self.cx.pending.finish(token) else {
-            return;
-        };
-        match answer {
-            Ok(answer) => {
-                self.tell_sequencer(room, Some(term), |sequencer, now| {
-                    sequencer.scan_finished(now, answer)
-                });
-            }
-            Err(LateReportsError::Unreadable) => {
-                let why = FormatError::Mismatch(self.format());
-                self.cx.out.halt(why.in_reading(format_args!("the hash reports of match {room}")));
-            }
-            Err(LateReportsError::Damaged(number)) => {
-                let was_missing = self.cx.segments.missing();
-                self.on_segment_damaged(SegmentId { group: room.group(), number });
-                self.cx.segments.on_read(room, number, false);
-                if self.cx.segments.missing() > was_missing {
-                    cov_mark::hit!(report_scan_probes_for_more_damage);
-                    let unread = self.segments_after(room, number);
-                    self.cx.pending.probe(room, &unread, &mut self.cx.out);
-                }
-                self.tell_sequencer(room, Some(term), Sequencer::scan_failed);
-            }
-        }
-    }
-
-    /// A room's segments on this disk that come after `number`. Those that are still in memory are
-    /// included: they may have left it by the time that the job is repeated, and would then need a
-    /// second repair.
-    fn segments_after(&self, room: MatchId, number: SegmentNumber) -> Vec<SegmentNumber> {
-        let Some(group) = self.replicas.get(room.group()).and_then(Replica::active) else {
-            return Vec::new();
-        };
-        let on_disk = &group.consensus.log().checkpoint.segments;
-        let all = group.state.find(room).into_iter().flat_map(|(_, it)| it.history.segments());
-        all.filter(|later| *later > number && on_disk.contains(later)).collect()
-    }
-
     fn on_snapshot_checked(&mut self, token: u64, ok: bool) {
         let Some(Purpose::Check { room, term, seat, header, packed }) =
             self.cx.pending.finish(token)
@@ -134,7 +93,7 @@ impl Host {
 
     /// Runs `tell` on the room's sequencer, if this host leads the room. If `term` is given, it
     /// must still be the leader's term.
-    fn tell_sequencer(
+    pub(super) fn tell_sequencer(
         &mut self,
         room: MatchId,
         term: Option<u64>,

@@ -83,6 +83,11 @@ impl Host {
             }
             PeerMessage::NoSegment(id, lack) => cx.segments.on_lacking(id, from, lack),
             PeerMessage::Segment(id, file) => cx.segments.on_received(id, file, &mut cx.out),
+            PeerMessage::ScanReports { term, job, .. } => self.on_scan_delegated(from, term, job),
+            PeerMessage::ReportsScanned { term, room, result, .. } => {
+                cov_mark::hit!(follower_scanned_reports_for_its_leader);
+                self.finish_scan(room, term, result);
+            }
             PeerMessage::Tombstones(groups) => self.on_tombstones(groups),
             PeerMessage::Formats(support) => cx.formats.on_support(cx.now, from, support),
         }

@@ -3,11 +3,11 @@
 use super::feeds::{Feed, send_page};
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{Block, Job, SegmentNumber, group::history};
+use crate::{Block, Job, LateReportsJob, SegmentNumber, group::history};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{MatchId, Seat, TurnNumber};
+use ironfield_protocol::{MatchId, NodeId, Seat, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No read is started for a spectator while this many jobs are unfinished. Players have the higher
@@ -27,9 +27,16 @@ pub enum Purpose {
         room: MatchId,
         number: SegmentNumber,
     },
+    /// The job is kept so that the followers can be asked to run it, should it fail here.
     LateReports {
+        job: LateReportsJob,
+        term: u64,
+    },
+    /// A scan that this host runs for a leader whose own segments are damaged.
+    DelegatedScan {
         room: MatchId,
         term: u64,
+        leader: NodeId,
     },
     /// The segment is read only to find out whether it is damaged.
     Probe {
@@ -57,7 +64,8 @@ pub struct Pending {
 impl Purpose {
     pub fn room(&self) -> MatchId {
         let (Purpose::Page { room, .. }
-        | Purpose::LateReports { room, .. }
+        | Purpose::LateReports { job: LateReportsJob { room, .. }, .. }
+        | Purpose::DelegatedScan { room, .. }
         | Purpose::Probe { room, .. }
         | Purpose::Check { room, .. }) = self;
         *room
@@ -92,7 +100,8 @@ impl Pending {
     pub fn is_judging_late_reports(&self, room: MatchId, in_term: u64) -> bool {
         self.purposes.values().any(|purpose| {
             purpose.room() == room
-                && matches!(purpose, Purpose::LateReports { term, .. } if *term == in_term)
+                && matches!(purpose, Purpose::LateReports { term, .. }
+                    | Purpose::DelegatedScan { term, .. } if *term == in_term)
         })
     }
 

@@ -72,10 +72,9 @@ impl Leading<'_> {
         }
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
         let warm = warm.iter().map(|block| block.reports.clone()).collect();
-        let token = self.cx.pending.begin(Purpose::LateReports { room, term });
-        self.cx
-            .out
-            .job(Job::ScanReports { token, job: LateReportsJob { room, segments, warm, request } });
+        let job = LateReportsJob { room, segments, warm, request };
+        let token = self.cx.pending.begin(Purpose::LateReports { job: job.clone(), term });
+        self.cx.out.job(Job::ScanReports { token, job });
     }
 
     /// Tells a room's sequencer something, and then does whatever that leads to.

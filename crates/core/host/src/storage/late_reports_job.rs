@@ -5,10 +5,11 @@ use crate::SegmentNumber;
 use bytes::Bytes;
 use ironfield_core_room::{ReportScan, ScanResult};
 use ironfield_protocol::MatchId;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// One room's late reports, and where to find the older ones to compare them with.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LateReportsJob {
     pub room: MatchId,
     pub(crate) segments: Vec<SegmentNumber>,

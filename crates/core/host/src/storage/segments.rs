@@ -123,6 +123,11 @@ impl Segments {
         self.missing.len()
     }
 
+    /// Whether the segment is on this disk, and is not known to be damaged.
+    pub fn has(&self, id: SegmentId) -> bool {
+        self.present.contains(&id)
+    }
+
     pub fn groups(&self) -> BTreeSet<GroupId> {
         self.present.union(&self.damaged).map(|id| id.group).collect()
     }

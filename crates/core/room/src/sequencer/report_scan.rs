@@ -3,12 +3,14 @@
 //! A scan reads every report that was compacted since the turns in question. The work therefore
 //! grows with the match's age, and any seat can cause it. So a scan is a pure function of a request
 //! and the compacted reports, which the host runs away from the thread that closes turns. The size
-//! of its result does not depend on the match's age.
+//! of its result does not depend on the match's age. Every replica has the same compacted reports,
+//! so a request and its result may also be sent between hosts.
 
 use super::turn_reports::{self, ReportsByTurn, Turns};
 use crate::record;
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{Seat, TurnNumber};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// The length of a span. It is more than the longest hash interval, so a turn's neighbours are at
@@ -20,7 +22,7 @@ const SPAN_TURNS: TurnNumber = 64;
 const OWED_MAX: usize = 1280;
 
 /// A set of turns, rounded out to spans so that it stays small whatever a seat sends.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Spans(BTreeSet<TurnNumber>);
 
 impl Spans {
@@ -53,7 +55,7 @@ impl Spans {
 
 /// A request to compare some old turns' reports. See
 /// [`RoomEffect::ScanReports`](crate::RoomEffect::ScanReports).
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportScan {
     /// A number that tells this scan's result from the late result of an earlier scan.
     pub(super) serial: u64,
@@ -64,11 +66,12 @@ pub struct ReportScan {
     pub(super) read_ahead: Vec<(Seat, Turns)>,
     /// A copy of the reports that were not yet compacted, since a compaction may move them before
     /// the scan runs.
+    #[serde(with = "serde_bytes")]
     pub(super) uncompacted: Vec<u8>,
 }
 
 /// What a [`ReportScan`] found.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct ScanResult {
     pub(super) serial: u64,
     /// The turns that need a flag.

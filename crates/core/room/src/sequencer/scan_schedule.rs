@@ -33,7 +33,7 @@ enum ScanState {
     /// have forgotten any of those.
     Wanted { appended: u64, request: ReportScan },
     /// The host has been asked to run the scan. It is asked again at `again`, and until `until`.
-    Asked { request: Arc<ReportScan>, again: Time, until: Time },
+    Asked { request: Arc<ReportScan>, again: Time, until: Time, has_failed: bool },
 }
 
 impl ScanSchedule {
@@ -76,29 +76,35 @@ impl ScanSchedule {
 
     /// Returns the request if it should be made, or made again, now.
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Arc<ReportScan>> {
-        let (request, until) = match std::mem::take(&mut self.state) {
+        let (request, until, has_failed) = match std::mem::take(&mut self.state) {
             ScanState::Wanted { appended, mut request } if room.report_log.appended >= appended => {
                 request.uncompacted = room.uncompacted_reports().to_vec();
                 self.next_due = self.next_due.max(now) + self.spacing;
-                (Arc::new(request), now + TIMEOUT)
+                (Arc::new(request), now + TIMEOUT, false)
             }
-            ScanState::Asked { request, again, until } if now >= again => (request, until),
+            ScanState::Asked { request, again, until, has_failed } if now >= again => {
+                (request, until, has_failed)
+            }
             unchanged => {
                 self.state = unchanged;
                 return None;
             }
         };
-        self.state =
-            ScanState::Asked { request: request.clone(), again: now + self.spacing, until };
+        self.state = ScanState::Asked {
+            request: request.clone(),
+            again: now + self.spacing,
+            until,
+            has_failed,
+        };
         Some(request)
     }
 
     /// Brings the next attempt forward. The last one met a damaged segment, whose repair is now
-    /// under way.
-    pub fn failed(&mut self, now: Time) {
-        if let ScanState::Asked { again, .. } = &mut self.state {
-            *again = now + self.spacing / 10;
-        }
+    /// under way. Returns true if this is the first failure of the scan under way.
+    pub fn failed(&mut self, now: Time) -> bool {
+        let ScanState::Asked { again, has_failed, .. } = &mut self.state else { return false };
+        *again = now + self.spacing / 10;
+        !std::mem::replace(has_failed, true)
     }
 
     /// Gives up on a request whose answer is overdue, and returns it.

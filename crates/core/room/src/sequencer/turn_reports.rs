@@ -4,13 +4,14 @@ use crate::SEATS;
 use crate::record::ReportEntry;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 pub(super) type Turns = RangeInclusive<TurnNumber>;
 pub(super) type ReportsByTurn = BTreeMap<TurnNumber, TurnReports>;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct TurnReports {
     pub reporters: SeatSet,
     /// Each reporter's first hash.

@@ -1,0 +1,111 @@
+//! The scans that compare late hash reports with those on disk, and what happens when one meets a
+//! damaged segment.
+//!
+//! A repair takes longer the more is damaged, but P17 (divergence flagged) has a deadline. So a
+//! leader whose scan fails does not only wait for the repair. It also sends the scan to its
+//! followers, which have the same segments, and takes whichever result comes first.
+
+use super::Host;
+use super::replicas::Replica;
+use crate::leader::Purpose;
+use crate::wire::PeerMessage;
+use crate::{Job, LateReportsError, LateReportsJob, SegmentId, SegmentNumber};
+use ironfield_core_room::ScanResult;
+use ironfield_protocol::format::{FormatError, Needs};
+use ironfield_protocol::upstream::Urgency;
+use ironfield_protocol::{MatchId, NodeId};
+
+impl Host {
+    pub(super) fn on_reports_scanned(
+        &mut self,
+        token: u64,
+        answer: Result<ScanResult, LateReportsError>,
+    ) {
+        let Some(purpose) = self.cx.pending.finish(token) else { return };
+        let room = purpose.room();
+        match (purpose, answer) {
+            (purpose, Err(LateReportsError::Damaged(number))) => {
+                self.repair_from(room, number);
+                if let Purpose::LateReports { job, term } = purpose {
+                    self.on_own_scan_failed(term, job);
+                }
+            }
+            (_, Err(LateReportsError::Unreadable)) => {
+                let why = FormatError::Mismatch(self.format());
+                self.cx.out.halt(why.in_reading(format_args!("the hash reports of match {room}")));
+            }
+            (Purpose::LateReports { term, .. }, Ok(result)) => self.finish_scan(room, term, result),
+            (Purpose::DelegatedScan { term, leader, .. }, Ok(result)) => {
+                let Some(needs) = Needs::met_by(self.format()) else { return };
+                self.cx
+                    .out
+                    .peer(leader, &PeerMessage::ReportsScanned { needs, term, room, result });
+            }
+            (_, Ok(_)) => {}
+        }
+    }
+
+    /// Gives a scan's result to the room's sequencer, which ignores all but the first.
+    pub(super) fn finish_scan(&mut self, room: MatchId, term: u64, result: ScanResult) {
+        self.tell_sequencer(room, Some(term), |sequencer, now| {
+            sequencer.scan_finished(now, result)
+        });
+    }
+
+    /// Has the scan repeated here, and delegates it to the followers. They are asked only once, so
+    /// that a segment which no replica can read does not keep all of them scanning.
+    fn on_own_scan_failed(&mut self, term: u64, job: LateReportsJob) {
+        let mut is_first_failure = false;
+        self.tell_sequencer(job.room, Some(term), |sequencer, now| {
+            is_first_failure = sequencer.scan_failed(now);
+        });
+        if is_first_failure
+            && let Some(needs) = Needs::met_by(self.format())
+            && let Some(group) = self.replicas.get(job.room.group()).and_then(Replica::active)
+        {
+            let request = PeerMessage::ScanReports { needs, term, job };
+            for follower in group.consensus.members.all().filter(|&it| it != self.cx.config.id) {
+                self.cx.out.peer(follower, &request);
+            }
+        }
+    }
+
+    /// Runs a scan for the room's leader, if this host has every segment that the scan needs.
+    pub(super) fn on_scan_delegated(&mut self, leader: NodeId, term: u64, job: LateReportsJob) {
+        let (cx, room, group) = (&mut self.cx, job.room, job.room.group());
+        let replica = self.replicas.get(group).and_then(Replica::active);
+        if replica.is_some_and(|replica| replica.state.find(room).is_ok())
+            && job.segments.iter().all(|&number| cx.segments.has(SegmentId { group, number }))
+            && cx.pending.has_room(Urgency::Player)
+            && !cx.pending.is_judging_late_reports(room, term)
+        {
+            let token = cx.pending.begin(Purpose::DelegatedScan { room, term, leader });
+            cx.out.job(Job::ScanReports { token, job });
+        }
+    }
+
+    /// Starts the repair of a segment that a scan could not read. If the damage is news, the room's
+    /// later segments are read too, so that all the damaged ones are repaired together.
+    fn repair_from(&mut self, room: MatchId, number: SegmentNumber) {
+        let was_missing = self.cx.segments.missing();
+        self.on_segment_damaged(SegmentId { group: room.group(), number });
+        self.cx.segments.on_read(room, number, false);
+        if self.cx.segments.missing() > was_missing {
+            cov_mark::hit!(report_scan_probes_for_more_damage);
+            let unread = self.segments_after(room, number);
+            self.cx.pending.probe(room, &unread, &mut self.cx.out);
+        }
+    }
+
+    /// A room's segments on this disk that come after `number`. Those that are still in memory are
+    /// included: they may have left it by the time that the job is repeated, and would then need a
+    /// second repair.
+    fn segments_after(&self, room: MatchId, number: SegmentNumber) -> Vec<SegmentNumber> {
+        let Some(group) = self.replicas.get(room.group()).and_then(Replica::active) else {
+            return Vec::new();
+        };
+        let on_disk = &group.consensus.log().checkpoint.segments;
+        let all = group.state.find(room).into_iter().flat_map(|(_, it)| it.history.segments());
+        all.filter(|later| *later > number && on_disk.contains(later)).collect()
+    }
+}
