@@ -18,7 +18,7 @@ A cohort therefore has no fixed place. It is only a set of groups with equal sch
 starts in a cohort that has room, which is free. A group that arrives by an election drifts to its neighbour by 0.1 ms a
 turn, so gathering cannot cost more than 0.1% of the turns.
 
-One run of the prototype also broke down, with eight elections. We could not reproduce that and do not know the cause. Its
+One run of the prototype also broke down, with eight elections. We did not run it again, and do not know the cause. Its
 log threads woke a third as often as usual, which suggests a stalled disk. On our own busy machine, a run without any
 cohorts once closed only 66% of its turns.
 
@@ -60,7 +60,7 @@ would reserve more than 80% of the period gathers nothing. We did not run `burst
 
 ## What lost
 
-**Touching each room less often** (LOSER). The replica thread's own time is mostly cache misses. So leaders queued inputs
+**Touching each room less often** (`86e2416`). The replica thread's own time is mostly cache misses. So leaders queued inputs
 until just before the close, and followers that relayed nothing applied ten entries at a time.
 
 | Change | Replica thread | Whole server |

@@ -3,43 +3,46 @@
 use crate::cell::Cell;
 use ironfield_core_host::{Call, Reply, contents};
 use ironfield_protocol::{MatchSpec, NodeId};
+use std::time::Duration;
 
-/// Six groups of one room of five, all led by host 1, of which three fit in a cohort.
-fn six_groups() -> Cell {
-    let mut cell = Cell::configured(3, |config| {
-        (config.rooms_per_group, config.cohort_seats_max) = (1, 15);
-        config.compact_every = std::time::Duration::from_secs(3600);
-    });
-    for _ in 0..6 {
+/// Creates matches of five at host 1, and runs the cell for `pause_ms` after each.
+fn create(cell: &mut Cell, matches: usize, turn_hz: u8, pause_ms: u32) {
+    for _ in 0..matches {
         let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!("no id") };
-        let spec = MatchSpec {
-            seats: 5,
-            start_timeout_s: 0,
-            abandon_after_s: 86_400,
-            ..Default::default()
-        };
-        cell.call(
-            NodeId(1),
-            Call::Create {
-                id,
-                spec,
-                label: String::new(),
-                recorded: false,
-                registration: Default::default(),
-            },
-        )
-        .unwrap();
-        cell.run_ms(300);
+        let spec = MatchSpec { seats: 5, turn_hz, start_timeout_s: 0, ..Default::default() };
+        let (label, registration) = Default::default();
+        cell.call(NodeId(1), Call::Create { id, spec, label, recorded: false, registration })
+            .unwrap();
+        cell.run_ms(pause_ms);
     }
-    cell
+}
+
+/// The number of entries in each batch that a follower logs in the next second.
+fn entries_per_batch(cell: &mut Cell) -> Vec<usize> {
+    let before = cell.disks[&NodeId(3)].batches.len();
+    cell.run_ms(1000);
+    let batches = cell.disks[&NodeId(3)].batches[before..].iter();
+    batches.map(|(_, bytes)| contents(bytes).len()).filter(|&entries| entries > 0).collect()
 }
 
 #[test]
 fn new_groups_share_their_syncs_at_once_as_far_as_a_cohort_has_room() {
-    let mut cell = six_groups();
-    let before = cell.disks[&NodeId(3)].batches.len();
+    let mut cell = Cell::configured(3, |config| {
+        (config.rooms_per_group, config.cohort_seats_max) = (1, 15);
+        config.compact_every = Duration::from_secs(3600);
+    });
+    create(&mut cell, 6, 10, 300);
+    assert_eq!(entries_per_batch(&mut cell), [3; 20]);
+}
+
+#[test]
+fn groups_stop_closing_together_once_their_host_has_no_idle_time() {
+    let mut cell = Cell::configured(3, |config| config.compact_every = Duration::from_secs(3600));
+    create(&mut cell, 200, 60, 0);
+    cell.run_ms(100);
+    assert_eq!(entries_per_batch(&mut cell).into_iter().min(), Some(2));
+
+    create(&mut cell, 100, 60, 0);
     cell.run_ms(1000);
-    let batches = cell.disks[&NodeId(3)].batches[before..].iter();
-    let entries = batches.map(|(_, bytes)| contents(bytes).len()).filter(|&entries| entries > 0);
-    assert_eq!(entries.collect::<Vec<_>>(), [3; 20]);
+    assert_eq!(entries_per_batch(&mut cell).into_iter().max(), Some(1));
 }
