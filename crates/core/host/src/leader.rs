@@ -56,8 +56,7 @@ pub struct Leader {
     maintenance: Maintenance,
     /// Whether this leader has proposed to open a new key group for keys.
     is_opening: bool,
-    /// When the handover that is under way will be abandoned.
-    handover_until: Option<Time>,
+    handover: Option<handover::Handover>,
     /// A counter that numbers the feeds and attachments of this term.
     serial: u64,
     /// The number of rooms that have not ended, as of the last review.
@@ -103,7 +102,7 @@ impl Leader {
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
             is_opening: false,
-            handover_until: None,
+            handover: None,
             serial: 0,
             live_rooms: 0,
             turns_per_s: 0,

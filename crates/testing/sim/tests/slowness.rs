@@ -120,3 +120,14 @@ fn a_leader_on_a_link_slower_than_its_period_still_finds_a_moment_to_hand_over()
         ];
     });
 }
+
+/// Stalls in quick succession inflate every measured round trip, and then the slow host looks no
+/// worse than the others.
+#[test]
+fn a_handover_that_began_during_stalls_is_abandoned_soon_after_them() {
+    sweep(3, 24, |cell, step| {
+        cell.matches[0].spec.abandon_after_s = 86_400;
+        cell.faults = vec![lasting(SLOW_FROM_MS, Fault::SlowLink(ms(400 + 5 * step)), FOUNDER)];
+        (cell.sync_time, cell.skip) = (ms(15), Duration::from_secs(4200));
+    });
+}

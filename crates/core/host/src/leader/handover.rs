@@ -49,6 +49,21 @@ enum Reason {
     Rebalance,
 }
 
+/// A handover that is under way. No turn closes until it has ended.
+pub struct Handover {
+    successor: NodeId,
+    began: Time,
+}
+
+impl Handover {
+    /// This uses the newest measurement of the successor. Stalls can inflate the one from when the
+    /// handover began to minutes, for which the group would then stand still.
+    fn is_overdue(&self, now: Time, cell: &Cell) -> bool {
+        let timeout = TIMEOUT_RESPONSES * cell.response_time(self.successor);
+        now - self.began >= timeout.max(TIMEOUT_MIN)
+    }
+}
+
 /// How soon one replica may next try a handover, for each reason. It outlives the leader's term,
 /// since a handover ends the term whether it works or not.
 #[derive(Default)]
@@ -74,14 +89,14 @@ impl Leading<'_> {
     /// Abandons a handover that has taken too long, and starts one if there is a reason to.
     pub(super) fn tick_handover(&mut self) {
         let now = self.cx.now;
-        if self.leader.handover_until.take_if(|until| now >= *until).is_some() {
+        if self.leader.handover.take_if(|it| it.is_overdue(now, &self.cx.cell)).is_some() {
             self.consensus.abort_handover();
         }
         // Handing over just after a turn is saved leaves the rest of the period to do it in.
         // That moment never comes if saving takes longer than a period, so that turns overlap, or
         // if each turn is held back until the last is saved. Then any moment will do.
         let is_good_moment = self.leader.unsaved.len() != 1 || self.leader.is_stuck(now);
-        if !is_good_moment || now < self.cx.next_handover || self.leader.handover_until.is_some() {
+        if !is_good_moment || now < self.cx.next_handover || self.leader.handover.is_some() {
             return;
         }
         let reason = self.reason_to_hand_over();
@@ -97,8 +112,7 @@ impl Leading<'_> {
             cov_mark::hit!(handover_begun_while_turns_overlap);
         }
         self.consensus.hand_over(successor);
-        let timeout = TIMEOUT_RESPONSES * self.cx.cell.response_time(successor);
-        self.leader.handover_until = Some(now + timeout.max(TIMEOUT_MIN));
+        self.leader.handover = Some(Handover { successor, began: now });
         let slower = if reason == Reason::Rebalance { REBALANCE_SLOWER } else { 1 };
         self.cx.next_handover = now + SPACING_PER_ROOM * (self.state.len() as u32 + 1) * slower;
     }
