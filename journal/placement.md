@@ -72,9 +72,9 @@ The price is that a new cell which lacks an anchor, or two other hosts, refuses 
 ready, and creates without a key work. The way out is `accept-loss` and not `give-up`, because the absent host
 may be the only one that has the keys, and only `accept-loss` says that an operator knows this.
 
-The simulator does not excuse this case, so a seed fails if it cuts the link between the anchors for good in a cell's
-first fifth of a second. Seed 2602108721 did at ad9b604. A cell of four or more could open the group on a spare host
-instead, but we have not built that.
+Seeds 2602108721 and 2602122066 met this limit at ad9b604, by cutting the link between the anchors for good in a cell's
+first fifth of a second. The simulator now mends a link that it cut so early. A cell of four or more could open the
+group on a spare host instead, but we have not built that.
 
 ## Groups that leak
 

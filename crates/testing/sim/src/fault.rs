@@ -11,6 +11,7 @@ use crate::machine::node;
 use crate::net::{MachineState, OUTSIDE};
 use crate::sim::{Sim, World};
 use ironfield_core_host::Call;
+use ironfield_protocol::Time;
 use ironfield_protocol::format::Format;
 use std::time::Duration;
 
@@ -24,7 +25,10 @@ const SLOW_BUT_USABLE: Duration = ms(200);
 pub const DRAIN_TIME: Duration = ms(1500);
 
 /// The last part of a drain, in which the host says goodbye to a peer.
-const GOODBYE_TIME: Duration = ms(200);
+pub const GOODBYE_TIME: Duration = ms(200);
+
+/// By this time a new cell has opened its key group, if nothing has failed.
+const FOUNDING_TIME: Duration = ms(300);
 
 /// What can be done to the machine that a [`Target`] names, or to the whole cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -230,6 +234,12 @@ impl Sim<'_> {
         if for_ever && fault.holds_up_turns() && self.is_indispensable(at) {
             return;
         }
+        // A new cell takes no keyed create until its anchors have reached each other, and every
+        // simulated create has a key. So a link that is cut that early is cut only until the faults
+        // end. docs/guarantees.md states this limit.
+        let is_too_early =
+            fault == Fault::CutOneLink && self.world.events.now < Time::ZERO + FOUNDING_TIME;
+        let lasts = if for_ever && is_too_early { self.heal_at - Time::ZERO } else { lasts };
         let disables = for_ever && fault.disables();
         let harms_disk = disables
             || matches!(fault, Fault::Damage(_) | Fault::Swap(_) | Fault::BitRot | Fault::Destroy);

@@ -60,9 +60,17 @@ impl Operator {
 
     /// Whether, since the last fault, some host has said that a group has lost data on every disk.
     pub fn sees_a_loss(&self) -> bool {
+        self.groups_since_the_last_fault().any(|view| view.log_lost || !view.turns_lost.is_empty())
+    }
+
+    /// Whether, since the last fault, some host has said that it is recovering a group.
+    pub fn sees_a_recovery(&self) -> bool {
+        self.groups_since_the_last_fault().any(|view| view.role == Role::Recovering)
+    }
+
+    fn groups_since_the_last_fault(&self) -> impl Iterator<Item = &GroupView> {
         let fresh = self.views.iter().flatten().filter(|(at, _)| *at > self.disturbed_at);
-        let mut groups = fresh.flat_map(|(_, overview)| &overview.groups);
-        groups.any(|view| view.log_lost || !view.turns_lost.is_empty())
+        fresh.flat_map(|(_, overview)| &overview.groups)
     }
 
     pub fn group_count(&self) -> usize {

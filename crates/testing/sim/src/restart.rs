@@ -7,7 +7,7 @@
 
 use crate::disk::Damage;
 use crate::event_queue::ms;
-use crate::fault::{DRAIN_TIME, Fault, Planned, Target};
+use crate::fault::{DRAIN_TIME, Fault, GOODBYE_TIME, Planned, Target};
 use crate::machine::{Machine, node};
 use crate::net::MachineState;
 use crate::scenario::{FaultMode, Scenario};
@@ -86,6 +86,10 @@ impl Sim<'_> {
         let hits_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
         // When the faults end, a host that is still draining is stopped at once, with no goodbye.
         let is_cut_short = self.world.events.now + DRAIN_TIME > self.heal_at;
+        // A real host waits for its goodbye to be confirmed. A simulated one has a fixed time for
+        // that, which is too short for a slow disk or link.
+        let is_slow = |host: &Machine| matches!(host.lasting_fault, Some(SlowSync(lag) | SlowLink(lag)) if 4 * lag > GOODBYE_TIME);
+        let is_cut_short = is_cut_short || hosts.iter().any(is_slow);
         let need = &mut self.world.operator.need;
         let was_whole = std::mem::take(&mut need.is_whole);
         let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
@@ -115,6 +119,9 @@ impl Sim<'_> {
     /// Acts as the operator: once the faults are over, it accepts the losses that the rule allows
     /// it to.
     pub fn accept_losses_if_needed(&mut self, is_whole: bool, healed: bool) {
+        // A host with a lasting fault may lag in a cell that counts as whole. But while it is
+        // recovering, it needs the others as much as any host does.
+        let is_whole = is_whole && !self.world.operator.sees_a_recovery();
         let need = &mut self.world.operator.need;
         need.is_whole = is_whole && self.world.events.now > need.last_drain_ends;
         need.is_rebooting &= !need.is_whole;
