@@ -44,6 +44,9 @@ Three groups together leave TLS only 2 ms under its bound of 130, on an idle mac
 groups, whether their matches have five players or the league's 6.6. An operator whose players all use `udp` saves about
 4% more with 1,500.
 
+The final code was run with 1,500 matches on a shared machine, three times, beside itself with `--cohort-seats 0`. It cost
+52.0, 56.6 and 54.8 µs against 54.3, 60.1 and 57.7, with a p99 of 115, 122 and 112 ms against 114, 113 and 111.
+
 ## Busy hosts do not gather
 
 In `burst.toml` each host leads 3,000 rooms. We have one pair of runs, cut to 26 s, and both missed the workload's bounds
