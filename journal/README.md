@@ -41,6 +41,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [edge](edge.md) | A client is a cursor into shared turns, and has no queue of its own. |
 | [burst](burst.md) | What happens when 20,000 clients reconnect at once. |
 | [overload](overload.md) | What an edge thread does when it has too much work. |
+| [edge-scheduler](edge-scheduler.md) | One scheduler, one meter and one gate replace 22 mechanisms. |
 | [second-path](second-path.md) | A follower relays turns when the path from the leader stalls. |
 | [one-client](one-client.md) | Three ways in which one client could harm others, and their cures. |
 | [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
@@ -48,6 +49,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
+| [standby](standby.md) | A player keeps a second connection, and asks there when a turn is late. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |

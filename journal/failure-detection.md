@@ -109,6 +109,20 @@ the successor closes a turn without waiting for that entry. These are 300 simula
 Our wrong guess was that the first change would be enough. The `raft` crate sends a follower one append and then
 waits, and our own copy of the commit index lagged just when turns overlapped.
 
+## Twenty minutes on real machines
+
+Two cells of ten two-core VMs ran side by side at 0db387d, each with its full share of `league.toml` over UDP: 3,000 matches
+and 14,806 players, with the bots on the same VMs. No fault was injected. The VMs were 70 to 85% busy.
+
+| Failure timeout | Smooth player-minutes | Command p99, ms | Hosts suspected | Unplanned elections | µs a match-turn |
+|---|---|---|---|---|---|
+| 100 ms | 99.98% | 121 | 3 | 0 | 141.7 |
+| 400 ms | 97.06% | 124 | 2 | 0 | 142.0 |
+
+So the short timeout costs nothing that we can see, and it is the default. It does not explain the difference in smoothness:
+the second cell's disks were slower, with a sync p99 of 16 ms against 6. Both runs broke P10 (keeps the rate) before the measured time
+began, while old matches were being loaded: once with the short timeout, and six times with the long one.
+
 ## Left undone
 
 - A leader that is heard but hears nobody still sends heartbeats. Its groups fail over by their own timers, once it has stepped down.

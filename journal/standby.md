@@ -1,0 +1,116 @@
+# A standby connection
+
+**The problem.** When a player's edge died silently, the player froze for 1.0 to 1.7 s on an 80 ms path, even in an idle
+cluster. Players notice about 250 ms. An independent review timed the parts. The client waited 450 ms and a round trip
+before it acted, then made three round trips of handshakes, and 20,000 handshakes queued for 3.6 core-seconds. The
+election was only 12 to 29 ms of work.
+
+**The choice.** A player keeps a second, idle connection to an edge on another machine (9b0fead).
+[docs/protocol.md](../docs/protocol.md#a-standby-connection) has the messages. This entry has the reasons and the figures.
+**It meets its target over UDP on a small cell. It misses over TLS and WebSocket, and at 20,000 clients.**
+
+## Options
+
+The figures in this table are the review's model for 20,000 UDP clients at 1% loss, and not runs. We built only the last row.
+
+| Option | Gap p99, ms | Why not, or why |
+|---|---|---|
+| As it was | 1,297 | |
+| Shorter timers | 903 | When it was tried, each false alarm took the seat, and a storm of redials broke P10. |
+| Resuming in no round trips, with a fresh key exchange | 654 | The key exchanges still queue. |
+| Resuming in no round trips, from a shared secret | 242 | It needs new cryptography of our own, and serves only UDP. |
+| A standby that is always sent every turn | 218 | It doubles the packets and the bytes. |
+| **An idle standby that is asked when a turn is late** | Not modelled | It needs no new cryptography, and serves every transport. |
+
+TLS 1.3 has a published way to resume in no round trips, but TCP's own handshake comes first, and a browser's WebSocket does
+not offer it. We did not build it to compare.
+
+## How it works, and why
+
+- **Asking is separate from moving.** `Fetch` only reads, so a false alarm costs a packet each way. That is why the alarm can
+  come 25 ms, plus three times the jitter, after a turn is due. `Hello` takes the seat, and keeps its old, slow timer.
+- **An idle standby costs the hosts nothing.** Its edge opens the room's feed at the first `Fetch`, and closes it after a second.
+- **An input through the standby counts only if it is the seat's very next one.** The two paths can then neither reorder inputs nor skip one.
+- **The same move spreads clients out again.** A client that is away from the first edge of its pass puts its standby there,
+  and moves back 5 to 20 s later.
+- **Standbys are dialled 1 to 5 s after a welcome,** so their handshakes do not compete with clients that have no connection at all.
+
+## What a second path broke
+
+We assumed that a path which only carries copies could break nothing. The simulator found two things that had relied on there being one path.
+
+- **The send window.** A turn that came by the standby freed room in the client's window before the first edge had seen that
+  turn. The edge refused the next inputs, and they were lost (seed 77200828, mended in 37f5692).
+- **The order of reports and inputs.** An input could overtake a hash report that was stuck on the first connection, so a
+  divergence was flagged late (seed 43006825). Recent reports now go ahead of each such input (e6aae76).
+
+An independent review also found that a spectator's standby had a player's rate and priority (6674864).
+
+## On separate machines
+
+Three hosts ran on VMs of their own. The bots were on other VMs, across a path with an MTU of 1500, an 80 ms round trip,
+20 ms of jitter and 1% loss each way. Each transport had 60 matches of five, for 125 s. The build was 0db387d with the fix
+for the send window. There was one run without faults, and one in which each host in turn was cut off silently for 10 s.
+
+| | UDP | TLS | WebSocket |
+|---|---|---|---|
+| Gap p99 for each of the three faults, ms | 289, 240, 303 | 422, 604, 870 | 975, 402, 600 |
+| Gap p99 over all three, ms | **303** | **870** | **975** |
+| Its target, ms | 350 | 600 | 600 |
+| Smooth player-minutes without faults | 100% | 71% | 69% |
+| Command p99 without faults, ms | 211 | 331 | 328 |
+
+Before standbys, no TCP player had a smooth minute on this path. The aim was 90%. A turn that is lost on the first connection
+now makes a gap of 220 to 260 ms, and a minute stops being smooth at 250. The margin, a round trip and the period add up to just that.
+
+Each fault hit about 100 players, so its p99 is the worst one or two. We did not trace those. They either lost TCP packets on the
+standby too, or had no standby at that moment, as happens for a few seconds after every move.
+
+The checker passed both UDP runs. In three of the four others it found one breach of P10 (keeps the rate), by a player who was 274 to
+289 ms behind. Those records do not declare the path's delay, so the checker allowed nothing for it.
+
+## With 20,000 clients
+
+**Neither test at this size passes.**
+
+**On one machine.** In two runs of `burst-udp.toml` at 9b0fead, which still had the old election timers, the gap's p99 was 524 and
+526 ms. The target is 300, and it was 1,200 to 1,400 before. But servers and bots filled the machine even before the fault. The
+command p99 was 230 ms, and P10 was broken about 530,000 times. A third run timed out.
+
+Spectators took 4.3 s to join in those runs, as they did before. The load tester's matchmaker waits 3 s for the dead host's API
+before it asks another, which would explain most of that. We left that timeout alone.
+
+**On separate machines,** we put 3,030 matches and 19,868 UDP players on the three hosts above, and cut off the one that was set to lead.
+The gap's p99 was **13 s**, and P7, P8 and P10 were broken. No turn was wrong. The VMs' virtual network could not carry so many small
+packets. Over the run, each host's interface dropped 9 to 23% of all that it was given, the hosts' own traffic shared that interface, and there
+were 42 unplanned elections. Three replays were also counted as missing, because the tester kept asking the host that was still cut off.
+
+So the run does not measure the standby, but it does show a weakness. Admission counts connections, and not what a network or a
+processor can carry. Hedges and redials then add packets just when packets are being dropped. That should be the next thing to mend.
+
+## What a standby costs
+
+These are alternating runs of `steady.toml` with 1,000 matches of five, for 25 s, on 8-core VMs at ad9b604. The two UDP rows
+are from different VMs.
+
+| | Without | With |
+|---|---|---|
+| UDP, µs a match-turn | 91.5, 93.2, 94.7 | 97.4, 104.5, 104.8 |
+| UDP again | 70.6, 65.4, 61.7 | 67.1, 75.7, 67.2 |
+| TLS, µs a match-turn | 89.2, 95.8, 101.9 | 97.2, 92.1, 106.2 |
+| UDP, memory in MB | 228 to 251 | 245 to 258 |
+| TLS, memory in MB | 262 to 263 | 290 to 316 |
+| UDP, bytes a player-turn | 98.3 | 100.8 |
+| TLS, bytes a player-turn | 131.7 | 135.8 |
+| UDP, descriptors | 145 | 145 |
+| TLS, descriptors | 5,142 | 10,142 |
+
+So a standby costs about 3% more bytes, and 3 to 10% more processor time. It takes about 3 KB over UDP, and 9 KB and a descriptor
+over TLS. Part of the processor time is handshakes, which fall inside so short a run.
+
+## Left undone
+
+- After a reset, as opposed to silence, the game is told of an interruption even if a standby is ready.
+- A client returns to its first edge about twice a minute even if that edge is lastingly slow.
+- A new pass does not change which edge a client returns to.
+- We did not measure 20,000 clients reconnecting with standbys off over UDP or TLS.
