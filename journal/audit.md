@@ -209,6 +209,9 @@ promise if such a client counts as a spectator, whose word never counts; it can 
 
 ### Left open
 
+- A late `Attach` on an upstream connection that the edge has given up no longer displaces the same player
+  (seed 91002001 with `--upgrade`). A connection's very first `Attach` has no epoch to know it by, so by
+  reasoning that one still can. The SDKs excuse one such displacement in their first 30 s. No seed has shown it.
 - Simulator seed 2000251625 flagged a late report too late, at 60 turns a second, just after the leader's segments had rotted.
   That matches the limit that the guarantees admit, but it was not traced further. Followers now
   [scan for a damaged leader](divergence.md#late-reports-and-a-damaged-leader).

@@ -79,6 +79,12 @@ A scan was already a pure function of a request and of segments that every repli
 messages. They use the live channel, because the bulk channel is busy with the repair. Afterwards 360 runs
 of that script passed. A cell in format 1, or one with no sound follower, still waits for the repair.
 
+The followers were at first asked only once. Seed 92003601 with `--damage` showed the flaw: all three disks
+were damaged, both followers were repaired within 100 ms, and the leader took 2 s. They are now asked after
+the first, second, fourth and eighth failure, and so on. In a script that damages all three disks and then
+loses packets for 2 s, that cut the late flags from 440 runs of 1,500 to 187. Those 187 were not traced one by one.
+Damage on every replica is the limit that the guarantees state.
+
 ## Wrong guesses
 
 - Reads were first limited to one in 2 s. At 30 turns a second a flag is due in 1.3 s, and the simulator

@@ -294,8 +294,8 @@ impl Sequencer {
     }
 
     /// Notes that a scan met a damaged segment, which the host is now fetching from a peer.
-    /// Returns true if this is the scan's first failure.
-    pub fn scan_failed(&mut self, now: Time) -> bool {
+    /// Returns how often that scan has failed, or 0 if it is over.
+    pub fn scan_failed(&mut self, now: Time) -> u32 {
         self.detector.scans.failed(now)
     }
 

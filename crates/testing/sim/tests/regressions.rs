@@ -199,6 +199,20 @@ fn an_old_lie_is_flagged_in_time_without_waiting_for_the_leaders_repair() {
 }
 
 #[test]
+fn an_old_lie_is_sent_to_the_followers_again_if_their_segments_were_damaged_too() {
+    cov_mark::check!(report_scan_delegated_again);
+    sweep(3, 4, |cell, _| {
+        (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(60_000));
+        cell.upstream_delay = ms(8);
+        cell.matches = vec![MatchPlan { misbehaves_from: ms(20_000), ..duel(60) }];
+        cell.matches[0].spec.hash_every_turns = 1;
+        cell.matches[0].players[1] = Behaviour::Equivocating;
+        cell.faults = vec![fault(20_000, Fault::DamageAllDisks, LEADER, 100)];
+        cell.heal_at = ms(23_000);
+    });
+}
+
+#[test]
 fn a_host_is_back_in_its_groups_soon_though_its_first_copied_log_is_lost() {
     cov_mark::check!(copied_log_timed_out);
     sweep(3, 4, |cell, _| {

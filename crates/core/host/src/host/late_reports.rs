@@ -52,17 +52,21 @@ impl Host {
         });
     }
 
-    /// Has the scan repeated here, and delegates it to the followers. They are asked only once, so
-    /// that a segment which no replica can read does not keep all of them scanning.
+    /// Has the scan repeated here, and delegates it to the followers. They are asked again in case a
+    /// message was lost, or their own repairs end sooner. That happens ever more rarely, so that a
+    /// segment which no replica can read does not keep all of them scanning.
     fn on_own_scan_failed(&mut self, term: u64, job: LateReportsJob) {
-        let mut is_first_failure = false;
+        let mut failures = 0;
         self.tell_sequencer(job.room, Some(term), |sequencer, now| {
-            is_first_failure = sequencer.scan_failed(now);
+            failures = sequencer.scan_failed(now);
         });
-        if is_first_failure
+        if failures.is_power_of_two()
             && let Some(needs) = Needs::met_by(self.format())
             && let Some(group) = self.replicas.get(job.room.group()).and_then(Replica::active)
         {
+            if failures > 1 {
+                cov_mark::hit!(report_scan_delegated_again);
+            }
             let request = PeerMessage::ScanReports { needs, term, job };
             for follower in group.consensus.members.all().filter(|&it| it != self.cx.config.id) {
                 self.cx.out.peer(follower, &request);

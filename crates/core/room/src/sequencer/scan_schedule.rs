@@ -33,7 +33,7 @@ enum ScanState {
     /// have forgotten any of those.
     Wanted { appended: u64, request: ReportScan },
     /// The host has been asked to run the scan. It is asked again at `again`, and until `until`.
-    Asked { request: Arc<ReportScan>, again: Time, until: Time, has_failed: bool },
+    Asked { request: Arc<ReportScan>, again: Time, until: Time, failures: u32 },
 }
 
 impl ScanSchedule {
@@ -76,14 +76,14 @@ impl ScanSchedule {
 
     /// Returns the request if it should be made, or made again, now.
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<Arc<ReportScan>> {
-        let (request, until, has_failed) = match std::mem::take(&mut self.state) {
+        let (request, until, failures) = match std::mem::take(&mut self.state) {
             ScanState::Wanted { appended, mut request } if room.report_log.appended >= appended => {
                 request.uncompacted = room.uncompacted_reports().to_vec();
                 self.next_due = self.next_due.max(now) + self.spacing;
-                (Arc::new(request), now + TIMEOUT, false)
+                (Arc::new(request), now + TIMEOUT, 0)
             }
-            ScanState::Asked { request, again, until, has_failed } if now >= again => {
-                (request, until, has_failed)
+            ScanState::Asked { request, again, until, failures } if now >= again => {
+                (request, until, failures)
             }
             unchanged => {
                 self.state = unchanged;
@@ -94,17 +94,18 @@ impl ScanSchedule {
             request: request.clone(),
             again: now + self.spacing,
             until,
-            has_failed,
+            failures,
         };
         Some(request)
     }
 
     /// Brings the next attempt forward. The last one met a damaged segment, whose repair is now
-    /// under way. Returns true if this is the first failure of the scan under way.
-    pub fn failed(&mut self, now: Time) -> bool {
-        let ScanState::Asked { again, has_failed, .. } = &mut self.state else { return false };
+    /// under way. Returns how often the scan under way has failed, or 0 if there is none.
+    pub fn failed(&mut self, now: Time) -> u32 {
+        let ScanState::Asked { again, failures, .. } = &mut self.state else { return 0 };
         *again = now + self.spacing / 10;
-        !std::mem::replace(has_failed, true)
+        *failures += 1;
+        *failures
     }
 
     /// Gives up on a request whose answer is overdue, and returns it.
