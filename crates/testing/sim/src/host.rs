@@ -67,9 +67,11 @@ impl HostDriver {
         let format_max = world.builds.of(process.machine);
         let config = Config { id, seed, format_max, ..world.scenario.config.clone() };
         let now = process.now(world);
+        let restored = disk.restore();
+        world.builds.on_restored(process.machine, restored.adopted_format());
         let mut host = HostDriver {
             process,
-            core: Host::new(config, disk.restore(), now),
+            core: Host::new(config, restored, now),
             run: seed,
             archive: ArchiveDriver::new(process.machine, seed, world),
             peers: Vec::new(),

@@ -25,13 +25,22 @@ pub struct Builds {
     /// The newest format that each host has adopted, and that any host has used.
     adopted: [Format; MACHINES_MAX],
     in_use: Format,
+    /// The format that each host found on its disk at its last start, as adopted already.
+    restored: [Format; MACHINES_MAX],
 }
 
 impl Builds {
     pub fn new(first: Format) -> Builds {
         let all = [first; MACHINES_MAX];
         let adopted = [Format::FIRST; MACHINES_MAX];
-        Builds { running: all, installed: all, ever_run: all, adopted, in_use: Format::FIRST }
+        Builds {
+            running: all,
+            installed: all,
+            ever_run: all,
+            adopted,
+            in_use: Format::FIRST,
+            restored: adopted,
+        }
     }
 
     pub fn install(&mut self, machine: usize, build: Format) {
@@ -41,6 +50,10 @@ impl Builds {
     pub fn on_start(&mut self, machine: usize) {
         self.running[machine] = self.installed[machine];
         self.ever_run[machine] = self.ever_run[machine].max(self.running[machine]);
+    }
+
+    pub fn on_restored(&mut self, machine: usize, adopted: Format) {
+        self.restored[machine] = adopted;
     }
 
     pub fn of(&self, machine: usize) -> Format {
@@ -53,7 +66,8 @@ impl Builds {
     }
 
     /// Checks that a host adopts a format, which rules out a rollback, only once the `hosts` that
-    /// it knows have all been upgraded.
+    /// it knows have all been upgraded. A host that restarts records again what it had adopted,
+    /// which was checked at that time and holds even if an old host has joined since.
     pub fn on_adopted(
         &mut self,
         machine: usize,
@@ -61,7 +75,10 @@ impl Builds {
         hosts: usize,
         oracle: &mut Oracle,
     ) {
-        let is_due = format <= self.in_use || self.ever_run[..hosts].iter().all(|&it| it >= format);
+        let is_repeat = format <= self.restored[machine].min(self.adopted[machine]);
+        let is_due = is_repeat
+            || format <= self.in_use
+            || self.ever_run[..hosts].iter().all(|&it| it >= format);
         oracle.expect("formats", is_due, || format!("format {format} was adopted too soon"));
         self.adopted[machine] = self.adopted[machine].max(format);
     }

@@ -80,3 +80,19 @@ fn upgrades_amid_other_faults_keep_every_promise() {
         assert!(total.get(what) > 0, "no seed reached \"{what}\":\n{total}");
     }
 }
+
+#[test]
+fn a_host_keeps_the_format_that_it_adopted_before_an_old_host_joined() {
+    let tally = sweep(4, 2, |scenario, _| {
+        scenario.edges = vec![0, 2];
+        scenario.last_host_at = ms(10_500);
+        for (machine, at) in [(0, 4000), (1, 5000), (2, 6000)] {
+            let faults = [Fault::Install(NEW), Fault::Kill];
+            scenario.faults.extend(faults.map(|it| fault(at, it, Target::Machine(machine), 100)));
+        }
+        // Machine 1 adopts nothing while it is deaf, so the cell cannot start to use the format.
+        scenario.faults.push(fault(7500, Fault::Deafen, Target::Machine(1), 4000));
+        scenario.faults.push(fault(12_500, Fault::Kill, Target::Machine(2), 100));
+    });
+    assert_eq!(tally.get("formats activated"), ACTIVATIONS_OF_OLD);
+}

@@ -85,6 +85,11 @@ impl Restored {
         self.adopted = self.adopted.max(format);
     }
 
+    /// The newest format that this disk says its host has adopted.
+    pub fn adopted_format(&self) -> Format {
+        self.adopted
+    }
+
     /// Checks that a host which speaks formats up to `newest` can read all of this.
     pub(crate) fn check(&self, newest: Format) -> Result<(), Unreadable> {
         let readable = self.unreadable.map_or(newest.can_read(self.adopted), Err);
