@@ -120,8 +120,9 @@ and 14,806 players, with the bots on the same VMs. No fault was injected. The VM
 | 400 ms | 97.06% | 124 | 2 | 0 | 142.0 |
 
 So the short timeout costs nothing that we can see, and it is the default. It does not explain the difference in smoothness:
-the second cell's disks were slower, with a sync p99 of 16 ms against 6. Both runs broke P10 (keeps the rate) before the measured time
-began, while old matches were being loaded: once with the short timeout, and six times with the long one.
+the second cell's disks were slower, with a sync p99 of 16 ms against 6. Both runs broke P10 (keeps the rate) in their sampled
+matches. With the short timeout that happened once, while old matches were being loaded before the measured time. With the
+long one it happened six times, both before and during it.
 
 ## Left undone
 
