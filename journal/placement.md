@@ -76,6 +76,10 @@ Seeds 2602108721 and 2602122066 met this limit at ad9b604, by cutting the link b
 first fifth of a second. The simulator now mends a link that it cut so early. A cell of four or more could open the
 group on a spare host instead, but we have not built that.
 
+Damage to every disk can also make a cell look new, as `--damage` seed 27 showed. So no key group is founded
+while any replica is recovering, since a damaged one may be the key group. A host whose log has a gap, and that
+hears of no key group at all, reports a stand-in for it until an operator accepts the damage.
+
 ## Groups that leak
 
 A restarted host was given new matches before its groups had come home, and founded another group for them. Now

@@ -7,6 +7,7 @@ mod bulletin;
 mod damage;
 mod disbanding;
 mod edges;
+mod erased_keys;
 mod founding;
 mod goodbye;
 mod jobs;
@@ -65,6 +66,8 @@ pub struct Host {
     departure: Option<Departure>,
     unsaved_orders: Vec<UnsavedOrder>,
     missing_key_group: MissingKeyGroup,
+    /// Whether an operator has accepted that damage may have erased the key group.
+    accepts_erased_keys: bool,
     lookups: Lookups,
     last_tick: Time,
 }
@@ -120,6 +123,7 @@ impl Host {
             departure: None,
             unsaved_orders: Vec::new(),
             missing_key_group: None,
+            accepts_erased_keys: false,
             lookups: Lookups::default(),
             last_tick: now,
         }

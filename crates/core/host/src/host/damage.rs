@@ -1,6 +1,7 @@
 //! An operator's order to go on without data that is damaged on every disk.
 
 use super::Host;
+use super::erased_keys::STAND_IN;
 use super::replicas::Replica;
 use crate::{Refusal, Reply};
 use ironfield_protocol::GroupId;
@@ -9,6 +10,10 @@ impl Host {
     /// Carries out `Call::AcceptDamage`. The order covers only what is known to be lost now, and
     /// not any later loss.
     pub(super) fn accept_damage(&mut self, group: GroupId) -> Result<Reply, Refusal> {
+        if group == STAND_IN && self.suspects_erased_keys() {
+            self.accepts_erased_keys = true;
+            return Ok(Reply::Done);
+        }
         match self.replicas.wake(group) {
             Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
                 recovery.accept_damage(&mut self.cx);

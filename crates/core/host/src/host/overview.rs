@@ -51,6 +51,8 @@ impl Host {
             Replica::Recovering(recovery) => recovering_view(id, recovery, counts, cx),
         };
         let mut groups: Vec<_> = replicas.iter().map(view).collect();
+        groups.extend(self.stand_in_view());
+        let cx = &self.cx;
         groups.sort_unstable_by_key(|group| group.id);
         let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
         let ready = caught_up

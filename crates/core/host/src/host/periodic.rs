@@ -1,6 +1,7 @@
 //! A host's periodic tasks: telling the cell its status, and trimming its log.
 
 use super::Host;
+use super::erased_keys::STAND_IN;
 use super::replicas::Replica;
 use crate::Stats;
 use crate::cell::{STATUS_EVERY, Status};
@@ -116,7 +117,11 @@ impl Host {
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             key_group: self.cx.cell.key_group,
-            holds_key_group: self.key_groups().map(|(id, _)| id).min(),
+            holds_key_group: self
+                .key_groups()
+                .map(|(id, _)| id)
+                .min()
+                .or(self.suspects_erased_keys().then_some(STAND_IN)),
             failure_timeout: Some(self.cx.config.failure_timeout),
         };
         let cx = &mut self.cx;
@@ -136,11 +141,12 @@ impl Host {
             }
         }
         // Once no host is recovering any more, every group that counts on this host has contacted
-        // it. So it can no longer lack a group without knowing.
-        if cx
-            .cell
-            .hosts()
-            .all(|(host, _)| cx.cell.is_settled(cx.now, host) || cx.cell.is_lost(host))
+        // it. So it can no longer lack a group without knowing, unless that is an erased key group.
+        if cx.cell.key_group.is_some()
+            && cx
+                .cell
+                .hosts()
+                .all(|(host, _)| cx.cell.is_settled(cx.now, host) || cx.cell.is_lost(host))
         {
             cx.wal.set_may_lack_groups(false);
         }

@@ -158,6 +158,10 @@ impl Wal {
         self.extents.contains_key(&group)
     }
 
+    pub fn may_lack_groups(&self) -> bool {
+        self.may_lack_groups
+    }
+
     /// Sets whether damage may have destroyed every record of some group.
     pub fn set_may_lack_groups(&mut self, may_lack_groups: bool) {
         self.changed_since_inventory |= self.may_lack_groups != may_lack_groups;

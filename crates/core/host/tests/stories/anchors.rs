@@ -86,3 +86,22 @@ fn anchors_that_know_nothing_found_no_key_group_while_two_other_hosts_are_silent
     cell.run_ms(10_000);
     assert!(cell.overview(NodeId(1)).groups.is_empty());
 }
+
+#[test]
+fn a_cell_whose_logs_were_all_erased_by_damage_takes_keys_only_once_that_is_accepted() {
+    let (mut cell, hosts) = (Cell::new(3), [1, 2, 3].map(NodeId));
+    assert!(claim(&mut cell, &hosts, 1).is_some());
+    hosts.iter().for_each(|&host| cell.stop(host));
+    cell.disks.extend(hosts.map(|host| (host, Disk { has_gap: host.0 > 1, ..Disk::default() })));
+    hosts.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(20_000);
+    assert_eq!(claim(&mut cell, &hosts, 2), None);
+
+    for &host in &hosts[1..] {
+        let lost = cell.overview(host).groups.remove(0);
+        assert!(lost.log_lost);
+        assert_eq!(cell.call(host, Call::AcceptDamage(lost.id)), Ok(Reply::Done));
+    }
+    cell.run_ms(2000);
+    assert!(claim(&mut cell, &hosts, 2).is_some());
+}

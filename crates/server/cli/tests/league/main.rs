@@ -51,6 +51,8 @@ fn the_smoke_workload_holds_with_a_kill_and_with_a_pause() {
         assert_eq!(report["populations"]["ladder"]["matches"], 20);
         assert_eq!(report["chains"]["clients_compared"], report["players"]);
         assert_eq!(report["inputs_delivered"], report["inputs_offered"]);
+        assert!(report["egress_bytes_per_player_turn"].as_f64() > Some(50.0));
+        assert!(report["peer_bytes_per_match_turn"].as_f64() > Some(50.0));
         assert!(report["faults"][0]["players_hit"].as_u64() >= Some(2));
         assert!(std::fs::read_to_string(out.path().join("report.html")).unwrap().contains(kind));
     };
