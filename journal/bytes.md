@@ -78,3 +78,54 @@ kind of body, and the offset. That saves 10 bytes a turn on a clean path and 20 
   body is parsed, anybody on the path could make a client read an acknowledgement as data.
 - The offset stays whole. Two bytes of it would save one, but a late packet could then land in the wrong place.
 - The tag stays whole. AES-GCM with a short tag is much weaker than its length suggests.
+
+## On real processes
+
+`scripts/wire udp --path internet --matches 30 --seconds 60 --loss N` plays `steady.toml` with standbys through a
+path of 80 to 100 ms. The machine was busy with other work. Every run that finished is shown.
+
+| Loss each way | Bytes for each player-turn | Command p99, ms | Smooth minutes |
+|---|---|---|---|
+| none | 115, 115 | 199, 206 | 100%, 100% |
+| 1% | 243, 242, 244 | **366**, 202, 206 | **0%**, 100%, 100% |
+| 5% | 250, 248, 248 | **372**, 210, 212 | **0%**, 100%, 96% |
+| 5%, before this change | not counted then | **390**, 210, 214 | **0%**, 100%, 100% |
+
+The bold runs were made at the same moment, and all broke P10 (keeps the rate). The old build did so too, which
+points to a stall of the machine. The first run without loss met a bug in the script.
+
+On a path under 10 ms a player-turn takes 100 bytes over UDP. In one small run each it took 106 over TCP and 138
+over TLS. Servers send each other about 116 bytes for each match-turn, or 23 for each player-turn.
+
+## Processor time: a miss
+
+The target was 0.7 times the processor time of `a3b3c74`. We reached about 1.1 times, with standbys and heartbeats
+that `a3b3c74` does not have. These are µs a match-turn at about `d87d501`, before hosts closed their turns in
+cohorts. Four builds ran at once on an otherwise idle machine, each on eight cores, in three rounds.
+
+| Build | Loopback, 3,000 matches | Behind the veth pair, 1,250 matches |
+|---|---|---|
+| The bare relay | | 62.4, 56.2, 54.1 |
+| `a3b3c74` | 74.7, 62.9, 64.3 | 72.7, 65.0, 73.8 |
+| **Kept** | 78.8, 70.5, 73.9 | 73.9, 70.5, 73.9 |
+| Keys inside each connection, encryption in place, prefetching (`0c8cedc`) | 77.2, 72.9, 72.6 | |
+| Transparent huge pages | 77.4, 65.4, 65.7 | 67.4, 66.8, 67.2 |
+
+Every run behind the veth pair held every bound. **On loopback, eight of the nine runs of newer builds broke P10**
+in the sampled histories, and `a3b3c74` never did. The measured time was at least 99.9% smooth in all of them, so the
+gaps probably came while 30,000 connections were being opened on four cores. We have not confirmed that.
+
+- **The kernel is the cost.** In a profile on loopback, the edge's time in the kernel was about half of
+  `a3b3c74`'s whole cost, and much of that is the receiver's half. To reach 0.7, everything else would have to
+  fall by more than half.
+- **Copies and encryption are not.** The edge's own code mostly waits for memory, and encrypting in place gained
+  nothing. The scan of all alarms does not show in the profile, so it stays.
+- **Kept, without separate figures:** `IP_PMTUDISC_PROBE`, which takes the drawing of IP ids out of the profile,
+  and no keep-alives beside a standby's pings, which saves two of its five packets.
+- **Huge pages gain 2 to 11%** and took 12 to 22% more memory here. They nearly doubled it in
+  [an earlier burst](burst.md), so they stay off until that is measured again. To try them, remove `no_thp` from
+  the `mimalloc` line of `crates/server/cli/Cargo.toml`.
+- **A raw sender was not built.** Behind the veth pair, everything that it could skip was 17% of the server's time
+  in one profile, and it would still have to copy each packet. So it is unlikely to gain the 15% that we asked of it.
+- **The veth pair is dear in a virtual machine.** Each packet that is steered to another core may need an interrupt
+  between processors. That was 28% of the server's time when four cores received, so the script uses one.
