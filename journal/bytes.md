@@ -115,6 +115,18 @@ Every run behind the veth pair held every bound. **On loopback, eight of the nin
 in the sampled histories, and `a3b3c74` never did. The measured time was at least 99.9% smooth in all of them, so the
 gaps probably came while 30,000 connections were being opened on four cores. We have not confirmed that.
 
+Three more rounds of 15 s on loopback were made with cohorts, on a machine that was busy with other work. It stalled
+during the second and third, so only the comparison within a round means anything.
+
+| Build | µs a match-turn | Command p99, ms | Violations |
+|---|---|---|---|
+| `a3b3c74` | 59.5, 50.3, 51.4 | 113, 678, 206 | 0, 281, 20 |
+| With cohorts, standbys off | 56.1, 51.4, 49.5 | 115, 342, 199 | 0, 74, 0 |
+| With cohorts, standbys on | 60.6, 63.0, 59.6 | 116, 787, 510 | 10, 554, 308 |
+
+The first round's violations came 3 s into the run, while players were still joining. Standbys seem to make a short
+machine shorter, probably because a late turn makes every player ask its standby too. That is an open problem.
+
 - **The kernel is the cost.** In a profile on loopback, the edge's time in the kernel was about half of
   `a3b3c74`'s whole cost, and much of that is the receiver's half. To reach 0.7, everything else would have to
   fall by more than half.
