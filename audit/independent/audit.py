@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Callable, NamedTuple
 
 import large_cell
+import officials
 import probes
 import record
 import sick_hosts
@@ -108,10 +109,11 @@ class Script(NamedTuple):
     run: Callable
     loaded_through: int  # The background load is checked after this many faults, the first ones.
     unreached: tuple = ()  # Promises for which this script gives the checker no case.
+    has_officials: bool = False
 
 
 SCRIPTS = {
-    "faults": Script(5, fail_nodes, len(SINGLES)),
+    "faults": Script(5, fail_nodes, len(SINGLES), has_officials=True),
     # With three hosts, every fault touches every room, which leaves none for P12 (no missed deadlines elsewhere).
     "sick-hosts": Script(3, sick_hosts.run, 3, unreached=(12,)),
     "large-cell": Script(7, large_cell.run, 1),
@@ -138,7 +140,11 @@ async def play(cluster, options):
     await gather(probes.refusals(cluster, rooms["eight"]), rooms["paused"].pause(2))
 
     faults = Faults(cluster, options.seed, options.stale_s)
+    faults_are_over = asyncio.Event()
+    if script.has_officials:
+        faults.errands.append(create_task(officials.run(cluster, faults_are_over)))
     await script.run(faults)
+    faults_are_over.set()
     expect("the background load was there", min(f["clients"] or 0 for f in figures[:script.loaded_through])
            >= 4 * options.matches, [f["clients"] for f in figures])
     say("playing on, until no fault excuses anything")

@@ -33,6 +33,14 @@ def hello(ticket, start, turn, version=1):
     return sized(bytes([0, version]) + sized(ticket.encode()) + bytes([start]) + varint(turn))
 
 
+def standby(ticket):
+    return sized(bytes([3, 1]) + sized(ticket.encode()))
+
+
+def fetch(first, until):
+    return sized(bytes([4]) + varint(first) + varint(until))
+
+
 def action(tag, fields=b""):
     return sized(bytes([1, tag]) + fields)
 
