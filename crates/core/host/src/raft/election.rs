@@ -129,7 +129,11 @@ impl ElectionTimer {
     }
 
     /// A pre-vote disturbs nobody, so it can be repeated soon.
+    ///
+    /// A replica that stands has given up on its last candidate. The time that it allowed that one
+    /// may be far from over, if it was measured while only a host with a stalled disk was heard.
     pub fn on_pre_vote_sent(&mut self, now: Time, rng: &mut Rng) {
+        self.supports = None;
         self.due = now + self.step + self.step * rng.u32(..50) / 100;
         (self.goes_first, self.responses_percent) = (false, None);
     }
@@ -148,5 +152,25 @@ impl ElectionTimer {
     pub fn on_vote_cast(&mut self, candidate: NodeId, now: Time, response_time: Duration) {
         let to_win = self.step + response_time * ELECTION_RESPONSES_PERCENT.start / 100;
         self.supports = Some((candidate, now + to_win));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Otherwise it ignores the pre-votes of the only replica that can win, for four times as long
+    /// as that disk had stalled.
+    #[test]
+    fn a_replica_that_stands_again_supports_nobody_however_slow_its_last_election_seemed() {
+        let mut rng = Rng::with_seed(1);
+        let mut timer = ElectionTimer::new(Time::ZERO, Duration::from_millis(100));
+        timer.on_election(Time::ZERO, &mut rng);
+        timer.on_vote_cast(NodeId(2), Time::ZERO, Duration::from_secs(11));
+
+        let due = timer.due(0, 0, || Duration::from_millis(5));
+        assert_eq!(timer.supported(due), Some(NodeId(2)));
+        timer.on_pre_vote_sent(due, &mut rng);
+        assert_eq!(timer.supported(due), None);
     }
 }
