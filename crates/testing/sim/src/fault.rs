@@ -22,10 +22,13 @@ const VERY_SLOW_SYNC: Duration = ms(500);
 const SLOW_BUT_USABLE: Duration = ms(200);
 
 /// How long a draining host has before it is stopped.
-pub const DRAIN_TIME: Duration = ms(1500);
+const DRAIN_TIME: Duration = ms(1500);
 
 /// The last part of a drain, in which the host says goodbye to a peer.
-pub const GOODBYE_TIME: Duration = ms(200);
+const GOODBYE_TIME: Duration = ms(200);
+
+/// The longest that a real host waits for its goodbye to be confirmed.
+pub const GOODBYE_TIME_MAX: Duration = ms(3000);
 
 /// By this time a new cell has opened its key group, if nothing has failed.
 const FOUNDING_TIME: Duration = ms(300);
@@ -237,8 +240,8 @@ impl Sim<'_> {
         // A new cell takes no keyed create until its anchors have reached each other, and every
         // simulated create has a key. So a link that is cut that early is cut only until the faults
         // end. docs/guarantees.md states this limit.
-        let is_too_early =
-            fault == Fault::CutOneLink && self.world.events.now < Time::ZERO + FOUNDING_TIME;
+        let is_anchors_link = fault == Fault::CutOneLink && at < 2;
+        let is_too_early = is_anchors_link && self.world.events.now < Time::ZERO + FOUNDING_TIME;
         let lasts = if for_ever && is_too_early { self.heal_at - Time::ZERO } else { lasts };
         let disables = for_ever && fault.disables();
         let harms_disk = disables
@@ -372,8 +375,9 @@ impl Sim<'_> {
                 machine.edge.iter_mut().for_each(|edge| edge.drain(others.clone()));
                 self.call_as_operator(at, Call::Drain(true));
                 self.undo_after(DRAIN_TIME - GOODBYE_TIME, Undo::Goodbye(at));
-                self.undo_after(DRAIN_TIME, Undo::Stop { at, reboot: fault == Fault::Reboot });
-                self.undo_after(DRAIN_TIME + lasts, Undo::Start(at));
+                let stops_after = self.time_to_stop(fault);
+                self.undo_after(stops_after, Undo::Stop { at, reboot: fault == Fault::Reboot });
+                self.undo_after(stops_after + lasts, Undo::Start(at));
                 Vec::new()
             }
             Fault::BitRot => {
@@ -421,6 +425,23 @@ impl Sim<'_> {
             Fault::Deafen => back.collect(),
             _ => out.chain(back).collect(),
         }
+    }
+
+    /// About how long a goodbye takes beside a lastingly slow disk or link, or zero if there is none.
+    pub fn slow_goodbye_time(&self) -> Duration {
+        let hosts = &self.machines[..self.world.scenario.hosts];
+        let lags = hosts.iter().filter_map(|host| match host.lasting_fault {
+            Some(Fault::SlowSync(lag) | Fault::SlowLink(lag)) => Some(lag),
+            _ => None,
+        });
+        4 * lags.max().unwrap_or_default()
+    }
+
+    /// How long a drain or a reboot takes to stop its host. Only a reboot needs its goodbye, so only
+    /// a reboot waits for a slow one, and no longer than a real host would.
+    pub fn time_to_stop(&self, fault: Fault) -> Duration {
+        let is_slow = fault == Fault::Reboot && self.slow_goodbye_time() > GOODBYE_TIME;
+        DRAIN_TIME - GOODBYE_TIME + if is_slow { GOODBYE_TIME_MAX } else { GOODBYE_TIME }
     }
 
     fn stale_majority(&mut self, damage: Fault, replicas: &[usize], lasts: Duration) {

@@ -7,7 +7,7 @@
 
 use crate::disk::Damage;
 use crate::event_queue::ms;
-use crate::fault::{DRAIN_TIME, Fault, GOODBYE_TIME, Planned, Target};
+use crate::fault::{Fault, GOODBYE_TIME_MAX, Planned, Target};
 use crate::machine::{Machine, node};
 use crate::net::MachineState;
 use crate::scenario::{FaultMode, Scenario};
@@ -85,11 +85,8 @@ impl Sim<'_> {
         let is_one_gone = hosts.iter().any(Machine::is_lost);
         let hits_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
         // When the faults end, a host that is still draining is stopped at once, with no goodbye.
-        let is_cut_short = self.world.events.now + DRAIN_TIME > self.heal_at;
-        // A real host waits for its goodbye to be confirmed. A simulated one has a fixed time for
-        // that, which is too short for a slow disk or link.
-        let is_slow = |host: &Machine| matches!(host.lasting_fault, Some(SlowSync(lag) | SlowLink(lag)) if 4 * lag > GOODBYE_TIME);
-        let is_cut_short = is_cut_short || hosts.iter().any(is_slow);
+        let stops_at = self.world.events.now + self.time_to_stop(fault);
+        let is_cut_short = stops_at > self.heal_at || self.slow_goodbye_time() > GOODBYE_TIME_MAX;
         let need = &mut self.world.operator.need;
         let was_whole = std::mem::take(&mut need.is_whole);
         let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
@@ -105,7 +102,7 @@ impl Sim<'_> {
         need.is_rebooting |= fault == Reboot;
         need.was_met |= fault == AcceptLoss;
         if matches!(fault, Drain | Reboot) {
-            need.last_drain_ends = self.world.events.now + DRAIN_TIME;
+            need.last_drain_ends = stops_at;
         }
         if is_one_gone && hits_a_host && matches!(fault, Kill | Drain | Reboot) {
             let unaided = u64::from(!need.for_accept_loss);
