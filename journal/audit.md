@@ -218,3 +218,44 @@ promise if such a client counts as a spectator, whose word never counts; it can 
 - A group whose every record is gone from every disk gets a 404, as the guarantees admit.
 - Of 4,500 fresh seeds at add4b35, seed 77200828 failed P7 (refusals only in failover). Five inputs of a flooding
   player were refused for a full window, and then lost. A copy sent through the standby may have overtaken them; it was not traced.
+
+## After standbys and quick failure detection
+
+An independent review of 54ac8da and what followed. The new promises are those of standbys, the 100 ms failure
+timeout, admission, results, officials and scoped keys. The audit's `faults` script now also tries revoked passes,
+spectators' standbys and narrow keys throughout its faults. With revocation unplugged, it counted 34 breaches and 100
+stolen inputs. The audit's own client keeps no standby, so `workloads/standbys.toml` plays the SDK's through ten faults.
+
+### Findings
+
+| Finding | How it was found | State |
+|---|---|---|
+| A group with two healthy hosts had no leader for over 30 s, beside a third with a full disk | Simulator seed 881002944 at 1936fe4 | Fixed |
+| A spectator's standby had a player's rate and priority | By reading | Fixed |
+| Flipped bits at different places on three disks stopped a group | `sick-hosts` | **Open** |
+| With standbys, a client keeps returning home to a lastingly slow edge | Playing every script with standbys | Open |
+| A group founded by two hosts waited for its destroyed founder, and no operator was called | Simulator seed 881000813 | Open |
+
+**The leaderless group.** A replica voted while the only peer that it heard had a disk stalled for 11 s. It allowed its
+candidate four times that, and ignored all pre-votes meanwhile. It now stops doing so when it stands again itself.
+
+**The flipped bits.** A frame of the log has one checksum. A group's checkpoint and entries, here about 1.4 MB, are written in
+one frame, and a start writes all groups in one frame of 15 MB. After three rounds of flips, one group of 32 had lost its
+checkpoint on every disk. It stopped, and `health` said so. The script was left as it is, so it can fail again. The
+cure is a checksum for each record, which changes the log's format.
+
+**The slow edge.** One client connected 13 times in four minutes, against 3 times without standbys. No promise was broken.
+
+**The destroyed founder.** The third host was cut off and never had a copy, so P19 (stale nodes wait) makes the group wait.
+The simulator's rule for calling an operator seems to be at fault, but that was not traced.
+
+### The tests that were changed
+
+- d811885 added an accepted loss to the script for a founding that is cut short. It now plays both versions.
+- d811885 also changed which host is absent in `a_new_cell_takes_matches_though_its_third_host_never_came_up`, and a8b223f
+  mends a link that is cut in a cell's first 300 ms. Both are weaker, because the promise was narrowed. The second now
+  applies only to a link from an anchor.
+- a8b223f let any host that was slower than 50 ms excuse a reboot that needed an operator. The simulated host now waits
+  3 s for its goodbye, as a real one does. Nobody else has reviewed this change.
+- The scripts play without standbys, as they did before. With standbys, all passed but the one for the slow edge.
+- The other changes are as strict as what they replaced.
