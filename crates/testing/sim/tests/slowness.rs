@@ -131,3 +131,15 @@ fn a_handover_that_began_during_stalls_is_abandoned_soon_after_them() {
         (cell.sync_time, cell.skip) = (ms(15), Duration::from_secs(4200));
     });
 }
+
+#[test]
+fn a_handover_to_a_host_whose_disk_stops_at_that_moment_is_abandoned() {
+    sweep(3, 60, |cell, step| {
+        cell.sync_time = ms(15);
+        // The group goes home about 3 s after its first leader is back.
+        cell.faults = vec![
+            fault(4000, Fault::IsolateFromServers, FOUNDER, 500),
+            lasting(7450 + 5 * step, Fault::DiskFull, FOUNDER),
+        ];
+    });
+}

@@ -53,14 +53,16 @@ enum Reason {
 pub struct Handover {
     successor: NodeId,
     began: Time,
+    /// The successor's response time when the handover began.
+    expected: Duration,
 }
 
 impl Handover {
-    /// This uses the newest measurement of the successor. Stalls can inflate the one from when the
-    /// handover began to minutes, for which the group would then stand still.
+    /// The timeout may shrink, because stalls can inflate a measurement to minutes. It may not grow,
+    /// or a successor whose disk has just stopped would be waited for without end.
     fn is_overdue(&self, now: Time, cell: &Cell) -> bool {
-        let timeout = TIMEOUT_RESPONSES * cell.response_time(self.successor);
-        now - self.began >= timeout.max(TIMEOUT_MIN)
+        let response_time = self.expected.min(cell.response_time(self.successor));
+        now - self.began >= TIMEOUT_MIN.max(TIMEOUT_RESPONSES * response_time)
     }
 }
 
@@ -112,7 +114,8 @@ impl Leading<'_> {
             cov_mark::hit!(handover_begun_while_turns_overlap);
         }
         self.consensus.hand_over(successor);
-        self.leader.handover = Some(Handover { successor, began: now });
+        let expected = self.cx.cell.response_time(successor);
+        self.leader.handover = Some(Handover { successor, began: now, expected });
         let slower = if reason == Reason::Rebalance { REBALANCE_SLOWER } else { 1 };
         self.cx.next_handover = now + SPACING_PER_ROOM * (self.state.len() as u32 + 1) * slower;
     }
