@@ -107,6 +107,12 @@ impl Recovery {
         self
     }
 
+    /// Adds a term in which this replica may have voted, so that it does not vote there again.
+    pub fn having_heard_of(mut self: Box<Self>, term: u64) -> Box<Recovery> {
+        self.term = self.term.max(term);
+        self
+    }
+
     pub fn repair(&self) -> &Repair {
         &self.repair
     }

@@ -19,6 +19,7 @@ use crate::raft::members::Members;
 use crate::wire::GroupMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A group that has had no leader for this long after its founding is abandoned.
@@ -45,6 +46,17 @@ pub struct Founding {
     recent: Vec<(GroupId, Time)>,
     /// When this host last dropped a replica of a group that may still exist.
     pub last_dropped: Option<Time>,
+    /// The term that each abandoned founding had reached here. A host that has not abandoned it may
+    /// draw this one back in, and if two have forgotten a term, nobody else can tell them of it.
+    /// A restart may lose this, since it also loses every vote that was on its way here.
+    abandoned: BTreeMap<GroupId, u64>,
+}
+
+impl Founding {
+    /// The highest term in which this host may have voted before it abandoned the group, or zero.
+    pub fn abandoned_term(&self, id: GroupId) -> u64 {
+        self.abandoned.get(&id).copied().unwrap_or(0)
+    }
 }
 
 impl Host {
@@ -127,6 +139,8 @@ impl Host {
                 if replica.active().is_none() {
                     cov_mark::hit!(founding_abandoned_after_a_restart);
                 }
+                let term = replica.log().map_or(0, |log| log.hard_state.term);
+                self.founding.abandoned.insert(id, term);
                 self.forget(id);
             } else {
                 self.founding.recent.push((id, began));

@@ -197,7 +197,9 @@ impl Host {
     }
 
     fn start_recovery(&mut self, id: GroupId) {
-        self.replicas.insert(id, Replica::Recovering(Recovery::new(id, None, &mut self.cx)));
+        let forgotten = self.founding.abandoned_term(id);
+        let recovery = Recovery::new(id, None, &mut self.cx).having_heard_of(forgotten);
+        self.replicas.insert(id, Replica::Recovering(recovery));
     }
 
     fn notify_if_removed(&mut self, host: NodeId, id: GroupId) {

@@ -66,6 +66,34 @@ fn a_host_that_is_alone_founds_nothing_and_keeps_nothing_of_an_attempt() {
 }
 
 #[test]
+fn hosts_that_abandoned_a_founding_and_are_drawn_back_in_do_not_vote_twice() {
+    let mut cell = Cell::new(3);
+    cell.run_ms(4000);
+    let key_group = cell.overview(NodeId(1)).groups[0].id;
+    let founded = |cell: &mut Cell, host| {
+        cell.overview(host).groups.into_iter().find(|group| group.id != key_group)
+    };
+    // Host 1 votes for itself, and is cut off before anybody hears of that term.
+    cell.stalled.insert(NodeId(3));
+    cell.give(NodeId(1), Input::Call(CallId(1), Call::Allocate));
+    cell.run_ms(3);
+    cell.cut_off.extend(HOSTS);
+    cell.run_ms(6000);
+    assert!(cell.next_reply().is_err());
+    let voted_in = founded(&mut cell, NodeId(1)).unwrap().term;
+    assert!(voted_in > founded(&mut cell, NodeId(2)).unwrap().term);
+    cell.run_ms(6000);
+    assert!(founded(&mut cell, NodeId(1)).is_none() && founded(&mut cell, NodeId(2)).is_none());
+
+    // Only now does host 3 get its invitation.
+    cell.cut_off.clear();
+    cell.release();
+    cell.run_ms(1500);
+    let revived = founded(&mut cell, NodeId(1)).unwrap();
+    assert!(revived.leader.is_some() && revived.term > voted_in, "{revived:?}");
+}
+
+#[test]
 fn an_invitation_from_before_a_restart_does_not_spare_a_host_its_recovery() {
     cov_mark::check!(stale_invitation_refused);
     let mut cell = Cell::new(3);
