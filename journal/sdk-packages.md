@@ -57,3 +57,32 @@ agree merely by running the same script.
 
 The leader was killed in all three. In the last, the server also flagged the divergence, and all three clients
 were told.
+
+## A second reading by a new studio
+
+An independent review later followed the guide, the season's page and the API's page by hand, from empty projects that
+used only the packages. The guide's Rust and TypeScript compiled and ran as printed. The reviewer wrote the same game in
+C and in C# from the header and the packages' samples.
+
+| What was run | Result |
+|---|---|
+| A duel in Rust, and one in TypeScript, with the leader killed | `agreed`, with equal final hashes |
+| All four languages in one encrypted match, with the leader killed | `agreed`, with equal final hashes |
+| An official's pause, a substitute and a resume, in TypeScript | `agreed`, and the result names the substitute |
+| A revoked pass, in all four languages | Refused |
+| A read-only key, to resume a match and to create one | Refused |
+| A false outcome, and the example referee | `disagreed`, and the referee names the liar |
+
+No SDK had to change. The faults were in the steps between the programs, which no test runs:
+
+- The `api` function, on which the season's page depends, could not reach the cluster that the guide starts.
+- The guide never showed how to read a result. No page said where to find a narrower key for `dev`.
+- The season's page did not say where `limit_s` goes, what a reissue returns, or which replay `adjudicate` needs.
+- No page said what a game sees when its pass is revoked. With one host down, the refusal took 10 s.
+- No page warned that a match which is cancelled before it starts has the result `no_show`, like a forfeit.
+- The guide did not say that `dev` offers neither TLS nor UDP, or where to import `Trust` from.
+- The C package did not say how to run its example. Neither it nor the C# one said that the example never finishes.
+
+Two faults remain. The API ignores `?limit_s=` on a pause instead of refusing it, so that pause gets the default limit.
+And while a Rust client was being refused a revoked pass with one host down, `last_error` said only that an edge had
+hung up, though the failure that followed named the ticket.
