@@ -81,6 +81,11 @@ and demands only that nothing forks and that the loss is reported.
   A later seed showed that the host dropped this doubt once it had assembled a log. It now keeps it.
 - **The thirteenth was the test's fault.** It erased every trace of a group from all three disks, which is
   the same as wiping them, and expected the loss to be reported. It now leaves summaries on all disks but two.
+- **A learner's doubt stopped a group with two intact voters** (seed 2702137799 when it was run). A host that
+  had been damaged long before, in a cell that had not settled since, was added as a learner and could not tell
+  whether it had held the group. With one damaged voter, that made two possible holders. A learner's doubt is
+  now set aside if a majority of the voters have undamaged logs. Ignoring learners altogether would be
+  simpler, but without that majority the learner's promotion may be in the part that is lost.
 
 ## Results
 

@@ -4,6 +4,7 @@ use super::{Progress, Recovery, Step};
 use crate::context::Context;
 use crate::raft::consensus::rig::{GROUP, at, context, log};
 use crate::raft::log::{Log, Position};
+use crate::recovery::damage::{Damage, Extent};
 use crate::wire::Holding;
 use ironfield_protocol::NodeId;
 
@@ -69,4 +70,34 @@ fn a_replica_comes_back_in_the_highest_term_heard_of_with_its_vote_spent() {
     recovery.on_log_copy(recovery.nonce, best.image(), cx);
     let Progress::Recovered(log) = recovery.tick(cx) else { panic!("it has all that it needs") };
     assert_eq!((log.last(), log.hard_state.term, log.hard_state.vote), (at(2, 3), 7, 1));
+}
+
+/// Whether host 1, whose disk has lost an unknown part of the log, declares the log lost. Host 2
+/// has an intact log in which host 4 is a learner, and host 4 reports the damage `learner`.
+fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
+    let (cx, mut held) = (&mut context(1), log(Position::FOUNDING, &[2, 2]));
+    held.checkpoint.members.learners.push(NodeId(4));
+    let extent = Extent { open_ended: true, ..Extent::of(&held) };
+    let damage = Damage { extent, ..Damage::default() };
+    let mut recovery = Recovery::new(GROUP, None, cx).with_damage(Some(damage));
+    let nonce = recovery.nonce;
+    recovery.on_holds(NodeId(4), nonce, None, Some(learner));
+    if host_3_has_the_log {
+        answer(&mut recovery, 3, nonce, &held, cx);
+    } else {
+        recovery.on_holds(NodeId(3), nonce, None, None);
+    }
+    answer(&mut recovery, 2, nonce, &held, cx);
+    assert_ne!(recovery.repair().is_blocked(), source(&recovery).is_some());
+    recovery.repair().is_blocked()
+}
+
+#[test]
+fn a_learners_doubt_does_not_stop_a_group_whose_majority_has_intact_logs() {
+    assert!(!is_log_lost(true, Extent::UNKNOWN));
+}
+
+#[test]
+fn a_learners_doubt_counts_if_it_may_have_been_promoted_in_the_lost_part_of_the_log() {
+    assert!(is_log_lost(false, Extent::UNKNOWN));
 }

@@ -160,7 +160,7 @@ impl Repair {
     /// it may not be.
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
         let best = findings.best.map(|(last, _)| last).unwrap_or_default();
-        let damaged = self.damaged(findings, cx);
+        let mut damaged = self.damaged(findings, cx);
         if damaged.values().any(|extent| extent.last > best)
             && let Some(verdict) = self.gather(findings, best, &damaged, cx)
         {
@@ -169,6 +169,9 @@ impl Repair {
         let held_elsewhere = findings.answers.iter().filter(|(_, held)| held.is_some());
         let mut copies: BTreeSet<_> = held_elsewhere.map(|(&host, _)| host).collect();
         copies.extend(findings.own.map(|_| cx.me()).iter().chain(damaged.keys()));
+        if let Some(best) = findings.best {
+            dismiss_doubts_of_learners(best, &copies, &mut damaged);
+        }
         self.blocked = may_lack_a_committed_entry(findings.best, &damaged)
             || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, best));
         if !self.blocked {
@@ -265,6 +268,23 @@ impl Repair {
     }
 }
 
+/// Sets aside the damage of learners that merely cannot tell how far they had come, if a majority
+/// of the voters have undamaged logs. `copies` are the hosts that have a log, damaged or not.
+///
+/// A learner's copy commits nothing until its promotion is committed, and one of that majority
+/// would then have the promotion in its log. Without such a majority the promotion may itself be
+/// lost, so the doubt stands. A learner that is known to have come further always counts.
+fn dismiss_doubts_of_learners(
+    (last, members): (Position, &Members),
+    copies: &BTreeSet<NodeId>,
+    damaged: &mut BTreeMap<NodeId, Extent>,
+) {
+    let is_intact = |voter: &&NodeId| copies.contains(voter) && !damaged.contains_key(voter);
+    if members.voters.iter().filter(is_intact).count() >= members.majority() {
+        damaged.retain(|host, extent| !members.learners.contains(host) || extent.last > last);
+    }
+}
+
 /// Whether an entry beyond the best intact log was committed, or may have been.
 ///
 /// A replica that holds nothing and shows no damage is believed, because it cannot be told from one
@@ -327,6 +347,24 @@ mod tests {
         assert!(must_wait(&[(1, one_more), (2, unknown)]));
         assert!(must_wait(&[(1, unknown), (2, unknown)]));
         assert!(!must_wait(&[(1, unknown), (4, unknown)]), "host 4 has been replaced");
+    }
+
+    #[test]
+    fn only_a_learners_doubt_is_dismissed_and_only_by_a_majority_of_undamaged_voters() {
+        let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: vec![NodeId(4)] };
+        let remaining = |voters: &[u32], learner| {
+            let voters = voters.iter().map(|&host| (NodeId(host), Extent::UNKNOWN));
+            let mut damaged = voters.chain([(NodeId(4), learner)]).collect();
+            dismiss_doubts_of_learners(
+                (at(2, 10), &members),
+                &members.all().collect(),
+                &mut damaged,
+            );
+            damaged.into_keys().map(|host| host.0).collect::<Vec<_>>()
+        };
+        assert_eq!(remaining(&[1], Extent::UNKNOWN), [1]);
+        assert_eq!(remaining(&[1, 2], Extent::UNKNOWN), [1, 2, 4]);
+        assert_eq!(remaining(&[1], reached(at(2, 11), 10)), [1, 4]);
     }
 
     #[test]
