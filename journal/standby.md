@@ -33,7 +33,7 @@ not offer it. We did not build it to compare.
 - **An input through the standby counts only if it is the seat's very next one.** The two paths can then neither reorder inputs nor skip one.
 - **The same move spreads clients out again.** A client that is away from the first edge of its pass puts its standby there,
   and moves back 5 to 20 s later.
-- **Standbys are dialled 1 to 5 s after a welcome,** so their handshakes do not compete with clients that have no connection at all.
+- **Standbys are dialled some seconds after a welcome,** so their handshakes do not compete with clients that have no connection at all.
 
 ## What a second path broke
 
@@ -87,6 +87,23 @@ were 42 unplanned elections. Three replays were also counted as missing, because
 
 So the run does not measure the standby, but it does show a weakness. Admission counts connections, and not what a network or a
 processor can carry. Hedges and redials then add packets just when packets are being dropped. That should be the next thing to mend.
+
+## Standbys made an overload worse
+
+`steady.toml` over UDP lets 15,000 players join in 3 s. On 8 cores, shared with the bots, that broke P10 before the measured
+time began, and it had not before standbys. The bots' threads were full and the edges' nearly so. Standbys doubled the handshakes,
+and we suspected that late turns then caused hedges, which made turns later still. These are the violations in two alternating
+runs on each of two VMs, with 3,300 and 3,000 matches.
+
+| Client | One VM | A slower one |
+|---|---|---|
+| As first built | 1,077 and 1,000 | 1,778 and 1,354 |
+| With a budget for alarms: two at once, and then one every 3 s | 141 and 1,208 | 1,348 and 8 |
+| **And with the first standby dialled after 1 to 10 s** | 0 and 0 | 26 and 1,351 |
+
+We kept both. The wider spread does most of the good, and the budget alone is not shown to help. Neither is a cure: the slower VM
+also broke P10 with standbys off (25 violations), and so did every build with 4,300 matches on a third VM. The price is that a
+player may have no standby for its first 10 s. The other figures in this entry are from before this change.
 
 ## What a standby costs
 

@@ -18,6 +18,14 @@ const FETCHES_MAX = 4;
 const FIRST_SPAN_MS = 100;
 /** Later ones ask for enough to last until the next can arrive, even if that is lost once. */
 const LATER_SPAN_MS = 400;
+/**
+ * Turns that are late again and again mean that the servers are overloaded, and hedging would add
+ * to that. So a client has a budget of quick alarms: this many at once, and then one in each
+ * interval. Beyond it, a turn must be later than an overloaded edge would make it.
+ */
+const QUICK_ALARMS_MAX = 2;
+const QUICK_ALARM_EVERY_MS = 3000;
+const MARGIN_MS_OVER_BUDGET = 200;
 
 export class Hedge {
   /** No turn is late while the match is paused. */
@@ -32,6 +40,8 @@ export class Hedge {
   private fetchedAt = -Infinity;
   /** Whether the standby is carrying the match, and should be asked for more at once. */
   private isReliedOn = false;
+  /** When the budget of quick alarms will be whole again. */
+  private budgetWholeAt = -Infinity;
 
   /** Notes that a live turn has arrived for the first time, on either connection. */
   newTurn(now: number, periodMs: number, jitterMs: number): void {
@@ -39,6 +49,9 @@ export class Hedge {
     this.marginMs = Math.min(MARGIN_MS_MIN + 3 * jitterMs, MARGIN_MS_MAX);
     this.isReliedOn = this.fetches > 0 && now >= this.primaryDue + this.marginMs;
     this.fetches = 0;
+    if (this.budgetWholeAt - now > QUICK_ALARM_EVERY_MS * (QUICK_ALARMS_MAX - 1)) {
+      this.marginMs = MARGIN_MS_OVER_BUDGET;
+    }
   }
 
   /** Notes that the first connection has brought a turn, new or not. Call this after `newTurn`. */
@@ -65,7 +78,11 @@ export class Hedge {
 
   /** Notes that a `fetch` is being sent, and returns how many turns it should ask for. */
   fetch(now: number, periodMs: number): number {
-    const spanMs = this.fetches === 0 && !this.isReliedOn ? FIRST_SPAN_MS : LATER_SPAN_MS;
+    const isAlarm = this.fetches === 0 && !this.isReliedOn;
+    if (isAlarm && this.marginMs < MARGIN_MS_OVER_BUDGET) {
+      this.budgetWholeAt = Math.max(this.budgetWholeAt, now) + QUICK_ALARM_EVERY_MS;
+    }
+    const spanMs = isAlarm ? FIRST_SPAN_MS : LATER_SPAN_MS;
     [this.fetches, this.fetchedAt, this.isReliedOn] = [this.fetches + 1, now, false];
     return Math.ceil(spanMs / periodMs);
   }

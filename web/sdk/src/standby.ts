@@ -17,6 +17,11 @@ import { EDGES_MAX, type OpenConnection } from "./route.js";
  */
 const FIRST_DIAL_MS = [1000, 5000] as const;
 /**
+ * The same for a client that has only just joined. It can wait longer, since nothing has failed,
+ * and thousands of matches may be starting at once.
+ */
+const DIAL_AFTER_JOINING_MS = [1000, 10_000] as const;
+/**
  * The wait after a failed dial doubles from the first to the second, so a client notices within
  * 16 s that an edge is back.
  */
@@ -83,7 +88,8 @@ export class Standby {
   /** Notes that the client has been welcomed at `node`, so a standby is wanted somewhere else. */
   welcomed(now: number, node: number): void {
     if (this.ready?.node === node || this.attempt?.node === node) this.closeAll();
-    [this.primary, this.nextDial] = [node, now + between(...FIRST_DIAL_MS)];
+    const [leastMs, mostMs] = this.primary === null ? DIAL_AFTER_JOINING_MS : FIRST_DIAL_MS;
+    [this.primary, this.nextDial] = [node, now + between(leastMs, mostMs)];
   }
 
   /** Whether the client should move to its standby although its connection works. */

@@ -22,6 +22,13 @@ const FIRST_SPAN: Duration = Duration::from_millis(100);
 /// Later ones ask for enough to last until the next can arrive, even if that is lost once.
 const LATER_SPAN: Duration = Duration::from_millis(400);
 
+/// Turns that are late again and again mean that the servers are overloaded, and hedging would add
+/// to that. So a client has a budget of quick alarms: this many at once, and then one in each
+/// interval. Beyond it, a turn must be later than an overloaded edge would make it.
+const QUICK_ALARMS_MAX: u32 = 2;
+const QUICK_ALARM_EVERY: Duration = Duration::from_secs(3);
+const MARGIN_OVER_BUDGET: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 pub(crate) struct Hedge {
     /// When the next turn is due, if the match is running.
@@ -35,6 +42,8 @@ pub(crate) struct Hedge {
     fetched_at: Option<Time>,
     /// The standby is carrying the match, and should be asked for more at once.
     is_relied_on: bool,
+    /// When the budget of quick alarms will be whole again.
+    budget_whole_at: Time,
 }
 
 impl Hedge {
@@ -49,6 +58,9 @@ impl Hedge {
         self.margin = MARGIN_MAX.min(MARGIN_MIN + 3 * jitter);
         self.is_relied_on = self.fetches > 0 && now >= self.primary_due + self.margin;
         self.fetches = 0;
+        if self.budget_whole_at - now > QUICK_ALARM_EVERY * (QUICK_ALARMS_MAX - 1) {
+            self.margin = MARGIN_OVER_BUDGET;
+        }
     }
 
     /// The first connection has brought a turn, new or not. Call this after `new_turn`.
@@ -77,7 +89,11 @@ impl Hedge {
 
     /// Notes that a `Fetch` is being sent, and returns how many turns it should ask for.
     pub fn fetch(&mut self, now: Time, period: Duration) -> TurnNumber {
-        let span = if self.fetches == 0 && !self.is_relied_on { FIRST_SPAN } else { LATER_SPAN };
+        let is_alarm = self.fetches == 0 && !self.is_relied_on;
+        if is_alarm && self.margin < MARGIN_OVER_BUDGET {
+            self.budget_whole_at = self.budget_whole_at.max(now) + QUICK_ALARM_EVERY;
+        }
+        let span = if is_alarm { FIRST_SPAN } else { LATER_SPAN };
         (self.fetches, self.fetched_at, self.is_relied_on) = (self.fetches + 1, Some(now), false);
         span.div_duration_f32(period).ceil() as TurnNumber
     }

@@ -17,6 +17,10 @@ use std::time::Duration;
 /// need new ones, and their handshakes should neither come together nor hold up anybody's return.
 const FIRST_DIAL_MS: Range<u64> = 1000..5000;
 
+/// The same for a client that has only just joined. It can wait longer, since nothing has failed,
+/// and thousands of matches may be starting at once.
+const DIAL_AFTER_JOINING_MS: Range<u64> = 1000..10_000;
+
 /// The wait after a failed dial doubles from the first to the second, so a client notices within
 /// 16 s that an edge is back.
 const RETRY_MIN: Duration = Duration::from_millis(500);
@@ -110,8 +114,9 @@ impl Standby {
         if self.connections().any(|connection| connection.node == node) {
             self.close_all(out);
         }
-        self.primary = Some(node);
-        self.next_dial = now + self.some_ms(FIRST_DIAL_MS);
+        let has_moved = self.primary.replace(node).is_some();
+        let wait_ms = if has_moved { FIRST_DIAL_MS } else { DIAL_AFTER_JOINING_MS };
+        self.next_dial = now + self.some_ms(wait_ms);
     }
 
     pub fn ready(&self) -> Option<ConnId> {

@@ -20,8 +20,9 @@ fn a_silent_edge_makes_one_turn_a_round_trip_late_and_holds_up_no_input() {
     let silent_edge = |standbys| {
         sweep(3, 20, |cell, step| {
             two_gateways(cell);
-            cell.standbys = standbys;
-            cell.faults = vec![fault(8000 + 5 * step, Fault::PowerLoss, Target::Machine(3), 4000)];
+            (cell.standbys, cell.heal_at) = (standbys, ms(19_000));
+            cell.faults =
+                vec![fault(13_000 + 5 * step, Fault::PowerLoss, Target::Machine(3), 4000)];
         })
     };
     // A bot's round trip is up to 75 ms.

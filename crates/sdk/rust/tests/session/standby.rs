@@ -82,6 +82,22 @@ fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interrup
 }
 
 #[test]
+fn turns_that_are_late_again_and_again_are_seldom_asked_for() {
+    let mut rig = with_standby();
+    // An overloaded edge sends turns in pairs. This is 9 s of that.
+    for _ in 0..45 {
+        rig.wait(100);
+        let first = rig.close(&[], &[]);
+        rig.wait(100);
+        rig.close(&[], &[]);
+        rig.deliver(PRIMARY, first);
+        rig.say(STANDBY, ServerMessage::Alive);
+    }
+    let asked = fetches(&rig, 0).len();
+    assert!((1..=10).contains(&asked), "{asked} fetches");
+}
+
+#[test]
 fn an_unanswered_fetch_is_repeated_a_few_times() {
     let mut rig = with_standby();
     let first = rig.log.len();
