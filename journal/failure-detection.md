@@ -124,6 +124,9 @@ the second cell's disks were slower, with a sync p99 of 16 ms against 6. Both ru
 matches. With the short timeout that happened once, while old matches were being loaded before the measured time. With the
 long one it happened six times, both before and during it.
 
+On a quiet 32-core machine at fdfd34b, one run each of `steady.toml` over UDP and `evening.toml` held every bound, with no unplanned
+election. One of `leader-dies.toml` held every promise, but its gap of 275 ms at p99 missed its bound of 250.
+
 ## Left undone
 
 - A leader that is heard but hears nobody still sends heartbeats. Its groups fail over by their own timers, once it has stepped down.

@@ -7,7 +7,7 @@ election was only 12 to 29 ms of work.
 
 **The choice.** A player keeps a second, idle connection to an edge on another machine (9b0fead).
 [docs/protocol.md](../docs/protocol.md#a-standby-connection) has the messages. This entry has the reasons and the figures.
-**It meets its target over UDP on a small cell. It misses over TLS and WebSocket, and at 20,000 clients.**
+**Over UDP it cuts the gap to about 0.3 s. It misses its targets over TLS and WebSocket, and some of them at 20,000 clients.**
 
 ## Options
 
@@ -73,12 +73,23 @@ The checker passed both UDP runs. In three of the four others it found one breac
 
 **Neither test at this size passes.**
 
-**On one machine.** In two runs of `burst-udp.toml` at 9b0fead, which still had the old election timers, the gap's p99 was 524 and
-526 ms. The target is 300, and it was 1,200 to 1,400 before. But servers and bots filled the machine even before the fault. The
-command p99 was 230 ms, and P10 was broken about 530,000 times. A third run timed out.
+**On one machine,** servers and 82,000 bots shared 32 cores. The workloads were cut to 26 s, with the fault at 14 s.
+These are all the runs at ec26814. Bold figures miss their bounds.
 
-Spectators took 4.3 s to join in those runs, as they did before. The load tester's matchmaker waits 3 s for the dead host's API
-before it asks another, which would explain most of that. We left that timeout alone.
+| | `burst-udp.toml`, two runs | `burst-tls.toml`, one run |
+|---|---|---|
+| Gap p99, ms (1,200 to 1,500 before; bounds 300 and 600) | 268, **306** | **1,212** |
+| Bystanders' longest gap, ms | **308, 337** | **663** |
+| Bystanders' command p99, ms | **218, 244** | **320** |
+| Spectators' join p99, ms | **4,147, 4,186** | **5,158** |
+| µs a match-turn | 97, 102 | 128 |
+| Violations | 0, 0 | **512**, of P10 and P12 |
+
+The machine is full, so bystanders wait behind the failover's work. An earlier build (9b0fead), with the old election timers and more
+redundancy, had gaps of 524 and 526 ms over UDP, broke P10 about 530,000 times, and timed out in its third run.
+
+The slow joins are not overload, since they take 3.1 s at a hundredth of the size. The load tester's matchmaker waits 3 s for the
+dead host's API before it asks another. We left that timeout alone.
 
 **On separate machines,** we put 3,030 matches and 19,868 UDP players on the three hosts above, and cut off the one that was set to lead.
 The gap's p99 was **13 s**, and P7, P8 and P10 were broken. No turn was wrong. The VMs' virtual network could not carry so many small
