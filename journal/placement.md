@@ -80,6 +80,12 @@ Damage to every disk can also make a cell look new, as `--damage` seed 27 showed
 while any replica is recovering, since a damaged one may be the key group. A host whose log has a gap, and that
 hears of no key group at all, reports a stand-in for it until an operator accepts the damage.
 
+At first any stand-in stopped the founding, so one disk that was damaged in a cell's first moments stopped keyed
+creates for good (seeds 883000164, 883000979 and 883003413). A key group in use is on at least two disks, so a lone
+stand-in is now passed over once every other host is heard and knows of no key group. Two stand-ins, or one and a
+silent host, still wait. The price is that a cell with one damaged disk, whose other copies were all wiped without a
+trace, passes for new. Nothing on its disks tells it from a new cell with one damaged disk.
+
 ## Groups that leak
 
 A restarted host was given new matches before its groups had come home, and founded another group for them. Now

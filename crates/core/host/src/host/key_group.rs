@@ -58,9 +58,10 @@ impl Host {
         self.drop_overtaken_key_group();
 
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        let is_founding = cell.hosts().any(|(host, peer)| {
+        let is_held = cell.hosts().any(|(host, peer)| {
             peer.status.holds_key_group.is_some() && !cell.is_silent(now, host)
         });
+        let is_founding = is_held && !self.intact_disks_rule_out_erased_keys();
         if cell.key_group.is_none() && is_founding && self.key_groups().next().is_none() {
             cov_mark::hit!(key_group_awaited_from_another_founder);
         }

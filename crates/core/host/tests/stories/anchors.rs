@@ -105,3 +105,27 @@ fn a_cell_whose_logs_were_all_erased_by_damage_takes_keys_only_once_that_is_acce
     cell.run_ms(2000);
     assert!(claim(&mut cell, &hosts, 2).is_some());
 }
+
+#[test]
+fn one_damaged_disk_does_not_keep_a_new_cell_from_taking_keys() {
+    let hosts = [1, 2, 3].map(NodeId);
+    for damaged in hosts {
+        let mut cell = new_cell(&[]);
+        cell.disks.insert(damaged, Disk { has_gap: true, ..Disk::default() });
+        hosts.iter().for_each(|&host| cell.start(host));
+        cell.run_ms(10_000);
+        assert!(claim(&mut cell, &hosts, 1).is_some(), "{damaged}");
+        assert!(cell.overview(damaged).ready, "{damaged}");
+    }
+}
+
+#[test]
+fn a_damaged_disk_is_not_taken_for_the_only_one_while_a_host_is_silent() {
+    let (mut cell, hosts) = (Cell::new(3), [1, 2, 3].map(NodeId));
+    assert!(claim(&mut cell, &hosts, 1).is_some());
+    hosts.iter().for_each(|&host| cell.stop(host));
+    cell.disks.extend(hosts.map(|host| (host, Disk { has_gap: host.0 > 1, ..Disk::default() })));
+    hosts[..2].iter().for_each(|&host| cell.start(host));
+    cell.run_ms(20_000);
+    assert_eq!(claim(&mut cell, &hosts[..2], 2), None);
+}
