@@ -177,3 +177,39 @@ Other failures were the new scenarios' own, and these are their limits now:
 
 All of this, with the cores' own growth, took a seed from 19 ms of CPU to 40. The second figure is from a
 machine with four times as many busy threads as cores. The profile is flat: nothing has over 6%.
+
+## Sweeps of 120,000 and 300,000 seeds
+
+With standbys, heartbeats between hosts and officials in place, we ran three sweeps of seeds that had never been run, and
+mended what we could between them. **None was clean.** No seed gave two clients different turns.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| ad9b604 | 120,000 | 5 |
+| a8b223f | 120,000 | 3 |
+| c8ae412 | 300,000 | 5 |
+
+The first two found four bugs.
+
+| Seed | What happened | Cure |
+|---|---|---|
+| 2602134846 | Repeated stalls inflated a round trip, and a handover waited five times that. | Its timeout follows the newest measurement. |
+| 2702013115 | That cure made a handover wait without end for a disk that had stopped. | The timeout may only shrink. |
+| 2702015205 | Two hosts abandoned a founding, were drawn back in, and voted twice in a term. | A host remembers that term. |
+| 2702137799 | A learner's old doubt made a sound group report its log as lost. | A majority of undamaged voters overrules it. |
+
+In the other four, the simulator asked for more than the guarantees promise (a8b223f, tightened by an independent review in a1f10c1).
+
+**These five still fail at c8ae412.** The causes are read from their logs, and were not confirmed by a fix.
+
+| Seed | What happened |
+|---|---|
+| 3002712635 | Two disks of three were wiped before either had recovered, and a vote was forgotten. |
+| 3002206570 | A group that two hosts had founded lost its founder for good, and waited for `accept-loss`. |
+| 3002211090 | An anchor was destroyed before the key group was founded, and the cell waited for `accept-loss`. |
+| 3002917673 | A damaged segment of a group with no matches was not repaired or deleted within 30 s. |
+| 3003417473 | A replaced replica kept a damaged segment, while a member of its group kept recovering. |
+
+The first three are limits that the guarantees state. The simulator reached them because `Operator::problem` called the cell whole
+when it was not: it cannot see a replica that is missing altogether, or a group newer than its last overview. That judgement decides
+when a second disk may be harmed and when an operator acts, so it should be mended first. The last two may be bugs.
