@@ -43,11 +43,16 @@ async def play_briefly(cluster, ticket):
             return seq
 
 
-async def try_revoked(cluster, ticket, seq):
-    """`seq` is the one number that the room would take from a standby of this seat."""
+async def try_revoked(cluster, ticket, seq, turns_before):
+    """`seq` is the one number that the room would take from a standby of this seat.
+
+    An edge that is cut off cannot know of the order, and may still send the turns from before it."""
     async def at(host, data):
-        tags = [frame[0] for frame in await frames_from(cluster, host, data + an_input(seq, STOLEN), 0.3)]
-        expect(REVOKED, wire.WELCOME not in tags and wire.TURN not in tags, f"host {host} sent {tags[:9]}")
+        frames = await frames_from(cluster, host, data + an_input(seq, STOLEN), 0.3)
+        turns = [wire.read_turn(wire.Reader(f[1:]).sized()).n for f in frames if f[0] == wire.TURN]
+        is_welcomed = any(frame[0] == wire.WELCOME for frame in frames)
+        expect(REVOKED, not is_welcomed and all(n < turns_before for n in turns),
+               f"host {host}: welcomed {is_welcomed}, turns {turns[-3:]}, revoked at turn {turns_before}")
     await asyncio.gather(*(at(host, fetch_all(ticket)) for host in HOSTS))
     await asyncio.gather(*(at(host, wire.hello(ticket, 0, 0)) for host in HOSTS))
 
@@ -80,7 +85,7 @@ async def run(cluster, stop):
         if not expect("a right request gets no final error", status == 200, f"reissue: {status} {answer}"):
             return
         revoked, ticket = ticket, answer["pass"]["ticket"]
-        await try_revoked(cluster, revoked, last + 1)
+        await try_revoked(cluster, revoked, last + 1, answer["status"]["room"]["turns"])
         await try_spectators_standby(cluster, views["passes"][0]["ticket"])
         await try_narrow_keys(cluster, keys, path)
     await cluster.insist("POST", f"{path}/end")
