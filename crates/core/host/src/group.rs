@@ -156,7 +156,6 @@ impl Group {
         }
     }
 
-    /// Drops the leader's state, if any, and tells its edges and callers who leads now.
     /// Whether this replica, which leads in `term`, has applied every entry of the earlier terms.
     ///
     /// After an election that is so once its own first entry is applied. In a handover the old
@@ -168,6 +167,7 @@ impl Group {
             || self.consensus.handed_over && next.is_some_and(|entry| entry.at.term == term)
     }
 
+    /// Drops the leader's state, if any, and tells its edges and callers who leads now.
     pub fn resign(&mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
             leader.resign(self.consensus.leader().filter(|&next| next != cx.me()), cx);

@@ -59,6 +59,12 @@ pub struct Cell {
     feeds: u64,
 }
 
+/// The call that creates an ordinary match, with no label, recorded log or registration.
+pub fn create_call(id: MatchId, spec: MatchSpec) -> Call {
+    let (label, registration) = (String::new(), Default::default());
+    Call::Create { id, spec, label, recorded: false, registration }
+}
+
 impl Cell {
     pub fn new(hosts: u32) -> Cell {
         Cell::configured(hosts, |_| {})
@@ -140,13 +146,7 @@ impl Cell {
     pub fn play(&mut self) -> (MatchId, [NodeId; 3]) {
         let Ok(Reply::Id(id)) = self.call(NodeId(1), Call::Allocate) else { panic!("no id") };
         let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
-        let create = Call::Create {
-            id,
-            spec,
-            label: String::new(),
-            recorded: false,
-            registration: Default::default(),
-        };
+        let create = create_call(id, spec);
         let Ok(Reply::Status(status)) = self.call(NodeId(1), create) else { panic!("no match") };
         self.watched = Some(id);
         self.open(NodeId(1));

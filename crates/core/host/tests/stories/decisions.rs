@@ -3,13 +3,8 @@
 //! These hosts keep no restart marker, so every start here is like one after a power cut.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Call, Health, Overview, Reply};
+use ironfield_core_host::{Call, Health, Reply};
 use ironfield_protocol::{Digest, NodeId};
-
-fn overview(cell: &mut Cell, host: NodeId) -> Overview {
-    let Ok(Reply::Overview(overview)) = cell.call(host, Call::Overview) else { panic!() };
-    overview
-}
 
 fn assert_turns_flow(cell: &mut Cell) {
     let before = cell.turns.len();
@@ -64,7 +59,7 @@ fn a_host_stays_given_up_through_restarts_and_a_wiped_disk_until_that_is_undone(
         hosts.into_iter().for_each(|host| cell.start(host));
         cell.run_ms(3000);
         for viewer in hosts {
-            assert_eq!(overview(&mut cell, viewer).hosts[3].health, health);
+            assert_eq!(cell.overview(viewer).hosts[3].health, health);
         }
     }
 }
@@ -91,7 +86,7 @@ fn a_sole_survivor_delivers_nothing_until_it_has_a_second_host() {
 fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     cov_mark::check!(key_group_was_lost);
     let mut cell = Cell::new(5);
-    let old = overview(&mut cell, NodeId(1)).groups.remove(0);
+    let old = cell.overview(NodeId(1)).groups.remove(0);
     let [a, b, c] = old.replicas[..] else { panic!("{old:?}") };
     cell.stop(a);
     for host in [b, c] {
@@ -100,11 +95,11 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     }
     cell.run_ms(20_000);
     let hosts: Vec<_> = (1..=5).map(NodeId).filter(|&host| host != a).collect();
-    assert!(hosts.iter().all(|&host| overview(&mut cell, host).groups.is_empty()));
+    assert!(hosts.iter().all(|&host| cell.overview(host).groups.is_empty()));
 
     cell.call(b, Call::AcceptLoss(a)).unwrap();
     cell.run_ms(8000);
-    assert!(hosts.iter().all(|&host| overview(&mut cell, host).ready));
+    assert!(hosts.iter().all(|&host| cell.overview(host).ready));
     let Ok(Reply::Id(candidate)) = cell.call(hosts[0], Call::Allocate) else { panic!() };
     let claim = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };
     assert_eq!(cell.call(hosts[0], claim), Ok(Reply::Id(candidate)));
@@ -112,7 +107,7 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     // The host that was taken for lost drops the old key group, and does not revive it.
     cell.start(a);
     cell.run_ms(3000);
-    assert!(overview(&mut cell, a).groups.iter().all(|group| group.id != old.id));
+    assert!(cell.overview(a).groups.iter().all(|group| group.id != old.id));
 }
 
 /// The hosts that boot first are a majority of the cell, and none of them has saved a word of its
@@ -121,19 +116,19 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
 fn no_second_directory_is_founded_when_its_hosts_are_the_last_to_boot() {
     cov_mark::check!(key_group_awaited_from_silent_hosts);
     let mut cell = Cell::new(7);
-    let holders = overview(&mut cell, NodeId(1)).groups.remove(0).replicas;
+    let holders = cell.overview(NodeId(1)).groups.remove(0).replicas;
     let hosts: Vec<_> = (1..=7).map(NodeId).collect();
     let early: Vec<_> = hosts.iter().copied().filter(|host| !holders.contains(host)).collect();
     hosts.iter().for_each(|&host| cell.stop(host));
     early.iter().for_each(|&host| cell.start(host));
     cell.run_ms(10_000);
-    assert!(early.iter().all(|&host| overview(&mut cell, host).groups.is_empty()));
+    assert!(early.iter().all(|&host| cell.overview(host).groups.is_empty()));
 
     for &host in &holders {
         cell.call(early[0], Call::AcceptLoss(host)).unwrap();
     }
     cell.run_ms(3000);
-    assert!(early.iter().all(|&host| overview(&mut cell, host).ready));
+    assert!(early.iter().all(|&host| cell.overview(host).ready));
 }
 
 #[test]
@@ -142,7 +137,7 @@ fn a_new_cell_is_ready_though_two_of_five_hosts_never_came_up() {
     cell.disks.extend((1..=5).map(|id| (NodeId(id), Disk::default())));
     (1..=3).for_each(|id| cell.start(NodeId(id)));
     cell.run_ms(5000);
-    assert!(overview(&mut cell, NodeId(1)).ready);
+    assert!(cell.overview(NodeId(1)).ready);
 }
 
 /// Its next bulletin would withdraw the loss, so the order would be answered and then come to
@@ -184,9 +179,9 @@ fn an_old_disk_does_not_revive_a_founding_that_nobody_else_remembers() {
     let (mut cell, founder) = (Cell::new(3), NodeId(1));
     cell.cut_off.insert(founder);
     assert!(cell.call(founder, Call::Allocate).is_err());
-    assert!(overview(&mut cell, founder).groups.len() > 1);
+    assert!(cell.overview(founder).groups.len() > 1);
     cell.start(founder);
     cell.cut_off.clear();
     cell.run_ms(5000);
-    assert!((1..=3).all(|host| overview(&mut cell, NodeId(host)).groups.len() == 1));
+    assert!((1..=3).all(|host| cell.overview(NodeId(host)).groups.len() == 1));
 }

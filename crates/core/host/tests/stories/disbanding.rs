@@ -1,6 +1,6 @@
 //! A group that stays empty is disbanded, and nothing brings it back.
 
-use crate::cell::{Cell, DISBAND_AFTER_MS, Disk};
+use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
 use ironfield_core_host::{Call, CallId, Input, Refusal, Reply};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
@@ -10,13 +10,7 @@ const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const RELEASED_AFTER_MS: u32 = 65_000;
 
 fn create(id: MatchId) -> Call {
-    Call::Create {
-        id,
-        spec: MatchSpec::default(),
-        label: String::new(),
-        recorded: false,
-        registration: Default::default(),
-    }
+    create_call(id, MatchSpec::default())
 }
 
 fn groups_held(cell: &mut Cell) -> [usize; 3] {

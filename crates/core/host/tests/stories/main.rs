@@ -12,7 +12,7 @@ mod officials;
 mod placement;
 mod relays;
 
-use cell::{Cell, Disk, MATCH_BYTES_MAX};
+use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};
 use ironfield_protocol::{Digest, MatchSpec, NodeId};
 use std::time::Duration;
@@ -140,13 +140,7 @@ fn an_archived_match_leaves_nothing_behind_and_cannot_be_created_again() {
     let Ok(Reply::Status(status)) = cell.call(leader, Call::End(id)) else { panic!() };
     cell.run_ms(80_000);
     assert!(cell.disks.values().all(|disk| disk.segments.is_empty() && disk.batches.len() < 50));
-    let again = Call::Create {
-        id,
-        spec: status.spec,
-        label: String::new(),
-        recorded: false,
-        registration: Default::default(),
-    };
+    let again = create_call(id, status.spec);
     assert_eq!(cell.call(leader, again), Err(Refusal::Archived));
 }
 
@@ -210,13 +204,7 @@ fn matches_that_wait_for_a_dead_archive_do_not_pile_up_in_one_group() {
         let create = |_| {
             let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!() };
             let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 1, ..Default::default() };
-            let create = Call::Create {
-                id,
-                spec,
-                label: String::new(),
-                recorded: false,
-                registration: Default::default(),
-            };
+            let create = create_call(id, spec);
             cell.call(NodeId(1), create).unwrap();
         };
         (0..60).for_each(create);

@@ -1,6 +1,6 @@
 //! Where groups are led and held, and how many there are.
 
-use crate::cell::Cell;
+use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, CallId, Input, Refusal, Reply, Role};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
@@ -11,17 +11,7 @@ fn create(cell: &mut Cell, asked: NodeId) -> MatchId {
     let Ok(Reply::Host(host)) = cell.call(asked, Call::Place) else { panic!("no host") };
     let Ok(Reply::Id(id)) = cell.call(host, Call::Allocate) else { panic!("no id") };
     let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
-    cell.call(
-        host,
-        Call::Create {
-            id,
-            spec,
-            label: String::new(),
-            recorded: false,
-            registration: Default::default(),
-        },
-    )
-    .unwrap();
+    cell.call(host, create_call(id, spec)).unwrap();
     id
 }
 

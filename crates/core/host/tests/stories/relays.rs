@@ -1,6 +1,6 @@
 //! What a follower gives an edge that does not hear the leader.
 
-use crate::cell::Cell;
+use crate::cell::{Cell, create_call};
 use crate::ms;
 use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::upstream::RELAY_LEASE;
@@ -106,15 +106,5 @@ fn start_fast_match(cell: &mut Cell, leader: NodeId, after: MatchId) {
     let Ok(Reply::Id(id)) = cell.call(leader, Call::Allocate) else { panic!("no id") };
     assert_eq!(id.group(), after.group());
     let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..MatchSpec::default() };
-    cell.call(
-        leader,
-        Call::Create {
-            id,
-            spec,
-            label: String::new(),
-            recorded: false,
-            registration: Default::default(),
-        },
-    )
-    .unwrap();
+    cell.call(leader, create_call(id, spec)).unwrap();
 }
