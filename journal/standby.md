@@ -78,7 +78,7 @@ These are all the runs at ec26814. Bold figures miss their bounds.
 
 | | `burst-udp.toml`, two runs | `burst-tls.toml`, one run |
 |---|---|---|
-| Gap p99, ms (1,200 to 1,500 before; bounds 300 and 600) | 268, **306** | **1,212** |
+| Gap p99, ms (bounds 300 and 600) | 268, **306** | **1,212** |
 | Bystanders' longest gap, ms | **308, 337** | **663** |
 | Bystanders' command p99, ms | **218, 244** | **320** |
 | Spectators' join p99, ms | **4,147, 4,186** | **5,158** |
