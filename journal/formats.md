@@ -98,3 +98,13 @@ that needs a quiet machine. The simulator holds it, in simulated time.
 - A gateway holds a cell back only while it is connected. One that was down is refused when it returns.
 - One host's word that the cell uses a newer format stops an older node. With `--plaintext` anyone can say it.
 - No format can be retired yet: every build reads them all.
+
+## Starting again from one format
+
+For a while there were two formats, although nothing had been released. Every new cell began in the first
+and moved on once all its hosts had met, so a cell that was founded with a host absent stayed there, with no
+outcomes, officials or fast failure detection. We deleted the first format and gave its number to the second.
+The formats 1 and 2 that this entry mentions above are those two. The upgrade machinery stays, and
+`Format::REHEARSAL` keeps it tested. Code also used to ask a thread-local for the format, which answered
+"the first" outside any scope, so a record could silently lose a note. Now only the serde markers can read
+it, and code that decides something is given its format.

@@ -41,7 +41,7 @@ class Cluster:
         self.memory = Path(tempfile.mkdtemp(prefix="ironfield-audit-", dir="/dev/shm"))
 
     def address(self, host, service):
-        return f"127.0.0.1:{self.ports + 3 * host + ('trunk', 'api', 'tcp').index(service)}"
+        return f"127.0.0.1:{self.ports + 3 * host + ('peer', 'api', 'tcp').index(service)}"
 
     def data(self, host):
         return self.folder / f"disk{host}" / "data"  # Its archive is beside it, on the same "disk".
@@ -61,10 +61,10 @@ class Cluster:
 
     def start(self, host, *more_flags, data=None):
         self.data(host).parent.mkdir(exist_ok=True)
-        flags = [f"--peer={p}@{self.address(p, 'trunk')}@{self.address(p, 'api')}" for p in HOSTS]
+        flags = [f"--peer={p}@{self.address(p, 'peer')}@{self.address(p, 'api')}" for p in HOSTS]
         flags += [f"--{service}={self.address(host, service)}" for service in ("api", "tcp")]
         if host != GATEWAY:  # Small groups, so that a few hundred matches have many sets of replicas.
-            flags += [f"--trunk={self.address(host, 'trunk')}", "--rooms-per-group=20",
+            flags += [f"--peer-address={self.address(host, 'peer')}", "--rooms-per-group=20",
                       f"--archive={self.archive(host)}"]
         self.spawn(host, "gateway" if host == GATEWAY else "host", "--id", host, "--keys", self.keys,
                    "--data", data or self.data(host), "--plaintext", "--threads=1",

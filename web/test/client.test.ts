@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Failure, SendError, type Duty } from "../sdk/src/index.js";
+import { Failure, SendError } from "../sdk/src/index.js";
 import type { ClientMessage, Start } from "../sdk/src/messages.js";
 import { claimOf, pack } from "../sdk/src/packing.js";
 import { Writer } from "../sdk/src/postcard.js";
@@ -262,11 +262,4 @@ test("a client that cannot get in says so, and why", (t) => {
   wait(6000);
   assert.deepEqual(play("interrupted"), []);
   assert.match(client.lastError!.message, /no answer came/);
-});
-
-test("a game that still calls `nextDuty` gets the same requests", (t) => {
-  const { client, newest } = scripted(t);
-  newest().open().welcome();
-  const request: Duty | null = client.nextDuty();
-  assert.equal(request?.kind, "begin");
 });

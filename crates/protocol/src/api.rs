@@ -1,7 +1,7 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
 use crate::MatchResult;
-use crate::format::{Format, OptionalSince};
+use crate::format::Format;
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, Seat, StateHash, TurnNumber};
@@ -30,10 +30,8 @@ pub struct MatchStatus {
     /// How far the match has got, and who is in it.
     pub room: RoomStatus,
     /// How the match treats players who are not there.
-    #[serde(default, with = "OptionalSince::<2>")]
     pub policy: Policy,
     /// The players, times and outcomes so far. It is `None` if an older server wrote this status.
-    #[serde(default, with = "OptionalSince::<2>")]
     pub result: Option<MatchResult>,
 }
 
@@ -55,7 +53,6 @@ pub struct RoomStatus {
     /// Each seat's hash after the turn that holds `Ending`. It is empty until the match has ended.
     pub final_hashes: Vec<(Seat, StateHash)>,
     /// Why the match is paused, while it is.
-    #[serde(default, with = "OptionalSince::<2>")]
     pub paused_by: Option<PauseCause>,
 }
 

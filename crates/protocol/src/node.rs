@@ -16,7 +16,6 @@ pub struct NodeInfo {
     /// The node's zone, or empty. No two replicas of a group share one if there are enough zones.
     pub zone: String,
     /// The `host:port` at which other nodes connect to it. A gateway has none.
-    #[serde(rename = "trunk")]
     pub peer_address: Option<String>,
     /// The base URL of the node's HTTP API.
     pub api: Option<String>,

@@ -41,7 +41,7 @@ impl Default for Policy {
 }
 
 impl Policy {
-    /// Whether a request can leave the policy out, and so be one that an older server takes too.
+    /// Whether a request can leave the policy out.
     pub fn is_default(&self) -> bool {
         *self == Policy::default()
     }

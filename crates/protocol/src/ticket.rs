@@ -2,7 +2,6 @@
 //! that match, until a set time. To a client it is an opaque string.
 
 use crate::client::CloseReason;
-use crate::format::{Format, Since};
 use crate::{MatchId, PassGeneration, Seat, frame};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
@@ -18,7 +17,6 @@ pub struct Ticket {
     /// The time from which it opens no new connection.
     pub expires_unix_s: u64,
     /// The generation of its seat's passes when it was issued. A spectator's is always 0.
-    #[serde(default, with = "Since::<2>")]
     pub generation: PassGeneration,
 }
 
@@ -53,10 +51,7 @@ impl TicketKeys {
     /// The string that a client is given for `ticket`.
     pub fn sign(&self, ticket: &Ticket) -> String {
         let mut bytes = Vec::new();
-        // The oldest format that can say it, so that older edges read every ticket that they can.
-        let is_first = ticket.generation == PassGeneration::default();
-        let format = if is_first { Format::FIRST } else { Format(2) };
-        format.scope(|| frame::put_value(&mut bytes, ticket));
+        frame::put_value(&mut bytes, ticket);
         let mac = blake3::keyed_hash(&self.signing, &bytes);
         bytes.extend_from_slice(mac.as_bytes());
         BASE64.encode(bytes)
@@ -71,9 +66,7 @@ impl TicketKeys {
         if !keys.any(|key| blake3::keyed_hash(key, claims) == *mac) {
             return Err(CloseReason::BadTicket);
         }
-        // A ticket has no format tag. Its fields fill it exactly in only one layout.
-        let ticket = Format::all().find_map(|format| format.decode::<Ticket>(claims).ok());
-        let ticket = ticket.ok_or(CloseReason::BadTicket)?;
+        let ticket: Ticket = frame::decode(claims).map_err(|_| CloseReason::BadTicket)?;
         if now_unix_s < ticket.expires_unix_s {
             Ok(ticket)
         } else {
@@ -103,10 +96,8 @@ mod tests {
     }
 
     #[test]
-    fn a_first_ticket_has_the_first_layout_and_a_reissued_one_keeps_its_generation() {
+    fn a_reissued_ticket_keeps_its_generation() {
         let keys = TicketKeys::new([1; 32], vec![]);
-        let first = BASE64.decode(keys.sign(&TICKET)).unwrap();
-        assert_eq!(Format::FIRST.decode(&first[..first.len() - 32]), Ok(TICKET));
         let reissued = Ticket { generation: PassGeneration(3), ..TICKET };
         assert_eq!(keys.verify(&keys.sign(&reissued), 0), Ok(reissued));
     }

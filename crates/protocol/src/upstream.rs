@@ -10,7 +10,6 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
-use crate::format::{Needs, Since};
 use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, PassGeneration, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -72,14 +71,7 @@ pub enum ToHost<'a> {
     /// `Open` at once. `conn` is the edge's id for the connection. `epoch` is `None` unless an
     /// earlier leader gave the connection one.
     /// If the ticket's `generation` is revoked there is no answer but the feed's `Revoked`.
-    Attach {
-        feed: FeedId,
-        seat: Seat,
-        conn: u64,
-        epoch: Option<Epoch>,
-        #[serde(default, with = "Since::<2>")]
-        generation: PassGeneration,
-    },
+    Attach { feed: FeedId, seat: Seat, conn: u64, epoch: Option<Epoch>, generation: PassGeneration },
     /// Says that a seat's connection has closed.
     Detach { feed: FeedId, seat: Seat, conn: u64 },
     /// Asks for old turns, and is answered by one `Page`.
@@ -102,8 +94,6 @@ pub enum ToHost<'a> {
     /// A copy of an input or a hash report from a standby, whose feed does not hold the seat. An
     /// input is ignored unless it is the very next one that the room expects of that seat.
     Forward {
-        /// This message came with format 2.
-        needs: Needs<2>,
         /// The feed of the player's room.
         feed: FeedId,
         /// The player's seat.
@@ -117,7 +107,6 @@ pub enum ToHost<'a> {
     /// What a player says that the match's outcome was. It is ignored unless this feed holds the
     /// seat.
     Outcome {
-        needs: Needs<2>,
         feed: FeedId,
         seat: Seat,
         #[serde(with = "serde_bytes")]
@@ -189,7 +178,7 @@ pub enum ToEdge<'a> {
     Disbanded { group: GroupId },
     /// The seat's passes of generations below this one are revoked, and that is saved. A feed is
     /// told when it happens, or else just after its `Opened`, before any turn.
-    Revoked { needs: Needs<2>, feed: FeedId, seat: Seat, below: PassGeneration },
+    Revoked { feed: FeedId, seat: Seat, below: PassGeneration },
 }
 
 /// Why a host closed a feed.

@@ -77,7 +77,13 @@ export interface Cluster {
 }
 
 export interface NodeStatus {
-  info: { id: number; machine: string; zone: string; trunk: string | null; edge: EdgeAddress };
+  info: {
+    id: number;
+    machine: string;
+    zone: string;
+    peer_address: string | null;
+    edge: EdgeAddress;
+  };
   state: "ready" | "unready" | "draining" | "unreachable";
   version: { build: string; newest_format: number; format_in_use: number } | null;
   uptime_s: number;

@@ -121,11 +121,6 @@ export class Client {
     return session.spec && playback.next(performance.now(), session.spec, session.seat);
   }
 
-  /** @deprecated Use `nextRequest`. */
-  nextDuty(): Request | null {
-    return this.nextRequest();
-  }
-
   /** Returns the oldest unread notice. If thousands go unread, the oldest are dropped. */
   nextNotice(): Notice | null {
     return this.session.notices.shift() ?? null;

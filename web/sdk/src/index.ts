@@ -3,9 +3,9 @@
 export { Client, type Options, type Pass, type Stats } from "./client.js";
 export type { Dial, Socket } from "./connection.js";
 export { checkDeterminism } from "./determinism.js";
-export type { CloseReason, EdgeAddress, Farewell, Refusal } from "./messages.js";
+export type { CloseReason, EdgeAddress, Refusal } from "./messages.js";
 export { Failure, SendError, type Notice } from "./notice.js";
-export type { Duty, Request } from "./playback.js";
+export type { Request } from "./playback.js";
 export { Malformed } from "./postcard.js";
 export { readReplay, type Replay } from "./replay.js";
 export { adjudicate, type MatchResult, type Ruling, type SeatResult } from "./result.js";

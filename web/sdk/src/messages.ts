@@ -99,9 +99,6 @@ export type Refusal = (typeof REFUSALS)[number];
 /** Why an edge closed a connection. */
 export type CloseReason = (typeof CLOSE_REASONS)[number];
 
-/** @deprecated Use `CloseReason`. */
-export type Farewell = CloseReason;
-
 /** Whether connecting again, here or elsewhere, can help. */
 export function isTemporary(why: CloseReason): boolean {
   return why === "unreachable" || why === "overloaded" || why === "timed_out";

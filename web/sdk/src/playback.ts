@@ -23,9 +23,6 @@ export type Request =
   /** Answer with `save`, the world's hash and its bytes. Equal worlds must give equal bytes. */
   | { kind: "save"; turn: number };
 
-/** @deprecated Use `Request`. */
-export type Duty = Request;
-
 /**
  * The most bytes of turns that may wait for the game. A browser cannot stop reading from a
  * WebSocket, so above this the client disconnects until half of them have been played.

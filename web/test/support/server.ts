@@ -98,9 +98,9 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
   const ca = readFileSync(join(keys, "trust.pem"));
   const free = await freeAddresses(9);
   const places = [1, 2, 3].map((id) => {
-    return { id, trunk: free.pop()!, api: free.pop()!, websocket: free.pop()! };
+    return { id, peer: free.pop()!, api: free.pop()!, websocket: free.pop()! };
   });
-  const peers = places.map(({ id, trunk, api }) => `--peer=${id}@${trunk}@${api}`);
+  const peers = places.map(({ id, peer, api }) => `--peer=${id}@${peer}@${api}`);
   const hosts = places.map((place) => {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);

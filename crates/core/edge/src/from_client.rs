@@ -164,7 +164,7 @@ impl Edge {
             player.outcome = Some(outcome.into());
             let seat = player.seat;
             if let Some(route) = route {
-                self.upstream(route).send_outcome(route.id, seat, outcome);
+                self.upstream(route).send(&ToHost::Outcome { feed: route.id, seat, outcome });
             }
         }
         Ok(())

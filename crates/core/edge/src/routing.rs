@@ -4,7 +4,7 @@ use crate::feed::{FeedKey, FeedState, Route};
 use crate::second_path::RelayRequest;
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, UpstreamEffect};
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
@@ -120,11 +120,7 @@ impl Edge {
         let upstream =
             self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
         let (seat, epoch) = (player.seat, player.epoch);
-        // Format 1 has no generations. A host that speaks only that format leads no match with a
-        // reissued seat, so it does not need one.
-        let generation = Needs::<2>::met_by(upstream.format)
-            .map(|_| feed.pass_generations[seat.index()])
-            .unwrap_or_default();
+        let generation = feed.pass_generations[seat.index()];
         upstream.send_now(&ToHost::Attach {
             feed: route.id,
             seat,
@@ -133,7 +129,7 @@ impl Edge {
             generation,
         });
         if let Some(outcome) = &player.outcome {
-            upstream.send_outcome(route.id, seat, outcome);
+            upstream.send(&ToHost::Outcome { feed: route.id, seat, outcome });
         }
         player.unsaved.resend(now, feed.seen(seat), |action| {
             upstream.send(&ToHost::Act { feed: route.id, seat, action });

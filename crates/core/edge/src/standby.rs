@@ -16,7 +16,6 @@ use crate::to_client::PROMPT_WRITE_BYTES;
 use crate::unsaved::Unsaved;
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{MatchId, PassGeneration, Seat, Time, TurnNumber};
@@ -139,17 +138,13 @@ impl Edge {
         Ok(())
     }
 
-    /// Forwards an input or a report that came through a standby. A format 1 host takes those
-    /// from the seat's holder alone, so with such a host they wait until the player moves.
+    /// Forwards an input or a report that came through a standby.
     fn forward(&mut self, key: FeedKey, seat: Seat, action: Action) {
         let Some(route) = self.feeds[key].route() else {
             return;
         };
         let generation = self.feeds[key].pass_generations[seat.index()];
-        let upstream = self.upstream(route);
-        if let Some(needs) = Needs::met_by(upstream.format) {
-            upstream.send(&ToHost::Forward { needs, feed: route.id, seat, generation, action });
-        }
+        self.upstream(route).send(&ToHost::Forward { feed: route.id, seat, generation, action });
     }
 
     /// Forwards a standby's unsaved inputs again, to a leader at which its feed has just been

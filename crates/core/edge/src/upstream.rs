@@ -2,9 +2,9 @@
 //! host to learn whether it still answers.
 
 use crate::fetch_queue::FetchQueue;
-use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::upstream::{FeedId, ToHost};
-use ironfield_protocol::{CellId, MatchId, Seat, Time, frame};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{CellId, MatchId, Time, frame};
 use std::time::Duration;
 
 pub const PING_EVERY: Duration = Duration::from_millis(150);
@@ -64,14 +64,6 @@ impl Upstream {
     pub fn send_now(&mut self, message: &ToHost) {
         self.send(message);
         self.urgent = true;
-    }
-
-    /// Sends a player's outcome with the next batch. Format 1 has no outcomes, so a host that
-    /// speaks only that hears just the `Finish` which follows.
-    pub fn send_outcome(&mut self, feed: FeedId, seat: Seat, outcome: &[u8]) {
-        if let Some(needs) = Needs::met_by(self.format) {
-            self.send(&ToHost::Outcome { needs, feed, seat, outcome });
-        }
     }
 
     /// Replaces `out` with the batch and returns true, if the batch is due to be sent.

@@ -21,7 +21,6 @@ use crate::outbox::Outbox;
 use crate::raft::members::Members;
 use crate::wire::PeerMessage;
 use crate::{Config, Health, HostView, Member};
-use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -73,7 +72,6 @@ pub struct Status {
     /// The lowest key group that it has a replica of, even if that is still being founded.
     pub holds_key_group: Option<GroupId>,
     /// It sends heartbeats often enough to be suspected after this much silence.
-    #[serde(default, with = "OptionalSince::<2>")]
     pub failure_timeout: Option<Duration>,
 }
 

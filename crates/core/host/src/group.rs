@@ -19,7 +19,7 @@ use crate::raft::members::Members;
 use crate::recovery::lost_majority;
 use crate::storage::compaction::Compaction;
 use crate::storage::segments::Loss;
-use crate::wire::{self, RaftMessage};
+use crate::wire::RaftMessage;
 use crate::{GroupView, RECENT_ELECTIONS, Role};
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::frame::Malformed;
@@ -55,7 +55,7 @@ impl Group {
         key_group: bool,
         cx: &mut Context,
     ) -> Option<Group> {
-        let (at, state) = (Position::FOUNDING, wire::encode(&State::default()).into());
+        let (at, state) = (Position::FOUNDING, cx.formats.in_use.tagged(&State::default()).into());
         let checkpoint = Checkpoint { at, members, key_group, segments: Vec::new(), state };
         let hard_state = HardState { term: at.term, vote: 0, commit: at.index };
         let log = Log::from_image(Image { hard_state, checkpoint, entries: Vec::new() })?;
@@ -188,7 +188,7 @@ impl Group {
             let Entry { at, body } = entry.expect("committed entries are in the log");
             self.applied = at;
             let arrived = self.consensus.arrivals.take(at.index);
-            let mut format = Format::current();
+            let mut format = cx.formats.in_use;
             let outcome = match body {
                 Body::Members(change) => {
                     self.consensus.apply_change(at.index, change);
@@ -217,9 +217,14 @@ impl Group {
                 self.uncompacted_bytes = 0;
                 // The checkpoint is encoded in the format of the `Compact` entry, so that every
                 // replica writes the same bytes.
-                format.scope(|| {
-                    self.compaction.begin(at, (number, blocks), &self.consensus, &self.state, cx)
-                });
+                self.compaction.begin(
+                    at,
+                    (number, blocks),
+                    &self.consensus,
+                    &self.state,
+                    format,
+                    cx,
+                );
             }
         }
         Ok(())

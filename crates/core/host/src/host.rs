@@ -77,7 +77,7 @@ impl Host {
     /// host has [`halted`](Host::halted) from the start.
     pub fn new(config: Config, restored: Restored, now: Time) -> Host {
         let readable = restored.check(config.format_max);
-        let mut host = restored.in_use.scope(|| Host::resume(config, restored, now));
+        let mut host = Host::resume(config, restored, now);
         host.watch_restored_foundings();
         if let Err(unreadable) = readable {
             host.cx.out.halt(unreadable);
@@ -90,7 +90,7 @@ impl Host {
         let mut cx = Context::new(config, std::mem::take(&mut restored.segments), now);
         cx.cell.decisions.clone_from(&notes.host.decisions);
         cx.wal.notes = notes;
-        cx.formats.resume(&restored, &mut cx.wal);
+        cx.formats.resume(&restored, &mut cx.wal, &mut cx.out);
         if !restored.tombstones.is_empty() {
             restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
             restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
@@ -140,8 +140,8 @@ impl Host {
         self.cx.unix_s = unix_s;
     }
 
-    /// Runs `work` with the cell's format as the current one, so that everything it proposes, logs
-    /// or sends to peers is encoded in that format.
+    /// Runs `work` unless the host has halted. The scope is for the rooms' records, which have no
+    /// tag of their own and take the format of the command that carries them.
     fn in_format(&mut self, work: impl FnOnce(&mut Host)) {
         if self.halted().is_none() {
             self.format().scope(|| work(self));
@@ -174,7 +174,7 @@ impl Host {
     pub fn tick(&mut self, now: Time) {
         self.cx.now = now;
         let cx = &mut self.cx;
-        cx.formats.in_use.scope(|| cx.formats.review(now, cx.cell.others(), &mut cx.wal));
+        cx.formats.review(now, cx.cell.others(), &mut cx.wal, &mut cx.out);
         self.in_format(|host| host.do_what_is_due(now));
     }
 
@@ -219,7 +219,7 @@ impl Host {
         if let Some(departure) = &self.departure {
             return departure.next_deadline();
         }
-        let heartbeats = self.cx.failure_detector.deadline(self.format());
+        let heartbeats = self.cx.failure_detector.deadline();
         self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline()).min(heartbeats)
     }
 

@@ -245,7 +245,7 @@ impl Leading<'_> {
         if !records.is_empty() {
             // The sequencers have already moved on to the next turn, so these records must not be
             // dropped.
-            let index = self.consensus.propose(&Command::Records(&records), now);
+            let index = self.consensus.propose(&Command::Records(&records), self.cx);
             self.leader.unsaved.push_back((index.expect("a leader that may propose"), now));
         }
         for (&turn_hz, pace) in &mut self.leader.paces {

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 /// The queue that [`Host::poll`](crate::Host::poll) empties.
 #[derive(Default)]
 pub struct Outbox {
+    /// The format that the cell uses, in which messages to other hosts are encoded.
+    pub format: Format,
     peers: BTreeMap<(PeerChannel, NodeId), Vec<u8>>,
     edges: BTreeMap<EdgeId, Vec<u8>>,
     others: VecDeque<Effect>,
@@ -32,7 +34,7 @@ impl Outbox {
             _ => PeerChannel::Live,
         };
         let frames = self.peers.entry((channel, to)).or_default();
-        frame::put_with(frames, |out| Format::current().put_tagged(out, message));
+        frame::put_with(frames, |out| self.format.put_tagged(out, message));
     }
 
     /// Whether something is waiting to be sent to that host on the live channel.
@@ -47,7 +49,7 @@ impl Outbox {
 
     /// The format in which messages to and from this edge are encoded.
     pub fn edge_format(&self, edge: EdgeId) -> Format {
-        self.edge_formats.get(&edge).copied().unwrap_or(Format::current())
+        self.edge_formats.get(&edge).copied().unwrap_or(self.format)
     }
 
     /// Queues a message for an edge.

@@ -13,7 +13,7 @@ use crate::recovery::restart::{Incarnation, Receipt};
 use crate::storage::segments::Lack;
 use crate::{LateReportsJob, SegmentId};
 use ironfield_core_room::ScanResult;
-use ironfield_protocol::format::{Format, FormatError, Needs};
+use ironfield_protocol::format::{Format, FormatError};
 use ironfield_protocol::{GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -55,16 +55,14 @@ pub enum PeerMessage<'a> {
         receipt: Receipt,
     },
     /// The sender is alive, and has had nothing else to say for a while.
-    Heartbeat(Needs<2>),
+    Heartbeat,
     /// The leader of this term cannot read a segment that `job` needs, and asks the receiver to run
     /// the job on its own copies. A receiver that cannot do so sends no answer.
     ScanReports {
-        needs: Needs<2>,
         term: u64,
         job: LateReportsJob,
     },
     ReportsScanned {
-        needs: Needs<2>,
         term: u64,
         room: MatchId,
         result: ScanResult,
@@ -120,7 +118,6 @@ pub enum GroupMessage {
     Stray,
     /// The leader says that the receiver is no member as of `index`, and that every member knows
     /// it.
-    #[serde(rename = "Dismiss")]
     NotAMember {
         index: u64,
     },
@@ -242,12 +239,7 @@ impl GroupMessage {
     }
 }
 
-/// Encodes `value` in the current format, after that format's tag.
-pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    Format::current().tagged(value)
-}
-
-/// Reads what [`encode`] wrote, in whichever format of this build its tag names.
+/// Reads what [`Format::tagged`] wrote, in whichever format of this build its tag names.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
     Format::REHEARSAL.read_tagged(bytes).map(|(_, value)| value)
 }

@@ -9,7 +9,7 @@
 use crate::officials::ImposedPause;
 use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
@@ -29,8 +29,8 @@ pub(crate) enum Note {
     Attendance(Attendance),
     /// This much more time has gone by without turns, before the start or in a pause.
     Idled { ms: u32 },
-    /// A fact that came with format 2.
-    League(Needs<2>, LeagueNote),
+    /// A fact about the match's result or its officials.
+    League(LeagueNote),
 }
 
 /// A fact about a match's result, or about what its officials have done.

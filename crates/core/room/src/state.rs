@@ -8,7 +8,6 @@ use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::Results;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_protocol::api::{Phase, Presence};
-use ironfield_protocol::format::Since;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{
@@ -71,11 +70,8 @@ pub(crate) struct MatchState {
     /// Each seat's hash after the turn that holds `Ending`, in the order of the seats.
     pub final_hashes: Vec<(Seat, StateHash)>,
     pub snapshot_votes: SnapshotVotes,
-    #[serde(default, with = "Since::<2>")]
     pub policy: Policy,
-    #[serde(default, with = "Since::<2>")]
     pub officials: Officials,
-    #[serde(default, with = "Since::<2>")]
     pub results: Results,
 }
 
@@ -121,7 +117,7 @@ impl MatchState {
             }
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
             Note::Reported(ReportEntry::Flagged { .. }) | Note::Uncompared(_) => {}
-            Note::League(_, note) => self.league_note(note),
+            Note::League(note) => self.league_note(note),
         }
     }
 

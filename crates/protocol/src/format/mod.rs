@@ -76,7 +76,7 @@ impl Format {
     /// The oldest format.
     pub const FIRST: Format = Format(1);
     /// The newest format that this build speaks.
-    pub const NEWEST: Format = Format(2);
+    pub const NEWEST: Format = Format(1);
 
     /// A made-up successor of the newest format, with a command and a checkpoint field of its
     /// own. Only tests speak it, so that one build can rehearse a whole upgrade.
@@ -87,8 +87,9 @@ impl Format {
         (Format::FIRST.0..=Format::NEWEST.0).map(Format)
     }
 
-    /// The format of the innermost [`scope`](Format::scope), or the first outside any.
-    pub fn current() -> Format {
+    /// The format of the innermost [`scope`](Format::scope), or the first outside any. Only the
+    /// markers read it. Code that makes a decision is given its format as an argument.
+    fn current() -> Format {
         CURRENT.get()
     }
 

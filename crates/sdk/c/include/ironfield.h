@@ -13,15 +13,6 @@
 #include <stddef.h>
 #include <stdint.h>
 
-/* Deprecated: a request used to be called a duty. Code that uses the old names still compiles. */
-#define IronfieldDuty IronfieldRequest
-#define IronfieldDutyKind IronfieldRequestKind
-#define IRONFIELD_DUTY_KIND_BEGIN IRONFIELD_REQUEST_KIND_BEGIN
-#define IRONFIELD_DUTY_KIND_RESTORE IRONFIELD_REQUEST_KIND_RESTORE
-#define IRONFIELD_DUTY_KIND_PLAY IRONFIELD_REQUEST_KIND_PLAY
-#define IRONFIELD_DUTY_KIND_HASH IRONFIELD_REQUEST_KIND_HASH
-#define IRONFIELD_DUTY_KIND_SAVE IRONFIELD_REQUEST_KIND_SAVE
-
 // A flag for `ironfield_connect_with_flags`: keep no standby. A standby is a second, idle
 // connection to another machine. Without it a failover takes about a second, and the client never
 // returns to its first edge.
@@ -241,9 +232,6 @@ const char *ironfield_connection_error(const struct IronfieldClient *client);
 // Does the pending network I/O. If the game has something to do, fills `request` and returns true.
 // The client has no thread of its own, so call this in menus and pauses too.
 bool ironfield_next_request(struct IronfieldClient *client, struct IronfieldRequest *request);
-
-// Deprecated: this is the old name of `ironfield_next_request`.
-bool ironfield_next_duty(struct IronfieldClient *client, struct IronfieldRequest *request);
 
 // Fills `notice` with the oldest unread notice and returns true, if there is one. A game may
 // ignore every notice and still stay in sync.

@@ -191,15 +191,6 @@ pub extern "C" fn ironfield_next_request(
     true
 }
 
-/// Deprecated: this is the old name of `ironfield_next_request`.
-#[unsafe(no_mangle)]
-pub extern "C" fn ironfield_next_duty(
-    client: &mut IronfieldClient,
-    request: &mut MaybeUninit<IronfieldRequest>,
-) -> bool {
-    ironfield_next_request(client, request)
-}
-
 /// Fills `notice` with the oldest unread notice and returns true, if there is one. A game may
 /// ignore every notice and still stay in sync.
 #[unsafe(no_mangle)]

@@ -1,9 +1,7 @@
 use ironfield_c::*;
 use std::ffi::CStr;
-use std::io::Write;
 use std::mem::MaybeUninit;
 use std::path::Path;
-use std::process::{Command, Stdio};
 use std::ptr::null;
 
 #[test]
@@ -49,20 +47,4 @@ fn bad_arguments_give_an_error_that_says_why() {
         assert_eq!(ironfield_send(&mut *client, null(), 0, None), IronfieldSend::Over);
         ironfield_close(client);
     }
-}
-
-#[test]
-fn a_program_that_uses_the_old_names_still_compiles() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let example = std::fs::read_to_string(root.join("examples/play.c")).unwrap();
-    let old =
-        example.replace("request", "duty").replace("Request", "Duty").replace("REQUEST", "DUTY");
-    let mut cc = Command::new("cc")
-        .current_dir(root)
-        .args(["-std=c99", "-Wall", "-Werror", "-Iinclude", "-fsyntax-only", "-xc", "-"])
-        .stdin(Stdio::piped())
-        .spawn()
-        .unwrap();
-    cc.stdin.take().unwrap().write_all(old.as_bytes()).unwrap();
-    assert!(cc.wait().unwrap().success());
 }

@@ -152,10 +152,7 @@ fn fingerprint(
     let mut bytes = Vec::new();
     let last_piece = log.as_ref().map(|log| &log.last_piece);
     frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
-    // A request that an older server could also take must have the fingerprint that it would give.
-    if *registration != Registration::default() {
-        frame::put_value(&mut bytes, registration);
-    }
+    frame::put_value(&mut bytes, registration);
     Digest::of(&bytes)
 }
 

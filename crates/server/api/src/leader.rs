@@ -83,7 +83,7 @@ impl Rpc for AtLeader {
                     target = hint.and_then(|id| node.own_host(id));
                     Error::unavailable("the group's leader cannot be found just now")
                 }
-                Ok(Err(refusal @ (Refusal::Unavailable | Refusal::OldFormat(_)))) => refusal.into(),
+                Ok(Err(refusal @ Refusal::Unavailable)) => refusal.into(),
                 Err(error) => error,
                 Ok(result) => {
                     if let (Some(group), Ok(_)) = (group, &result) {
@@ -93,9 +93,7 @@ impl Rpc for AtLeader {
                 }
             };
             if Instant::now() > deadline {
-                // The last host asked may not be the leader, which alone knows the real reason.
-                let is_too_new = node.membership.versions().in_use().try_tagged(&call).is_err();
-                return Err(if is_too_new { Refusal::old_format().into() } else { failure });
+                return Err(failure);
             }
             // The first hint about the leader is usually right, so it is followed at once. Later
             // ones may go round in a circle during an election.
@@ -110,7 +108,7 @@ impl Rpc for AtLeader {
 fn group_of(call: &Call) -> Option<GroupId> {
     match call {
         Call::Create { id, .. } | Call::Preload { id, .. } => Some(id.group()),
-        Call::Officiate(_, id, _) | Call::Inspect(id) | Call::End(id) | Call::Recording(id) => {
+        Call::Officiate(id, _) | Call::Inspect(id) | Call::End(id) | Call::Recording(id) => {
             Some(id.group())
         }
         _ => None,

@@ -6,7 +6,6 @@ use crate::rpc::Rpc;
 use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{Call, Order, Refusal};
 use ironfield_protocol::api::{MatchStatus, ReissueRequest, Reissued};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, PassGeneration, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -16,13 +15,11 @@ pub struct Officiate(pub MatchId, pub Order);
 
 impl Rpc for Officiate {
     const NAME: &str = "officiate";
-    const SINCE: Format = Format(2);
     type Response = MatchStatus;
 
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
         let Officiate(id, order) = self;
-        let needs = Needs::met_by(Self::SINCE).expect("format 2 has what format 2 added");
-        match AtLeader(Call::Officiate(needs, id, order)).handle(node).await? {
+        match AtLeader(Call::Officiate(id, order)).handle(node).await? {
             Ok(reply) => status_in(reply),
             // Its replicas have forgotten it, but the archive may still know that it is over.
             Err(Refusal::NoSuchMatch) => {

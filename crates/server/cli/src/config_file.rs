@@ -26,8 +26,7 @@ pub fn expand(program: &clap::Command, mut arguments: Vec<OsString>) -> Result<V
 }
 
 fn flag<'a>(command: &'a clap::Command, long: &str) -> Option<&'a clap::Arg> {
-    let has_alias = |flag: &clap::Arg| flag.get_all_aliases().is_some_and(|it| it.contains(&long));
-    command.get_arguments().find(|flag| flag.get_long() == Some(long) || has_alias(flag))
+    command.get_arguments().find(|flag| flag.get_long() == Some(long))
 }
 
 fn flags(command: &clap::Command, text: &str) -> Result<Vec<OsString>> {

@@ -7,7 +7,7 @@
 use crate::{Contacts, Entry, Load, Membership, Status};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ironfield_protocol::format::{Format, OptionalSince};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -49,7 +49,6 @@ pub struct Gossip {
     status: Status,
     /// The sender has not yet read the registry, and asks for the list of cells.
     wants_cells: bool,
-    #[serde(default, with = "OptionalSince::<2>")]
     load: Option<Load>,
 }
 
@@ -71,7 +70,6 @@ pub struct GossipReply {
     /// This is empty if the two views agree.
     entries: Vec<Entry>,
     cells: BTreeMap<CellId, Contacts>,
-    #[serde(default, with = "OptionalSince::<2>")]
     load: Option<Load>,
 }
 

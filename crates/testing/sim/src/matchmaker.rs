@@ -313,7 +313,6 @@ impl Matchmaker {
                 world.oracle.fail("capacity", format!("node {refuser} is full, but no disk was"));
             }
             Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::Full => {}
-            Refusal::OldFormat(_) if !world.scenario.matches[self.room].policy.is_default() => {}
             Refusal::LogLost(_) | Refusal::TurnsLost if world.scenario.may_lose_data() => {}
             Refusal::Archived if world.oracle.models[self.room].archived => {
                 self.state = MatchmakerState::Done

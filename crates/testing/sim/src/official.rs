@@ -12,7 +12,6 @@ use crate::sim::Sim;
 use fastrand::Rng;
 use ironfield_core_host::{Call, Order, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::{PassGeneration, Seat, Time};
 use std::collections::VecDeque;
@@ -129,12 +128,7 @@ impl Sim<'_> {
             return self.call_again_after(room, RETRY_AFTER);
         };
         let caller = Caller::Official { room, attempt: official.attempt + 1 };
-        let needs = Needs::met_by(Format::NEWEST).expect("this build speaks format 2");
-        host.schedule(
-            ms(1),
-            HostEvent::Call(caller, Call::Officiate(needs, id, order)),
-            &mut self.world,
-        );
+        host.schedule(ms(1), HostEvent::Call(caller, Call::Officiate(id, order)), &mut self.world);
         self.call_again_after(room, CALL_TIMEOUT);
     }
 
@@ -155,12 +149,7 @@ impl Sim<'_> {
             (&mut self.officials[room], &self.world.scenario.matches[room].players);
         match (refusal, official.steps[0].1) {
             (Refusal::NotLeader { hint: Some(leader) }, _) => official.host = machine_of(leader),
-            // A cell that has never had all its hosts together stays in format 1.
-            (Refusal::OldFormat(_), _) if self.world.events.now > self.heal_at => {
-                official.steps.clear();
-                return self.finish_step(room);
-            }
-            (Refusal::NotLeader { .. } | Refusal::Unavailable | Refusal::OldFormat(_), _) => {}
+            (Refusal::NotLeader { .. } | Refusal::Unavailable, _) => {}
             (Refusal::NoEffect(why), OfficialStep::Resume) if why.contains("not started") => {}
             (Refusal::NoEffect(why), OfficialStep::Reissue(seat))
                 if why.contains("for good") && players[seat.index()] == Behaviour::Leaving =>
@@ -191,7 +180,7 @@ impl Scenario {
         let rng = &mut Rng::with_seed(seed.rotate_left(16)).fork();
         for plan in &mut scenario.matches {
             plan.end_at = None;
-            // A cell in format 1 refuses a policy, so only a match that comes late has one.
+            // Some matches get a policy, and the rest keep the default.
             if plan.created_at > ms(4000)
                 && scenario
                     .faults
@@ -208,7 +197,7 @@ impl Scenario {
 
 fn draw_steps(seats: u8, rng: &mut Rng) -> Vec<(Duration, OfficialStep)> {
     use OfficialStep::*;
-    // A resume succeeds once the match has started and the cell uses format 2, so the rest can too.
+    // A resume succeeds once the match has started, so the rest can too.
     let mut steps = vec![Resume];
     for _ in 0..rng.usize(1..=3) {
         let reissue = Reissue(Seat(rng.u8(..seats)));

@@ -4,7 +4,6 @@
 mod script;
 
 use ironfield_core_host::FAILURE_TIMEOUT_MAX;
-use ironfield_protocol::format::Format;
 use ironfield_sim::{Fault, FaultMode, MatchPlan, Planned, Scenario, Tally, Target, run};
 use script::*;
 use std::time::Duration;
@@ -98,15 +97,6 @@ fn the_second_in_line_does_not_wait_for_a_first_that_cannot_win() {
         cell.faults.insert(0, fault(before, Fault::StallPathTo(1), LEADER, 2000));
     });
     assert!(late <= 100 + WORK_MS, "{late} ms");
-}
-
-#[test]
-fn a_cell_that_is_held_at_the_first_format_fails_over_by_the_groups_own_timeout() {
-    cov_mark::check_count!(host_suspected, 0);
-    let late = worst_ms_late(10, SHORT, Fault::PowerLoss, 2500, |cell| {
-        cell.config.format_max = Format::FIRST;
-    });
-    assert!((270..=370 + WORK_MS).contains(&late), "{late} ms");
 }
 
 /// A stall just over the timeout is the worst case, since the election comes too late to help.

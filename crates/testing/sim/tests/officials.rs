@@ -10,7 +10,6 @@ fn orders_and_outcomes_amid_faults_keep_every_promise() {
     cov_mark::check!(leader_ignores_a_revoked_pass);
     cov_mark::check!(edge_refuses_a_revoked_pass);
     cov_mark::check!(edge_closes_a_revoked_connection);
-    cov_mark::check!(league_call_refused_in_format_1);
     let mut total = Tally::default();
     for seed in 0..SEEDS {
         match run(&Scenario::with_officials(seed)) {

@@ -9,8 +9,6 @@ use script::*;
 const OLD: Format = Format::NEWEST;
 const NEW: Format = Format::REHEARSAL;
 
-/// A new cell moves from the first format to `OLD` by itself, in each of a sweep's two runs.
-const ACTIVATIONS_OF_OLD: u64 = 2;
 const SEEDS: u64 = 25;
 
 /// Drains and restarts these machines with these builds, one every 7 s. A turn that is late for
@@ -29,16 +27,14 @@ fn restart_in_turn(steps: &[(usize, Format)]) -> Tally {
 
 #[test]
 fn a_cell_that_is_partly_upgraded_can_be_rolled_back() {
-    // Three hosts adopt `OLD` in each of two runs, and none adopts `NEW`.
-    cov_mark::check_count!(format_adopted, 6);
+    cov_mark::check_count!(format_adopted, 0);
     let tally = restart_in_turn(&[(3, NEW), (0, NEW), (1, NEW), (1, OLD), (0, OLD), (3, OLD)]);
     assert_eq!(tally.get("old builds refused"), 0);
 }
 
 #[test]
 fn an_old_gateway_holds_the_cell_back() {
-    // Three hosts adopt `OLD` in each of two runs, and none adopts `NEW`.
-    cov_mark::check_count!(format_adopted, 6);
+    cov_mark::check_count!(format_adopted, 0);
     restart_in_turn(&[(0, NEW), (1, NEW), (2, NEW), (2, OLD)]);
 }
 
@@ -46,10 +42,7 @@ fn an_old_gateway_holds_the_cell_back() {
 fn a_cell_moves_on_once_all_are_upgraded_and_reads_its_new_checkpoints() {
     cov_mark::check!(rehearsal_applied);
     let tally = restart_in_turn(&[(0, NEW), (1, NEW), (2, NEW), (3, NEW), (0, NEW)]);
-    assert_eq!(
-        (tally.get("formats activated"), tally.get("old builds refused")),
-        (ACTIVATIONS_OF_OLD + 2, 0)
-    );
+    assert_eq!((tally.get("formats activated"), tally.get("old builds refused")), (2, 0));
 }
 
 #[test]
@@ -94,5 +87,5 @@ fn a_host_keeps_the_format_that_it_adopted_before_an_old_host_joined() {
         scenario.faults.push(fault(7500, Fault::Deafen, Target::Machine(1), 4000));
         scenario.faults.push(fault(12_500, Fault::Kill, Target::Machine(2), 100));
     });
-    assert_eq!(tally.get("formats activated"), ACTIVATIONS_OF_OLD);
+    assert_eq!(tally.get("formats activated"), 0);
 }

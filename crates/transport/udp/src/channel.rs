@@ -6,7 +6,7 @@ use crate::receiver::Receiver;
 use crate::redundancy::PathHistory;
 use crate::sender::{Plan, Sender};
 use crate::wire::{
-    Body, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, READS_SHORT, SHORT_AHEAD_MAX,
+    Body, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, SHORT_AHEAD_MAX,
     StreamHeader, URGENT,
 };
 use ironfield_protocol::{Time, frame};
@@ -65,8 +65,6 @@ pub struct Channel {
     /// When an acknowledgement must be sent, even in a packet of its own.
     ack_at: Time,
     path: PathHistory,
-    /// Whether the other end can read short packets.
-    may_send_short: bool,
     /// The flags of the last full header that was sent, apart from those about that packet alone.
     announced_flags: u8,
     /// When a closing end stops waiting for its last bytes to arrive. It is `NEVER` until this end
@@ -88,7 +86,6 @@ impl Channel {
             // The server opens the connection only when the client has used its keys.
             ack_at: if side == Side::Client { now } else { Time::NEVER },
             path: PathHistory::default(),
-            may_send_short: false,
             announced_flags: 0,
             linger_until: Time::NEVER,
             closed: None,
@@ -192,7 +189,6 @@ impl Channel {
     ) -> Result<(), Closed> {
         if is_newest {
             self.path.on_report(header.flags & LOSSY != 0);
-            self.may_send_short = self.side == Side::Server && header.flags & READS_SHORT != 0;
             self.sender.acknowledged(now, &header.ack)?;
         }
         self.on_data(now, header.offset, data)?;
@@ -280,12 +276,13 @@ impl Channel {
     /// tell the other end nothing new.
     fn body(&mut self, now: Time, number: u32, plan: &Plan) -> (Body, Form) {
         let flag = |flag, is_set| if is_set { flag } else { 0 };
-        let lasting = flag(LOSSY, self.path.has_missed_a_packet(now))
-            | flag(READS_SHORT, self.side == Side::Client);
+        let lasting = flag(LOSSY, self.path.has_missed_a_packet(now));
         let flags = lasting | flag(URGENT, plan.urgent) | flag(LAST, self.closed.is_some());
         let offset = plan.bytes.start;
         let has_news = flags != self.announced_flags || self.ack_at != Time::NEVER;
-        if self.may_send_short && !has_news && self.sender.packets_ahead(number) <= SHORT_AHEAD_MAX
+        if self.side == Side::Server
+            && !has_news
+            && self.sender.packets_ahead(number) <= SHORT_AHEAD_MAX
         {
             return (Body::Data { offset }, Form::Short);
         }

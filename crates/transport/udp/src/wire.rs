@@ -178,9 +178,6 @@ pub const URGENT: u8 = 1;
 pub const LOSSY: u8 = 1 << 1;
 /// A flag that says that the sender has closed, and sends nothing more.
 pub const LAST: u8 = 1 << 2;
-/// A flag by which a client says that it can read a `ShortDown` with a [`Body::Data`]. Clients
-/// written to the first version of the protocol cannot.
-pub const READS_SHORT: u8 = 1 << 3;
 
 /// Which header a server's packet has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

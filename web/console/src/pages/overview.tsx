@@ -45,7 +45,7 @@ export function OverviewPage() {
 }
 
 function isHost(node: NodeStatus): boolean {
-  return node.info.trunk !== null;
+  return node.info.peer_address !== null;
 }
 
 /**

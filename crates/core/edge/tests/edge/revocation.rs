@@ -1,5 +1,4 @@
 use crate::rig::*;
-use ironfield_protocol::format::{Format, Needs};
 
 const REFUSED: Option<CloseReason> = Some(CloseReason::BadTicket);
 
@@ -29,8 +28,8 @@ fn a_revocation_closes_the_seats_connection_and_its_standby_and_keeps_them_out()
     let before = [player(&mut rig, 0), fetching_standby(&mut rig, 0)];
     let other_seat = rig.player(1, 0);
     rig.play(1);
-    let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), rig.hosts[0].feed.unwrap());
-    rig.host_says(0, &ToEdge::Revoked { needs, feed, seat: Seat(0), below: PassGeneration(1) });
+    let feed = rig.hosts[0].feed.unwrap();
+    rig.host_says(0, &ToEdge::Revoked { feed, seat: Seat(0), below: PassGeneration(1) });
     let after = [player(&mut rig, 0), fetching_standby(&mut rig, 0)];
     rig.play(2);
     let got = |client: usize| (rig.clients[client].turns(), rig.clients[client].bye());

@@ -7,7 +7,6 @@ use crate::group::idempotency::{KeyRequest, OtherKeys};
 use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::format::{Format, Needs, Since};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId};
 use serde::{Deserialize, Serialize};
@@ -50,7 +49,6 @@ pub enum Call {
         spec: MatchSpec,
         label: String,
         recorded: bool,
-        #[serde(default, with = "Since::<2>")]
         registration: Registration,
     },
     /// Appends the next framed turns of a recorded log to a loading match, skipping any that it has
@@ -88,7 +86,7 @@ pub enum Call {
     AcceptDamage(GroupId),
     /// Gives an official's order about a match. The answer is `Reply::Status`, once the order's
     /// effect is saved.
-    Officiate(Needs<2>, MatchId, Order),
+    Officiate(MatchId, Order),
 }
 
 /// The answer to a [`Call`] that succeeded.
@@ -149,19 +147,6 @@ pub enum Refusal {
     /// An operator's order changed nothing on this host, for the reason given.
     #[error("{0}")]
     NoEffect(String),
-    /// The call needs format 2. It may succeed shortly, since a new cell moves to that by itself.
-    #[error(
-        "players' ids, policies and officials' orders need format 2, and the cell still uses format 1; it moves on once every node is upgraded and running"
-    )]
-    OldFormat(Needs<2>),
-}
-
-impl Refusal {
-    /// Makes an [`OldFormat`](Refusal::OldFormat). Only a caller that speaks format 2 can have made
-    /// a call that needs it, so every caller can read this.
-    pub fn old_format() -> Refusal {
-        Refusal::OldFormat(Needs::met_by(Format::NEWEST).expect("this build speaks format 2"))
-    }
 }
 
 /// Where the turns of an ended match are: first its block in each of `segments` on this host, then
@@ -206,9 +191,7 @@ pub struct HostView {
 pub enum Health {
     Up,
     Draining,
-    /// Its disk is slow or full, or its network is slow. The API has always called this `ailing`,
-    /// and operators' scripts may depend on that.
-    #[serde(rename = "ailing")]
+    /// Its disk is slow or full, or its network is slow.
     Degraded,
     Silent,
     GivenUp,

@@ -14,7 +14,6 @@ use crate::FAILURE_TIMEOUT_MAX;
 use crate::cell::Cell;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,8 +32,7 @@ pub struct FailureDetector {
 struct Watched {
     last_heard: Time,
     last_sent: Time,
-    /// The silence after which it is suspected. This is `None` until it has promised heartbeats,
-    /// which no host does while the cell uses format 1.
+    /// The silence after which it is suspected. This is `None` until it has promised heartbeats.
     timeout: Option<Duration>,
     last_suspected: Option<Time>,
     is_suspected: bool,
@@ -103,7 +101,6 @@ impl FailureDetector {
 
     /// Call this last in each pass, so that it sees what is about to be sent anyway.
     pub fn send_heartbeats(&mut self, now: Time, out: &mut Outbox) {
-        let Some(format) = Needs::met_by(Format::current()) else { return };
         let interval = self.heartbeat_interval();
         for (_, peer) in self.peers.iter_mut().filter(|(host, _)| out.has_live_frames(**host)) {
             peer.last_sent = now;
@@ -113,18 +110,17 @@ impl FailureDetector {
             for (&host, peer) in &mut self.peers {
                 if now - peer.last_sent >= interval / 2 {
                     peer.last_sent = now;
-                    out.peer(host, &PeerMessage::Heartbeat(format));
+                    out.peer(host, &PeerMessage::Heartbeat);
                 }
             }
         }
     }
 
-    /// When `check` and `send_heartbeats` must next be called, in a cell that uses `format`.
-    pub fn deadline(&self, format: Format) -> Time {
+    /// When `check` and `send_heartbeats` must next be called.
+    pub fn deadline(&self) -> Time {
         let due =
             |peer: &Watched| peer.suspicion_due().min(peer.last_sent + self.heartbeat_interval());
-        let has_heartbeats = Needs::<2>::met_by(format).is_some();
-        self.peers.values().map(due).min().filter(|_| has_heartbeats).unwrap_or(Time::NEVER)
+        self.peers.values().map(due).min().unwrap_or(Time::NEVER)
     }
 
     /// Whether that host has been silent for half of its timeout, and so has missed a heartbeat.

@@ -13,6 +13,7 @@
 mod tests;
 
 use crate::cell::SILENT_AFTER;
+use crate::outbox::Outbox;
 use crate::raft::members::REPLICAS;
 use crate::storage::wal::Wal;
 use crate::{BatchNumber, EdgeId, Restored};
@@ -62,10 +63,10 @@ impl Formats {
     }
 
     /// Restores the formats that this host had adopted and used before it restarted.
-    pub fn resume(&mut self, restored: &Restored, wal: &mut Wal) {
-        self.in_use = restored.in_use;
+    pub fn resume(&mut self, restored: &Restored, wal: &mut Wal, out: &mut Outbox) {
+        self.start_using(restored.in_use, wal, out);
         if restored.adopted > self.required() {
-            self.in_use.scope(|| self.adopt(restored.adopted, wal));
+            self.adopt(restored.adopted, wal);
         }
     }
 
@@ -94,12 +95,16 @@ impl Formats {
     }
 
     /// Starts to use `format`, if it is newer. The caller must know that every host has adopted it.
-    pub fn advance_to(&mut self, format: Format, wal: &mut Wal) {
+    pub fn advance_to(&mut self, format: Format, wal: &mut Wal, out: &mut Outbox) {
         if format > self.in_use {
             tracing::info!(%format, "the cell now uses a newer format");
-            self.in_use = format;
-            format.scope(|| self.adopt(format, wal));
+            self.start_using(format, wal, out);
+            self.adopt(format, wal);
         }
+    }
+
+    fn start_using(&mut self, format: Format, wal: &mut Wal, out: &mut Outbox) {
+        (self.in_use, wal.format, out.format) = (format, format, format);
     }
 
     fn adopt(&mut self, format: Format, wal: &mut Wal) {
@@ -109,7 +114,13 @@ impl Formats {
 
     /// Adopts or starts to use a newer format, if the time has come. `others` are all other hosts
     /// of the cell, alive or not.
-    pub fn review(&mut self, now: Time, others: impl Iterator<Item = NodeId>, wal: &mut Wal) {
+    pub fn review(
+        &mut self,
+        now: Time,
+        others: impl Iterator<Item = NodeId>,
+        wal: &mut Wal,
+        out: &mut Outbox,
+    ) {
         if self.in_use == self.newest && self.adopted == self.newest {
             return;
         }
@@ -120,7 +131,7 @@ impl Formats {
             self.unanimous = None;
             return;
         };
-        self.advance_to(adopted, wal);
+        self.advance_to(adopted, wal, out);
         match self.unanimous {
             _ if speaks <= self.required() => self.unanimous = None,
             Some((format, since)) if format == speaks => {

@@ -1,7 +1,7 @@
 //! The commands that a leader puts in its group's log.
 
 use crate::group::idempotency::{KeyRequest, OtherKeys};
-use ironfield_protocol::format::{Needs, REHEARSAL, Since};
+use ironfield_protocol::format::{Needs, REHEARSAL};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, frame};
@@ -23,9 +23,7 @@ pub enum Command<'a> {
         spec: MatchSpec,
         label: &'a str,
         recorded: bool,
-        #[serde(default, with = "Since::<2>")]
         registration: Registration,
-        #[serde(default, with = "Since::<2>")]
         created_unix_s: Option<u64>,
     },
     Preload {
@@ -59,6 +57,8 @@ pub enum Command<'a> {
     /// Looks for an idempotency key. This read goes through the log because the cell must remember
     /// the asking cell from then on.
     FindKey(KeyRequest),
+    /// Opens a new key group for keys, once enough hosts hold it.
+    OpenKeys,
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

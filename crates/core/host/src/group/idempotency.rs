@@ -69,8 +69,8 @@ pub struct Keys {
     cleared: BTreeSet<CellId>,
     /// The time until which this cell may hold keys from [`Keys::claim`], whose home may be any
     /// cell.
-    #[serde(rename = "guests_until_s")]
     foreign_keys_until_s: u32,
+    is_open: bool,
 }
 
 impl Keys {
@@ -78,9 +78,13 @@ impl Keys {
         self.claims.is_empty()
     }
 
-    /// Whether any command about a key has been applied. Each of them leaves a lasting trace.
-    pub fn has_been_asked(&self) -> bool {
-        !self.cells.is_empty() || self.foreign_keys_until_s > 0
+    pub fn open(&mut self) {
+        self.is_open = true;
+    }
+
+    /// Whether the group has been opened for keys.
+    pub fn is_open(&self) -> bool {
+        self.is_open
     }
 
     /// Ties a key to `candidate`, unless it is tied already. This cell need not be the key's home.

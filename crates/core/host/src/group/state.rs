@@ -87,7 +87,7 @@ impl State {
 
     /// Whether this is a key group that has been opened for keys.
     pub fn takes_keys(&self) -> bool {
-        self.keys.has_been_asked()
+        self.keys.is_open()
     }
 
     pub fn is_disbanded(&self) -> bool {
@@ -171,6 +171,10 @@ impl State {
                 answered(self.keys.claim_at_home(&asking, candidate, &asked, self.age_s))
             }
             Command::FindKey(asking) => answered(self.keys.find_for_home(&asking, self.age_s)),
+            Command::OpenKeys => {
+                self.keys.open();
+                Outcome::Nothing
+            }
             Command::Compact { elapsed_s } => self.compact(elapsed_s),
             Command::Barrier => Outcome::Nothing,
             Command::Disband => {

@@ -23,7 +23,7 @@ impl Host {
             | Call::Preload { id: room, .. }
             | Call::Inspect(room)
             | Call::End(room)
-            | Call::Officiate(_, room, _)
+            | Call::Officiate(room, _)
             | Call::Recording(room) => return self.call_group(room.group(), id, call),
             Call::List { after, search, phase, limit } => {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))

@@ -11,7 +11,7 @@ use crate::leader::Purpose;
 use crate::wire::PeerMessage;
 use crate::{Job, LateReportsError, LateReportsJob, SegmentId, SegmentNumber};
 use ironfield_core_room::ScanResult;
-use ironfield_protocol::format::{FormatError, Needs};
+use ironfield_protocol::format::FormatError;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{MatchId, NodeId};
 
@@ -36,10 +36,7 @@ impl Host {
             }
             (Purpose::LateReports { term, .. }, Ok(result)) => self.finish_scan(room, term, result),
             (Purpose::DelegatedScan { term, leader, .. }, Ok(result)) => {
-                let Some(needs) = Needs::met_by(self.format()) else { return };
-                self.cx
-                    .out
-                    .peer(leader, &PeerMessage::ReportsScanned { needs, term, room, result });
+                self.cx.out.peer(leader, &PeerMessage::ReportsScanned { term, room, result });
             }
             (_, Ok(_)) => {}
         }
@@ -61,13 +58,12 @@ impl Host {
             failures = sequencer.scan_failed(now);
         });
         if failures.is_power_of_two()
-            && let Some(needs) = Needs::met_by(self.format())
             && let Some(group) = self.replicas.get(job.room.group()).and_then(Replica::active)
         {
             if failures > 1 {
                 cov_mark::hit!(report_scan_delegated_again);
             }
-            let request = PeerMessage::ScanReports { needs, term, job };
+            let request = PeerMessage::ScanReports { term, job };
             for follower in group.consensus.members.all().filter(|&it| it != self.cx.config.id) {
                 self.cx.out.peer(follower, &request);
             }

@@ -20,7 +20,7 @@ impl Host {
         cx.failure_detector.on_message(from, cx.now);
         match cx.formats.newest.read_tagged(body) {
             Ok((format, message)) => {
-                cx.formats.advance_to(format, &mut cx.wal);
+                cx.formats.advance_to(format, &mut cx.wal, &mut cx.out);
                 self.in_format(|host| host.on_peer_message(from, message));
             }
             Err(why @ FormatError::TooNew { .. }) => {
@@ -62,7 +62,7 @@ impl Host {
                 }
             }
             // Its arrival has been noted, like that of any other message.
-            PeerMessage::Heartbeat(_) => {}
+            PeerMessage::Heartbeat => {}
             PeerMessage::Bulletin(bulletin) => self.on_bulletin(from, bulletin),
             PeerMessage::Superseded(incarnation) => self.on_superseded(from, incarnation),
             PeerMessage::Goodbye { run } => self.on_goodbye(from, run),

@@ -3,14 +3,11 @@
 
 use super::Leading;
 use super::feeds::Feed;
-use super::officials::require_format_2;
 use crate::context::Context;
 use crate::group::command::{Command, Slot};
 use crate::group::state::{Hosted, Outcome};
 use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::registration::Registration;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost};
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
@@ -126,16 +123,13 @@ impl Leading<'_> {
                     )));
                 }
                 registration.check(spec).map_err(|why| Refusal::Invalid(why.to_string()))?;
-                if *registration != Registration::default() {
-                    require_format_2()?;
-                }
-                let created_unix_s = Needs::<2>::met_by(Format::current()).map(|_| self.cx.unix_s);
+                let created_unix_s = Some(self.cx.unix_s);
                 let (spec, registration) = (spec.clone(), registration.clone());
                 let create =
                     Command::Create { id, spec, label, recorded, registration, created_unix_s };
                 (Some(create), Operation::Status(id))
             }
-            Call::Officiate(_, id, ref order) => match self.officiate(id, order) {
+            Call::Officiate(id, ref order) => match self.officiate(id, order) {
                 Ok(()) => (None, Operation::Ordered(id)),
                 Err(refusal) => (None, Operation::Refuse(refusal)),
             },
@@ -158,7 +152,7 @@ impl Leading<'_> {
             Waiter { asker: Asker::Api(call_id, operation), until: self.cx.now + CALL_TIMEOUT };
         match command {
             Some(command) => {
-                let index = self.consensus.propose(&command, self.cx.now);
+                let index = self.consensus.propose(&command, self.cx);
                 let index = index.ok_or(Refusal::NotLeader { hint: None })?;
                 self.leader.waiters.by_index.push_back((index, waiter));
             }
@@ -196,7 +190,7 @@ impl Leading<'_> {
     pub(super) fn tick_calls(&mut self) {
         let (waiters, now) = (&mut self.leader.waiters, self.cx.now);
         if !waiters.unconfirmed.is_empty()
-            && let Some(index) = self.consensus.propose(&Command::Barrier, now)
+            && let Some(index) = self.consensus.propose(&Command::Barrier, self.cx)
         {
             waiters.by_index.extend(waiters.unconfirmed.drain(..).map(|waiter| (index, waiter)));
         }

@@ -9,7 +9,6 @@ use crate::group::history::{self, Found, History};
 use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{GroupId, MatchId, PassGeneration, Seat, SeatSet, TurnNumber, frame};
@@ -34,10 +33,8 @@ impl Feed {
     /// Tells the edge which of the seat's passes are revoked, if any are.
     pub fn tell_of_revocation(self, room: &Room, seat: Seat, cx: &mut Context) {
         let below = room.pass_generation(seat);
-        if below > PassGeneration::default()
-            && let Some(needs) = Needs::met_by(cx.out.edge_format(self.edge))
-        {
-            cx.out.edge(self.edge, &ToEdge::Revoked { needs, feed: self.id, seat, below });
+        if below > PassGeneration::default() {
+            cx.out.edge(self.edge, &ToEdge::Revoked { feed: self.id, seat, below });
         }
     }
 }
@@ -79,17 +76,6 @@ impl Feeds {
 struct Holder {
     feed: Feed,
     conn: u64,
-}
-
-impl Holder {
-    /// Turns away a connection whose pass is revoked, if its edge speaks only format 1 and so
-    /// cannot be sent `Revoked`. Such an edge can only be a gateway of another cell.
-    fn turn_away_at_an_old_edge(self, seat: Seat, cx: &mut Context) {
-        let Holder { feed, conn } = self;
-        if Needs::<2>::met_by(cx.out.edge_format(feed.edge)).is_none() {
-            cx.out.edge(feed.edge, &ToEdge::Displaced { feed: feed.id, seat, conn });
-        }
-    }
 }
 
 /// Who holds one seat.
@@ -147,10 +133,8 @@ impl Subscribers {
     }
 
     /// Takes the seat from the connection that holds it, because its pass is revoked.
-    pub fn unseat(&mut self, seat: Seat, cx: &mut Context) {
-        if let Some(holder) = self.places[seat.index()].holder.take() {
-            holder.turn_away_at_an_old_edge(seat, cx);
-        }
+    pub fn unseat(&mut self, seat: Seat) {
+        self.places[seat.index()].holder = None;
     }
 
     /// The feed through which this seat's player is connected.
@@ -233,11 +217,8 @@ impl Leading<'_> {
             ToHost::Forward { seat, generation, .. } if sequencer.is_revoked(seat, generation) => {
                 cov_mark::hit!(leader_ignores_an_input_of_a_revoked_standby);
             }
-            ToHost::Attach { seat, conn, generation, .. }
-                if sequencer.is_revoked(seat, generation) =>
-            {
+            ToHost::Attach { seat, generation, .. } if sequencer.is_revoked(seat, generation) => {
                 cov_mark::hit!(leader_ignores_a_revoked_pass);
-                Holder { feed, conn }.turn_away_at_an_old_edge(seat, self.cx);
             }
             ToHost::Forward { seat, action, .. } => return sequencer.act_by_standby(seat, action),
             ToHost::Attach { seat, conn, epoch, .. } if seat.0 < hosted.room.spec().seats => {

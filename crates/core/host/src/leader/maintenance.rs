@@ -9,7 +9,7 @@ use crate::raft::members::{Change, REPLICAS};
 use crate::storage::segments::Loss;
 use crate::{Health, Job, cell::placement};
 use ironfield_core_room::Sequencer;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::time::Duration;
 
@@ -106,11 +106,11 @@ impl Leading<'_> {
         // The group's age advances by two intervals at most. A long idle time must not expire keys
         // that have only just arrived.
         let elapsed = (now - maintenance.last_compact).min(2 * self.cx.config.compact_every);
-        if let Some(format) = Needs::met_by(Format::current()) {
-            self.consensus.propose(&Command::Rehearse(format), now);
+        if let Some(format) = Needs::met_by(self.cx.formats.in_use) {
+            self.consensus.propose(&Command::Rehearse(format), self.cx);
         }
         let compact = Command::Compact { elapsed_s: elapsed.as_secs() as u32 };
-        if let Some(index) = self.consensus.propose(&compact, now) {
+        if let Some(index) = self.consensus.propose(&compact, self.cx) {
             maintenance.compaction = index;
             (maintenance.last_compact, maintenance.next_compact) =
                 (now, now + self.cx.config.compact_every);
@@ -127,7 +127,7 @@ impl Leading<'_> {
             && !maintenance.disbanding
             && !self.consensus.log().checkpoint.key_group
         {
-            maintenance.disbanding = self.consensus.propose(&Command::Disband, now).is_some();
+            maintenance.disbanding = self.consensus.propose(&Command::Disband, self.cx).is_some();
         }
     }
 
@@ -191,7 +191,7 @@ impl Leading<'_> {
     }
 
     fn release(&mut self, id: MatchId) -> Option<Retirement> {
-        self.consensus.propose(&Command::Release(id), self.cx.now).map(|_| Retirement::Released)
+        self.consensus.propose(&Command::Release(id), self.cx).map(|_| Retirement::Released)
     }
 
     /// Notes that the archive has this match, so that it can be released after lingering.

@@ -9,20 +9,11 @@ use crate::Refusal;
 use crate::group::command::{self, Command};
 use ironfield_core_room::{Order, OrderError};
 use ironfield_protocol::MatchId;
-use ironfield_protocol::format::{Format, Needs};
-
-/// Refuses what needs format 2 while the cell still uses format 1.
-pub(super) fn require_format_2() -> Result<Needs<2>, Refusal> {
-    Needs::met_by(Format::current()).ok_or_else(|| {
-        cov_mark::hit!(league_call_refused_in_format_1);
-        Refusal::old_format()
-    })
-}
 
 impl Leading<'_> {
     /// Carries out an order, and proposes the record that it makes.
     pub(super) fn officiate(&mut self, id: MatchId, order: &Order) -> Result<(), Refusal> {
-        let (needs, (slot, _), now) = (require_format_2()?, self.state.find(id)?, self.cx.now);
+        let ((slot, _), now) = (self.state.find(id)?, self.cx.now);
         // The sequencer cannot take an order back, so its record must be sure of a place in the
         // log.
         if !self.consensus.can_propose() {
@@ -34,16 +25,16 @@ impl Leading<'_> {
         };
         let (mut records, mut obeyed) = (Vec::new(), Ok(false));
         command::put_record(&mut records, slot, |out| {
-            obeyed = sequencer.obey(now, needs, order, out);
+            obeyed = sequencer.obey(now, order, out);
             obeyed == Ok(true)
         });
         if !obeyed.map_err(refusal)? {
             return Ok(());
         }
-        let index = self.consensus.propose(&Command::Records(&records), now);
+        let index = self.consensus.propose(&Command::Records(&records), self.cx);
         let index = index.expect("a leader that may propose");
         if let Order::Remove(seat) | Order::Reissue { seat, .. } = *order {
-            subscribers.unseat(seat, self.cx);
+            subscribers.unseat(seat);
             self.leader.revocations.push_back((index, slot, seat));
         }
         Ok(())

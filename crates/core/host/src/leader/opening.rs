@@ -1,16 +1,12 @@
 //! Opening a new key group for keys, once enough hosts hold it (see [`anchors`]).
 //!
 //! The opening is an entry in the group's log, so that later leaders need not hear from those hosts
-//! again. It is a look-up of a key that nobody uses. A command of its own would need a new format,
-//! and a cell that lacks a host stays in the first one.
+//! again.
 
 use super::Leading;
 use crate::cell::anchors;
 use crate::group::command::Command;
-use crate::group::idempotency::KeyRequest;
 use crate::raft::log::Position;
-use ironfield_protocol::Digest;
-use std::collections::BTreeSet;
 
 impl Leading<'_> {
     pub(super) fn open_key_group_if_anchored(&mut self) {
@@ -29,10 +25,7 @@ impl Leading<'_> {
         };
         let holders: Vec<_> = self.consensus.members.all().filter(holds).collect();
         if anchors::may_take_keys(&cx.cell, &holders) {
-            let (nothing, home) = (Digest::of(&[]), cx.config.cell);
-            let (cells, retired) = (BTreeSet::from([home]), BTreeSet::new());
-            let asking = KeyRequest { key: nothing, request: nothing, home, cells, retired };
-            let proposed = self.consensus.propose(&Command::FindKey(asking), cx.now);
+            let proposed = self.consensus.propose(&Command::OpenKeys, self.cx);
             self.leader.is_opening = proposed.is_some();
         }
     }

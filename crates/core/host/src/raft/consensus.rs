@@ -13,7 +13,8 @@ use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
 use crate::raft::members::{Change, Members};
 use crate::recovery::restart::Standing;
-use crate::wire::{self, GroupMessage, Kind, RaftMessage};
+use crate::wire::{GroupMessage, Kind, RaftMessage};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::GROUP_HEARTBEAT_INTERVAL;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use raft::eraftpb::{Message, MessageType};
@@ -408,12 +409,12 @@ impl Consensus {
     /// Appends a command and returns its index, or `None` if this replica does not lead or is
     /// handing over. The role is checked first, since the crate would forward a deposed leader's
     /// turn.
-    pub fn propose(&mut self, command: &Command, now: Time) -> Option<u64> {
+    pub fn propose(&mut self, command: &Command, cx: &Context) -> Option<u64> {
         if !self.can_propose() {
             return None;
         }
-        self.node.propose(Vec::new(), wire::encode(command)).ok()?;
-        self.last_sent = now;
+        self.node.propose(Vec::new(), cx.formats.in_use.tagged(command)).ok()?;
+        self.last_sent = cx.now;
         Some(self.node.raft.raft_log.last_index())
     }
 
@@ -428,7 +429,7 @@ impl Consensus {
     pub fn propose_change(&mut self, change: Change) {
         if self.can_propose() && !self.is_changing_members() {
             tracing::info!(group = %self.group, ?change, "changing replicas");
-            let _ = self.node.propose_conf_change(wire::encode(&change), change.to_raft());
+            let _ = self.node.propose_conf_change(Format::FIRST.tagged(&change), change.to_raft());
         }
     }
 

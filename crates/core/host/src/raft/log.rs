@@ -3,6 +3,7 @@
 use crate::SegmentNumber;
 use crate::raft::members::{Change, Members};
 use bytes::Bytes;
+use ironfield_protocol::format::Format;
 use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
@@ -217,7 +218,7 @@ impl Entry {
     pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
         let body = match entry.entry_type {
             EntryType::EntryConfChange => {
-                let change = crate::wire::decode(&entry.context);
+                let change = Format::FIRST.read_tagged(&entry.context).map(|(_, change)| change);
                 Body::Members(change.expect("this process encoded it"))
             }
             _ => Body::Command(entry.data.clone()),
@@ -232,7 +233,7 @@ impl Entry {
             Body::Command(command) => entry.data = command.clone(),
             Body::Members(change) => {
                 entry.entry_type = EntryType::EntryConfChange;
-                entry.context = crate::wire::encode(change).into();
+                entry.context = Format::FIRST.tagged(change).into();
             }
         }
         entry

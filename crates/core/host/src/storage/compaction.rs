@@ -7,8 +7,9 @@ use crate::context::Context;
 use crate::group::state::State;
 use crate::raft::consensus::Consensus;
 use crate::raft::log::{Checkpoint, Position};
-use crate::{BatchNumber, Block, Job, SegmentId, SegmentNumber, wire};
+use crate::{BatchNumber, Block, Job, SegmentId, SegmentNumber};
 use ironfield_protocol::Time;
+use ironfield_protocol::format::Format;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -62,6 +63,7 @@ impl Compaction {
         (number, blocks): (SegmentNumber, Vec<Block>),
         consensus: &Consensus,
         state: &State,
+        format: Format,
         cx: &mut Context,
     ) {
         let checkpoint = Checkpoint {
@@ -69,7 +71,7 @@ impl Compaction {
             members: consensus.members.clone(),
             key_group: consensus.log().checkpoint.key_group,
             segments: state.segments(),
-            state: wire::encode(state).into(),
+            state: format.tagged(state).into(),
         };
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
         self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
@@ -149,12 +151,19 @@ mod tests {
         /// Commits an entry, begins segment `number` there, and returns the entry's index.
         fn compact(&mut self, number: SegmentNumber) -> u64 {
             let Compactor { rig, compaction, state } = self;
-            let index = rig.consensus.propose(&Command::Barrier, rig.cx.now).unwrap();
+            let index = rig.consensus.propose(&Command::Barrier, &rig.cx).unwrap();
             rig.settle();
             rig.hear(2, message(Kind::Appended, 2, at(0, index)));
             let (turns, reports) = Default::default();
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
-            compaction.begin(at(2, index), (number, blocks), &rig.consensus, state, &mut rig.cx);
+            compaction.begin(
+                at(2, index),
+                (number, blocks),
+                &rig.consensus,
+                state,
+                Format::FIRST,
+                &mut rig.cx,
+            );
             index
         }
 

@@ -48,8 +48,8 @@ pub enum Record<'a> {
     MayLackGroups,
 }
 
-fn put_record(out: &mut Vec<u8>, record: &Record) {
-    frame::put_with(out, |out| Format::current().put_tagged(out, record));
+fn put_record(format: Format, out: &mut Vec<u8>, record: &Record) {
+    frame::put_with(out, |out| format.put_tagged(out, record));
 }
 
 /// A batch that the driver has been given and has not yet synced.
@@ -64,6 +64,8 @@ struct Unlogged {
 /// batches are on disk.
 #[derive(Default)]
 pub struct Wal {
+    /// The format that the cell uses, in which records are encoded.
+    pub format: Format,
     open: Vec<u8>,
     open_summary: Vec<u8>,
     open_groups: Vec<GroupId>,
@@ -99,9 +101,9 @@ impl Wal {
 
     fn put(&mut self, record: &Record) {
         if self.open.is_empty() {
-            put_record(&mut self.open, &Record::Adopted(self.adopted));
+            put_record(self.format, &mut self.open, &Record::Adopted(self.adopted));
         }
-        put_record(&mut self.open, record);
+        put_record(self.format, &mut self.open, record);
     }
 
     /// Writes a group's whole log, which makes its earlier records obsolete. Returns the batch that
@@ -180,7 +182,7 @@ impl Wal {
             self.put(&Record::Inventory(self.extents.clone()));
             if self.may_lack_groups {
                 self.put(&Record::MayLackGroups);
-                put_record(&mut self.open_summary, &Record::MayLackGroups);
+                put_record(self.format, &mut self.open_summary, &Record::MayLackGroups);
             }
         }
     }
@@ -237,11 +239,11 @@ impl Wal {
         match extent {
             Some(extent) => {
                 self.extents.insert(group, extent);
-                put_record(&mut self.open_summary, &Record::Reached(group, extent));
+                put_record(self.format, &mut self.open_summary, &Record::Reached(group, extent));
             }
             None => {
                 self.extents.remove(&group);
-                put_record(&mut self.open_summary, record);
+                put_record(self.format, &mut self.open_summary, record);
             }
         }
         self.changed_since_inventory = true;

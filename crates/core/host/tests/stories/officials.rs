@@ -3,7 +3,6 @@
 use crate::cell::Cell;
 use ironfield_core_host::{Call, CallId, Input, Order};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, MatchId, NodeId, PassGeneration, Seat};
@@ -11,13 +10,9 @@ use ironfield_protocol::{InputSeq, MatchId, NodeId, PassGeneration, Seat};
 const FEED: FeedId = FeedId(1000);
 const SEAT: Seat = Seat(0);
 
-fn needs() -> Needs<2> {
-    Needs::met_by(Format::NEWEST).unwrap()
-}
-
 fn reissue(room: MatchId) -> Call {
     let order = Order::Reissue { seat: SEAT, generation: PassGeneration(1), player: None };
-    Call::Officiate(needs(), room, order)
+    Call::Officiate(room, order)
 }
 
 fn open(cell: &mut Cell, leader: NodeId, match_id: MatchId) {
@@ -35,16 +30,10 @@ fn input(seq: InputSeq) -> ToHost<'static> {
 
 fn forward(generation: u32, seq: InputSeq, payload: &[u8]) -> ToHost<'_> {
     let generation = PassGeneration(generation);
-    ToHost::Forward {
-        needs: needs(),
-        feed: FEED,
-        seat: SEAT,
-        generation,
-        action: Action::Input { seq, payload },
-    }
+    ToHost::Forward { feed: FEED, seat: SEAT, generation, action: Action::Input { seq, payload } }
 }
 
-/// A match in a cell that uses format 2, whose first seat has had input 1 saved.
+/// A match whose first seat has had input 1 saved.
 fn playing() -> (Cell, MatchId, [NodeId; 3]) {
     let mut cell = Cell::new(3);
     let (room, hosts) = cell.play();

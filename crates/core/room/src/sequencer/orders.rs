@@ -7,7 +7,6 @@ use super::Sequencer;
 use crate::officials::{ImposedPause, Order, OrderError};
 use crate::record::{LeagueNote, Note};
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::registration::{check_player_id, check_time};
 use ironfield_protocol::{PassGeneration, Seat, Time};
 
@@ -17,7 +16,6 @@ impl Sequencer {
     pub fn obey(
         &mut self,
         now: Time,
-        needs: Needs<2>,
         order: &Order,
         out: &mut Vec<u8>,
     ) -> Result<bool, OrderError> {
@@ -32,7 +30,7 @@ impl Sequencer {
             Order::Resume => {
                 // Otherwise the match would at once pause again, for the seats that are still away.
                 let awaited = self.lifecycle.awaited(&self.spec, &self.record.state);
-                self.record.note(Note::League(needs, LeagueNote::NoLongerAwaited(awaited)));
+                self.record.note(Note::League(LeagueNote::NoLongerAwaited(awaited)));
                 LeagueNote::Pause(Some(ImposedPause::Official { left_ms: 0 }))
             }
             Order::Remove(seat) => {
@@ -45,7 +43,7 @@ impl Sequencer {
                 LeagueNote::Reissued { seat, generation, player: player.clone() }
             }
         };
-        self.record.note(Note::League(needs, note));
+        self.record.note(Note::League(note));
         self.lifecycle.save_attendance(&mut self.record);
         self.lifecycle.review_at_next_tick();
         Ok(self.record.finish_without_turn(out))

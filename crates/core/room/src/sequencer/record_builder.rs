@@ -5,7 +5,6 @@
 
 use crate::record::{LeagueNote, Note};
 use crate::state::MatchState;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::{Event, TurnWriter};
 use ironfield_protocol::{MatchSpec, frame};
 
@@ -31,11 +30,8 @@ impl RecordBuilder {
         self.state.note(note);
     }
 
-    /// Adds a note of format 2, unless the cell still uses format 1, which has no place for it.
     pub fn league_note(&mut self, note: LeagueNote) {
-        if let Some(needs) = Needs::met_by(Format::current()) {
-            self.note(Note::League(needs, note));
-        }
+        self.note(Note::League(note));
     }
 
     pub fn event(&mut self, event: Event) {

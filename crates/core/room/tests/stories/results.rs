@@ -1,7 +1,6 @@
 use crate::table::{EPOCH_S, TRUE, Table, seats, spec};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event};
@@ -146,17 +145,4 @@ fn a_match_can_end_at_once_on_a_no_show_and_a_seat_that_is_reconnecting_is_not_o
     assert_eq!(table.events()[..2], [(0, started), (0, ending)]);
     assert_eq!(no_shows(&table), [false, true, true]);
     assert_eq!(table.room.result().agreement, Some(Agreement::NoShow));
-}
-
-#[test]
-fn in_format_1_a_match_saves_nothing_new_and_an_outcome_is_a_plain_finish() {
-    let mut table = Table::waiting(spec(2));
-    table.format = Format::FIRST;
-    table.seat_everyone();
-    table.run(1);
-    [0, 1].into_iter().for_each(|seat| table.finish_with(seat, b"0 won"));
-    table.run(30);
-    table.fail_over();
-    let result = table.room.result();
-    assert_eq!((result.agreement, result.ended_unix_s), (Some(Agreement::Unconfirmed), None));
 }

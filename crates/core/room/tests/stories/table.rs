@@ -4,7 +4,7 @@ use ironfield_core_room::{
     Order, OrderError, ReportScan, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot,
 };
 use ironfield_protocol::client::{Action, SnapshotClaim};
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
@@ -127,9 +127,9 @@ impl Table {
 
     /// Gives an official's order, and saves its record.
     pub fn order(&mut self, order: Order) -> Result<(), OrderError> {
-        let (needs, mut record) = (Needs::met_by(self.format).unwrap(), Vec::new());
+        let mut record = Vec::new();
         self.format.scope(|| {
-            if self.sequencer.obey(self.now, needs, &order, &mut record)? {
+            if self.sequencer.obey(self.now, &order, &mut record)? {
                 assert_eq!(self.room.apply(&record), Ok(None));
             }
             Ok(())

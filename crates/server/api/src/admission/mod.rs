@@ -21,7 +21,6 @@ use crate::{Error, Node, Result};
 use capacity::{Amount, Capacity};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::ProblemCode;
-use ironfield_protocol::format::Format;
 use ironfield_server_membership::gossip::LocalNode;
 use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
 use metrics::gauge;
@@ -66,7 +65,6 @@ pub struct Reserve {
 
 impl Rpc for Reserve {
     const NAME: &str = "reserve";
-    const SINCE: Format = Format(2);
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {

@@ -99,7 +99,7 @@ pub struct NodeArgs {
     #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
     pub edge_tick_us: Option<u64>,
     /// The least time between two writes of inputs to one peer connection [default: 7000]
-    #[arg(long, alias = "trunk-batch-us", value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
+    #[arg(long, value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
     pub upstream_batch_us: Option<u64>,
 
     /// Let catching up compete with live turns, in order to measure what that costs
@@ -120,7 +120,7 @@ pub struct NodeArgs {
 #[derive(clap::Args)]
 pub struct ReplicaArgs {
     /// Where to take connections from other hosts and from gateways
-    #[arg(long, alias = "trunk", value_name = "ADDR", value_parser = address, help_heading = "Listening")]
+    #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub peer_address: SocketAddr,
 
     /// Where to keep ended matches: a folder, or s3://bucket/prefix with the usual AWS_* variables
@@ -151,7 +151,7 @@ pub struct ReplicaArgs {
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub replace_after_s: Option<Duration>,
     /// How long turns stay in the shared log before they are compacted into segments [default: 30]
-    #[arg(long, alias = "seal-every-s", value_parser = seconds, help_heading = "Tuning")]
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub compact_every_s: Option<Duration>,
     /// How long an ended match stays on its replicas [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
@@ -166,7 +166,7 @@ pub struct ReplicaArgs {
     #[arg(long, help_heading = "Tuning")]
     pub periodic_uploads: bool,
     /// Hold replicas, but lead new matches only if no other host can: for a small or distant host
-    #[arg(long, alias = "standby", help_heading = "Tuning")]
+    #[arg(long, help_heading = "Tuning")]
     pub avoid_leading: bool,
 }
 

@@ -55,7 +55,7 @@ fn accept_damage(cell: &Cell, id: MatchId) -> Output {
 
 #[test]
 fn a_flipped_bit_in_each_log_loses_no_turn() {
-    let cell = Cell::start(3, &["--seal-every-s=600"]);
+    let cell = Cell::start(3, &["--compact-every-s=600"]);
     let game = cell.play();
     game.advance();
     kill_all(&cell);
@@ -69,7 +69,7 @@ fn a_flipped_bit_in_each_log_loses_no_turn() {
 
 #[test]
 fn a_turn_that_is_damaged_in_every_log_stops_its_match_until_that_is_accepted() {
-    let cell = Cell::start(3, &["--seal-every-s=600", "--rooms-per-group=1"]);
+    let cell = Cell::start(3, &["--compact-every-s=600", "--rooms-per-group=1"]);
     let (game, bystander) = (cell.play(), cell.play());
     let too_early = accept_damage(&cell, game.id);
     assert!(String::from_utf8_lossy(&too_early.stderr).contains("nothing changed"));

@@ -11,7 +11,7 @@ use serde_json::json;
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
-pub const HASTY: &str = "--linger-s 0.5 --seal-every-s 0.5";
+pub const HASTY: &str = "--linger-s 0.5 --compact-every-s 0.5";
 
 pub fn end(api: &Api, id: MatchId) -> MatchStatus {
     api.status_once(id, |status| status.room.turns > 40);

@@ -14,7 +14,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-const FLAGS: &str = "--seal-every-s 1 --linger-s 0.2";
+const FLAGS: &str = "--compact-every-s 1 --linger-s 0.2";
 const DISKS: &str = "disks.tar.gz";
 const EXPECTED: &str = "expected.json";
 
@@ -28,8 +28,8 @@ struct Expected {
     archived_replay: Digest,
     live: MatchId,
     live_turns: Digest,
-    /// A match with players, a reissued seat and an official's pause. Format 1 has none.
-    officiated: Option<MatchStatus>,
+    /// A match with players, a reissued seat and an official's pause.
+    officiated: MatchStatus,
 }
 
 fn tar(lab: &Lab, mode: &str, format: Format, members: impl Iterator<Item = String>) {
@@ -95,7 +95,7 @@ fn record() {
     let archived = api.status_once(id, |status| status.replicas.is_empty());
     let archived_replay = Digest::of(&replay(&api, id));
     crate::lab::until("the feed has its result", || has_result(&api, id));
-    let officiated = Some(officiated_match(&api));
+    let officiated = officiated_match(&api);
     let live = api.create_running("live");
     let live_turns = Digest::of(&play_first_turns(&api, live));
     (1..=3).for_each(|host| lab.kill(host));
@@ -121,10 +121,9 @@ fn a_cell_carries_on_from_the_disks_of_every_format() {
         assert_eq!(Digest::of(&replay(&api, id)), expected.archived_replay);
         crate::lab::until("the feed has the old result", || has_result(&api, id));
 
-        if let Some(MatchStatus { id, room, policy, result, .. }) = expected.officiated {
-            let now = api.status_once(id, |_| true);
-            assert_eq!((now.room, now.policy, now.result), (room, policy, result));
-        }
+        let MatchStatus { id, room, policy, result, .. } = expected.officiated;
+        let now = api.status_once(id, |_| true);
+        assert_eq!((now.room, now.policy, now.result), (room, policy, result));
         assert_eq!(api.create_running("live"), expected.live, "its idempotency key is remembered");
         let turns = api.status_once(expected.live, |_| true).room.turns;
         api.status_once(expected.live, |status| status.room.turns > turns);

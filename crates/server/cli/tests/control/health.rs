@@ -9,7 +9,7 @@ use std::fs;
 
 #[test]
 fn health_never_passes_after_a_start_with_a_segment_that_is_damaged_everywhere() {
-    let mut lab = Lab::new(false).with_cell("--seal-every-s 1");
+    let mut lab = Lab::new(false).with_cell("--compact-every-s 1");
     lab.api(1).create_running("k");
     let segments = |lab: &Lab, host| {
         let mut files = disk::files(&lab.path(&format!("data-{host}/segments")));

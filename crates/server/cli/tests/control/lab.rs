@@ -97,7 +97,7 @@ impl Lab {
         let mut line = format!("{role} --id {id} --api {api} --tcp {tcp} --threads 1 --keys keys");
         line += &format!(" --data data-{id} --fault-socket faults-{id} {flags}");
         if role == "host" {
-            line += &format!(" --trunk {peer_address}");
+            line += &format!(" --peer-address {peer_address}");
         }
         let arguments = line.split_whitespace().chain((!self.tls).then_some("--plaintext"));
         let arguments = arguments.map(String::from).collect();

@@ -1,10 +1,8 @@
 use crate::lab::{Lab, until};
 use crate::openapi::DESCRIPTION;
 use crate::player::play;
-use crate::upgrades::await_format;
 use ironfield_protocol::api::ProblemCode::*;
 use ironfield_protocol::api::*;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
 use ironfield_protocol::turn::{Input, TurnWriter};
 use ironfield_protocol::{MatchId, Seat};
@@ -47,7 +45,6 @@ fn every_operation_works_over_tls_as_it_is_described() {
 
     let running_id = api.create_running("officiated");
     api.status_once(running_id, |status| status.room.phase == Phase::Playing);
-    await_format(&lab, 1..=3, Format(2));
     for order in ["pause", "resume", "seats/0/reissue", "seats/1/remove"] {
         api.call(&format!("POST /v1/matches/{running_id}/{order}")).bytes();
     }

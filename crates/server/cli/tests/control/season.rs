@@ -6,12 +6,10 @@ mod referee;
 
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
-use crate::upgrades::await_format;
 use ironfield_client::{Client, Failure, Game, Notice, Options, Request};
 use ironfield_protocol::api::ProblemCode::*;
 use ironfield_protocol::api::*;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start, VERSION};
-use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{Agreement, MatchId, frame};
 use referee::Referee;
@@ -256,27 +254,4 @@ fn a_removed_player_is_out_for_good_and_bad_orders_are_refused_in_words() {
         api.send("POST /v1/matches/from-replay?disconnect_pause_s=9", None, file).json();
     let first_player = status.result.unwrap().seats.remove(0).player;
     assert_eq!((first_player.as_deref(), status.policy.disconnect_pause_s), (Some("ann"), 9));
-}
-
-#[test]
-fn a_cell_in_format_1_refuses_players_and_orders_until_it_is_upgraded() {
-    let mut lab = Lab::new(false).with_hosts(["", "", "--format-max=1"]);
-    let id = lab.api(1).create_running("old");
-    let (pause, create) = (format!("/v1/matches/{id}/pause"), "/v1/matches".to_owned());
-    let calls = [(pause, json!({})), (create, json!({ "players": ["ann", "bob"] }))];
-    std::thread::scope(|threads| {
-        for (path, body) in calls.clone() {
-            let api = lab.api(1);
-            threads
-                .spawn(move || api.post(&path, body).assert_refused(503, Unavailable, "format 1"));
-        }
-    });
-
-    lab.kill(3);
-    lab.server(3).arguments.retain(|argument| !argument.starts_with("--format-max"));
-    lab.start(3);
-    await_format(&lab, 1..=3, Format(2));
-    for (path, body) in calls {
-        until("it succeeds", || (lab.api(1).post(&path, body.clone()).status < 300).then_some(()));
-    }
 }

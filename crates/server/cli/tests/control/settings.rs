@@ -17,7 +17,7 @@ fn wrong_settings_are_refused_in_words() {
     let mut lab = Lab::new(false);
     let [api, peer_address, taken] = [(); 3].map(|()| lab.ports.claim().unwrap());
     let _occupant = std::net::TcpListener::bind(taken).unwrap();
-    let alone = format!("host --id 1 --data data --api {api} --trunk {peer_address}");
+    let alone = format!("host --id 1 --data data --api {api} --peer-address {peer_address}");
     assert_refused(&lab, &alone, "--keys");
     assert_refused(&lab, &format!("{alone} --keys keys"), "name the others with --peer");
     std::fs::write(lab.path("typo.toml"), "rooms_per_grup = 3").unwrap();

@@ -62,7 +62,7 @@ fn assert_refuses_its_disk(lab: &mut Lab, id: u32, words: &str) {
 
 #[test]
 fn a_cell_can_be_rolled_back_until_all_are_upgraded_and_then_refuses_old_nodes() {
-    let mut lab = Lab::new(false).with_cell("--seal-every-s 0.5");
+    let mut lab = Lab::new(false).with_cell("--compact-every-s 0.5");
     lab.plan(GATEWAY, "gateway", &lab.as_peer(1));
     lab.start(GATEWAY);
     lab.await_members(GATEWAY, 4);

@@ -29,8 +29,6 @@ const BUFFER_KEPT: usize = 1 << 20;
 /// A frame about the connection itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Control {
-    /// How builds from before format 1 said hello. They are refused.
-    UnversionedHello,
     /// Sent in place of a hello, with the reason.
     Refused(String),
     /// The nodes that a host hears from.
@@ -226,7 +224,7 @@ impl Inbox {
 fn layouts_are_as_recorded() {
     use ironfield_protocol::ticket::Ticket;
     use ironfield_protocol::upstream::{ToEdge, ToHost};
-    ironfield_layout_test::check("trunk", |layouts| {
+    ironfield_layout_test::check("peers", |layouts| {
         layouts
             .add::<Control>("control")
             .add::<ToHost>("to a host")

@@ -43,12 +43,6 @@ pub(super) fn deliver(
                     format,
                 });
             }
-            (Some(Incoming::Control(Control::UnversionedHello)), None) => {
-                return refuse(
-                    connection,
-                    "builds from before format 1 cannot join this cluster".into(),
-                );
-            }
             (Some(Incoming::Control(Control::Refused(why))), _) => {
                 return Err(io::Error::other(format!("refused: {why}")));
             }

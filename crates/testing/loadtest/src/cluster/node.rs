@@ -79,7 +79,7 @@ impl Node {
     fn server(&self, launch: &Launch, nodes: &[Node]) -> Command {
         let mut command = Command::new(&launch.binary);
         if self.role == Role::Host {
-            command.args(["host", "--trunk", &self.peer_address.to_string()]);
+            command.args(["host", "--peer-address", &self.peer_address.to_string()]);
             command.arg("--archive").arg(launch.dir.join("archive"));
         } else {
             command.arg("gateway");

@@ -5,7 +5,7 @@ use crate::group::command::Command;
 use crate::group::state::State;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
 use crate::raft::members::Members;
-use crate::wire::{self, PeerMessage};
+use crate::wire::PeerMessage;
 use crate::{Config, Effect, Host};
 use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{CellId, GroupId, frame};
@@ -55,14 +55,14 @@ fn start_on(batch: &[u8]) -> Host {
 
 #[test]
 fn a_committed_entry_that_cannot_be_read_stops_the_host() {
-    let compact = wire::encode(&Command::Compact { elapsed_s: 1 });
+    let compact = Format::FIRST.tagged(&Command::Compact { elapsed_s: 1 });
     for (command, why) in [
         (vec![OLD.0, 99], FormatError::Mismatch(OLD)),
         (OLD.tagged(&Command::Records(&[0, 5, 0])), FormatError::Mismatch(OLD)),
         (NEW.tagged(&Command::Barrier), FormatError::TooNew { found: NEW, newest: OLD }),
     ] {
-        let (mut cx, state) = (context(), wire::encode(&State::default()));
-        let log = log(state, &[wire::encode(&Command::Barrier), command, compact.clone()]);
+        let (mut cx, state) = (context(), Format::FIRST.tagged(&State::default()));
+        let log = log(state, &[Format::FIRST.tagged(&Command::Barrier), command, compact.clone()]);
         let mut group = Group::resume(GROUP, log, &mut cx).unwrap();
         group.tick(&mut cx);
         assert_eq!(cx.out.halted(), Some(&why.in_reading(format!("entry 3 of group {GROUP}"))));
@@ -72,7 +72,7 @@ fn a_committed_entry_that_cannot_be_read_stops_the_host() {
 
 #[test]
 fn a_checkpoint_that_cannot_be_read_stops_the_host_before_it_writes_or_deletes_anything() {
-    let (mut cx, mut state) = (context(), wire::encode(&State::default()));
+    let (mut cx, mut state) = (context(), Format::FIRST.tagged(&State::default()));
     state.push(0);
     cx.wal.base(Time::ZERO, GROUP, &log(state, &[]));
     cx.wal.flush(Time::ZERO, &mut cx.out);
@@ -99,7 +99,12 @@ fn after_hearing(others: &[u32], support: Support, syncs: bool) -> Formats {
     let (mut formats, mut cx) = (Formats::new(NEW), context());
     for now in (0..100).map(|step| Time::ZERO + Duration::from_millis(100) * step) {
         others.iter().for_each(|&host| formats.on_support(now, NodeId(host), support));
-        formats.review(now, others.iter().copied().map(NodeId), &mut cx.wal);
+        formats.review(
+            now,
+            others.iter().copied().map(NodeId),
+            &mut cx.wal,
+            &mut Default::default(),
+        );
         cx.wal.flush(now, &mut cx.out);
         while let Some(effect) = cx.out.pop() {
             if let (Effect::Log { batch, .. }, true) = (effect, syncs) {

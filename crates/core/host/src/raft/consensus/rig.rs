@@ -7,6 +7,7 @@ use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position}
 use crate::raft::members::Members;
 use crate::wire::{self, GroupMessage, Kind, PeerMessage, RaftMessage};
 use crate::{Config, Effect, FAILURE_TIMEOUT_MAX, Job, Member};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, GroupId, NodeId, Time, frame};
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ pub fn log(checkpoint: Position, terms: &[u64]) -> Log {
         members: Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() },
         key_group: false,
         segments: Vec::new(),
-        state: wire::encode(&State::default()).into(),
+        state: Format::FIRST.tagged(&State::default()).into(),
     };
     Log::from_image(Image { hard_state, checkpoint, entries }).unwrap()
 }

@@ -19,7 +19,7 @@ fn saved_up_to(index: u64) -> RaftMessage {
 }
 
 fn propose(rig: &mut Rig) -> u64 {
-    let index = rig.consensus.propose(&Command::Barrier, rig.cx.now).unwrap();
+    let index = rig.consensus.propose(&Command::Barrier, &rig.cx).unwrap();
     rig.settle();
     index
 }
@@ -234,7 +234,7 @@ fn an_idle_leader_sends_heartbeats_and_steps_down_when_no_majority_answers() {
     assert!(rig.consensus.is_leader());
     rig.wait_ms(200);
     assert!(!rig.consensus.is_leader());
-    assert_eq!(rig.consensus.propose(&Command::Barrier, rig.cx.now), None);
+    assert_eq!(rig.consensus.propose(&Command::Barrier, &rig.cx), None);
 }
 
 #[test]

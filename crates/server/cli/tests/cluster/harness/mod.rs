@@ -24,7 +24,7 @@ pub const WAIT_MAX: Duration = Duration::from_secs(30);
 pub const SILENCE: Duration = Duration::from_secs(3);
 
 /// So that short matches have segments too.
-pub const COMPACT_OFTEN: &str = "--seal-every-s=0.5";
+pub const COMPACT_OFTEN: &str = "--compact-every-s=0.5";
 
 pub struct Cell {
     pub cluster: Cluster,
