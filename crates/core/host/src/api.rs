@@ -2,3 +2,4 @@
 
 pub mod call;
 pub mod creation;
+pub mod keys;

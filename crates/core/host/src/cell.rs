@@ -12,17 +12,19 @@ pub mod decisions;
 pub mod failure_detector;
 pub mod formats;
 pub mod placement;
+pub mod status;
 pub mod tombstones;
 
+use crate::api::call::{Health, HostView};
 use crate::cell::contact::{Contact, Probe, Stamp};
 use crate::cell::decisions::{Decisions, Verdict};
+use crate::cell::status::Status;
 use crate::cell::tombstones::Tombstones;
+use crate::interface::{Config, Member};
 use crate::outbox::Outbox;
 use crate::raft::members::Members;
 use crate::wire::PeerMessage;
-use crate::{Config, Health, HostView, Member};
 use ironfield_protocol::{GroupId, NodeId, Time};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -41,39 +43,6 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// A longer sync time is cut to this, so that no peer can make a multiple of it overflow.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(3600);
-
-/// What a host says about itself.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Status {
-    /// An operator has asked it to hand over its groups.
-    pub draining: bool,
-    /// Its disk is slow or failing, or its network is slow.
-    pub degraded: bool,
-    /// It takes no new replicas.
-    pub full: bool,
-    /// Its log has taken no write for so long that the host should be replaced.
-    pub disk_dead: bool,
-    /// How long a sync of its log takes at present.
-    pub sync_time: Duration,
-    /// Its round trip to the nearest host that it hears.
-    pub least_round_trip: Duration,
-    /// It is configured to lead only if no other host can.
-    pub avoid_leading: bool,
-    pub rooms_led: u32,
-    pub rooms_held: u32,
-    pub groups_recovering: u32,
-    pub groups_leaderless: u32,
-    /// It is the preferred leader of some group that it does not lead at present.
-    pub awaits_a_group: bool,
-    /// The digest of its [`Tombstones`].
-    pub tombstones: u64,
-    /// The group that it believes to hold the cell's idempotency keys.
-    pub key_group: Option<GroupId>,
-    /// The lowest key group that it has a replica of, even if that is still being founded.
-    pub holds_key_group: Option<GroupId>,
-    /// It sends heartbeats often enough to be suspected after this much silence.
-    pub failure_timeout: Option<Duration>,
-}
 
 /// One host of the cell, as this host sees it.
 pub struct Peer {

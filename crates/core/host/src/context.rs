@@ -1,15 +1,18 @@
 //! What all the groups of a host share.
 
+use crate::api::call::Health;
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
-use crate::leader::cohorts::Cohorts;
-use crate::leader::{Feeds, Pending};
+use crate::feeds::Feeds;
+use crate::ids::{SegmentId, SegmentNumber};
+use crate::interface::{Block, Config, Stats};
 use crate::outbox::Outbox;
+use crate::pending::Pending;
+use crate::schedule::cohorts::Cohorts;
 use crate::storage::cache::Cache;
 use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
-use crate::{Block, Config, Health, SegmentId, SegmentNumber, Stats};
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_protocol::client::SnapshotHeader;

@@ -7,21 +7,21 @@ pub mod idempotency;
 pub mod relays;
 pub mod state;
 
+use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::group::relays::{RelayRequest, Relays};
-use crate::group::state::{Outcome, SavedTurn, State};
-use crate::leader::pace::Closings;
-use crate::leader::{Leader, Leading};
+use crate::group::state::{Outcome, SavedTurn, State, read_checkpoint};
+use crate::leader::state::{Leader, Leading};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
 use crate::raft::members::Members;
 use crate::recovery::lost_majority;
+use crate::schedule::pace::Closings;
 use crate::storage::compaction::Compaction;
 use crate::storage::segments::Loss;
 use crate::wire::RaftMessage;
-use crate::{GroupView, RECENT_ELECTIONS, Role};
-use ironfield_protocol::format::{Format, FormatError, Unreadable};
+use ironfield_protocol::format::{FormatError, Unreadable};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::VecDeque;
@@ -265,17 +265,4 @@ impl Group {
             waiting_for: self.leader().map_or(Vec::new(), |_| consensus.stragglers(cx).collect()),
         }
     }
-}
-
-/// Decodes the group's state from a checkpoint, for a build that speaks formats up to `newest`.
-pub fn read_checkpoint(
-    group: GroupId,
-    checkpoint: &Checkpoint,
-    newest: Format,
-) -> Result<State, Unreadable> {
-    let read = newest.read_tagged(&checkpoint.state).and_then(|(format, state): (_, State)| {
-        let is_readable = state.rooms().all(|(_, hosted)| hosted.room.has_readable_reports());
-        if is_readable { Ok(state) } else { Err(FormatError::Mismatch(format)) }
-    });
-    read.map_err(|why| why.in_reading(format_args!("the checkpoint of group {group}")))
 }

@@ -19,27 +19,19 @@ mod overview;
 mod peers;
 mod periodic;
 mod replicas;
-
-pub use founding::Invitation;
-pub use lookup::Location;
+pub mod state;
 
 use crate::context::Context;
+use crate::host::replicas::{Replica, Replicas};
+use crate::host::state::{Allocations, Founding, Host, Lookups, PeriodicTasks, RoomCounts};
 use crate::inspect::ActiveReplica;
+use crate::interface::{Config, Effect, GroupSize, Input, Stats};
 use crate::raft::log::Log;
 use crate::recovery::Recovery;
-use crate::recovery::restart::Receipts;
-use crate::{Config, Effect, GroupSize, Input, Restored, Stats};
-use allocation::Allocations;
-use bulletin::UnsavedOrder;
-use founding::Founding;
-use goodbye::Departure;
+use crate::recovery::restart::peers::Receipts;
+use crate::storage::restored::Restored;
 use ironfield_protocol::Time;
 use ironfield_protocol::format::{Format, Unreadable};
-use lookup::Lookups;
-use losses::MissingKeyGroup;
-use overview::RoomCounts;
-use periodic::PeriodicTasks;
-use replicas::{Replica, Replicas};
 use std::time::Duration;
 
 /// A gap this long between two ticks means that this process was not running, since the periodic
@@ -49,28 +41,6 @@ const STALL: Duration = Duration::from_millis(200);
 /// After this process has stalled, how long its peers get to be heard before their silence counts
 /// against them.
 const AFTER_STALL: Duration = Duration::from_millis(150);
-
-/// One host: all its replicas, and what it knows about its cell.
-///
-/// A driver passes it each [`Input`], calls [`tick`](Host::tick), and carries out each [`Effect`].
-pub struct Host {
-    cx: Context,
-    replicas: Replicas,
-    allocations: Allocations,
-    founding: Founding,
-    /// The digest of the tombstones when they were last compared with those of the other hosts.
-    tombstones_last_shared: u64,
-    periodic: PeriodicTasks,
-    room_counts: RoomCounts,
-    receipts: Receipts,
-    departure: Option<Departure>,
-    unsaved_orders: Vec<UnsavedOrder>,
-    missing_key_group: MissingKeyGroup,
-    /// Whether an operator has accepted that damage may have erased the key group.
-    accepts_erased_keys: bool,
-    lookups: Lookups,
-    last_tick: Time,
-}
 
 impl Host {
     /// Starts a host from what was found on its disk. If this build cannot read all of that, the

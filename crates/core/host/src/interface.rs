@@ -6,6 +6,8 @@
 //! host has [`halted`](crate::Host::halted).
 
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
+use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
+use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
@@ -96,10 +98,6 @@ pub struct Member {
     pub zone: String,
 }
 
-/// The driver's name for one upstream connection from an edge. It is never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct EdgeId(pub u64);
-
 /// One of the two connections between a pair of hosts. Large transfers have their own, so that they
 /// never queue in front of a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -109,13 +107,6 @@ pub enum PeerChannel {
     /// Carries whole logs, segments and lists of tombstones.
     Bulk,
 }
-
-/// A batch's position in the write-ahead log. It starts from 1 again at every start.
-pub type BatchNumber = u64;
-
-/// A segment's position among those of its group. Every replica writes the same segments under the
-/// same numbers.
-pub type SegmentNumber = u32;
 
 /// Something that has happened, which the driver passes to [`Host::handle`](crate::Host::handle).
 #[derive(Debug)]
@@ -175,15 +166,6 @@ pub enum Effect {
     Reply(CallId, Result<Reply, Refusal>),
 }
 
-/// The name of a segment: a file with about half a minute of turns of every room of one group.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
-)]
-pub struct SegmentId {
-    pub group: GroupId,
-    pub number: SegmentNumber,
-}
-
 /// One room's part of a segment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
@@ -212,9 +194,9 @@ pub enum Job {
     WriteSegment { id: SegmentId, blocks: Vec<Block> },
     /// Read this room's block from each of these segments of its group.
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
-    /// Run [`LateReportsJob::run`](crate::LateReportsJob::run). A room has at most one such job
+    /// Run [`LateReportsJob::run`](LateReportsJob::run). A room has at most one such job
     /// unfinished in each term.
-    ScanReports { token: u64, job: crate::LateReportsJob },
+    ScanReports { token: u64, job: LateReportsJob },
     /// Read the whole file, even if it is damaged, for a peer that lacks some or all of it.
     ExportSegment { id: SegmentId, to: NodeId },
     /// Verify a file that a peer exported and store it durably, replacing any file of that name. If
@@ -239,7 +221,7 @@ pub enum Done {
     },
     ReportsScanned {
         token: u64,
-        answer: Result<ironfield_core_room::ScanResult, crate::LateReportsError>,
+        answer: Result<ironfield_core_room::ScanResult, LateReportsError>,
     },
     /// The file to send to the peer `to`, or `None` if it is missing.
     SegmentExported {

@@ -2,34 +2,31 @@
 //! the next leader rebuilds it from the group's state and from what edges send again.
 
 mod calls;
-pub mod cohorts;
 mod feeds;
 mod handover;
 mod maintenance;
 mod officials;
 mod opening;
-pub mod pace;
-mod pending;
+pub mod pages;
 mod room_effects;
-
-pub use feeds::{FEEDS_PER_ROOM_MAX, Feeds, turns_in_memory};
-pub use handover::HandoverBackoff;
-pub use pending::{Pending, Purpose, page_read};
+pub mod state;
+mod subscribers;
+mod waiters;
 
 use crate::context::Context;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State};
-use crate::leader::cohorts::Load;
-use crate::leader::pace::{Closings, Pace};
+use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
+use crate::leader::subscribers::Subscribers;
+use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
+use crate::schedule::cohorts::Load;
+use crate::schedule::pace::{Closings, Pace};
 use crate::wire::PeerMessage;
-use calls::Waiters;
-use feeds::Subscribers;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
-use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat, Time};
-use maintenance::{Maintenance, Retirement};
+use ironfield_protocol::{MatchSpec, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -38,50 +35,6 @@ const UNSAVED_MAX: Duration = Duration::from_millis(500);
 
 /// How often a leader that cannot close turns checks whether it can again.
 const RETRY_EVERY: Duration = Duration::from_millis(10);
-
-/// The state that a replica has only while it leads.
-pub struct Leader {
-    pub term: u64,
-    /// The group's rooms, indexed by slot.
-    rooms: Vec<Option<Led>>,
-    /// The schedule of turns for each rate that the group's rooms use, by turns a second.
-    paces: BTreeMap<u8, Pace>,
-    /// The index of each entry with turns that is not yet saved, and when it was closed.
-    unsaved: VecDeque<(u64, Time)>,
-    waiters: Waiters,
-    /// The entries that revoke a seat's passes and are not yet saved.
-    revocations: VecDeque<(u64, Slot, Seat)>,
-    /// The ids that were given out for matches not yet created, and until when each holds a place.
-    reserved: BTreeMap<MatchId, Time>,
-    maintenance: Maintenance,
-    /// Whether this leader has proposed to open a new key group for keys.
-    is_opening: bool,
-    handover: Option<handover::Handover>,
-    /// A counter that numbers the feeds and attachments of this term.
-    serial: u64,
-    /// The number of rooms that have not ended, as of the last review.
-    live_rooms: usize,
-    turns_per_s: u32,
-    /// The bytes of the snapshots that were being uploaded at the last review, and of those asked
-    /// for since.
-    pub uploading: u32,
-}
-
-/// One room, as its leader sees it.
-struct Led {
-    /// The room's sequencer, or `None` while its recorded log is loading.
-    sequencer: Option<Sequencer>,
-    subscribers: Subscribers,
-    retirement: Retirement,
-}
-
-/// A leader, together with the other parts of the host that its operations need.
-pub struct Leading<'a> {
-    pub leader: &'a mut Leader,
-    pub consensus: &'a mut Consensus,
-    pub state: &'a State,
-    pub cx: &'a mut Context,
-}
 
 impl Leader {
     /// Takes over the group's rooms, and announces the new leader to all hosts and edges.

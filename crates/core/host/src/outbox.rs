@@ -1,8 +1,10 @@
 //! The effects that are waiting for the driver. All frames for one peer or edge are gathered into
 //! one effect, so that they leave in one write.
 
+use crate::api::call::{CallId, Refusal, Reply};
+use crate::ids::EdgeId;
+use crate::interface::{Effect, Job, PeerChannel};
 use crate::wire::{GroupMessage, PeerMessage};
-use crate::{CallId, EdgeId, Effect, Job, PeerChannel, Refusal, Reply};
 use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, NodeId, frame};

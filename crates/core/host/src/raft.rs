@@ -1,5 +1,6 @@
 //! Consensus for one group: the `raft` crate, with our own log, membership and election timers.
 
+pub mod backoff;
 pub mod consensus;
 pub mod election;
 pub mod log;

@@ -1,17 +1,14 @@
 //! The messages between the hosts of a cell.
 
-use crate::cell::Status;
-use crate::cell::contact::Probe;
+use crate::cell::contact::{Probe, Stamp};
 use crate::cell::decisions::Decisions;
-use crate::cell::formats::Support;
-use crate::host::{Invitation, Location};
+use crate::cell::status::{Status, Support};
+use crate::ids::SegmentId;
 use crate::raft::log::{Entry, Image, Position};
 use crate::raft::members::Members;
-use crate::recovery::damage::Extent;
-use crate::recovery::repair::Remains;
-use crate::recovery::restart::{Incarnation, Receipt};
-use crate::storage::segments::Lack;
-use crate::{LateReportsJob, SegmentId};
+use crate::recovery::damage::{Extent, Remains};
+use crate::recovery::restart::peers::{Incarnation, Receipt};
+use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::{Format, FormatError};
 use ironfield_protocol::{GroupId, MatchId, NodeId};
@@ -242,4 +239,34 @@ impl GroupMessage {
 /// Reads what [`Format::tagged`] wrote, in whichever format of this build its tag names.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
     Format::REHEARSAL.read_tagged(bytes).map(|(_, value)| value)
+}
+
+/// A founder's request that another host start a replica of the new group, without recovery.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    pub members: Members,
+    pub key_group: bool,
+    /// A timestamp from the receiver's clock, which the founder had been sent before it drew the
+    /// group's id.
+    pub founded_after: Stamp,
+}
+
+/// One host's answer to [`PeerMessage::Locate`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Location {
+    /// That host leads the group, or at least holds a replica of it.
+    At(NodeId),
+    /// The sender knows nothing of the group. It lists the hosts that it does know, since the asker
+    /// may have just started and not yet know them all.
+    Unknown { hosts: Vec<NodeId> },
+}
+
+/// Why a host cannot send a segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Lack {
+    /// The segment was deleted, because its rooms have all gone to the archive.
+    Obsolete,
+    /// The host may yet get the segment, or write it from its log.
+    NotYet,
+    Missing,
 }

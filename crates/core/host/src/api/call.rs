@@ -2,8 +2,8 @@
 //!
 //! Creating a match takes several calls; [`Creation`](crate::Creation) decides which.
 
-use crate::SegmentNumber;
-use crate::group::idempotency::{KeyRequest, OtherKeys};
+use crate::api::keys::{KeyRequest, OtherKeys};
+use crate::ids::SegmentNumber;
 use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_protocol::api::{MatchStatus, Phase};

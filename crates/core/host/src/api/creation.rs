@@ -8,8 +8,9 @@
 #[cfg(test)]
 mod tests;
 
-use crate::group::idempotency::{self, KeyRequest, OtherKeys};
-use crate::{Call, Refusal, Reply};
+use crate::api::call::{Call, Refusal, Reply};
+use crate::api::keys::{KeyRequest, OtherKeys};
+use crate::group::idempotency;
 use fastrand::Rng;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::registration::Registration;

@@ -11,7 +11,7 @@
 //! So whoever would found a second one hears from two hosts that hold the first, and one of those
 //! may have lost its disk. A host whose loss an operator has accepted does not count at all.
 
-use super::Cell;
+use crate::cell::Cell;
 use crate::raft::members::REPLICAS;
 use ironfield_protocol::{NodeId, Time};
 

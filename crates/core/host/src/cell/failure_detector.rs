@@ -10,8 +10,8 @@
 //! election and never a turn: Raft is safe whenever elections are held, and nothing here is a
 //! lease.
 
-use crate::FAILURE_TIMEOUT_MAX;
 use crate::cell::Cell;
+use crate::interface::FAILURE_TIMEOUT_MAX;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
 use ironfield_protocol::{NodeId, Time};

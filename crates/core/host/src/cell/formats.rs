@@ -13,28 +13,20 @@
 mod tests;
 
 use crate::cell::SILENT_AFTER;
+use crate::cell::status::Support;
+use crate::ids::{BatchNumber, EdgeId};
 use crate::outbox::Outbox;
 use crate::raft::members::REPLICAS;
+use crate::storage::restored::Restored;
 use crate::storage::wal::Wal;
-use crate::{BatchNumber, EdgeId, Restored};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{NodeId, Time};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How long every node must have spoken a format before it is adopted. It is time for gateways to
 /// connect, and for a build that fails at once to do so while it can still be rolled back.
 const ADOPT_AFTER: Duration = Duration::from_secs(3);
-
-/// The formats that a host supports, which it tells the others with every status.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Support {
-    /// The newest format that the host and all connected edges of its cell speak.
-    speaks: Format,
-    /// The newest format that the host has adopted on its disk.
-    adopted: Format,
-}
 
 pub struct Formats {
     /// The newest format that this host speaks.

@@ -1,8 +1,9 @@
 //! Choosing the hosts for new matches and new replicas.
 
+use crate::api::call::{Health, Refusal};
 use crate::cell::{Cell, Peer};
+use crate::interface::Member;
 use crate::raft::members::{Members, REPLICAS};
-use crate::{Health, Member, Refusal};
 use fastrand::Rng;
 use ironfield_protocol::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};

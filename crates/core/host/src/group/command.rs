@@ -1,6 +1,6 @@
 //! The commands that a leader puts in its group's log.
 
-use crate::group::idempotency::{KeyRequest, OtherKeys};
+use crate::api::keys::{KeyRequest, OtherKeys};
 use ironfield_protocol::format::{Needs, REHEARSAL};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;

@@ -1,6 +1,7 @@
 //! Where one room's turns are: the newest in memory, and the rest in its group's segments.
 
-use crate::{Block, SegmentNumber};
+use crate::ids::SegmentNumber;
+use crate::interface::Block;
 use bytes::Bytes;
 use ironfield_protocol::{MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
@@ -137,6 +138,26 @@ pub fn page(turns: &[u8], bytes: usize) -> &[u8] {
         && matches!(frame::take(&mut rest, usize::MAX), Ok(Some(_)))
     {}
     &turns[..turns.len() - rest.len()]
+}
+
+/// Every turn from `from` on, if they are all in memory and add up to at most `bytes_max`.
+pub fn turns_in_memory(
+    history: &History,
+    from: TurnNumber,
+    bytes_max: usize,
+) -> Option<Vec<&[u8]>> {
+    let (mut turns, mut bytes) = (Vec::new(), 0);
+    while from + (turns.len() as TurnNumber) < history.len() {
+        let Found::Memory(run) = history.find(from + turns.len() as TurnNumber) else {
+            return None;
+        };
+        bytes += run.len();
+        if run.is_empty() || bytes > bytes_max {
+            return None;
+        }
+        turns.extend(frame::each(run).flatten());
+    }
+    Some(turns)
 }
 
 #[cfg(test)]

@@ -7,7 +7,8 @@
 //! accepted earlier have expired it says so, and the home stops asking. `journal/idempotency.md`
 //! has the alternatives.
 
-use crate::{Refusal, Reply};
+use crate::api::call::{Refusal, Reply};
+use crate::api::keys::{KeyRequest, OtherKeys};
 use ironfield_protocol::{CellId, Digest, MatchId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,28 +28,6 @@ const KEYS_MAX: usize = 500_000;
 /// cells, which stays the same when other cells are added or removed.
 pub fn rank(key: Digest, cell: CellId) -> [u8; 32] {
     Digest::of(&[&key.0[..], &cell.0.to_be_bytes()].concat()).0
-}
-
-/// One attempt to tie a key to a match.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRequest {
-    pub key: Digest,
-    /// A digest of the request's body, which tells a retry from another request under the same key.
-    pub request: Digest,
-    /// The key's home among `cells`.
-    pub home: CellId,
-    /// Every cell that the caller knows.
-    pub cells: BTreeSet<CellId>,
-    /// The cells that the registry has just confirmed to be retired.
-    pub retired: BTreeSet<CellId>,
-}
-
-/// Whether a cell that lacks the requested key has any other keys with the same home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OtherKeys {
-    MayHaveSome,
-    /// It has none, and will accept none.
-    HasNone,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

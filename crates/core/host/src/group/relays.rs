@@ -5,11 +5,12 @@
 //! A follower learns that a turn is saved from the leader's next append or heartbeat, so a relayed
 //! turn is up to 120 ms late.
 
-use crate::EdgeId;
 use crate::context::Context;
+use crate::feeds::FEEDS_PER_ROOM_MAX;
 use crate::group::command::Slot;
+use crate::group::history::turns_in_memory;
 use crate::group::state::{SavedTurn, State};
-use crate::leader::{FEEDS_PER_ROOM_MAX, turns_in_memory};
+use crate::ids::EdgeId;
 use ironfield_protocol::limits::TURN_BYTES_MAX;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, RELAY_LEASE, ToEdge};

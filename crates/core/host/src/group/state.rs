@@ -1,16 +1,19 @@
 //! A group's replicated state machine. Every replica applies the same commands, and so has the same
 //! state.
 
+use crate::api::call::{Refusal, Reply};
 use crate::group::command::{self, Command, Slot};
 use crate::group::history::History;
 use crate::group::idempotency::{KEY_LIFE_S, Keys};
-use crate::{Block, Refusal, Reply, SegmentNumber};
+use crate::ids::SegmentNumber;
+use crate::interface::Block;
+use crate::raft::log::Checkpoint;
 use ironfield_core_room::Room;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::{REHEARSAL, Since};
+use ironfield_protocol::format::{Format, FormatError, REHEARSAL, Since, Unreadable};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{MatchId, frame};
+use ironfield_protocol::{GroupId, MatchId, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -256,4 +259,17 @@ impl State {
 
 fn answered(answer: Result<Reply, Refusal>) -> Outcome {
     answer.map_or_else(Outcome::Refused, Outcome::Answered)
+}
+
+/// Decodes the group's state from a checkpoint, for a build that speaks formats up to `newest`.
+pub fn read_checkpoint(
+    group: GroupId,
+    checkpoint: &Checkpoint,
+    newest: Format,
+) -> Result<State, Unreadable> {
+    let read = newest.read_tagged(&checkpoint.state).and_then(|(format, state): (_, State)| {
+        let is_readable = state.rooms().all(|(_, hosted)| hosted.room.has_readable_reports());
+        if is_readable { Ok(state) } else { Err(FormatError::Mismatch(format)) }
+    });
+    read.map_err(|why| why.in_reading(format_args!("the checkpoint of group {group}")))
 }

@@ -1,11 +1,11 @@
 //! Finding a place for each new match, in a group whose home is this host.
 
-use super::Host;
-use super::replicas::Replica;
+use crate::api::call::{CallId, Refusal, Reply};
+use crate::cell::placement;
 use crate::group::Group;
-use crate::{CallId, Refusal, Reply, cell::placement};
-use ironfield_protocol::{GroupId, Time};
-use std::collections::VecDeque;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use ironfield_protocol::GroupId;
 use std::time::Duration;
 
 /// How long a new group gets to elect its leader before another is founded in its place. Founding
@@ -25,15 +25,6 @@ const SEGMENTS_PINNED_MAX: usize = 512;
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATIONS_MAX: usize = 4096;
 const FOUNDING_MAX: usize = 32;
-
-/// The `Allocate` calls that are waiting for a place.
-#[derive(Default)]
-pub struct Allocations {
-    /// Each call, with the time at which it is refused.
-    waiting: VecDeque<(CallId, Time)>,
-    /// The groups that are being founded for those calls, with the time at which each was begun.
-    founding: Vec<(GroupId, Time)>,
-}
 
 impl Host {
     pub(super) fn queue_allocation(&mut self, call: CallId) {

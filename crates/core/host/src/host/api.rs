@@ -1,7 +1,8 @@
 //! The HTTP API's calls on a host. Those about one group are passed on to its leader.
 
-use super::Host;
-use crate::{Call, CallId, Refusal, Reply, cell::placement};
+use crate::api::call::{Call, CallId, Refusal, Reply};
+use crate::cell::placement;
+use crate::host::state::Host;
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{GroupId, MatchId};
 

@@ -1,24 +1,19 @@
 //! Exchanging bulletins: a host tells its peers its incarnation and the cell's decisions, and saves
 //! what they tell it.
 
-use super::Host;
-use super::replicas::Replica;
-use crate::recovery::restart::{Incarnation, Standing};
+use crate::api::call::{CallId, Reply};
+use crate::host::replicas::Replica;
+use crate::host::state::{Host, UnsavedOrder};
+use crate::ids::BatchNumber;
+use crate::recovery::restart::peers::Incarnation;
+use crate::recovery::restart::standing::Standing;
 use crate::wire::{Bulletin, PeerMessage};
-use crate::{BatchNumber, CallId, Reply};
-use ironfield_protocol::{NodeId, Time};
+use ironfield_protocol::NodeId;
 use std::time::Duration;
 
 /// How long the answer to an operator's order waits for the disk. After that the host answers
 /// anyway, since its peers save the order too.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// An operator's order, which is answered once it is on disk.
-pub struct UnsavedOrder {
-    call: CallId,
-    batch: BatchNumber,
-    deadline: Time,
-}
 
 impl Host {
     pub(super) fn bulletin(&self) -> PeerMessage<'static> {

@@ -1,9 +1,9 @@
 //! An operator's order to go on without data that is damaged on every disk.
 
-use super::Host;
-use super::erased_keys::STAND_IN;
-use super::replicas::Replica;
-use crate::{Refusal, Reply};
+use crate::api::call::{Refusal, Reply};
+use crate::host::erased_keys::STAND_IN;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
 use ironfield_protocol::GroupId;
 
 impl Host {

@@ -3,7 +3,7 @@
 //! A leader proposes `Disband`. The first replica to apply it knows that the group is over for
 //! good, and tells the cell. Every host that hears of it drops its replica and keeps a tombstone.
 
-use super::Host;
+use crate::host::state::Host;
 use crate::wire::PeerMessage;
 use ironfield_protocol::GroupId;
 use ironfield_protocol::upstream::ToEdge;

@@ -1,9 +1,10 @@
 //! Handling the connections and messages of edges.
 
-use super::Host;
-use super::replicas::Replica;
 use crate::group::relays::RelayRequest;
-use crate::{EdgeId, Effect};
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::ids::EdgeId;
+use crate::interface::Effect;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge, ToHost};
 

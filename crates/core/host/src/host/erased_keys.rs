@@ -8,9 +8,9 @@
 //! One damaged disk cannot have erased a key group, so a lone stand-in stops no founding once every
 //! other host has said that it knows of none.
 
-use super::Host;
+use crate::api::call::{GroupView, Role};
+use crate::host::state::Host;
 use crate::raft::members::REPLICAS;
-use crate::{GroupView, Role};
 use ironfield_protocol::GroupId;
 
 /// The highest id, so that any real key group takes precedence.

@@ -9,17 +9,14 @@
 //! [`Invitation`], which proves that there is nothing to forget: the group was founded during the
 //! joiner's present run, and the joiner has dropped no replica since.
 
-use super::Host;
-use super::replicas::Replica;
 use crate::cell::contact::Stamp;
 use crate::cell::placement;
 use crate::group::Group;
+use crate::host::replicas::Replica;
+use crate::host::state::{Founding, Host};
 use crate::raft::log::Position;
-use crate::raft::members::Members;
-use crate::wire::GroupMessage;
+use crate::wire::{GroupMessage, Invitation};
 use ironfield_protocol::{GroupId, NodeId, Time};
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A group that has had no leader for this long after its founding is abandoned.
@@ -28,29 +25,6 @@ const LEADERLESS_FOR_MAX: Duration = Duration::from_secs(10);
 /// The time that founding gets on top of any fixed timeout, counted in response times of the
 /// group's majority. It lets slow hosts finish.
 const FOUNDING_RESPONSES: u32 = 12;
-
-/// A founder's request that another host start a replica of the new group, without recovery.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Invitation {
-    members: Members,
-    key_group: bool,
-    /// A timestamp from the receiver's clock, which the founder had been sent before it drew the
-    /// group's id.
-    founded_after: Stamp,
-}
-
-/// What a host remembers about the groups that it has recently helped to found.
-#[derive(Default)]
-pub struct Founding {
-    /// The groups that this host has lately founded or joined by invitation, and when.
-    recent: Vec<(GroupId, Time)>,
-    /// When this host last dropped a replica of a group that may still exist.
-    pub last_dropped: Option<Time>,
-    /// The term that each abandoned founding had reached here. A host that has not abandoned it may
-    /// draw this one back in, and if two have forgotten a term, nobody else can tell them of it.
-    /// A restart may lose this, since it also loses every vote that was on its way here.
-    abandoned: BTreeMap<GroupId, u64>,
-}
 
 impl Founding {
     /// The highest term in which this host may have voted before it abandoned the group, or zero.

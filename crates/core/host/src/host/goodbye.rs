@@ -8,29 +8,19 @@
 //! start knows whom it must ask, and a disk with a receipt holds everything that the host ever
 //! promised.
 
-use super::Host;
+use crate::api::call::{CallId, Refusal, Reply};
+use crate::host::state::{Departure, Host};
+use crate::interface::Input;
 use crate::raft::members::REPLICAS;
-use crate::recovery::restart::{Goodbye, Receipt, Standing};
+use crate::recovery::restart::peers::Receipt;
+use crate::recovery::restart::standing::{Goodbye, Standing};
 use crate::wire::{self, PeerMessage};
-use crate::{BatchNumber, CallId, Input, Refusal, Reply};
-use ironfield_protocol::{GroupId, NodeId, Time};
+use ironfield_protocol::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(3);
-
-/// The state of a host that has begun to say goodbye. It does nothing else until it is stopped.
-pub struct Departure {
-    /// The `Goodbye` call, or `None` once it is answered.
-    call: Option<CallId>,
-    deadline: Time,
-    /// The witnesses that have yet to give a receipt, each with its groups.
-    awaited: BTreeMap<NodeId, Vec<GroupId>>,
-    /// The next step waits until this batch is on disk.
-    batch: BatchNumber,
-    next_ask: Time,
-}
 
 impl Departure {
     pub fn next_deadline(&self) -> Time {

@@ -1,9 +1,11 @@
 //! Handling the results of the jobs that ran on other threads.
 
-use super::Host;
-use super::replicas::Replica;
-use crate::leader::{self, Purpose};
-use crate::{Block, Done, SegmentId, SegmentNumber};
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::ids::{SegmentId, SegmentNumber};
+use crate::interface::{Block, Done};
+use crate::leader::pages::page_read;
+use crate::pending::Purpose;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::{MatchId, Time};
 
@@ -61,7 +63,7 @@ impl Host {
         match (purpose, blocks) {
             (Purpose::Page { room, number }, blocks) => {
                 let block = blocks.ok().and_then(|mut read| read.pop());
-                leader::page_read(room, number, block, &mut self.cx);
+                page_read(room, number, block, &mut self.cx);
             }
             (Purpose::Probe { room, number }, Ok(_)) => {
                 self.cx.segments.on_read(room, number, true)

@@ -2,11 +2,11 @@
 //!
 //! [`crate::cell::anchors`] has the rule that keeps a cell from using two key groups.
 
-use super::Host;
-use super::replicas::Replica;
+use crate::api::call::{Health, Refusal};
 use crate::cell::anchors;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
 use crate::raft::log::Log;
-use crate::{Health, Refusal};
 use ironfield_protocol::{GroupId, NodeId};
 use std::time::Duration;
 

@@ -5,11 +5,13 @@
 //! leader whose scan fails does not only wait for the repair. It also sends the scan to its
 //! followers, which have the same segments, and takes whichever result comes first.
 
-use super::Host;
-use super::replicas::Replica;
-use crate::leader::Purpose;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::ids::{SegmentId, SegmentNumber};
+use crate::interface::Job;
+use crate::pending::Purpose;
+use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
 use crate::wire::PeerMessage;
-use crate::{Job, LateReportsError, LateReportsJob, SegmentId, SegmentNumber};
 use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::FormatError;
 use ironfield_protocol::upstream::Urgency;

@@ -5,39 +5,15 @@
 //! It denies the match only if they all answer that they know nothing of its group. A silent host
 //! is never passed over, unless an operator has accepted its loss, since it may hold the only copy.
 
-use super::Host;
+use crate::api::call::{CallId, Refusal};
+use crate::host::state::{Host, Lookup};
 use crate::raft::members::REPLICAS;
-use crate::wire::PeerMessage;
-use crate::{CallId, Refusal};
-use ironfield_protocol::{GroupId, NodeId, Time};
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::wire::{Location, PeerMessage};
+use ironfield_protocol::{GroupId, NodeId};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// One host's answer to [`PeerMessage::Locate`].
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Location {
-    /// That host leads the group, or at least holds a replica of it.
-    At(NodeId),
-    /// The sender knows nothing of the group. It lists the hosts that it does know, since the asker
-    /// may have just started and not yet know them all.
-    Unknown { hosts: Vec<NodeId> },
-}
-
-struct Lookup {
-    call: CallId,
-    until: Time,
-    unanswered: BTreeSet<NodeId>,
-    /// Every host that this one, or any that has answered, knows to be in the cell.
-    hosts: BTreeSet<NodeId>,
-}
-
-/// The lookups that are waiting for answers, by their nonce. The driver limits their number by
-/// limiting calls.
-#[derive(Default)]
-pub struct Lookups(BTreeMap<u64, Lookup>);
 
 impl Host {
     /// Asks every other host where `group` is, on behalf of `call`.

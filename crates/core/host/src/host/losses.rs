@@ -1,22 +1,18 @@
 //! What a host does about replicas that are gone for good.
 
-use super::Host;
-use super::replicas::Replica;
 use crate::cell::Cell;
 use crate::group::Group;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
 use crate::raft::log::TERMS_PER_ERA;
 use crate::recovery::Recovery;
 use crate::recovery::lost_majority;
-use ironfield_protocol::{GroupId, Time};
+use ironfield_protocol::GroupId;
 use std::time::Duration;
 
 /// The key group counts as lost once no host has held it for this long. Hosts report what they hold
 /// ten times a second, and one with an empty disk learns who its peers are within about a second.
 const KEY_GROUP_LOST_AFTER: Duration = Duration::from_secs(5);
-
-/// The cell's key group, if no host reports a replica of it, and the time since when that has been
-/// so.
-pub type MissingKeyGroup = Option<(GroupId, Time)>;
 
 impl Host {
     /// Sends replicas back into recovery if they are stranded: their group has lost its majority

@@ -1,20 +1,16 @@
 //! Describing this host and its cell, for the health report.
 
-use super::Host;
-use super::replicas::Replica;
+use crate::api::call::{GroupView, Overview, Role};
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::group::state::State;
-use crate::raft::log::{Body, Log, Position};
+use crate::host::replicas::Replica;
+use crate::host::state::{Host, RoomCounts};
+use crate::raft::log::{Body, Log};
 use crate::recovery::Recovery;
-use crate::{GroupView, Overview, Role, wire};
+use crate::wire;
 use ironfield_protocol::GroupId;
-use std::collections::{BTreeMap, BTreeSet};
-
-/// A cache of the number of rooms in each recovering replica. Such a replica has applied nothing,
-/// so its rooms are counted from its log, and counted again only when the log's end changes.
-#[derive(Default)]
-pub struct RoomCounts(BTreeMap<GroupId, (Position, u32)>);
+use std::collections::BTreeSet;
 
 impl RoomCounts {
     fn of(&mut self, group: GroupId, log: &Log) -> u32 {

@@ -1,14 +1,13 @@
 //! Handling the messages of other hosts.
 
-use super::Host;
-use super::replicas::Replica;
-use crate::SegmentNumber;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::ids::SegmentNumber;
 use crate::raft::log::Log;
 use crate::recovery::Recovery;
-use crate::recovery::repair::Remains;
-use crate::recovery::restart::Incarnation;
-use crate::storage::segments::Lack;
-use crate::wire::{GroupMessage, Holding, PeerMessage};
+use crate::recovery::damage::Remains;
+use crate::recovery::restart::peers::Incarnation;
+use crate::wire::{GroupMessage, Holding, Lack, PeerMessage};
 use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{GroupId, NodeId};
 

@@ -1,10 +1,11 @@
 //! A host's periodic tasks: telling the cell its status, and trimming its log.
 
-use super::Host;
-use super::erased_keys::STAND_IN;
-use super::replicas::Replica;
-use crate::Stats;
-use crate::cell::{STATUS_EVERY, Status};
+use crate::cell::STATUS_EVERY;
+use crate::cell::status::Status;
+use crate::host::erased_keys::STAND_IN;
+use crate::host::replicas::Replica;
+use crate::host::state::{Host, PeriodicTasks};
+use crate::interface::Stats;
 use crate::wire::PeerMessage;
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -14,14 +15,6 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How long the segments of a group that this host no longer knows are kept. If the group's log was
 /// only damaged, the group will come back and need them.
 const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
-
-/// When each periodic task is next due.
-pub struct PeriodicTasks {
-    pub started: Time,
-    next_status: Time,
-    next_tidy: Time,
-    next_orphan_sweep: Time,
-}
 
 impl PeriodicTasks {
     pub fn new(now: Time) -> PeriodicTasks {

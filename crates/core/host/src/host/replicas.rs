@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::group::Group;
-use crate::leader::Leading;
+use crate::leader::state::Leading;
 use crate::raft::log::Log;
 use crate::recovery::damage::Damage;
 use crate::recovery::{Progress, Recovery};

@@ -1,16 +1,15 @@
 //! The HTTP API's calls on a group. Each is answered only once an entry that was proposed after it
 //! is saved. So a leader that has been deposed, and does not know it yet, answers none.
 
-use super::Leading;
-use super::feeds::Feed;
-use crate::context::Context;
+use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
+use crate::feeds::Feed;
 use crate::group::command::{Command, Slot};
 use crate::group::state::{Hosted, Outcome};
-use crate::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
+use crate::leader::state::Leading;
+use crate::leader::waiters::{Asker, Operation, Waiter, close};
+use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost};
-use ironfield_protocol::{MatchId, NodeId, Time};
-use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How long a call may wait for its answer. Ending a match takes a few turns, which at one turn a
@@ -20,73 +19,6 @@ const WAITERS_MAX: usize = 16_384;
 
 /// How long an id holds its place in the group without being created.
 const RESERVATION: Duration = Duration::from_secs(5);
-
-/// What a call wants to know, once its entry is saved.
-enum Operation {
-    Status(MatchId),
-    Ended(MatchId),
-    Recording(MatchId),
-    /// The status, once the turn that follows from an official's order is saved.
-    Ordered(MatchId),
-    /// This refusal. It rests on the leader's own state, so only a confirmed leader may give it.
-    Refuse(Refusal),
-    /// The call is about an idempotency key, and applying its command gives the answer.
-    Key,
-}
-
-/// Who is waiting for an entry to be saved.
-enum Asker {
-    Api(CallId, Operation),
-    /// An edge that asked for a room which does not seem to exist.
-    Edge(Feed),
-    /// An edge that is owed this message, if this replica turns out to be still the leader.
-    Owed(Feed, Box<ToEdge<'static>>),
-}
-
-struct Waiter {
-    asker: Asker,
-    until: Time,
-}
-
-/// The callers and edges that wait for proof that this replica still leads.
-#[derive(Default)]
-pub struct Waiters {
-    /// Those with no entry of their own. They will all wait for the next `Barrier`.
-    unconfirmed: Vec<Waiter>,
-    /// Those that wait for an entry, in the order of its index.
-    by_index: VecDeque<(u64, Waiter)>,
-    /// Those that wait for a later turn: a match's last, or the one that shows an official's order.
-    ending: Vec<Waiter>,
-}
-
-impl Waiter {
-    fn refuse(self, hint: Option<NodeId>, cx: &mut Context) {
-        match self.asker {
-            Asker::Api(call, _) => cx.out.reply(call, Err(Refusal::NotLeader { hint })),
-            Asker::Edge(feed) => close(feed, FeedCloseReason::NotLeader { hint }, cx),
-            // The feed is closed when the leader resigns, so the edge needs no other answer.
-            Asker::Owed(..) => {}
-        }
-    }
-}
-
-fn close(feed: Feed, why: FeedCloseReason, cx: &mut Context) {
-    if cx.feeds.is_open(feed.edge) {
-        cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
-    }
-}
-
-impl Waiters {
-    fn len(&self) -> usize {
-        self.unconfirmed.len() + self.by_index.len() + self.ending.len()
-    }
-
-    pub fn refuse_all(&mut self, hint: Option<NodeId>, cx: &mut Context) {
-        let Waiters { unconfirmed, by_index, ending } = std::mem::take(self);
-        let all = unconfirmed.into_iter().chain(by_index.into_iter().map(|(_, waiter)| waiter));
-        all.chain(ending).for_each(|waiter| waiter.refuse(hint, cx));
-    }
-}
 
 impl Leading<'_> {
     /// Gives out an unused match id in this group, and holds a place for it for a few seconds.

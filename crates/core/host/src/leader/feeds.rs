@@ -1,152 +1,17 @@
-//! The leader's side of feeds. A feed is one edge's subscription to one room. This module tracks
-//! which edges want each room, and which client connection holds each seat.
+//! The leader's side of feeds: opening and closing them, and acting on what edges send through them.
 
-use super::{Leading, Led};
-use crate::EdgeId;
-use crate::context::Context;
+use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, PAGE_BYTES, send_page};
 use crate::group::command::Slot;
-use crate::group::history::{self, Found, History};
-use crate::group::state::SavedTurn;
-use ironfield_core_room::Room;
+use crate::group::history::{Found, History, turns_in_memory};
+use crate::ids::EdgeId;
+use crate::leader::pages::read_page;
+use crate::leader::state::{Leading, Led};
+use crate::leader::subscribers::Holder;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
-use ironfield_protocol::{GroupId, MatchId, PassGeneration, Seat, SeatSet, TurnNumber, frame};
-use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
 
-/// The most feeds that one room may have. Each costs the leader a copy of every turn.
-pub const FEEDS_PER_ROOM_MAX: usize = 256;
-
-/// The most bytes of old turns that are sent when a feed opens, or in one page.
-pub const PAGE_BYTES: usize = 64 << 10;
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
-
-/// The name of a feed: the edge's connection, and the id that the edge chose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Feed {
-    pub edge: EdgeId,
-    pub id: FeedId,
-}
-
-impl Feed {
-    /// Tells the edge which of the seat's passes are revoked, if any are.
-    pub fn tell_of_revocation(self, room: &Room, seat: Seat, cx: &mut Context) {
-        let below = room.pass_generation(seat);
-        if below > PassGeneration::default() {
-            cx.out.edge(self.edge, &ToEdge::Revoked { feed: self.id, seat, below });
-        }
-    }
-}
-
-/// All the edges that are connected to this host, and all their open feeds.
-#[derive(Default)]
-pub struct Feeds {
-    edges: BTreeSet<EdgeId>,
-    rooms: FxHashMap<Feed, (GroupId, Slot)>,
-}
-
-impl Feeds {
-    pub fn edges(&self) -> impl Iterator<Item = EdgeId> + '_ {
-        self.edges.iter().copied()
-    }
-
-    pub fn is_open(&self, edge: EdgeId) -> bool {
-        self.edges.contains(&edge)
-    }
-
-    pub fn add_edge(&mut self, edge: EdgeId) {
-        self.edges.insert(edge);
-    }
-
-    /// Forgets an edge, and returns its feeds, which the caller must close.
-    pub fn remove_edge(&mut self, edge: EdgeId) -> Vec<FeedId> {
-        self.edges.remove(&edge);
-        self.rooms.keys().filter(|feed| feed.edge == edge).map(|feed| feed.id).collect()
-    }
-
-    /// The group and slot of the room that a feed is for, if the feed is open.
-    pub fn find(&self, edge: EdgeId, id: FeedId) -> Option<(GroupId, Slot)> {
-        self.rooms.get(&Feed { edge, id }).copied()
-    }
-}
-
-/// The client connection that holds a seat, and the feed that it is behind.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Holder {
-    feed: Feed,
-    conn: u64,
-}
-
-/// Who holds one seat.
-#[derive(Clone, Copy, Default)]
-struct Place {
-    holder: Option<Holder>,
-    /// The newest epoch that has held the seat. It is kept after its holder has gone, so that an
-    /// older connection stays displaced.
-    epoch: Option<Epoch>,
-}
-
-/// The feeds of one room, and the holders of its seats.
-#[derive(Default)]
-pub struct Subscribers {
-    /// Each feed, with a number by which the sequencer can refer to it.
-    feeds: Vec<(Feed, u64)>,
-    places: [Place; SEATS_MAX as usize],
-}
-
-impl Subscribers {
-    pub fn send(&self, turn: &SavedTurn, cx: &mut Context) {
-        for (feed, _) in &self.feeds {
-            cx.out.edge(feed.edge, &ToEdge::Turn { feed: feed.id, bytes: turn.bytes() });
-        }
-    }
-
-    /// Closes every feed, for the reason given.
-    pub fn close_all(self, why: FeedCloseReason, cx: &mut Context) {
-        for (feed, _) in self.feeds {
-            cx.feeds.rooms.remove(&feed);
-            cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
-        }
-    }
-
-    /// If the room has all the feeds that it may, closes the newest that holds no seat. The
-    /// spectators behind it go to another edge.
-    fn make_room_for_a_player(&mut self, cx: &mut Context) {
-        let holds_no_seat = |(feed, _): &(Feed, u64)| {
-            self.places.iter().all(|place| place.holder.is_none_or(|holder| holder.feed != *feed))
-        };
-        if self.feeds.len() >= FEEDS_PER_ROOM_MAX
-            && let Some(at) = self.feeds.iter().rposition(holds_no_seat)
-        {
-            let (feed, _) = self.feeds.remove(at);
-            cx.feeds.rooms.remove(&feed);
-            cx.out.edge(
-                feed.edge,
-                &ToEdge::Closed { feed: feed.id, why: FeedCloseReason::Overloaded },
-            );
-        }
-    }
-
-    pub fn feeds(&self) -> impl Iterator<Item = Feed> {
-        self.feeds.iter().map(|&(feed, _)| feed)
-    }
-
-    /// Takes the seat from the connection that holds it, because its pass is revoked.
-    pub fn unseat(&mut self, seat: Seat) {
-        self.places[seat.index()].holder = None;
-    }
-
-    /// The feed through which this seat's player is connected.
-    pub fn holder(&self, seat: Seat) -> Option<Feed> {
-        Some(self.places.get(seat.index())?.holder?.feed)
-    }
-
-    /// The feed that the sequencer knows by this number.
-    pub fn named(&self, name: u64) -> Option<Feed> {
-        self.feeds.iter().find(|(_, other)| *other == name).map(|(feed, _)| *feed)
-    }
-}
 
 impl Leading<'_> {
     /// Opens a feed, and sends it the turns from `from` on if they are few and still in memory.
@@ -322,37 +187,7 @@ impl Leading<'_> {
     ) {
         match history.find(from) {
             Found::Memory(turns) => send_page(feed, from, turns, &mut self.cx.out),
-            Found::Segment(number) => {
-                super::pending::read_page(feed, room, number, from, urgency, self.cx)
-            }
+            Found::Segment(number) => read_page(feed, room, number, from, urgency, self.cx),
         }
     }
-}
-
-/// Sends an edge one page from the start of these framed turns.
-pub fn send_page(feed: Feed, from: TurnNumber, turns: &[u8], out: &mut crate::outbox::Outbox) {
-    out.edge(
-        feed.edge,
-        &ToEdge::Page { feed: feed.id, from, turns: history::page(turns, PAGE_BYTES) },
-    );
-}
-
-/// Every turn from `from` on, if they are all in memory and add up to at most `bytes_max`.
-pub fn turns_in_memory(
-    history: &History,
-    from: TurnNumber,
-    bytes_max: usize,
-) -> Option<Vec<&[u8]>> {
-    let (mut turns, mut bytes) = (Vec::new(), 0);
-    while from + (turns.len() as TurnNumber) < history.len() {
-        let Found::Memory(run) = history.find(from + turns.len() as TurnNumber) else {
-            return None;
-        };
-        bytes += run.len();
-        if run.is_empty() || bytes > bytes_max {
-            return None;
-        }
-        turns.extend(frame::each(run).flatten());
-    }
-    Some(turns)
 }

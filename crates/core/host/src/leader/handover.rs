@@ -11,26 +11,14 @@
 //! - The leader waits for as long as that host should need.
 //! - Attempts back off, and the backoff outlives the term.
 
-use super::Leading;
-use crate::Health;
+use crate::api::call::Health;
 use crate::cell::{Cell, SETTLED_AFTER};
-use ironfield_protocol::{NodeId, Time};
+use crate::leader::state::{Handover, Leading};
+use ironfield_protocol::NodeId;
 use std::time::Duration;
-
-/// A handover is abandoned after this many of the successor's response times, or the minimum. The
-/// successor must save the last entry and then its own vote, each perhaps behind another sync.
-const TIMEOUT_RESPONSES: u32 = 5;
-const TIMEOUT_MIN: Duration = Duration::from_millis(150);
 
 /// Two hosts whose response times differ by less than this are equally good leaders.
 const NEGLIGIBLE: Duration = Duration::from_millis(50);
-
-/// The wait after an attempt doubles from the first of these to the second.
-const BACKOFF_MIN: Duration = Duration::from_secs(1);
-const BACKOFF_MAX: Duration = Duration::from_secs(3600);
-
-/// The backoff starts afresh once no attempt has been wanted for this long.
-const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(60);
 
 /// After a handover, a host waits this long for each room in it before it starts the next. Edges
 /// must reopen every room's feed, and should not have to do so for all groups at once.
@@ -47,44 +35,6 @@ enum Reason {
     Degraded,
     /// The host that should lead the group is able to again.
     Rebalance,
-}
-
-/// A handover that is under way. No turn closes until it has ended.
-pub struct Handover {
-    successor: NodeId,
-    began: Time,
-    /// The successor's response time when the handover began.
-    expected: Duration,
-}
-
-impl Handover {
-    /// The timeout may shrink, because stalls can inflate a measurement to minutes. It may not grow,
-    /// or a successor whose disk has just stopped would be waited for without end.
-    fn is_overdue(&self, now: Time, cell: &Cell) -> bool {
-        let response_time = self.expected.min(cell.response_time(self.successor));
-        now - self.began >= TIMEOUT_MIN.max(TIMEOUT_RESPONSES * response_time)
-    }
-}
-
-/// How soon one replica may next try a handover, for each reason. It outlives the leader's term,
-/// since a handover ends the term whether it works or not.
-#[derive(Default)]
-pub struct HandoverBackoff([Backoff; 3]);
-
-#[derive(Default)]
-struct Backoff {
-    wait: Duration,
-    until: Time,
-}
-
-impl Backoff {
-    fn note_attempt(&mut self, now: Time) {
-        if now - self.until > BACKOFF_RESET_AFTER {
-            self.wait = Duration::ZERO;
-        }
-        self.wait = (2 * self.wait).clamp(BACKOFF_MIN, BACKOFF_MAX);
-        self.until = now + self.wait;
-    }
 }
 
 impl Leading<'_> {

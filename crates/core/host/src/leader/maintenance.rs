@@ -1,16 +1,17 @@
 //! A leader's periodic work: compacting the log, retiring ended matches, replacing lost replicas
 //! and disbanding an empty group.
 
-use super::Leading;
-use crate::context::Context;
+use crate::api::call::Health;
+use crate::cell::placement;
 use crate::group::command::{Command, Slot};
 use crate::group::state::Hosted;
+use crate::interface::Job;
+use crate::leader::state::{Leading, Retirement};
 use crate::raft::members::{Change, REPLICAS};
 use crate::storage::segments::Loss;
-use crate::{Health, Job, cell::placement};
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{MatchId, NodeId, Time};
+use ironfield_protocol::{MatchId, NodeId};
 use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -21,52 +22,6 @@ const COMPACT_BYTES: usize = 4 << 20;
 
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
-
-/// How far a room has come on its way to being released.
-#[derive(Clone, Copy)]
-pub enum Retirement {
-    /// Its recorded log is loading, and the latest part arrived at this time.
-    Loading(Time),
-    Live,
-    Ended {
-        at: Time,
-        try_archive_at: Time,
-    },
-    Archived {
-        ended_at: Time,
-    },
-    Released,
-}
-
-/// The timers and state of a leader's periodic work.
-pub struct Maintenance {
-    next_review: Time,
-    last_compact: Time,
-    next_compact: Time,
-    /// The index of the latest `Compact`. No other is proposed until it is committed.
-    compaction: u64,
-    pub unarchived: usize,
-    /// When the group last had a room or an id given out, or else when this term began.
-    last_used: Time,
-    /// Whether a `Disband` has been proposed. If so, no more ids are given out.
-    disbanding: bool,
-}
-
-impl Maintenance {
-    pub fn new(cx: &mut Context) -> Maintenance {
-        Maintenance {
-            next_review: cx.now,
-            last_compact: cx.now,
-            // The first compaction comes at a random time, or a host's groups would all write their
-            // segments at once.
-            next_compact: cx.now + cx.config.compact_every * cx.rng.u32(100..1000) / 1000,
-            compaction: 0,
-            unarchived: 0,
-            last_used: cx.now,
-            disbanding: false,
-        }
-    }
-}
 
 impl super::Leader {
     pub fn unarchived(&self) -> usize {

@@ -4,9 +4,9 @@
 //! at every edge from the moment of the order. Edges are told once that is saved. They then close
 //! the connections that use such a pass, which would otherwise go on receiving turns.
 
-use super::{Leading, Led};
-use crate::Refusal;
+use crate::api::call::Refusal;
 use crate::group::command::{self, Command};
+use crate::leader::state::{Leading, Led};
 use ironfield_core_room::{Order, OrderError};
 use ironfield_protocol::MatchId;
 

@@ -3,9 +3,9 @@
 //! The opening is an entry in the group's log, so that later leaders need not hear from those hosts
 //! again.
 
-use super::Leading;
 use crate::cell::anchors;
 use crate::group::command::Command;
+use crate::leader::state::Leading;
 use crate::raft::log::Position;
 
 impl Leading<'_> {

@@ -1,11 +1,12 @@
 //! Carrying out what a room's sequencer asks for: requesting snapshot uploads, checking them, and
 //! reading old hash reports.
 
-use super::pending::Purpose;
-use super::{Leading, Led};
 use crate::group::command::Slot;
 use crate::group::state::Hosted;
-use crate::{Job, LateReportsJob};
+use crate::interface::Job;
+use crate::leader::state::{Leading, Led};
+use crate::pending::Purpose;
+use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::{ReportScan, RoomEffect, Sequencer};
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};

@@ -4,15 +4,15 @@
 //! holding each message back until what it promises is on disk. It also drops the messages that the
 //! crate would trust but that no correct peer sends.
 
-use crate::BatchNumber;
 use crate::context::Context;
 use crate::group::command::Command;
-use crate::leader::HandoverBackoff;
-use crate::leader::pace::Arrivals;
+use crate::ids::BatchNumber;
+use crate::raft::backoff::HandoverBackoff;
 use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
 use crate::raft::members::{Change, Members};
-use crate::recovery::restart::Standing;
+use crate::recovery::restart::standing::Standing;
+use crate::schedule::pace::Arrivals;
 use crate::wire::{GroupMessage, Kind, RaftMessage};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::GROUP_HEARTBEAT_INTERVAL;

@@ -1,6 +1,6 @@
 //! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
 
-use crate::SegmentNumber;
+use crate::ids::SegmentNumber;
 use crate::raft::members::{Change, Members};
 use bytes::Bytes;
 use ironfield_protocol::format::Format;

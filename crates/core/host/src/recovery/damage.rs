@@ -98,3 +98,10 @@ pub struct Damage {
     pub extent: Extent,
     pub pieces: Pieces,
 }
+
+/// All that one replica has of a group's log.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Remains {
+    pub intact: Option<Image>,
+    pub damage: Option<Damage>,
+}

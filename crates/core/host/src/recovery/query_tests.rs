@@ -1,10 +1,10 @@
 //! What a wiped replica of host 1 makes of the answers of hosts 2 and 3.
 
-use super::{Progress, Recovery, Step};
 use crate::context::Context;
 use crate::raft::consensus::rig::{GROUP, at, context, log};
 use crate::raft::log::{Log, Position};
 use crate::recovery::damage::{Damage, Extent};
+use crate::recovery::{Progress, Recovery, Step};
 use crate::wire::Holding;
 use ironfield_protocol::NodeId;
 

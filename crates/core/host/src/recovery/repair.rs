@@ -8,12 +8,11 @@
 //! host that has the piece or for an operator to accept the loss.
 
 use crate::context::Context;
-use crate::raft::log::{Image, Log, Position, TERMS_PER_ERA};
+use crate::raft::log::{Log, Position, TERMS_PER_ERA};
 use crate::raft::members::Members;
-use crate::recovery::damage::{Damage, Extent, Pieces};
+use crate::recovery::damage::{Damage, Extent, Pieces, Remains};
 use crate::wire::{GroupMessage, Holding};
 use ironfield_protocol::{GroupId, NodeId, Time};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -27,13 +26,6 @@ const SEARCH_EVERY: Duration = Duration::from_secs(5);
 
 /// No entry is committed until this many replicas have saved it, in a group of three or four.
 const COPIES_TO_COMMIT: usize = 2;
-
-/// All that one replica has of a group's log.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Remains {
-    pub intact: Option<Image>,
-    pub damage: Option<Damage>,
-}
 
 /// The answers to a recovery query, once they are all in.
 pub struct Findings<'a> {

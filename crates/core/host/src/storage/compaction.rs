@@ -5,9 +5,10 @@
 
 use crate::context::Context;
 use crate::group::state::State;
+use crate::ids::{BatchNumber, SegmentId, SegmentNumber};
+use crate::interface::{Block, Job};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::{Checkpoint, Position};
-use crate::{BatchNumber, Block, Job, SegmentId, SegmentNumber};
 use ironfield_protocol::Time;
 use ironfield_protocol::format::Format;
 use std::collections::VecDeque;

@@ -1,7 +1,7 @@
 //! The job of judging hash reports that arrived late, against older reports that are on disk. The
 //! server and the simulator run the same code for it.
 
-use crate::SegmentNumber;
+use crate::ids::SegmentNumber;
 use bytes::Bytes;
 use ironfield_core_room::{ReportScan, ScanResult};
 use ironfield_protocol::MatchId;

@@ -3,11 +3,11 @@
 //! None of it is trusted until `recovery` has asked the peers. The work here is to keep every entry
 //! that survived, even behind a hole, and to know for each group how much is missing.
 
-use crate::SegmentId;
-use crate::group::read_checkpoint;
+use crate::group::state::read_checkpoint;
+use crate::ids::SegmentId;
 use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
 use crate::recovery::damage::{Damage, Extent};
-use crate::recovery::restart::{FoundNotes, Marker, Notes};
+use crate::recovery::restart::notes::{FoundNotes, Marker, Notes};
 use crate::storage::wal::Record;
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::{GroupId, frame};

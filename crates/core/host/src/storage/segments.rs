@@ -5,11 +5,11 @@
 
 use crate::cell::Cell;
 use crate::group::history::History;
+use crate::ids::{SegmentId, SegmentNumber};
+use crate::interface::{Job, SegmentFile};
 use crate::outbox::Outbox;
-use crate::wire::PeerMessage;
-use crate::{Job, SegmentFile, SegmentId, SegmentNumber};
+use crate::wire::{Lack, PeerMessage};
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -81,16 +81,6 @@ pub enum Loss {
     /// An operator has said to go on without those turns.
     Accepted,
     Unresolved,
-}
-
-/// Why a host cannot send a segment.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Lack {
-    /// The segment was deleted, because its rooms have all gone to the archive.
-    Obsolete,
-    /// The host may yet get the segment, or write it from its log.
-    NotYet,
-    Missing,
 }
 
 enum Fetch {

@@ -7,11 +7,13 @@
 //! also stored apart from its entries, in two ways. Each batch has a summary, which the driver
 //! keeps in another place. Against damage that takes both, an `Inventory` follows within a second.
 
+use crate::ids::BatchNumber;
+use crate::interface::Effect;
 use crate::outbox::Outbox;
 use crate::raft::log::{Entry, HardState, Image, Log, Position};
 use crate::recovery::damage::{Damage, Extent};
-use crate::recovery::restart::{HostNote, Marker, Note, Notes, Standing};
-use crate::{BatchNumber, Effect};
+use crate::recovery::restart::notes::{HostNote, Marker, Note, Notes};
+use crate::recovery::restart::standing::Standing;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, Time, frame};
 use serde::{Deserialize, Serialize};

@@ -3,10 +3,11 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::group::command::Command;
 use crate::group::state::State;
+use crate::host::state::Host;
+use crate::interface::{Config, Effect};
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
 use crate::raft::members::Members;
 use crate::wire::PeerMessage;
-use crate::{Config, Effect, Host};
 use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{CellId, GroupId, frame};
 

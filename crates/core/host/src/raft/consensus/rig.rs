@@ -1,12 +1,12 @@
 //! One replica of a group of three, for tests that play its peers, its disk and its clock by hand.
 
-use super::Consensus;
 use crate::context::Context;
 use crate::group::state::State;
+use crate::interface::{Config, Effect, FAILURE_TIMEOUT_MAX, Job, Member};
+use crate::raft::consensus::Consensus;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
 use crate::raft::members::Members;
 use crate::wire::{self, GroupMessage, Kind, PeerMessage, RaftMessage};
-use crate::{Config, Effect, FAILURE_TIMEOUT_MAX, Job, Member};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, GroupId, NodeId, Time, frame};
 use std::time::Duration;

@@ -1,9 +1,9 @@
 //! The rules that we add to Raft, one at a time. Many are a second line of defence, which a whole
 //! cell would not miss until the first had failed too.
 
-use super::rig::{GROUP, Rig, at, entries, log, message};
-use crate::cell::Status;
+use crate::cell::status::Status;
 use crate::group::command::Command;
+use crate::raft::consensus::rig::{GROUP, Rig, at, entries, log, message};
 use crate::raft::log::NUMBER_MAX;
 use crate::raft::members::Change;
 use crate::wire::{Kind, RaftMessage};

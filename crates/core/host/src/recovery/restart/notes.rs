@@ -1,9 +1,10 @@
 //! The notes that a host writes in its write-ahead log for its next start, and what that start
 //! concludes from them.
 
-use super::{Incarnation, Incarnations, Standing};
-use crate::BatchNumber;
 use crate::cell::decisions::Decisions;
+use crate::ids::BatchNumber;
+use crate::recovery::restart::peers::{Incarnation, Incarnations};
+use crate::recovery::restart::standing::Standing;
 use ironfield_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -1,7 +1,7 @@
 //! Tests of reading a write-ahead log that has lost batches, alone and together with other disks.
 
 use super::*;
-use crate::Effect;
+use crate::interface::Effect;
 use crate::outbox::Outbox;
 use crate::raft::log::{Body, Checkpoint, Image};
 use crate::raft::members::Members;
@@ -229,7 +229,7 @@ fn the_contents_of_a_batch_are_its_checkpoints_and_entries() {
 #[test]
 fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
     let mut disk = Disk::with_entries_to(3);
-    disk.wal.set_standing(GROUP, crate::recovery::restart::Standing::CURRENT);
+    disk.wal.set_standing(GROUP, crate::recovery::restart::standing::Standing::CURRENT);
     disk.flush();
     let is_current = |lost: &[usize], batch| {
         let mut restored = disk.without(lost);

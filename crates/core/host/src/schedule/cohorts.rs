@@ -17,7 +17,7 @@
 //!   since players are waiting too long until it has.
 //! - Its cohort would fit into the next. It drifts there very slowly, since that only saves CPU.
 
-use crate::leader::pace::Pace;
+use crate::schedule::pace::Pace;
 use ironfield_protocol::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;

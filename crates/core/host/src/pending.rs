@@ -1,9 +1,10 @@
 //! The jobs that leaders have given to other threads, and the limits on their number.
 
-use super::feeds::{Feed, send_page};
-use crate::context::Context;
+use crate::feeds::Feed;
+use crate::ids::SegmentNumber;
+use crate::interface::Job;
 use crate::outbox::Outbox;
-use crate::{Block, Job, LateReportsJob, SegmentNumber, group::history};
+use crate::storage::late_reports_job::LateReportsJob;
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::Urgency;
@@ -97,6 +98,39 @@ impl Pending {
         }
     }
 
+    /// Makes a feed wait for a block, and starts the read unless another feed has. Returns false if
+    /// too many feeds or reads are waiting already.
+    pub fn wait_for_block(
+        &mut self,
+        feed: Feed,
+        room: MatchId,
+        number: SegmentNumber,
+        from: TurnNumber,
+        urgency: Urgency,
+        out: &mut Outbox,
+    ) -> bool {
+        let has_room = self.has_room(urgency);
+        match self.readers.get_mut(&(room, number)) {
+            Some(readers) if readers.len() < READERS_MAX => readers.push((feed, from)),
+            None if has_room => {
+                self.readers.insert((room, number), vec![(feed, from)]);
+                let token = self.begin(Purpose::Page { room, number });
+                out.job(Job::Read { token, room, segments: vec![number], urgency });
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// The feeds that waited for this block, each with the first turn that it wants.
+    pub fn take_readers(
+        &mut self,
+        room: MatchId,
+        number: SegmentNumber,
+    ) -> Vec<(Feed, TurnNumber)> {
+        self.readers.remove(&(room, number)).unwrap_or_default()
+    }
+
     pub fn is_judging_late_reports(&self, room: MatchId, in_term: u64) -> bool {
         self.purposes.values().any(|purpose| {
             purpose.room() == room
@@ -120,48 +154,4 @@ impl Pending {
     pub fn finish_archiving(&mut self, room: MatchId) {
         self.archiving.remove(&room);
     }
-}
-
-/// Sends a feed a page of turns from a segment, from the cache or after a read. If too many reads
-/// are waiting, the page is empty and the edge asks again.
-pub fn read_page(
-    feed: Feed,
-    room: MatchId,
-    number: SegmentNumber,
-    from: TurnNumber,
-    urgency: Urgency,
-    cx: &mut Context,
-) {
-    if let Some(block) = cx.blocks.get((room, number)) {
-        return send_page(feed, from, turns_from(block, from), &mut cx.out);
-    }
-    let has_room = cx.pending.has_room(urgency);
-    match cx.pending.readers.get_mut(&(room, number)) {
-        Some(readers) if readers.len() < READERS_MAX => readers.push((feed, from)),
-        None if has_room => {
-            cx.pending.readers.insert((room, number), vec![(feed, from)]);
-            let token = cx.pending.begin(Purpose::Page { room, number });
-            cx.out.job(Job::Read { token, room, segments: vec![number], urgency });
-        }
-        _ => send_page(feed, from, &[], &mut cx.out),
-    }
-}
-
-/// Sends their pages to the feeds that waited for this block. Saved turns are the same under any
-/// leader, so the term is not checked.
-pub fn page_read(room: MatchId, number: SegmentNumber, block: Option<Block>, cx: &mut Context) {
-    for (feed, from) in cx.pending.readers.remove(&(room, number)).unwrap_or_default() {
-        if cx.feeds.find(feed.edge, feed.id).is_some() {
-            let turns = block.as_ref().map_or(&[][..], |block| turns_from(block, from));
-            send_page(feed, from, turns, &mut cx.out);
-        }
-    }
-    if let Some(block) = block {
-        let bytes = block.turns.len() + block.reports.len() + size_of::<Block>();
-        cx.blocks.insert((room, number), block, bytes);
-    }
-}
-
-fn turns_from(block: &Block, from: TurnNumber) -> &[u8] {
-    from.checked_sub(block.first).map_or(&[], |count| history::skip(&block.turns, count))
 }

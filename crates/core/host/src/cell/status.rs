@@ -1,0 +1,48 @@
+//! What each host tells the others about itself.
+
+use ironfield_protocol::GroupId;
+use ironfield_protocol::format::Format;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// What a host says about itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// An operator has asked it to hand over its groups.
+    pub draining: bool,
+    /// Its disk is slow or failing, or its network is slow.
+    pub degraded: bool,
+    /// It takes no new replicas.
+    pub full: bool,
+    /// Its log has taken no write for so long that the host should be replaced.
+    pub disk_dead: bool,
+    /// How long a sync of its log takes at present.
+    pub sync_time: Duration,
+    /// Its round trip to the nearest host that it hears.
+    pub least_round_trip: Duration,
+    /// It is configured to lead only if no other host can.
+    pub avoid_leading: bool,
+    pub rooms_led: u32,
+    pub rooms_held: u32,
+    pub groups_recovering: u32,
+    pub groups_leaderless: u32,
+    /// It is the preferred leader of some group that it does not lead at present.
+    pub awaits_a_group: bool,
+    /// The digest of its tombstones.
+    pub tombstones: u64,
+    /// The group that it believes to hold the cell's idempotency keys.
+    pub key_group: Option<GroupId>,
+    /// The lowest key group that it has a replica of, even if that is still being founded.
+    pub holds_key_group: Option<GroupId>,
+    /// It sends heartbeats often enough to be suspected after this much silence.
+    pub failure_timeout: Option<Duration>,
+}
+
+/// The formats that a host supports, which it tells the others with every status.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Support {
+    /// The newest format that the host and all connected edges of its cell speak.
+    pub(super) speaks: Format,
+    /// The newest format that the host has adopted on its disk.
+    pub(super) adopted: Format,
+}

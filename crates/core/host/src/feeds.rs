@@ -1,0 +1,63 @@
+//! The feeds that are open at this host. A feed is one edge's subscription to one room.
+
+use crate::group::command::Slot;
+use crate::group::history;
+use crate::ids::EdgeId;
+use crate::outbox::Outbox;
+use ironfield_protocol::upstream::{FeedId, ToEdge};
+use ironfield_protocol::{GroupId, TurnNumber};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+
+/// The most feeds that one room may have. Each costs the leader a copy of every turn.
+pub const FEEDS_PER_ROOM_MAX: usize = 256;
+
+/// The most bytes of old turns that are sent when a feed opens, or in one page.
+pub const PAGE_BYTES: usize = 64 << 10;
+
+/// The name of a feed: the edge's connection, and the id that the edge chose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Feed {
+    pub edge: EdgeId,
+    pub id: FeedId,
+}
+
+/// All the edges that are connected to this host, and all their open feeds.
+#[derive(Default)]
+pub struct Feeds {
+    edges: BTreeSet<EdgeId>,
+    pub rooms: FxHashMap<Feed, (GroupId, Slot)>,
+}
+
+impl Feeds {
+    pub fn edges(&self) -> impl Iterator<Item = EdgeId> + '_ {
+        self.edges.iter().copied()
+    }
+
+    pub fn is_open(&self, edge: EdgeId) -> bool {
+        self.edges.contains(&edge)
+    }
+
+    pub fn add_edge(&mut self, edge: EdgeId) {
+        self.edges.insert(edge);
+    }
+
+    /// Forgets an edge, and returns its feeds, which the caller must close.
+    pub fn remove_edge(&mut self, edge: EdgeId) -> Vec<FeedId> {
+        self.edges.remove(&edge);
+        self.rooms.keys().filter(|feed| feed.edge == edge).map(|feed| feed.id).collect()
+    }
+
+    /// The group and slot of the room that a feed is for, if the feed is open.
+    pub fn find(&self, edge: EdgeId, id: FeedId) -> Option<(GroupId, Slot)> {
+        self.rooms.get(&Feed { edge, id }).copied()
+    }
+}
+
+/// Sends an edge one page from the start of these framed turns.
+pub fn send_page(feed: Feed, from: TurnNumber, turns: &[u8], out: &mut Outbox) {
+    out.edge(
+        feed.edge,
+        &ToEdge::Page { feed: feed.id, from, turns: history::page(turns, PAGE_BYTES) },
+    );
+}

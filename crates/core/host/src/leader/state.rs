@@ -1,0 +1,127 @@
+//! What a leader holds for the length of its term. The other files of `leader` act on it.
+
+use crate::cell::Cell;
+use crate::context::Context;
+use crate::group::command::Slot;
+use crate::group::state::State;
+use crate::leader::subscribers::Subscribers;
+use crate::leader::waiters::Waiters;
+use crate::raft::consensus::Consensus;
+use crate::schedule::pace::Pace;
+use ironfield_core_room::Sequencer;
+use ironfield_protocol::{MatchId, NodeId, Seat, Time};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// A handover is abandoned after this many of the successor's response times, or the minimum. The
+/// successor must save the last entry and then its own vote, each perhaps behind another sync.
+const TIMEOUT_RESPONSES: u32 = 5;
+
+const TIMEOUT_MIN: Duration = Duration::from_millis(150);
+
+/// The state that a replica has only while it leads.
+pub struct Leader {
+    pub term: u64,
+    /// The group's rooms, indexed by slot.
+    pub(super) rooms: Vec<Option<Led>>,
+    /// The schedule of turns for each rate that the group's rooms use, by turns a second.
+    pub(super) paces: BTreeMap<u8, Pace>,
+    /// The index of each entry with turns that is not yet saved, and when it was closed.
+    pub(super) unsaved: VecDeque<(u64, Time)>,
+    pub(super) waiters: Waiters,
+    /// The entries that revoke a seat's passes and are not yet saved.
+    pub(super) revocations: VecDeque<(u64, Slot, Seat)>,
+    /// The ids that were given out for matches not yet created, and until when each holds a place.
+    pub(super) reserved: BTreeMap<MatchId, Time>,
+    pub(super) maintenance: Maintenance,
+    /// Whether this leader has proposed to open a new key group for keys.
+    pub(super) is_opening: bool,
+    pub(super) handover: Option<Handover>,
+    /// A counter that numbers the feeds and attachments of this term.
+    pub(super) serial: u64,
+    /// The number of rooms that have not ended, as of the last review.
+    pub(super) live_rooms: usize,
+    pub(super) turns_per_s: u32,
+    /// The bytes of the snapshots that were being uploaded at the last review, and of those asked
+    /// for since.
+    pub uploading: u32,
+}
+
+/// One room, as its leader sees it.
+pub(super) struct Led {
+    /// The room's sequencer, or `None` while its recorded log is loading.
+    pub(super) sequencer: Option<Sequencer>,
+    pub(super) subscribers: Subscribers,
+    pub(super) retirement: Retirement,
+}
+
+/// A leader, together with the other parts of the host that its operations need.
+pub struct Leading<'a> {
+    pub leader: &'a mut Leader,
+    pub consensus: &'a mut Consensus,
+    pub state: &'a State,
+    pub cx: &'a mut Context,
+}
+
+/// How far a room has come on its way to being released.
+#[derive(Clone, Copy)]
+pub enum Retirement {
+    /// Its recorded log is loading, and the latest part arrived at this time.
+    Loading(Time),
+    Live,
+    Ended {
+        at: Time,
+        try_archive_at: Time,
+    },
+    Archived {
+        ended_at: Time,
+    },
+    Released,
+}
+
+/// The timers and state of a leader's periodic work.
+pub struct Maintenance {
+    pub(super) next_review: Time,
+    pub(super) last_compact: Time,
+    pub(super) next_compact: Time,
+    /// The index of the latest `Compact`. No other is proposed until it is committed.
+    pub(super) compaction: u64,
+    pub unarchived: usize,
+    /// When the group last had a room or an id given out, or else when this term began.
+    pub(super) last_used: Time,
+    /// Whether a `Disband` has been proposed. If so, no more ids are given out.
+    pub(super) disbanding: bool,
+}
+
+impl Maintenance {
+    pub fn new(cx: &mut Context) -> Maintenance {
+        Maintenance {
+            next_review: cx.now,
+            last_compact: cx.now,
+            // The first compaction comes at a random time, or a host's groups would all write their
+            // segments at once.
+            next_compact: cx.now + cx.config.compact_every * cx.rng.u32(100..1000) / 1000,
+            compaction: 0,
+            unarchived: 0,
+            last_used: cx.now,
+            disbanding: false,
+        }
+    }
+}
+
+/// A handover that is under way. No turn closes until it has ended.
+pub struct Handover {
+    pub(super) successor: NodeId,
+    pub(super) began: Time,
+    /// The successor's response time when the handover began.
+    pub(super) expected: Duration,
+}
+
+impl Handover {
+    /// The timeout may shrink, because stalls can inflate a measurement to minutes. It may not grow,
+    /// or a successor whose disk has just stopped would be waited for without end.
+    pub(super) fn is_overdue(&self, now: Time, cell: &Cell) -> bool {
+        let response_time = self.expected.min(cell.response_time(self.successor));
+        now - self.began >= TIMEOUT_MIN.max(TIMEOUT_RESPONSES * response_time)
+    }
+}

@@ -1,0 +1,96 @@
+//! The feeds of one room, and the client connections that hold its seats.
+
+use crate::context::Context;
+use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed};
+use crate::group::state::SavedTurn;
+use ironfield_core_room::Room;
+use ironfield_protocol::limits::SEATS_MAX;
+use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
+use ironfield_protocol::{PassGeneration, Seat};
+
+/// The feeds of one room, and the holders of its seats.
+#[derive(Default)]
+pub struct Subscribers {
+    /// Each feed, with a number by which the sequencer can refer to it.
+    pub(super) feeds: Vec<(Feed, u64)>,
+    pub(super) places: [Place; SEATS_MAX as usize],
+}
+
+impl Subscribers {
+    pub fn send(&self, turn: &SavedTurn, cx: &mut Context) {
+        for (feed, _) in &self.feeds {
+            cx.out.edge(feed.edge, &ToEdge::Turn { feed: feed.id, bytes: turn.bytes() });
+        }
+    }
+
+    /// Closes every feed, for the reason given.
+    pub fn close_all(self, why: FeedCloseReason, cx: &mut Context) {
+        for (feed, _) in self.feeds {
+            cx.feeds.rooms.remove(&feed);
+            cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+        }
+    }
+
+    /// If the room has all the feeds that it may, closes the newest that holds no seat. The
+    /// spectators behind it go to another edge.
+    pub(super) fn make_room_for_a_player(&mut self, cx: &mut Context) {
+        let holds_no_seat = |(feed, _): &(Feed, u64)| {
+            self.places.iter().all(|place| place.holder.is_none_or(|holder| holder.feed != *feed))
+        };
+        if self.feeds.len() >= FEEDS_PER_ROOM_MAX
+            && let Some(at) = self.feeds.iter().rposition(holds_no_seat)
+        {
+            let (feed, _) = self.feeds.remove(at);
+            cx.feeds.rooms.remove(&feed);
+            cx.out.edge(
+                feed.edge,
+                &ToEdge::Closed { feed: feed.id, why: FeedCloseReason::Overloaded },
+            );
+        }
+    }
+
+    pub fn feeds(&self) -> impl Iterator<Item = Feed> {
+        self.feeds.iter().map(|&(feed, _)| feed)
+    }
+
+    /// Takes the seat from the connection that holds it, because its pass is revoked.
+    pub fn unseat(&mut self, seat: Seat) {
+        self.places[seat.index()].holder = None;
+    }
+
+    /// The feed through which this seat's player is connected.
+    pub fn holder(&self, seat: Seat) -> Option<Feed> {
+        Some(self.places.get(seat.index())?.holder?.feed)
+    }
+
+    /// The feed that the sequencer knows by this number.
+    pub fn named(&self, name: u64) -> Option<Feed> {
+        self.feeds.iter().find(|(_, other)| *other == name).map(|(feed, _)| *feed)
+    }
+}
+
+/// Who holds one seat.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Place {
+    pub(super) holder: Option<Holder>,
+    /// The newest epoch that has held the seat. It is kept after its holder has gone, so that an
+    /// older connection stays displaced.
+    pub(super) epoch: Option<Epoch>,
+}
+
+/// The client connection that holds a seat, and the feed that it is behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Holder {
+    pub(super) feed: Feed,
+    pub(super) conn: u64,
+}
+
+impl Feed {
+    /// Tells the edge which of the seat's passes are revoked, if any are.
+    pub fn tell_of_revocation(self, room: &Room, seat: Seat, cx: &mut Context) {
+        let below = room.pass_generation(seat);
+        if below > PassGeneration::default() {
+            cx.out.edge(self.edge, &ToEdge::Revoked { feed: self.id, seat, below });
+        }
+    }
+}

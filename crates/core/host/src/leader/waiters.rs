@@ -1,0 +1,75 @@
+//! The calls that a leader has taken and cannot answer yet.
+
+use crate::api::call::{CallId, Refusal};
+use crate::context::Context;
+use crate::feeds::Feed;
+use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
+use ironfield_protocol::{MatchId, NodeId, Time};
+use std::collections::VecDeque;
+
+/// The callers and edges that wait for proof that this replica still leads.
+#[derive(Default)]
+pub struct Waiters {
+    /// Those with no entry of their own. They will all wait for the next `Barrier`.
+    pub(super) unconfirmed: Vec<Waiter>,
+    /// Those that wait for an entry, in the order of its index.
+    pub(super) by_index: VecDeque<(u64, Waiter)>,
+    /// Those that wait for a later turn: a match's last, or the one that shows an official's order.
+    pub(super) ending: Vec<Waiter>,
+}
+
+impl Waiters {
+    pub(super) fn len(&self) -> usize {
+        self.unconfirmed.len() + self.by_index.len() + self.ending.len()
+    }
+
+    pub fn refuse_all(&mut self, hint: Option<NodeId>, cx: &mut Context) {
+        let Waiters { unconfirmed, by_index, ending } = std::mem::take(self);
+        let all = unconfirmed.into_iter().chain(by_index.into_iter().map(|(_, waiter)| waiter));
+        all.chain(ending).for_each(|waiter| waiter.refuse(hint, cx));
+    }
+}
+
+pub(super) struct Waiter {
+    pub(super) asker: Asker,
+    pub(super) until: Time,
+}
+
+impl Waiter {
+    pub(super) fn refuse(self, hint: Option<NodeId>, cx: &mut Context) {
+        match self.asker {
+            Asker::Api(call, _) => cx.out.reply(call, Err(Refusal::NotLeader { hint })),
+            Asker::Edge(feed) => close(feed, FeedCloseReason::NotLeader { hint }, cx),
+            // The feed is closed when the leader resigns, so the edge needs no other answer.
+            Asker::Owed(..) => {}
+        }
+    }
+}
+
+/// Who is waiting for an entry to be saved.
+pub(super) enum Asker {
+    Api(CallId, Operation),
+    /// An edge that asked for a room which does not seem to exist.
+    Edge(Feed),
+    /// An edge that is owed this message, if this replica turns out to be still the leader.
+    Owed(Feed, Box<ToEdge<'static>>),
+}
+
+pub(super) fn close(feed: Feed, why: FeedCloseReason, cx: &mut Context) {
+    if cx.feeds.is_open(feed.edge) {
+        cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+    }
+}
+
+/// What a call wants to know, once its entry is saved.
+pub(super) enum Operation {
+    Status(MatchId),
+    Ended(MatchId),
+    Recording(MatchId),
+    /// The status, once the turn that follows from an official's order is saved.
+    Ordered(MatchId),
+    /// This refusal. It rests on the leader's own state, so only a confirmed leader may give it.
+    Refuse(Refusal),
+    /// The call is about an idempotency key, and applying its command gives the answer.
+    Key,
+}
