@@ -90,6 +90,11 @@ number! {
     PassGeneration(u32)
 }
 bytes! {
+    /// What a cell draws at random when it is founded. It tells the cell from any other that has
+    /// the same number, before it or beside it.
+    FoundingId(6)
+}
+bytes! {
     /// The id of a Raft group: a set of rooms that share three replicas. It is drawn at random, so
     /// no id is ever used twice.
     GroupId(6)

@@ -40,7 +40,8 @@ pub mod upstream;
 #[cfg(feature = "internal")]
 pub use edge_order::{EdgeOrder, alternate_machines};
 pub use ids::{
-    CellId, Digest, GroupId, Link, MatchId, NodeId, PassGeneration, Seat, SeatSet, StateHash,
+    CellId, Digest, FoundingId, GroupId, Link, MatchId, NodeId, PassGeneration, Seat, SeatSet,
+    StateHash,
 };
 pub use node::EdgeAddress;
 #[cfg(feature = "internal")]

@@ -179,6 +179,11 @@ impl Host {
         self.cx.out.halted()
     }
 
+    /// The founding of this host's cell, once the host knows of it.
+    pub fn founding(&self) -> Option<ironfield_protocol::FoundingId> {
+        self.cx.cell.key_group.map(|group| ironfield_protocol::FoundingId(group.0))
+    }
+
     /// The format that the cell uses.
     pub fn format(&self) -> Format {
         self.cx.formats.in_use

@@ -30,6 +30,8 @@ pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_millis(400);
 pub struct Config {
     pub id: NodeId,
     pub cell: CellId,
+    /// The founding that the host's data directory names, if it names one.
+    pub founding: Option<ironfield_protocol::FoundingId>,
     /// The seed of the host's random numbers, which must differ from one start to the next. It also
     /// names this run in a [`Marker`](crate::Marker).
     pub seed: u64,
@@ -72,6 +74,7 @@ impl Config {
         Config {
             id,
             cell,
+            founding: None,
             seed,
             rooms_per_group: 100,
             cohort_seats_max: 1400,
