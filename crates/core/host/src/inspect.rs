@@ -3,8 +3,10 @@
 //! A broken invariant of Raft, such as a second vote in one term, becomes a fork only when several
 //! more rare things happen. Checking the invariant itself finds the bug without waiting for those.
 
-use crate::raft::log::Log;
-use crate::wire::{self, GroupMessage, PeerMessage, RaftMessage};
+pub use crate::raft::log::{Entry, Log, Position, TERMS_PER_ERA};
+pub use crate::wire::{Kind, RaftMessage};
+
+use crate::wire::{self, GroupMessage, PeerMessage};
 use ironfield_protocol::GroupId;
 
 /// A replica that has finished recovery, and so may vote, acknowledge and lead.

@@ -135,7 +135,7 @@ fn a_connection_speaks_the_newest_version_that_both_ends_know() {
     for (theirs, agreed) in [(1u8, Format::FIRST), (200, Format::NEWEST)] {
         let mut nodes = [host(1, None)];
         let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
-        frame::put(&mut hello, &(4u8, (1u8, theirs), Purpose::Edge, me));
+        frame::put(&mut hello, &(3u8, (1u8, theirs), Purpose::Edge, me));
         let address = nodes[0].membership.me().peer_address.clone().unwrap();
         let mut caller = std::net::TcpStream::connect(address).unwrap();
         caller.write_all(&hello).unwrap();
