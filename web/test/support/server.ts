@@ -98,9 +98,9 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
   const ca = readFileSync(join(keys, "trust.pem"));
   const free = await freeAddresses(9);
   const places = [1, 2, 3].map((id) => {
-    return { id, peer: free.pop()!, api: free.pop()!, websocket: free.pop()! };
+    return { id, "peer-address": free.pop()!, api: free.pop()!, websocket: free.pop()! };
   });
-  const peers = places.map(({ id, peer, api }) => `--peer=${id}@${peer}@${api}`);
+  const peers = places.map((it) => `--peer=${it.id}@${it["peer-address"]}@${it.api}`);
   const hosts = places.map((place) => {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
