@@ -36,9 +36,9 @@ index) is stored apart from its entries.
 
 | What is damaged | What still tells |
 |---|---|
-| A frame | Its summary, in the next frame. |
+| Any records of a frame | Its summary, in the next frame. |
 | The newest frame | A receipt: an empty frame with that summary, written after the sync. |
-| Several frames, or a file or its name | The group's next record, or the inventory that follows within a second. |
+| A frame and its summary, or a file or its name | The group's next record, or the inventory that follows within a second. |
 | The newest file, missing | The `ceiling` file. How much it held is then unknown. |
 | A checkpoint or a vote | The same summaries. Any replica's checkpoint will do. |
 | The `floor` or `ceiling` file | Nothing is needed: no batch is lost. |

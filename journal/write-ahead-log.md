@@ -4,7 +4,7 @@
 restart whether it has lost something that it once called saved. A log that drops damaged entries
 without a word turns a flipped bit into a shorter history.
 
-## One checksummed frame for each sync
+## One frame for each sync
 
 All the batches of one sync are one frame, and the next frame is not begun until that sync returns.
 That makes recovery a matter of counting. A torn frame can only be the last, and its batch numbers
@@ -13,7 +13,8 @@ as a `Gap` and goes on with the next intact frame.
 
 The first idea was a checksum for each batch. But a disk may write the pages of one sync in any
 order, so an intact batch after a bad one proves nothing, and every batch would have had to record
-how far the log was synced when it was written. One frame for each sync needs no such field.
+how far the log was synced when it was written. One checksum for each frame needed no such field.
+That was a false economy, as [the next section](#a-checksum-for-each-record) tells.
 
 Other choices, each for a failure that it rules out:
 
@@ -28,6 +29,43 @@ Other choices, each for a failure that it rules out:
 
 **What it cannot see.** The loss of the newest frames together with their [receipt](repair.md) looks
 like a torn tail, and an older copy of the disk looks perfect. Replicas cover both by catching up after every start.
+
+## A checksum for each record
+
+With one checksum for each frame, a flipped bit cost the whole frame, which an independent review found
+could be 15 MB. Three bits on three disks could then take every copy of an entry that none of them had
+touched. A test on real processes showed it: it damages a different group's records in the same frames of
+each log, and the matches never resumed.
+
+| How to find the records behind damage | Verdict |
+|---|---|
+| Trust the damaged record's length | One bit in a length costs the rest of the frame. |
+| Go on at the next page, as LevelDB does | One bit costs the rest of its page. |
+| Keep an index of lengths twice | The second copy needs a page of its own, or a second pass. |
+| **Search for a marker, as Avro does** | Chosen. Damage costs the records that it touches. |
+
+The marker is half of the file's salt, which grew to 64 bits because a forged record may now begin at any
+byte. Each record names its frame's first batch, which is the field that the first design avoided. So any
+record of a later frame proves that the earlier one was saved, and a torn tail is still told from damage.
+
+The core's interface did not change. It is given a damaged frame's surviving records, and then the frame's
+summary, as before. The simulator's disk now loses single records as well as whole batches.
+
+The cost was measured on the logs that `workloads/steady.toml` left after 20 s. Each frame's size was
+compared with what the same batches take in the old layout.
+
+| Matches | Frames | Records | Bytes before padding | Bytes written, in whole pages |
+|---|---|---|---|---|
+| 40 | 2,356 | 10,336 | 4.0% more | The same |
+| 3,000 | 15,038 | 117,655 | 0.9% more | 0.2% more |
+
+The machine was overloaded during those runs, and the larger one missed P10 (the rate), so they say nothing
+about time. The largest record was a checkpoint of 243 KB, which one bit still costs whole.
+
+`scripts/flip-bits` kept every promise for seeds 1 to 6, and for seeds 7 to 9 with a single match. Their 81
+flips left 57 holes; a flip in a receipt or a frame's opening now leaves none. No log had to be assembled
+in those runs, so the tests that aim their damage are the evidence for that. The simulator passed 2,000
+new seeds of `--damage`.
 
 ## Recycled files
 

@@ -172,7 +172,7 @@ impl Disk {
     /// or its old content.
     pub(crate) fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         // The draft gets a random name, since two threads may be saving the same file.
-        let draft = path.with_extension(format!("{:08x}.{DRAFT}", random()?));
+        let draft = path.with_extension(format!("{:016x}.{DRAFT}", random()?));
         let written = self.open(&draft).and_then(|file| {
             file.write_at(bytes, 0)?;
             file.sync()?;
@@ -248,8 +248,8 @@ fn remove_if_there(path: &Path) -> io::Result<()> {
     }
 }
 
-pub(crate) fn random() -> io::Result<u32> {
-    getrandom::u32().map_err(|error| io::Error::other(error.to_string()))
+pub(crate) fn random() -> io::Result<u64> {
+    getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The log gives back what was saved, or says which batches it has lost.
 
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{NodeId, frame};
 use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use std::fs;
@@ -11,9 +11,14 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 const PAGE: usize = 4096;
 
+/// Batches from this number on have three records, and earlier ones have one.
+const THREEFOLD_FROM: u64 = 128;
+
 #[derive(Debug, Default, PartialEq)]
 struct Read {
     batches: Vec<u64>,
+    /// What is left of the batches in damaged frames, one after another.
+    remains: Vec<u8>,
     gaps: Vec<Range<u64>>,
     summaries: Vec<(Range<u64>, Vec<u8>)>,
 }
@@ -22,12 +27,19 @@ fn read(batches: impl IntoIterator<Item = u64>, gap: Option<Range<u64>>) -> Read
     Read {
         batches: batches.into_iter().collect(),
         gaps: gap.into_iter().collect(),
-        summaries: Vec::new(),
+        ..Read::default()
     }
 }
 
 fn batch(number: u64) -> Vec<u8> {
-    number.to_le_bytes().repeat(20)
+    let count = if number < THREEFOLD_FROM { 1 } else { 3 };
+    (0..count).flat_map(|index| record(number, index)).collect()
+}
+
+fn record(batch: u64, index: u8) -> Vec<u8> {
+    let mut record = Vec::new();
+    frame::put_bytes(&mut record, format!("record {index} of {batch}. ").repeat(10).as_bytes());
+    record
 }
 
 /// Opens the log with files that hold four frames each.
@@ -39,6 +51,7 @@ fn open_on(root: &Path, disk: Disk) -> (Wal, Read) {
             assert_eq!(bytes, batch(number));
             read.batches.push(number);
         }
+        Found::Remains { bytes, .. } => read.remains.extend(bytes),
         Found::Gap(gap) => read.gaps.push(gap),
         Found::Summary { numbers, bytes } => read.summaries.push((numbers, bytes.to_vec())),
     });
@@ -87,15 +100,71 @@ fn a_torn_tail_is_no_gap_even_after_more_is_written() {
     assert_eq!(open(root.path()).1, read(1..9, None));
 }
 
+/// A log whose last file has a frame of two batches with three records each, and then its receipt.
+/// Returns that file, and the six records.
+fn log_ending_in_six_records() -> (tempfile::TempDir, PathBuf, Vec<Vec<u8>>) {
+    let root = log_of(0);
+    open(root.path()).0.append(&Vec::from_iter((1..THREEFOLD_FROM).map(batch))).unwrap();
+    let numbers = [THREEFOLD_FROM, THREEFOLD_FROM + 1];
+    let mut wal = open(root.path()).0;
+    wal.append_with_summary(&numbers.map(batch), Some(b"summary")).unwrap();
+    wal.trim(THREEFOLD_FROM).unwrap();
+    let records = numbers.into_iter().flat_map(|number| [0, 1, 2].map(|it| record(number, it)));
+    let file = files(root.path()).pop().unwrap();
+    (root, file, records.collect())
+}
+
+fn end_of(record: &[u8], file: &Path) -> usize {
+    let bytes = fs::read(file).unwrap();
+    bytes.windows(record.len()).position(|it| it == record).unwrap() + record.len()
+}
+
 #[test]
-fn any_flipped_byte_of_a_saved_frame_is_a_gap_of_just_that_frame() {
-    let root = log_of(7);
-    let file = &files(root.path())[0];
-    for offset in PAGE..PAGE + 24 + batch(2).len() {
-        flip(file, offset);
-        assert_eq!(open(root.path()).1, read([1, 3, 4, 5, 6, 7], Some(2..3)));
-        flip(file, offset);
+fn a_flipped_bit_costs_only_its_record_even_in_a_marker_a_length_or_a_label() {
+    let (root, file, records) = log_ending_in_six_records();
+    let ends: Vec<_> = records.iter().map(|record| end_of(record, &file)).collect();
+    let opening_len = ends[0] - (ends[1] - ends[0]);
+    for offset in 0..ends[5] {
+        flip(&file, offset);
+        let found = open(root.path()).1;
+        flip(&file, offset);
+        if offset < opening_len {
+            assert_eq!(found, read([THREEFOLD_FROM, THREEFOLD_FROM + 1], None));
+            continue;
+        }
+        let hit = ends.partition_point(|&end| end <= offset);
+        let damaged = THREEFOLD_FROM + hit as u64 / 3;
+        let remains = [&records[hit / 3 * 3..hit], &records[hit + 1..]].concat().concat();
+        let summaries = vec![(damaged..THREEFOLD_FROM + 2, b"summary".to_vec())];
+        let whole = read(THREEFOLD_FROM..damaged, None);
+        assert_eq!(found, Read { remains, summaries, ..whole }, "at offset {offset}");
     }
+}
+
+#[test]
+fn no_record_of_a_torn_batch_is_ever_read_though_later_ones_reached_the_disk() {
+    for torn in 0..6 {
+        let (root, file, records) = log_ending_in_six_records();
+        flip(&file, end_of(&records[torn], &file) - 1);
+        // A frame whose sync never returned has no receipt behind it, and no ceiling above it.
+        flip(&file, PAGE);
+        fs::remove_file(root.path().join("wal/ceiling")).unwrap();
+        let end = THREEFOLD_FROM + torn as u64 / 3;
+        let (mut wal, found) = open(root.path());
+        assert_eq!(found, read(THREEFOLD_FROM..end, None));
+        append(&mut wal, 3);
+        assert_eq!(open(root.path()).1, read(THREEFOLD_FROM..end + 3, None));
+    }
+}
+
+#[test]
+fn a_page_that_was_written_to_the_wrong_place_is_only_damage() {
+    let root = log_of(4);
+    let file = &files(root.path())[0];
+    let mut bytes = fs::read(file).unwrap();
+    bytes.copy_within(3 * PAGE..4 * PAGE, PAGE);
+    fs::write(file, bytes).unwrap();
+    assert_eq!(open(root.path()).1, read([1, 3, 4], Some(2..3)));
 }
 
 #[test]
@@ -123,9 +192,10 @@ fn a_damaged_frame_is_replaced_by_its_summary_wherever_it_is() {
         assert_eq!(open(root.path()).1, Read { summaries, ..rest });
         flip_frame(lost);
     }
-    // The second of two damaged neighbours held the summary of the first, so that summary is lost
-    // too.
     [2, 3].into_iter().for_each(flip_frame);
+    assert_eq!(open(root.path()).1.summaries, [(2..3, vec![2]), (3..4, vec![3])]);
+    // A summary is lost only with the opening of the next frame.
+    flip(&files(root.path())[0], 2 * PAGE);
     let (summaries, rest) = (vec![(3..4, vec![3])], read([1, 4, 5, 6, 7], Some(2..3)));
     assert_eq!(open(root.path()).1, Read { summaries, ..rest });
 }
@@ -134,7 +204,7 @@ fn a_damaged_frame_is_replaced_by_its_summary_wherever_it_is() {
 fn the_newest_file_is_missed_if_it_is_gone_or_its_name_is_damaged() {
     let root = log_of(7);
     let newest = &files(root.path())[1];
-    let misnamed = newest.with_file_name("0000000001-5-00000000.wal");
+    let misnamed = newest.with_file_name("0000000001-5-0123456789abcdef.wal");
     fs::rename(newest, &misnamed).unwrap();
     assert_eq!(open(root.path()).1, read(1..5, Some(5..6)));
     fs::remove_file(misnamed).unwrap();

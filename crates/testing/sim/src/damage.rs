@@ -4,7 +4,7 @@
 //! keep every promise. [`Fault::DamageAllCopies`] takes no such care. Matches may then stop, but no
 //! turn may ever change.
 
-use crate::disk::{Files, Flaws};
+use crate::disk::{Batch, Files, Flaws};
 use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
 use crate::machine::Machine;
@@ -67,33 +67,38 @@ fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
     let mut batches = Vec::new();
     for (disk, files) in disks.iter().enumerate() {
         for (at, batch) in files.log.iter().enumerate() {
-            let Some(stored) = batch.bytes.as_deref().map(contents) else { continue };
-            for &piece in &stored {
+            for piece in contents(&batch.bytes) {
                 copies.entry(piece).or_insert_with(|| vec![0; disks.len()])[disk] += 1;
             }
-            batches.push((disk, at, stored));
+            batches.push((disk, at));
         }
     }
     rng.shuffle(&mut batches);
     let one_in = 1 << rng.u32(1..7);
-    for (disk, at, stored) in batches {
+    for (disk, at) in batches {
         let log = &mut disks[disk].log;
         let is_newest = at + 1 == log.len();
         if rng.u32(..if is_newest { 2 } else { one_in }) != 0 {
             continue;
         }
+        let damaged = log[at].after(log[at].draw_hit(rng));
+        let mut lost = contents(&log[at].bytes);
+        for kept in contents(&damaged.bytes) {
+            lost.remove(lost.iter().position(|&piece| piece == kept).expect("damage adds nothing"));
+        }
         let is_elsewhere =
             |piece| (0..).zip(&copies[piece]).any(|(other, &n)| other != disk && n > 0);
-        // Damaging two neighbouring batches destroys a summary too. If two disks cannot say how
+        // A damaged batch may lose its summary with the next one. If two disks cannot say how
         // much they have lost, nobody can tell that it was nothing, so this happens to one disk
         // only. Even `DamageAllCopies` spares the third disk, because a group that leaves no trace
         // cannot be missed.
-        let mut neighbours = [at.wrapping_sub(1), at + 1].into_iter().filter_map(|at| log.get(at));
-        let is_traceable =
-            disk <= usize::from(is_reckless) || neighbours.all(|batch| batch.bytes.is_some());
-        if is_traceable && (is_reckless || stored.iter().all(is_elsewhere)) {
-            log[at].bytes = None;
-            for piece in stored {
+        let follows_damage = log.get(at.wrapping_sub(1)).is_some_and(Batch::is_damaged);
+        let loses_a_summary = damaged.has_lost_opening && follows_damage
+            || log.get(at + 1).is_some_and(|next| next.has_lost_opening);
+        let is_traceable = disk <= usize::from(is_reckless) || !loses_a_summary;
+        if is_traceable && (is_reckless || lost.iter().all(is_elsewhere)) {
+            log[at] = damaged;
+            for piece in lost {
                 copies.entry(piece).and_modify(|counts| counts[disk] -= 1);
             }
         }

@@ -1,5 +1,5 @@
-//! A host's disk, as the storage crate presents it to the core. A batch of the log is intact, or is
-//! lost with or without its summary. A segment file is intact, missing, or damaged in some of its
+//! A host's disk, as the storage crate presents it to the core. A batch of the log may lose any of
+//! its records, and its summary. A segment file is intact, missing, or damaged in some of its
 //! blocks. The real files have checksums, so the core can see nothing else.
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ pub enum Damage {
     Wipe,
     /// The disk is as it was at some earlier time, and looks healthy.
     Rollback,
-    /// Some batches and segments fail their checksums, or are gone.
+    /// Some records and segments fail their checksums, or are gone.
     Corruption,
 }
 
@@ -25,12 +25,53 @@ pub enum Damage {
 pub struct Batch {
     /// The batch's number in this run of the host, or 0 if an earlier run wrote it.
     number: BatchNumber,
-    /// The batch's contents, or `None` if they fail their checksum.
-    pub bytes: Option<Bytes>,
+    /// The batch's records that pass their checksums.
+    pub bytes: Bytes,
+    is_damaged: bool,
+    /// Whether damage has taken the summary of the batch before, which is stored with this one.
+    pub has_lost_opening: bool,
     /// Records that say how far this batch took each group's log, from which recovery learns what
     /// was lost if the batch is damaged. The real log stores them apart from the batch: with the
     /// next batch, or in a small trailing record if there is none.
     summary: Bytes,
+}
+
+/// The part of a batch that one piece of damage takes.
+#[derive(Clone, Copy)]
+pub enum Hit {
+    /// A flipped bit takes the record with this index.
+    Record(usize),
+    /// A bad sector takes every record, and the summary of the batch before.
+    Everything,
+}
+
+impl Batch {
+    fn new(number: BatchNumber, bytes: Bytes, summary: Bytes) -> Batch {
+        Batch { number, bytes, is_damaged: false, has_lost_opening: false, summary }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    pub fn draw_hit(&self, rng: &mut Rng) -> Hit {
+        match frame::each(&self.bytes).count() {
+            records @ 1.. if rng.bool() => Hit::Record(rng.usize(..records)),
+            _ => Hit::Everything,
+        }
+    }
+
+    /// The batch as it is after this damage.
+    pub fn after(&self, hit: Hit) -> Batch {
+        let mut kept = Vec::new();
+        for (index, record) in frame::each(&self.bytes).flatten().enumerate() {
+            if matches!(hit, Hit::Record(lost) if lost != index) {
+                frame::put_bytes(&mut kept, record);
+            }
+        }
+        let has_lost_opening = self.has_lost_opening || matches!(hit, Hit::Everything);
+        Batch { bytes: kept.into(), is_damaged: true, has_lost_opening, ..self.clone() }
+    }
 }
 
 /// The damaged parts of one block of a segment, with one bit for each part.
@@ -81,7 +122,7 @@ impl Disk {
             self.unsynced.pop_front_if(|(number, ..)| *number <= last)
         {
             durable(&bytes);
-            self.files.log.push_back(Batch { number, bytes: Some(bytes), summary });
+            self.files.log.push_back(Batch::new(number, bytes, summary));
         }
     }
 
@@ -99,7 +140,7 @@ impl Disk {
         let whole = self.unsynced.drain(..).take(reached).take_while(|_| !power_lost || rng.bool());
         for (number, bytes, summary) in whole {
             durable(&bytes);
-            self.files.log.push_back(Batch { number, bytes: Some(bytes), summary });
+            self.files.log.push_back(Batch::new(number, bytes, summary));
         }
     }
 
@@ -109,11 +150,12 @@ impl Disk {
         let mut batches = self.files.log.iter_mut().peekable();
         while let Some(batch) = batches.next() {
             batch.number = 0;
-            let has_summary = batches.peek().is_none_or(|next| next.bytes.is_some());
-            match &batch.bytes {
-                Some(bytes) => restored.batch(bytes),
-                None if has_summary => restored.summary(&batch.summary),
-                None => restored.gap(),
+            restored.batch(&batch.bytes);
+            let has_summary = batches.peek().is_none_or(|next| !next.has_lost_opening);
+            match (batch.is_damaged, has_summary) {
+                (false, _) => {}
+                (true, true) => restored.summary(&batch.summary),
+                (true, false) => restored.gap(),
             }
         }
         self.files.segments.keys().for_each(|&id| restored.segment(id));
@@ -145,7 +187,9 @@ impl Disk {
             Damage::Corruption => {
                 let one_in = 1 << rng.u32(1..8);
                 for batch in &mut self.files.log {
-                    batch.bytes.take_if(|_| rng.u32(..one_in) == 0);
+                    if rng.u32(..one_in) == 0 {
+                        *batch = batch.after(batch.draw_hit(rng));
+                    }
                 }
                 self.files.segments.retain(|_, _| rng.u32(..6) != 0);
                 self.rot(rng);

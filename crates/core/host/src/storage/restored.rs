@@ -64,10 +64,11 @@ pub struct Restored {
 }
 
 impl Restored {
-    /// Adds the next intact batch. Batches must come oldest first.
+    /// Adds the next batch, or the records that are left of it. Batches must come oldest first, and
+    /// [`summary`](Self::summary) or [`gap`](Self::gap) must follow those that lack a record.
     pub fn batch(&mut self, bytes: &[u8]) {
         for record in frame::each(bytes) {
-            // The batch passed its checksum, so what cannot be read here is not damage.
+            // The record passed its checksum, so what cannot be read here is not damage.
             let record = record.map_err(|_| FormatError::Mismatch(self.in_use));
             match record.and_then(|record| Format::REHEARSAL.read_tagged(record)) {
                 Ok((format, record)) => {
@@ -99,13 +100,13 @@ impl Restored {
         logs.try_for_each(|(id, log)| read_checkpoint(id, &log.checkpoint, newest).map(drop))
     }
 
-    /// Adds the summary of the next batch, whose own bytes are lost.
+    /// Adds the summary of the latest batches, which have lost some or all of their records.
     pub fn summary(&mut self, bytes: &[u8]) {
         self.notes.gap();
         self.batch(bytes);
     }
 
-    /// Notes that some batches are lost at this point, together with their summaries.
+    /// Notes that the latest batches have lost some or all of their records, and their summaries.
     pub fn gap(&mut self) {
         self.groups.values_mut().for_each(|found| found.rest.extent.open_ended = true);
         self.may_lack_groups = true;

@@ -68,13 +68,33 @@ fn a_flipped_bit_in_each_log_loses_no_turn() {
 }
 
 #[test]
+fn damage_to_different_records_of_the_same_frames_in_each_log_loses_no_turn() {
+    // Syncs are so far apart that each frame holds turns of all three groups.
+    let cell =
+        Cell::start(3, &["--compact-every-s=600", "--rooms-per-group=1", "--sync-batch-us=100000"]);
+    let games = [cell.play(), cell.play(), cell.play()];
+    let from = games.each_ref().map(|game| game.head() as usize);
+    games.iter().for_each(|game| game.advance());
+    kill_all(&cell);
+    for ((host, game), from) in cell.hosts().into_iter().zip(&games).zip(from) {
+        for (_, turn) in &game.bots[0].seen().turns[from..from + 20] {
+            assert!(damage_in_log(&cell, host, turn));
+        }
+    }
+    cell.restart(&cell.hosts());
+    for game in &games {
+        game.advance();
+        game.finish();
+    }
+}
+
+#[test]
 fn a_turn_that_is_damaged_in_every_log_stops_its_match_until_that_is_accepted() {
     let cell = Cell::start(3, &["--compact-every-s=600", "--rooms-per-group=1"]);
     let (game, bystander) = (cell.play(), cell.play());
     let too_early = accept_damage(&cell, game.id);
     assert!(String::from_utf8_lossy(&too_early.stderr).contains("nothing changed"));
     kill_all(&cell);
-    // Turns of the two matches may share a batch, so this is one from before the other began.
     let turn = game.bots[0].seen().turns[20].1.clone();
     assert!(cell.hosts().into_iter().all(|host| damage_in_log(&cell, host, &turn)));
     cell.restart(&cell.hosts());

@@ -2,6 +2,7 @@
 //! the log was last trimmed to, and the *ceiling*, a batch that it is known to have reached.
 
 use super::FIRST_BATCH;
+use super::frame::Salt;
 use crate::Disk;
 use crate::data_dir::read_if_there;
 use std::path::{Path, PathBuf};
@@ -16,12 +17,12 @@ pub struct FileName {
     /// The number of the file's first batch. Every earlier batch was saved before the file was
     /// begun.
     pub first: u64,
-    pub salt: u32,
+    pub salt: Salt,
 }
 
 impl FileName {
     pub fn path(self, dir: &Path) -> PathBuf {
-        dir.join(format!("{:010}-{}-{:08x}.wal", self.serial, self.first, self.salt))
+        dir.join(format!("{:010}-{}-{:016x}.wal", self.serial, self.first, self.salt.0))
     }
 
     fn parse(name: &str) -> Option<FileName> {
@@ -29,7 +30,7 @@ impl FileName {
         Some(FileName {
             serial: parts.next()?.parse().ok()?,
             first: parts.next()?.parse().ok()?,
-            salt: u32::from_str_radix(parts.next()?, 16).ok()?,
+            salt: Salt(u64::from_str_radix(parts.next()?, 16).ok()?),
         })
     }
 }

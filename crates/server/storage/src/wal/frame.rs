@@ -1,90 +1,159 @@
 //! The layout of a frame, which is what one sync writes.
 //!
+//! A frame is a run of records, padded with zeros to a whole page. The first is its opening, and
+//! the rest are the parts of its batches. A frame that has only an opening is a *receipt*.
+//!
 //! ```text
-//! header checksum u32 | body checksum u32 | first batch u64 | body length u64 | body | zeros
+//! record = marker u32 | checksum u32 | length varint | label | bytes
 //! ```
 //!
-//! Numbers are little-endian and the body is the [`Summary`] of the frame before, and then the
-//! batches, each with its length. A frame with no batches is a *receipt*. Both checksums
-//! start from the file's random salt, so neither a recycled file's old frames nor a player's input
-//! that is dressed up as a frame can pass for one.
+//! Each record stands alone. Its checksum covers its [`Label`], which says where it belongs, and a
+//! reader that meets damage searches for the next marker. So a damaged length costs one record,
+//! just as damaged bytes do.
+//!
+//! The marker and the checksum's seed are the two halves of the file's random salt, so neither a
+//! recycled file's old records nor a player's input that is dressed up as a record can pass for
+//! one. The checksum also covers the record's offset, which exposes a misdirected write.
 
 use ironfield_protocol::frame::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
 /// The alignment of frames. Each starts on a new page, so that a torn write cannot touch a page
-/// that is already saved, and so that a reader knows where to look for the next frame after damage.
+/// that is already saved.
 pub const PAGE: usize = 4096;
 
-const HEADER: usize = 24;
+const MARKER: usize = 4;
+const CHECKSUM: usize = 4;
 
-/// The writer's summary of the previous frame's batches, of which the first has the number `first`.
+/// The random number that a file's records are tied to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Salt(pub u64);
+
+impl Salt {
+    fn marker(self) -> [u8; MARKER] {
+        ((self.0 >> 32) as u32).to_le_bytes()
+    }
+
+    fn checksum(self, offset: u64, body: &[u8]) -> [u8; CHECKSUM] {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.0 as u32);
+        hasher.update(&offset.to_le_bytes());
+        hasher.update(body);
+        hasher.finalize().to_le_bytes()
+    }
+}
+
+/// Says where a record belongs.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Summary<'a> {
+pub struct Label {
+    /// The number of the frame's first batch. Every earlier batch was saved before the frame was
+    /// begun.
     pub first: u64,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Kind {
+    /// The record holds the writer's summary of the batches from `summary_from` up to this frame,
+    /// if there is one.
+    Opening { summary_from: Option<u64> },
+    /// The record is one of the `parts` of the batch whose number is `first + batch`.
+    Part { batch: u32, parts: u32 },
+}
+
+/// A record that has passed its checksum.
+pub struct Record<'a> {
+    pub label: Label,
     pub bytes: &'a [u8],
 }
 
-/// A frame that has passed its checksums.
-pub struct Frame<'a> {
+/// The writer's summary of one frame's batches, of which the first has the number `first`.
+pub struct Summary {
     pub first: u64,
-    pub previous: Option<Summary<'a>>,
-    pub batches: Vec<&'a [u8]>,
-    /// The frame's length in the file, including its padding.
-    pub len: usize,
+    pub bytes: Vec<u8>,
 }
 
-fn checksum(salt: u32, bytes: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new_with_initial(salt);
-    hasher.update(bytes);
-    hasher.finalize().to_le_bytes()
+/// A frame that is about to be written.
+pub struct Frame<'a, B> {
+    pub salt: Salt,
+    /// Where in its file the frame begins.
+    pub offset: u64,
+    pub first: u64,
+    pub previous: Option<&'a Summary>,
+    pub batches: &'a [B],
 }
 
-/// Encodes a frame into `out`, replacing its contents.
-pub fn encode(
-    out: &mut Vec<u8>,
-    salt: u32,
-    first: u64,
-    previous: Option<Summary>,
-    batches: &[impl AsRef<[u8]>],
-) {
-    out.clear();
-    out.resize(HEADER, 0);
-    frame::put(out, &previous);
-    for batch in batches {
-        frame::put_bytes(out, batch.as_ref());
+impl<B: AsRef<[u8]>> Frame<'_, B> {
+    /// Encodes the frame into `out`, replacing its contents.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.clear();
+        let opening = Kind::Opening { summary_from: self.previous.map(|summary| summary.first) };
+        self.put(out, opening, self.previous.map_or(&[], |summary| &summary.bytes));
+        for (batch, bytes) in (0..).zip(self.batches) {
+            let kind = Kind::Part { batch, parts: parts(bytes.as_ref()).count() as u32 };
+            parts(bytes.as_ref()).for_each(|part| self.put(out, kind, part));
+        }
+        out.resize(out.len().next_multiple_of(PAGE), 0);
     }
-    let (header, body) = out.split_at_mut(HEADER);
-    header[4..8].copy_from_slice(&checksum(salt, body));
-    header[8..16].copy_from_slice(&first.to_le_bytes());
-    header[16..].copy_from_slice(&(body.len() as u64).to_le_bytes());
-    let sum = checksum(salt, &header[4..]);
-    header[..4].copy_from_slice(&sum);
-    out.resize(out.len().next_multiple_of(PAGE), 0);
-}
 
-/// Decodes the frame at the start of `bytes`, if there is an intact one. A frame that passes its
-/// checksums and still cannot be read is an error: it is not damaged, and must not be discarded as
-/// if it were.
-pub fn decode(bytes: &[u8], salt: u32) -> Result<Option<Frame<'_>>, Malformed> {
-    let Some((first, body)) = intact(bytes, salt) else { return Ok(None) };
-    let mut parts = frame::each(body);
-    let previous = parts.next().ok_or(Malformed::BadLength)?.and_then(frame::decode)?;
-    let batches: Vec<_> = parts.collect::<Result<_, _>>()?;
-    first.checked_add(batches.len() as u64).ok_or(Malformed::BadMessage)?;
-    Ok(Some(Frame { first, previous, batches, len: (HEADER + body.len()).next_multiple_of(PAGE) }))
-}
-
-/// The number of the frame's first batch, and its body, if both checksums are right.
-fn intact(bytes: &[u8], salt: u32) -> Option<(u64, &[u8])> {
-    let (header, rest) = bytes.split_at_checked(HEADER)?;
-    if header[..4] != checksum(salt, &header[4..]) {
-        return None;
+    fn put(&self, out: &mut Vec<u8>, kind: Kind, bytes: &[u8]) {
+        let start = out.len();
+        out.extend(self.salt.marker());
+        out.extend([0; CHECKSUM]);
+        frame::put_with(out, |out| {
+            frame::put_value(out, &Label { first: self.first, kind });
+            out.extend_from_slice(bytes);
+        });
+        let (checksum, body) = out[start + MARKER..].split_at_mut(CHECKSUM);
+        checksum.copy_from_slice(&self.salt.checksum(self.offset + start as u64, body));
     }
-    let first = u64::from_le_bytes(*header[8..].first_chunk()?);
-    let len = u64::from_le_bytes(*header[16..].first_chunk()?);
-    let body = rest.get(..usize::try_from(len).ok()?)?;
-    (header[4..8] == checksum(salt, body)).then_some((first, body))
+}
+
+/// Splits a batch into its length-prefixed values, each with its prefix. Any bytes that are no such
+/// value make one last part, so every batch has at least one.
+fn parts(batch: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut unsplit = Some(batch);
+    std::iter::from_fn(move || {
+        let bytes = unsplit?;
+        let mut rest = bytes;
+        if !matches!(frame::take(&mut rest, usize::MAX), Ok(Some(_))) {
+            rest = &[];
+        }
+        unsplit = Some(rest).filter(|rest| !rest.is_empty());
+        Some(&bytes[..bytes.len() - rest.len()])
+    })
+}
+
+/// The intact records of a file, in order. A record that passes its checksum and still cannot be
+/// read is an error: it is not damaged, and must not be discarded as if it were.
+pub fn records(file: &[u8], salt: Salt) -> impl Iterator<Item = Result<Record<'_>, Malformed>> {
+    let (markers, mut offset) = (memchr::memmem::Finder::new(&salt.marker()).into_owned(), 0);
+    std::iter::from_fn(move || {
+        loop {
+            offset += markers.find(&file[offset..])?;
+            let Some((body, end)) = intact(file, offset, salt) else {
+                offset += 1;
+                continue;
+            };
+            offset = end;
+            return Some(decode(body));
+        }
+    })
+}
+
+/// The body of the record at `offset` and the offset of its end, if its checksum is right.
+fn intact(file: &[u8], offset: usize, salt: Salt) -> Option<(&[u8], usize)> {
+    let (checksum, covered) = file[offset + MARKER..].split_first_chunk::<CHECKSUM>()?;
+    let mut rest = covered;
+    let body = frame::take(&mut rest, usize::MAX).ok()??;
+    let covered = &covered[..covered.len() - rest.len()];
+    (*checksum == salt.checksum(offset as u64, covered)).then_some((body, file.len() - rest.len()))
+}
+
+fn decode(mut bytes: &[u8]) -> Result<Record<'_>, Malformed> {
+    let label: Label = frame::take_value(&mut bytes)?;
+    // The log must have numbers left for the frame's batches, and for the one after them.
+    label.first.checked_add(1 << u32::BITS).ok_or(Malformed::BadMessage)?;
+    Ok(Record { label, bytes })
 }
 
 #[cfg(test)]
@@ -94,16 +163,16 @@ mod tests {
     #[test]
     fn layouts_are_as_recorded() {
         ironfield_layout_test::check("log-frames", |layouts| {
-            layouts.add::<Option<Summary>>("summary of the frame before");
+            layouts.add::<Label>("label of a record");
         });
     }
 
     #[test]
-    fn an_intact_frame_that_cannot_be_read_is_not_taken_for_damage() {
-        let mut bytes = Vec::new();
-        encode(&mut bytes, 7, u64::MAX, None, &[b"a batch with no number left for it"]);
-        assert!(decode(&bytes, 7).is_err());
-        bytes[HEADER] ^= 1;
-        assert!(matches!(decode(&bytes, 7), Ok(None)));
+    fn an_intact_record_that_cannot_be_read_is_not_taken_for_damage() {
+        let (mut bytes, salt, batches) = (Vec::new(), Salt(7 << 40), &[] as &[&[u8]]);
+        Frame { salt, offset: 0, first: u64::MAX, previous: None, batches }.encode(&mut bytes);
+        assert!(matches!(records(&bytes, salt).next(), Some(Err(_))));
+        bytes[MARKER] ^= 1;
+        assert!(records(&bytes, salt).next().is_none());
     }
 }

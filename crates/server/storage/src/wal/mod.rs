@@ -1,8 +1,11 @@
-//! The write-ahead log: numbered batches of opaque bytes, one log and one sync for all groups.
+//! The write-ahead log: numbered batches, with one log and one sync for all groups.
 //!
-//! The batches of one sync form one checksummed *frame*, and no frame is begun before the last is
-//! on the disk. So only the newest frame can be torn, and the numbers tell the two kinds of loss
-//! apart: a torn frame's numbers are used again, while damage leaves a hole in them.
+//! A batch is a run of length-prefixed values. Each is stored as a *record* with a checksum of its
+//! own, so damage costs only the records that it touches.
+//!
+//! The batches of one sync form one *frame*, and no frame is begun before the last is on the disk.
+//! So only the newest frame can be torn, and the numbers tell the two kinds of loss apart: a torn
+//! frame's numbers are used again, while damage leaves a hole in them.
 //!
 //! Each frame carries the writer's summary of the frame before it, so that the reader can say what
 //! a damaged frame held. The newest frame has no successor, so a *receipt* is written behind it

@@ -4,7 +4,7 @@
 //! blocks costs about half as much (journal/write-ahead-log.md).
 
 use super::files::{self, FileName};
-use super::frame::{self, Summary};
+use super::frame::{self, Frame, Salt, Summary};
 use crate::disk::{self, Disk, DiskFile};
 use std::collections::VecDeque;
 use std::io;
@@ -35,8 +35,8 @@ pub struct Wal {
     /// nothing is ever written behind a frame that may be torn.
     tail: Option<Tail>,
     next: u64,
-    /// The summary of the newest frame, with the number of that frame's first batch.
-    summary: Option<(u64, Vec<u8>)>,
+    /// The summary of the newest frame.
+    summary: Option<Summary>,
     file_bytes: u64,
     buffer: Vec<u8>,
 }
@@ -44,7 +44,7 @@ pub struct Wal {
 /// The newest file, and how much of it is used.
 struct Tail {
     file: DiskFile,
-    salt: u32,
+    salt: Salt,
     len: u64,
     /// The file's size, which is more than `len` if it is recycled or padded.
     size: u64,
@@ -81,7 +81,8 @@ impl Wal {
         self.append_with_summary(batches, None)
     }
 
-    /// Saves `batches` with one sync. If they are ever damaged, `summary` is read in their place.
+    /// Saves `batches` with one sync. If they are ever damaged, `summary` is read after what is
+    /// left of them.
     ///
     /// After an error none of them counts as saved, though they may yet be found at the next start.
     /// The next call must therefore begin with the same batches. It writes to a fresh file, since
@@ -93,7 +94,7 @@ impl Wal {
     ) -> io::Result<()> {
         let tail = self.tail.take().filter(|tail| tail.len < self.file_bytes);
         let mut tail = tail.map_or_else(|| self.begin_file(), Ok)?;
-        self.encode(tail.salt, batches);
+        self.encode(&tail, batches);
         let end = tail.len + self.buffer.len() as u64;
         if end + frame::PAGE as u64 > tail.size {
             let padding = (end / 4).min(PADDING_MAX).min(self.file_bytes.saturating_sub(end));
@@ -104,7 +105,7 @@ impl Wal {
         tail.file.write_at(&self.buffer, tail.len)?;
         tail.file.sync()?;
         let is_new_file = std::mem::replace(&mut tail.len, end) == 0;
-        self.summary = summary.map(|summary| (self.next, summary.to_vec()));
+        self.summary = summary.map(|bytes| Summary { first: self.next, bytes: bytes.to_vec() });
         self.next += batches.len() as u64;
         // The batches are saved even if the receipt cannot be written. The next frame then goes to
         // a new file.
@@ -112,15 +113,15 @@ impl Wal {
         Ok(())
     }
 
-    fn encode(&mut self, salt: u32, batches: &[impl AsRef<[u8]>]) {
-        let previous = self.summary.as_ref().map(|(first, bytes)| Summary { first: *first, bytes });
-        frame::encode(&mut self.buffer, salt, self.next, previous, batches);
+    fn encode(&mut self, tail: &Tail, batches: &[impl AsRef<[u8]>]) {
+        let (salt, offset, previous) = (tail.salt, tail.len, self.summary.as_ref());
+        Frame { salt, offset, first: self.next, previous, batches }.encode(&mut self.buffer);
     }
 
     /// Writes the receipt: evidence that the newest frame was whole, so that later damage to it is
     /// not taken for a torn write.
     fn write_receipt(&mut self, tail: &Tail, is_new_file: bool) -> io::Result<()> {
-        self.encode(tail.salt, &[] as &[&[u8]]);
+        self.encode(tail, &[] as &[&[u8]]);
         tail.file.write_at(&self.buffer, tail.len)?;
         if is_new_file {
             files::save_ceiling(&self.disk, &self.dir, self.next)?;
@@ -131,7 +132,7 @@ impl Wal {
     fn begin_file(&mut self) -> io::Result<Tail> {
         let last = self.files.back().copied();
         let serial = last.map_or(0, |last| last.serial + 1);
-        let name = FileName { serial, first: self.next, salt: disk::random()? };
+        let name = FileName { serial, first: self.next, salt: Salt(disk::random()?) };
         let path = name.path(&self.dir);
         if let Some(last) = last.filter(|last| last.first == self.next) {
             // Nothing in the last file was saved. Using it again keeps a long failure from piling
