@@ -78,6 +78,24 @@ anyway would seem to catch everything.
 
 `bugs.toml` names the tests for the others.
 
+## The second review's survivors
+
+A second independent review planted new bugs, and six passed every test. One was in goodbyes. The other five
+were each in a guard that nothing else backs up, and each now has a test that fails with the bug in place.
+
+| Bug | What now catches it, and its siblings |
+|---|---|
+| A revoked pass gives an outcome | The old pass sends every kind of action while a substitute holds the seat. |
+| An archived file is never synced | The archive's tests share the store's power cut, which trusts only system calls. |
+| A challenge ignores the address | An echo from another address moves nothing. Every input of every token is varied too. |
+| Every host admits alone | A full cell may admit only after an answer slow enough for the coordinator to have timed out. |
+| The TypeScript SDK resends no report | Reports and outcomes must be sent on each new connection. The Rust SDK's outcome is checked too. |
+
+Two more tests did not do what their names say. The leader behind a slow network lost an election and never
+handed over, so its network now slows by degrees and elections are counted. The replayed connection now
+checks that no challenge is drawn. `Tally::get` fails on a key that nothing recorded. All the bugs in Rust
+are in `crates/testing/sim/planted/bugs.toml`.
+
 ## `cargo mutants`
 
     cargo mutants -p ironfield-server-storage

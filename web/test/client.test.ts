@@ -45,6 +45,26 @@ test("a new edge is asked for the next turn, and gets what was not saved, in ord
   assert.equal(client.playedTurns, 3);
 });
 
+test("a report or outcome that may have died with its connection is sent on every new one", (t) => {
+  const { client, log, newest, play, wait } = scripted(t);
+  let edge = newest().open().welcome().turns(log.add());
+  play();
+  const outcome = Uint8Array.of(7);
+  client.finishWith(outcome);
+  const owed = framed({ kind: "report", turn: 0, hash: 1n }, { kind: "outcome", outcome });
+  for (let failovers = 0; failovers < 3; failovers++) {
+    for (let beats = 0; beats < 8; beats++) {
+      wait(100);
+      edge.alive();
+    }
+    const heard = edge.heard();
+    for (const frame of owed) assert.ok(heard.includes(frame), `after ${failovers} failovers`);
+    edge.reset();
+    wait(100);
+    edge = newest().open().welcome({ head: 1 });
+  }
+});
+
 test("silence starts a race of the other edges, and a false alarm costs no turn", (t) => {
   const { client, dialed, log, newest, play, wait } = scripted(t);
   const first = newest().open().welcome();

@@ -60,7 +60,7 @@ fn main() -> ExitCode {
     });
     let (total, failed) = (total.into_inner().expect("no worker panics"), failed.into_inner());
     print!("{total}");
-    println!("{} passed and {failed} failed in {:.0?}", total.get("seeds"), began.elapsed());
+    println!("{} passed and {failed} failed in {:.0?}", total.runs(), began.elapsed());
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 

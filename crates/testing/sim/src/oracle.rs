@@ -20,7 +20,7 @@ pub use raft::Checked;
 use crate::bot::Behaviour;
 use crate::host::frames;
 use crate::scenario::FaultMode;
-use crate::tally::Tally;
+use crate::tally::{LOSS_REPORTED, Tally};
 use archive::Archived;
 use disks::Disks;
 use ironfield_core_host::{Host, Stats, inspect};
@@ -42,9 +42,6 @@ impl fmt::Display for Violation {
         write!(f, "{}: {}", self.promise, self.what)
     }
 }
-
-/// The tally's key for runs in which every copy of something was destroyed, and the cell said so.
-pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
 
 type Verdict = Result<(), Violation>;
 

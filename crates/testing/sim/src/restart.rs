@@ -12,6 +12,7 @@ use crate::machine::{Machine, node};
 use crate::net::MachineState;
 use crate::scenario::{FaultMode, Scenario};
 use crate::sim::Sim;
+use crate::tally;
 use fastrand::Rng;
 use ironfield_core_host::Call;
 use ironfield_protocol::Time;
@@ -128,7 +129,7 @@ impl Sim<'_> {
                     // The runbook has a host stopped before its loss is accepted.
                     self.machines[at].stop(MachineState::Off, &mut self.world);
                     self.machines[at].gone = true;
-                    self.world.oracle.tally.add("calls for an operator", 1);
+                    self.world.oracle.tally.add(tally::CALLS_FOR_AN_OPERATOR, 1);
                     self.accept_loss(at);
                 }
             }

@@ -4,6 +4,27 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+pub const CALLS_FOR_AN_OPERATOR: &str = "calls for an operator";
+pub const OLD_BUILDS_REFUSED: &str = "old builds refused";
+pub const FORMATS_ACTIVATED: &str = "formats activated";
+pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
+pub const LATE_IN_A_DRAIN: &str = "ms late at most, in a drain";
+pub const LATE_WITH_NO_FAULT: &str = "ms late at most, with no fault";
+pub const LATE_IN_A_FAILOVER: &str = "ms late at most, in a failover";
+pub const LATE_IN_A_RETURN: &str = "ms late at most, in a failover and a return";
+
+/// The keys that are recorded only when something unusual happens, and so are zero if they are missing.
+const ZERO_UNLESS_RECORDED: [&str; 8] = [
+    CALLS_FOR_AN_OPERATOR,
+    OLD_BUILDS_REFUSED,
+    FORMATS_ACTIVATED,
+    LOSS_REPORTED,
+    LATE_IN_A_DRAIN,
+    LATE_WITH_NO_FAULT,
+    LATE_IN_A_FAILOVER,
+    LATE_IN_A_RETURN,
+];
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     counts: BTreeMap<&'static str, u64>,
@@ -20,8 +41,19 @@ impl Tally {
         *peak = value.max(*peak);
     }
 
+    /// Panics if the key is unknown, so that renaming one cannot silence a test's upper bound.
+    #[track_caller]
     pub fn get(&self, what: &str) -> u64 {
-        self.counts.get(what).or(self.peaks.get(what)).copied().unwrap_or(0)
+        match self.counts.get(what).or(self.peaks.get(what)) {
+            Some(&value) => value,
+            None if ZERO_UNLESS_RECORDED.contains(&what) => 0,
+            None => panic!("nothing was recorded as \"{what}\":\n{self}"),
+        }
+    }
+
+    /// The number of runs that were added up in this tally.
+    pub fn runs(&self) -> u64 {
+        self.counts.get("seeds").copied().unwrap_or(0)
     }
 
     pub fn merge(&mut self, other: &Tally) {
@@ -36,5 +68,14 @@ impl fmt::Display for Tally {
             .iter()
             .chain(&self.peaks)
             .try_for_each(|(what, n)| writeln!(f, "{n:>12} {what}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[should_panic = "nothing was recorded"]
+    fn an_unknown_key_is_not_zero() {
+        super::Tally::default().get("electons");
     }
 }

@@ -11,6 +11,7 @@ use crate::net::{MACHINES_MAX, MachineState};
 use crate::oracle::Oracle;
 use crate::scenario::{FaultMode, Scenario};
 use crate::sim::Sim;
+use crate::tally;
 use fastrand::Rng;
 use ironfield_protocol::format::{Format, Unreadable};
 
@@ -88,7 +89,7 @@ impl Builds {
         if format > self.in_use {
             let is_due = self.adopted[..hosts].iter().all(|&it| it >= format);
             oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
-            oracle.tally.add("formats activated", 1);
+            oracle.tally.add(tally::FORMATS_ACTIVATED, 1);
             self.in_use = format;
         }
     }
@@ -117,7 +118,7 @@ impl Sim<'_> {
             let is_running = self.world.net.machine_state[index] == MachineState::Running;
             if is_running && let Some(why) = machine.host.as_ref().and_then(|host| host.halted()) {
                 self.world.builds.on_halted(index, why, &mut self.world.oracle);
-                self.world.oracle.tally.add("old builds refused", 1);
+                self.world.oracle.tally.add(tally::OLD_BUILDS_REFUSED, 1);
                 self.world.operator.disturbed_at = self.world.events.now;
                 machine.stop(MachineState::NoProcess, &mut self.world);
                 machine.start(&mut self.world);

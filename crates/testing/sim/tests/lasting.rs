@@ -8,6 +8,21 @@ use std::time::Duration;
 
 #[test]
 fn a_leader_behind_a_slow_network_hands_its_matches_over() {
+    for slowest in [240, 300, 360] {
+        let tally = sweep(3, 2, |cell, _| {
+            cell.matches = vec![duel(1), duel(20)];
+            cell.edges = vec![3];
+            // The network slows down by degrees, since a sudden delay looks like a dead leader.
+            let lags = (1..=slowest / 30).map(|step| (4000 + 500 * step, ms(30 * step)));
+            let slow = |(at, lag)| lasting(at, Fault::SlowLink(lag), FOUNDER);
+            cell.faults = lags.map(slow).collect();
+        });
+        assert!(tally.get("handovers") >= 2 && tally.get("elections") == 0, "{tally}");
+    }
+}
+
+#[test]
+fn a_cell_gets_well_around_a_leader_whose_network_turns_slow_at_once() {
     cov_mark::check!(host_found_its_network_slow);
     sweep(3, 6, |cell, step| {
         cell.matches = vec![duel(1), duel(20)];

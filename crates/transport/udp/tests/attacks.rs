@@ -58,6 +58,9 @@ fn a_recorded_connection_cannot_be_replayed_into_itself_or_anew() {
     assert_eq!(live.next_event(), Some(Event::Opened(Handle(0))));
     assert_eq!(live.readable(Handle(0)), b"a secret ticket");
 
+    // A packet that was accepted again would draw a challenge to the address that it came from.
+    assert_eq!(ask(&mut live, NOW, address(6, 6), recording.last().unwrap()), []);
+
     for (mut server, connections) in [(live, 1), (server(1), 0)] {
         for from in [home, address(6, 6)] {
             recording
@@ -106,6 +109,23 @@ fn a_victim_is_never_sent_more_than_was_sent_in_its_name() {
     }
     assert!(answered > 320);
     assert_eq!(server.address(Handle(0)), address(1, 1));
+}
+
+#[test]
+fn a_challenge_proves_only_the_address_that_it_was_sent_to() {
+    let (home, spare) = (address(1, 1), address(1, 2));
+    // One victim shares the attacker's port, and another its IP address.
+    for claimed in [spare, address(9, 2), address(1, 9)] {
+        let (mut client, mut server) = (client(NOW), server(1));
+        converse(&mut client, &mut server, home);
+        client.moved();
+        let probe = from_client(&mut client).pop().unwrap();
+        for (_, challenge) in ask(&mut server, NOW, spare, &probe) {
+            client.receive(NOW, &challenge);
+        }
+        from_client(&mut client).iter().for_each(|echo| server.receive(NOW, claimed, echo));
+        assert_eq!(server.address(Handle(0)), if claimed == spare { spare } else { home });
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a leader does about a revoked pass, whatever an edge that has not heard of it sends.
 
 use crate::cell::Cell;
-use ironfield_core_host::{Call, CallId, Input, Order};
+use ironfield_core_host::{Call, CallId, Input, Order, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
@@ -46,6 +46,66 @@ fn playing() -> (Cell, MatchId, [NodeId; 3]) {
 
 #[test]
 fn no_leader_takes_anything_from_a_revoked_pass_or_from_its_standby() {
+    takes_no_input_and_gives_no_seat();
+    takes_nothing_in_the_substitutes_name(false);
+    takes_nothing_in_the_substitutes_name(true);
+}
+
+/// The old pass says all that a client can, while a substitute holds its seat through another feed.
+fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
+    let (mut cell, room, [mut leader, successor, _]) = playing();
+    cell.call(leader, reissue(room)).unwrap();
+    if after_a_failover {
+        cell.stop(std::mem::replace(&mut leader, successor));
+        cell.run_ms(2000);
+        open(&mut cell, leader, room);
+    }
+    let (feed, rival) = (FeedId(1001), Seat(1));
+    cell.tell(leader, &ToHost::Open { feed, match_id: room, from: None, urgency: Urgency::Player });
+    for (seat, generation) in [(SEAT, PassGeneration(1)), (rival, PassGeneration(0))] {
+        cell.tell(leader, &ToHost::Attach { feed, seat, conn: 7, epoch: None, generation });
+    }
+    let status = |cell: &mut Cell| {
+        cell.run_ms(3000);
+        let Ok(Reply::Status(mut status)) = cell.call(leader, Call::Inspect(room)) else {
+            panic!()
+        };
+        // Leave out what moves on with time, and with the honest reports.
+        status.room.turns = 0;
+        status.room.seats.iter_mut().for_each(|it| (it.lagging, it.reported_turn) = (false, None));
+        status
+    };
+    let before = status(&mut cell);
+    let due_turn = |cell: &Cell| (cell.turns.len() as u32 - 1) / 10 * 10;
+    let report =
+        |cell: &Cell, hash: u64| Action::Report { turn: due_turn(cell), hash: hash.into() };
+    let act = |feed, seat, action| ToHost::Act { feed, seat, action };
+
+    let forged = [report(&cell, 666), Action::WantPause(true), Action::Finish, Action::Leave];
+    for action in forged {
+        cell.tell(leader, &attach(0));
+        cell.tell(leader, &act(FEED, SEAT, action));
+        let generation = PassGeneration(0);
+        cell.tell(leader, &ToHost::Forward { feed: FEED, seat: SEAT, generation, action });
+    }
+    cell.tell(leader, &ToHost::Outcome { feed: FEED, seat: SEAT, outcome: b"forged" });
+    cell.tell(leader, &ToHost::Detach { feed: FEED, seat: SEAT, conn: 7 });
+    for seat in [SEAT, rival] {
+        cell.tell(leader, &act(feed, seat, report(&cell, 1)));
+    }
+    assert_eq!(status(&mut cell), before);
+
+    // The same report and outcome do count when the substitute sends them.
+    for (seat, hash) in [(SEAT, 666), (rival, 1)] {
+        cell.tell(leader, &act(feed, seat, report(&cell, hash)));
+    }
+    cell.tell(leader, &ToHost::Outcome { feed, seat: SEAT, outcome: b"honest" });
+    let after = status(&mut cell);
+    assert_eq!(after.room.divergences.len(), 1);
+    assert_eq!(after.result.unwrap().seats[0].outcome.as_ref().unwrap().0, b"honest");
+}
+
+fn takes_no_input_and_gives_no_seat() {
     let (mut cell, room, [leader, successor, _]) = playing();
     cell.call(leader, reissue(room)).unwrap();
     let try_the_old_pass = |cell: &mut Cell, host| {

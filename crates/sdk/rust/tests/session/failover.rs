@@ -1,6 +1,6 @@
 use crate::rig::{Rig, SEAT, SILENCE_MS, edge, pass};
 use ironfield_client::{Failure, Notice, Trace};
-use ironfield_protocol::client::{Action, CloseReason, ServerMessage, Start};
+use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::turn::Event;
 
 #[test]
@@ -22,6 +22,18 @@ fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
     assert_eq!(rig.conns[1].input_seqs(), seqs[1..]);
     assert_eq!(rig.conns[1].reported_turns(), [70, 80, 90, 100]);
     assert!(rig.conns[1].actions().ends_with(&[Action::Ready, Action::WantPause(true)]));
+}
+
+#[test]
+fn an_outcome_that_may_have_died_with_its_connection_is_sent_again() {
+    let mut rig = Rig::playing(5);
+    rig.session.finish_with(rig.now, b"won").unwrap();
+    rig.wait(600);
+    rig.welcome(1);
+    for conn in &rig.conns[..2] {
+        assert!(conn.messages().contains(&ClientMessage::Outcome(b"won")));
+        assert!(conn.actions().contains(&Action::Finish));
+    }
 }
 
 #[test]

@@ -6,16 +6,23 @@ use crate::player::play;
 use ironfield_protocol::api::Passes;
 use ironfield_protocol::api::ProblemCode::Overloaded;
 use serde_json::json;
+use std::time::{Duration, Instant};
 
 fn await_metric(lab: &Lab, hosts: &[u32], name: &str, total: u32) {
     let sum = || hosts.iter().map(|&host| lab.metric(host, name)).sum::<Option<f64>>();
     until(&format!("{name} is {total}"), || (sum() == Some(total.into())).then_some(()));
 }
 
-/// A host that is not the coordinator decides alone if this machine stalls for 250 ms. That admits
-/// one request and changes no other host's count, so the request is simply made again.
+/// Makes a request that a full cell must refuse. A host decides alone if the coordinator takes
+/// 250 ms, as it may on a busy machine, so only an answer that was that slow may admit it.
 fn first_refusal(request: impl Fn() -> Answer) -> Answer {
-    until("it is refused", || Some(request()).filter(|answer| answer.status >= 300))
+    const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
+    until("it is refused", || {
+        let (began, answer) = (Instant::now(), request());
+        let is_refused = answer.status >= 300;
+        assert!(is_refused || began.elapsed() >= COORDINATOR_TIMEOUT, "a full cell admitted more");
+        is_refused.then_some(answer)
+    })
 }
 
 #[test]
@@ -45,6 +52,13 @@ fn a_full_cell_refuses_more_and_still_seats_every_player_when_a_host_dies() {
     let one_more = |lab: &Lab, host| lab.api(host).post("/v1/matches", eight.clone());
     one_more(&lab, 1).assert_refused(503, Overloaded, "no room for a match of 8 seats");
     assert_eq!(lab.metric(1, r#"ironfield_admission_refusals_total{kind="match"}"#), Some(1.0));
+    for host in [2, 3] {
+        first_refusal(|| one_more(&lab, host)).assert_refused(
+            503,
+            Overloaded,
+            "no room for a match",
+        );
+    }
     assert_eq!(create(&lab, 2, 0).status.id, id, "a retry needs no room");
     lab.api(2).post(&format!("/v1/matches/{id}/passes"), json!({ "seat": 0 })).bytes();
 

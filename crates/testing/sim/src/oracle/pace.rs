@@ -5,7 +5,7 @@
 use super::{Verdict, require};
 use crate::event_queue::ms;
 use crate::scenario::FaultMode;
-use crate::tally::Tally;
+use crate::tally::{self, Tally};
 use ironfield_protocol::Time;
 use std::time::Duration;
 
@@ -81,12 +81,10 @@ impl Pace {
         }
         let near = || self.disruptions_near(from, to);
         let (promise, limit, peak) = match near().filter(|(_, planned)| !planned).count() as u32 {
-            0 if near().count() > 0 => ("drain", HANDOVER, "ms late at most, in a drain"),
-            0 => ("P10", QUIET, "ms late at most, with no fault"),
-            1 => ("P8", FAILOVER, "ms late at most, in a failover"),
-            disruptions => {
-                ("P8", FAILOVER * disruptions, "ms late at most, in a failover and a return")
-            }
+            0 if near().count() > 0 => ("drain", HANDOVER, tally::LATE_IN_A_DRAIN),
+            0 => ("P10", QUIET, tally::LATE_WITH_NO_FAULT),
+            1 => ("P8", FAILOVER, tally::LATE_IN_A_FAILOVER),
+            disruptions => ("P8", FAILOVER * disruptions, tally::LATE_IN_A_RETURN),
         };
         tally.peak(peak, late.as_millis() as u64);
         require(promise, late <= limit, || format!("a steady player's turn was {late:?} late"))

@@ -64,3 +64,40 @@ impl Tokens {
         wire::prefix(&self.for_address(1, to, moves, &id))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn a_token_depends_on_everything_that_it_vouches_for() {
+        let [tokens, restarted, other_node] =
+            [1, 1, 2].map(|it| Tokens::new(&[7; 32], it).unwrap());
+        let [home, other_ip, other_port] =
+            ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.1:2"].map(|it| it.parse().unwrap());
+        let (id, request) = ([1; _], &[1; _]);
+        let challenges = [
+            tokens.challenge(id, home, 0),
+            tokens.challenge([2; _], home, 0),
+            tokens.challenge(id, other_ip, 0),
+            tokens.challenge(id, other_port, 0),
+            tokens.challenge(id, home, 1),
+            restarted.challenge(id, home, 0),
+        ];
+        assert_eq!(BTreeSet::from(challenges).len(), challenges.len());
+
+        let cookie = tokens.cookie(Time::ZERO, home, request);
+        let accepts = |tokens: &Tokens, periods, from, request| {
+            tokens.is_cookie(Time::from_nanos(periods * COOKIE_PERIOD_NANOS), from, request, cookie)
+        };
+        assert!(accepts(&tokens, 1, home, request) && !accepts(&tokens, 2, home, request));
+        assert!(
+            !accepts(&tokens, 0, other_ip, request) && !accepts(&tokens, 0, other_port, request)
+        );
+        assert!(!accepts(&tokens, 0, home, &[2; _]) && !accepts(&restarted, 0, home, request));
+
+        assert_eq!(tokens.reset(id), restarted.reset(id));
+        assert!(![other_node.reset(id), tokens.reset([2; _])].contains(&tokens.reset(id)));
+    }
+}
