@@ -25,12 +25,13 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 
 | Entry | The decision |
 |---|---|
-| [write-ahead-log](write-ahead-log.md) | One checksummed frame for each sync, so that a lost write is noticed. |
+| [write-ahead-log](write-ahead-log.md) | One frame for each sync and one checksum for each record, so that a loss is noticed and stays small. |
 | [recovery](recovery.md) | A restarted replica asks its peers before it trusts its disk. |
 | [safe-restart](safe-restart.md) | A proof kept in memory lets a host restart beside a dead one. |
 | [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
 | [formats](formats.md) | One format number versions all that servers store and send. |
 | [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
+| [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
 | [archive-repair](archive-repair.md) | Archive folders compare their contents and repair each other. |
 | [streaming-replays](streaming-replays.md) | Replays move through temporary files, in bounded memory. |
 

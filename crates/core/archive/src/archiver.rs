@@ -21,11 +21,20 @@ pub struct WriteId {
     pub host: NodeId,
 }
 
-/// What an object holds. `R` is the driver's handle to a replay file, which is never looked into.
+/// What an object holds. `R` is the driver's handle to a file, which is never looked into.
 #[derive(Clone, Debug)]
 pub enum Content<R> {
-    Replay(R),
+    File(R),
     Json(Bytes),
+}
+
+/// An ended match that is to be archived.
+pub struct Ended<R> {
+    pub status: MatchStatus,
+    /// The file of that status, if some host has stored it already. New copies must equal it.
+    pub status_file: Option<R>,
+    /// A match has no replay if some of its turns are lost.
+    pub replay: Option<R>,
 }
 
 #[derive(Debug)]
@@ -40,15 +49,16 @@ pub enum Effect<R> {
 }
 
 /// Why an object is being stored, which decides what follows it.
-enum Purpose {
-    Replay(Match),
-    Status(Match),
+enum Purpose<R> {
+    Replay(Match<R>),
+    Status(Match<R>),
     Batch,
 }
 
-struct Match {
+struct Match<R> {
     request: RequestId,
     status: Box<MatchStatus>,
+    status_file: Option<R>,
     replicas: Vec<NodeId>,
 }
 
@@ -56,7 +66,7 @@ struct Object<R> {
     name: Name,
     content: Content<R>,
     copies: Copies,
-    purpose: Purpose,
+    purpose: Purpose<R>,
 }
 
 /// Stores one host's ended matches in the archive. Its driver limits the number of unfinished
@@ -92,15 +102,14 @@ impl<R: Clone> Archiver<R> {
         self.keepers = with_failure_domains(keepers);
     }
 
-    /// Begins to archive an ended match. Archiving a match twice is harmless. A match has no replay
-    /// if some of its turns are lost, and then only its status and its result are stored.
-    pub fn archive(&mut self, mut status: MatchStatus, replay: Option<R>) -> RequestId {
+    /// Begins to archive an ended match. Archiving it twice only repeats its result in the feed.
+    pub fn archive(&mut self, Ended { mut status, status_file, replay }: Ended<R>) -> RequestId {
         let (request, name) = (RequestId(self.new_id()), Name::Replay(status.id));
         let replicas = std::mem::take(&mut status.replicas);
         status.leader = None;
-        let ended = Match { request, status: Box::new(status), replicas };
+        let ended = Match { request, status: Box::new(status), status_file, replicas };
         match replay {
-            Some(replay) => self.store(name, Content::Replay(replay), Purpose::Replay(ended)),
+            Some(replay) => self.store(name, Content::File(replay), Purpose::Replay(ended)),
             None => self.store_status(ended),
         }
         request
@@ -143,7 +152,7 @@ impl<R: Clone> Archiver<R> {
         self.effects.pop_front()
     }
 
-    fn on_stored(&mut self, purpose: Purpose) {
+    fn on_stored(&mut self, purpose: Purpose<R>) {
         match purpose {
             Purpose::Replay(ended) => self.store_status(ended),
             Purpose::Status(Match { request, status, .. }) => {
@@ -155,9 +164,9 @@ impl<R: Clone> Archiver<R> {
         }
     }
 
-    fn store_status(&mut self, ended: Match) {
-        let (name, content) = (Name::Status(ended.status.id), json(&ended.status));
-        self.store(name, content, Purpose::Status(ended));
+    fn store_status(&mut self, mut ended: Match<R>) {
+        let content = ended.status_file.take().map_or_else(|| json(&ended.status), Content::File);
+        self.store(Name::Status(ended.status.id), content, Purpose::Status(ended));
     }
 
     fn announce(&mut self, request: RequestId, events: Vec<FeedEvent>) {
@@ -182,7 +191,7 @@ impl<R: Clone> Archiver<R> {
         self.effects.push_back(Effect::Finished { request, is_safe });
     }
 
-    fn store(&mut self, name: Name, content: Content<R>, purpose: Purpose) {
+    fn store(&mut self, name: Name, content: Content<R>, purpose: Purpose<R>) {
         // A match's copies go to the hosts of its replicas, so the archive is spread as evenly as
         // the replicas are.
         let preferred = match &purpose {

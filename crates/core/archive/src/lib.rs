@@ -17,7 +17,7 @@ mod copies;
 mod feed;
 mod name;
 
-pub use archiver::{Archiver, Content, Effect, RequestId, WriteId};
+pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId};
 pub use copies::{COPIES_WANTED, Keeper, Storage, with_failure_domains};
 pub use feed::Batch;
 pub use name::Name;

@@ -1,6 +1,8 @@
 //! The order of a match's writes, and what follows when some of them fail.
 
-use ironfield_core_archive::{Archiver, Batch, Content, Effect, Keeper, Name, RequestId, Storage};
+use ironfield_core_archive::{
+    Archiver, Batch, Content, Effect, Ended, Keeper, Name, RequestId, Storage,
+};
 use ironfield_protocol::api::{FeedEvent, MatchStatus, Phase, RoomStatus};
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, SeatSet};
@@ -38,6 +40,10 @@ fn status(id: u8) -> MatchStatus {
         turns_lost: false,
         room,
     }
+}
+
+fn ended(id: u8, replay: Option<()>) -> Ended<()> {
+    Ended { status: status(id), status_file: None, replay }
 }
 
 fn batch(number: u64) -> Name {
@@ -80,7 +86,7 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
 #[test]
 fn the_replay_and_the_status_go_to_the_replicas_hosts_before_the_result_is_announced() {
     let (mut archiver, id) = (archiver(), status(1).id);
-    let request = archiver.archive(status(1), Some(()));
+    let request = archiver.archive(ended(1, Some(())));
     let outcome = run(&mut archiver, |_, _| false);
     let to = |name, hosts: [u32; 3]| hosts.map(|host| (name, host));
     let expected =
@@ -94,7 +100,7 @@ fn a_match_is_not_safe_if_any_of_its_objects_has_only_one_copy() {
     let id = status(1).id;
     for unlucky in [Name::Replay(id), Name::Status(id), batch(0)] {
         let mut archiver = archiver();
-        let request = archiver.archive(status(1), Some(()));
+        let request = archiver.archive(ended(1, Some(())));
         let outcome = run(&mut archiver, |name, host| name == unlucky && host != 1);
         assert_eq!(outcome.verdicts, [(request, false)]);
         assert_eq!(outcome.writes.last().unwrap().0, unlucky, "a later object was begun");
@@ -105,7 +111,7 @@ fn a_match_is_not_safe_if_any_of_its_objects_has_only_one_copy() {
 fn a_failed_batch_leaves_a_hole_that_the_next_one_names() {
     let (mut archiver, mut batches) = (archiver(), Vec::new());
     for (number, id) in (0..).zip([1, 2, 2, 3]) {
-        archiver.archive(status(id), None);
+        archiver.archive(ended(id, None));
         let outcome = run(&mut archiver, |name, _| name == batch(1));
         assert_eq!(outcome.writes.last().unwrap().0, batch(number));
         batches.extend(outcome.batches);
@@ -123,7 +129,7 @@ fn requests_that_wait_share_a_batch_and_a_divergence_is_announced_once() {
     assert_eq!(outcome.verdicts, requests.map(|request| (request, true)));
 
     let again = archiver.announce_divergences(&[status(1)]);
-    let ended = archiver.archive(status(1), None);
+    let ended = archiver.archive(ended(1, None));
     let outcome = run(&mut archiver, |_, _| false);
     assert_eq!(outcome.batches, [(Some(1), "R".into())]);
     assert_eq!(outcome.verdicts, [(again, true), (ended, true)]);
@@ -132,7 +138,7 @@ fn requests_that_wait_share_a_batch_and_a_divergence_is_announced_once() {
 #[test]
 fn one_matchs_failure_does_not_touch_another_that_is_in_hand() {
     let mut archiver = archiver();
-    let [unlucky, lucky] = [1, 2].map(|id| archiver.archive(status(id), Some(())));
+    let [unlucky, lucky] = [1, 2].map(|id| archiver.archive(ended(id, Some(()))));
     assert_ne!(unlucky, lucky);
     let outcome = run(&mut archiver, |name, _| name == Name::Replay(status(1).id));
     assert_eq!(outcome.verdicts, [(unlucky, false), (lucky, true)]);

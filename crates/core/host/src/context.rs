@@ -6,7 +6,7 @@ use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
 use crate::feeds::Feeds;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Config, Stats};
+use crate::interface::{Block, Config, Job, Stats};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
 use crate::schedule::cohorts::Cohorts;
@@ -124,6 +124,17 @@ impl Context {
         if self.now >= self.unsure_until && self.cell.has_slow_network(self.now) {
             cov_mark::hit!(host_found_its_network_slow);
             self.mark_degraded();
+        }
+    }
+
+    /// Asks whether the archive has a match, for the leader of `term`. It does nothing if too many
+    /// jobs for the archive are unfinished, so the caller must ask until it is answered.
+    pub fn ask_archive(&mut self, room: MatchId, term: u64) {
+        if self.pending.begin_archiving(room) {
+            let is_gone =
+                |&host: &NodeId| self.cell.is_lost(host) && self.cell.is_silent(self.now, host);
+            let lost_hosts = self.cell.others().filter(is_gone).collect();
+            self.out.job(Job::AskArchive { room, term, lost_hosts });
         }
     }
 

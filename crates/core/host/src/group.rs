@@ -1,6 +1,7 @@
 //! A replica that has finished recovery. It saves its group's entries, applies the committed ones,
 //! and may lead.
 
+mod archive_check;
 pub mod command;
 pub mod history;
 pub mod idempotency;
@@ -9,12 +10,14 @@ pub mod state;
 
 use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
 use crate::context::Context;
+use crate::group::archive_check::ArchiveCheck;
 use crate::group::command::Command;
 use crate::group::relays::{RelayRequest, Relays};
 use crate::group::state::{Outcome, SavedTurn, State, read_checkpoint};
+use crate::interface::InArchive;
 use crate::leader::state::{Leader, Leading};
 use crate::raft::consensus::Consensus;
-use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
+use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position, era_of};
 use crate::raft::members::Members;
 use crate::recovery::lost_majority;
 use crate::schedule::pace::Closings;
@@ -42,6 +45,8 @@ pub struct Group {
     /// The leader's state. It exists once this replica leads and has applied everything from
     /// earlier terms.
     leader: Option<Box<Leader>>,
+    /// It stands in for `leader` while a new era waits for the archive.
+    archive_check: Option<ArchiveCheck>,
     relays: Relays,
     /// When this replica won its recent elections, oldest first.
     elections_won: VecDeque<Time>,
@@ -73,6 +78,7 @@ impl Group {
             compaction: Compaction::default(),
             uncompacted_bytes: 0,
             leader: None,
+            archive_check: None,
             relays: Relays::default(),
             elections_won: VecDeque::new(),
         })
@@ -101,9 +107,22 @@ impl Group {
 
     /// Takes an edge's request to be sent a room's saved turns by this replica. See [`relays`].
     pub fn relay(&mut self, request: RelayRequest, room: MatchId, cx: &mut Context) {
-        if !lost_majority::is_unconfirmed(self.consensus.log()) {
+        if !lost_majority::is_unconfirmed(self.consensus.log()) && self.has_begun_era() {
             self.relays.grant(request, room, &self.state, cx);
         }
+    }
+
+    /// Takes the archive's answer to a question that was asked in this term.
+    pub fn on_archive_answer(&mut self, room: MatchId, answer: InArchive, cx: &mut Context) {
+        if let Some(check) = &mut self.archive_check {
+            check.on_answer(room, answer, &mut self.consensus, cx);
+        } else if let Some(mut leading) = self.leading(cx) {
+            leading.on_archive_answer(room, answer);
+        }
+    }
+
+    fn has_begun_era(&self) -> bool {
+        self.state.era() == era_of(self.consensus.term())
     }
 
     /// Does whatever is due: applies committed entries, compacts, runs Raft's timers and closes
@@ -123,6 +142,8 @@ impl Group {
         let uncompacted_bytes = self.uncompacted_bytes;
         if let Some(mut leading) = self.leading(cx) {
             leading.tick(uncompacted_bytes);
+        } else if let Some(check) = &mut self.archive_check {
+            check.tick(&mut self.consensus, &self.state, cx);
         }
         self.consensus.flush(cx);
     }
@@ -142,7 +163,11 @@ impl Group {
         if self.leader().is_some_and(|leader| Some(leader.term) != term) {
             self.resign(cx);
         }
-        if self.leader.is_none() && term.is_some_and(|term| self.has_applied_all_before(term)) {
+        let may_lead = term.is_some_and(|term| self.has_applied_all_before(term));
+        // Any other term begins without `may_lead`, so no check outlives its own.
+        let must_check = may_lead && !self.has_begun_era();
+        self.archive_check = must_check.then(|| self.archive_check.take().unwrap_or_default());
+        if self.leader.is_none() && may_lead && !must_check {
             if term != Some(self.applied.term) {
                 cov_mark::hit!(successor_led_before_its_first_entry_was_saved);
                 self.consensus.resume_probes();
@@ -259,6 +284,10 @@ impl Group {
             }),
             recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
             log_lost: false,
+            waits_for_archive: self
+                .archive_check
+                .as_ref()
+                .is_some_and(ArchiveCheck::has_been_held_up),
             turns_lost: rooms
                 .filter(|&id| cx.segments.loss(id) == Some(Loss::Unresolved))
                 .collect(),

@@ -151,12 +151,13 @@ pub enum Effect {
     /// it.
     CloseEdge(EdgeId),
     /// Append this batch to the write-ahead log and sync it, in order, retrying for as long as it
-    /// takes. `Input::Logged` reports that it is done.
+    /// takes. `Input::Logged` reports that it is done. A crash keeps all of a batch or none of it,
+    /// but later damage may take any of its records and leave the others.
     Log {
         batch: BatchNumber,
         bytes: Vec<u8>,
         /// How far this batch took each group. The driver stores the summary apart from `bytes`,
-        /// and passes it to `Restored::summary` if `bytes` are lost.
+        /// and passes it to `Restored::summary` if any of `bytes` are lost.
         summary: Vec<u8>,
     },
     /// Mark the data directory as needing this format, durably, before any later `Log` is written.
@@ -211,6 +212,19 @@ pub enum Job {
     CheckSnapshot { token: u64, header: SnapshotHeader, packed: Bytes },
     /// Put an ended match's replay in the archive. The same match may be asked for more than once.
     Archive(Box<Recording>),
+    /// Find out whether the archive has any of this match, and if so finish archiving it from what
+    /// is there. The folders of `lost_hosts` are gone for good, and need not answer.
+    AskArchive { room: MatchId, term: u64, lost_hosts: Vec<NodeId> },
+}
+
+/// Whether the archive has a match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InArchive {
+    /// It does, as safely as after [`Job::Archive`].
+    Yes,
+    /// Every place that could have the match was read, and has none of it.
+    No,
+    Unknown,
 }
 
 /// The result of a [`Job`].
@@ -246,6 +260,11 @@ pub enum Done {
     Archived {
         room: MatchId,
         ok: bool,
+    },
+    ArchiveAnswered {
+        room: MatchId,
+        term: u64,
+        answer: InArchive,
     },
 }
 

@@ -145,7 +145,7 @@ impl Pending {
             < if urgency == Urgency::Player { READS_MAX } else { READS_FOR_SPECTATORS_MAX }
     }
 
-    /// Notes that a match is being archived. Returns false if it already is, or if too many others
+    /// Notes that a match is being archived or looked for there. Returns false if it already is, or if too many others
     /// are.
     pub fn begin_archiving(&mut self, room: MatchId) -> bool {
         self.archiving.len() < ARCHIVING_MAX && self.archiving.insert(room)

@@ -9,7 +9,7 @@ use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{Phase, ProblemCode};
 use ironfield_protocol::replay::{Codec, stream};
 use ironfield_protocol::{MatchId, MatchResult};
-use ironfield_server_archive::{Blob, Name};
+use ironfield_server_archive::{Blob, Lookup, Name};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::time::{Duration, Instant};
@@ -82,7 +82,7 @@ impl Transfer for Download {
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         let name = Name::Replay(self.0);
-        if let Ok(Some(file)) = node.host()?.archive.store().get(name).await {
+        if let Ok(Lookup::Found(file)) = node.host()?.archive.store().get(name).await {
             return Ok(Some(file));
         }
         let deadline = Instant::now() + FAILOVER_TIMEOUT;

@@ -86,10 +86,10 @@ impl Archive {
     async fn copy(&self, cell: &impl Cell, (name, host): Missing, pacer: &Pacer) -> Result<()> {
         let Some(archived_unix_s) = self.live_date(name).await? else { return Ok(()) };
         // Another holder may have been quicker.
-        if cell.checksum_of(host, name).await?.is_some() {
+        if cell.checksum_of(host, name).await?.found().is_some() {
             return Ok(());
         }
-        let blob = self.store.get(name).await?.context("a file was damaged or deleted")?;
+        let blob = self.store.get(name).await?.found().context("a file was damaged or deleted")?;
         pacer.book(Duration::from_secs_f64(blob.size() as f64 / COPY_BYTES_PER_S)).await;
         cell.put(host, name, blob, archived_unix_s)
             .await

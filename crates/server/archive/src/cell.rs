@@ -1,6 +1,6 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
-use crate::{Blob, Checksum, Difference, Name, Probe, ProbeAnswer, Result, Summary};
+use crate::{Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Summary};
 use ironfield_core_archive::Keeper;
 use ironfield_protocol::NodeId;
 
@@ -27,9 +27,9 @@ pub trait Cell: Sync {
         &self,
         host: NodeId,
         name: Name,
-    ) -> impl Future<Output = Result<Option<Checksum>>> + Send;
+    ) -> impl Future<Output = Result<Lookup<Checksum>>> + Send;
 
-    /// [`Store::get`](crate::Store::get).
+    /// [`Store::get`](crate::Store::get), with `None` unless the host has an undamaged copy.
     fn get(&self, host: NodeId, name: Name) -> impl Future<Output = Result<Option<Blob>>> + Send;
 
     /// [`Store::put`](crate::Store::put).

@@ -7,6 +7,7 @@ use std::fs::{self, DirEntry, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
+use tempfile::NamedTempFile;
 
 #[derive(Clone)]
 pub struct Folder {
@@ -29,11 +30,31 @@ impl Folder {
         self.root.join(layout::path(self.cell, name))
     }
 
-    /// Replaces the object atomically and durably. Its modification time records when it was first
-    /// archived, so that neither a later copy nor this host's clock moves its expiry.
-    pub fn write(&self, name: Name, blob: &Blob, archived_unix_s: u64) -> io::Result<()> {
+    /// Stores a new object atomically and durably, and fails if its name is taken.
+    pub fn create(&self, name: Name, blob: &Blob, archived_unix_s: u64) -> io::Result<()> {
         let path = self.path(name);
-        let parent = path.parent().expect("an object is in a subfolder");
+        let draft = self.draft(blob, archived_unix_s)?;
+        create_durably(parent_of(&path))?;
+        draft.persist_noclobber(&path)?;
+        File::open(parent_of(&path))?.sync_all()
+    }
+
+    /// Replaces a damaged object atomically and durably.
+    pub fn replace(&self, name: Name, blob: &Blob, archived_unix_s: u64) -> io::Result<()> {
+        self.draft(blob, archived_unix_s)?.persist(self.path(name))?;
+        self.sync(name)
+    }
+
+    /// Makes sure that an object which is in the folder will outlast a power cut.
+    pub fn sync(&self, name: Name) -> io::Result<()> {
+        let path = self.path(name);
+        let mut upwards = path.ancestors().take_while(|path| path.starts_with(&self.root));
+        upwards.try_for_each(|path| File::open(path)?.sync_all())
+    }
+
+    /// Writes and syncs a file that has yet to be given its name. Its modification time records when
+    /// it was first archived, so that neither a later copy nor this host's clock moves its expiry.
+    fn draft(&self, blob: &Blob, archived_unix_s: u64) -> io::Result<NamedTempFile> {
         create_durably(&self.private)?;
         // As for any new file, the umask decides who may read it.
         let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
@@ -41,9 +62,7 @@ impl Folder {
         io::copy(&mut io::BufReader::with_capacity(1 << 16, blob.reader()), &mut file.as_file())?;
         file.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(archived_unix_s))?;
         file.as_file().sync_all()?;
-        create_durably(parent)?;
-        file.persist(&path)?;
-        File::open(parent)?.sync_all()
+        Ok(file)
     }
 
     pub fn read(&self, name: Name) -> io::Result<Option<Blob>> {
@@ -115,11 +134,16 @@ fn for_each_entry(
     Ok(())
 }
 
+fn parent_of(object: &Path) -> &Path {
+    object.parent().expect("an object is in a subfolder")
+}
+
 fn create_durably(directory: &Path) -> io::Result<()> {
     let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
     create_durably(parent)?;
     fs::create_dir_all(directory)?;
-    File::open(parent)?.sync_all()
+    // A directory that exists is taken for durable, so one that is not must not be left behind.
+    File::open(parent)?.sync_all().inspect_err(|_| drop(fs::remove_dir(directory)))
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -1,17 +1,18 @@
 //! Drives the [`Archiver`] core: carries out its writes, and passes its verdicts on.
 
+use crate::store::Conflict;
 use crate::{Archive, Blob, Cell, Name, Result, checksum};
 use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ironfield_core_archive::{Archiver, Content, Effect};
+use ironfield_core_archive::{Archiver, Content, Effect, Ended};
 use ironfield_protocol::NodeId;
 use ironfield_protocol::api::MatchStatus;
 use std::collections::BTreeMap;
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 enum Request {
-    Archive(Box<MatchStatus>, Option<Blob>),
+    Archive(Box<Ended<Blob>>),
     AnnounceDivergences(Vec<MatchStatus>),
 }
 
@@ -32,9 +33,9 @@ impl Default for Queue {
 }
 
 impl Archive {
-    /// Succeeds once losing any one machine can lose neither the replay nor the result.
-    pub async fn add_match(&self, status: MatchStatus, replay: Option<Blob>) -> Result<()> {
-        self.submit(Request::Archive(Box::new(status), replay)).await
+    /// Succeeds once the match's objects are safe.
+    pub(crate) async fn ingest(&self, ended: Ended<Blob>) -> Result<()> {
+        self.submit(Request::Archive(Box::new(ended))).await
     }
 
     /// Succeeds once the divergences of these matches are in the feed.
@@ -58,7 +59,7 @@ impl Archive {
                 Some((request, reply)) = submissions.recv() => {
                     core.set_keepers(cell.keepers());
                     let id = match request {
-                        Request::Archive(status, replay) => core.archive(*status, replay),
+                        Request::Archive(ended) => core.archive(*ended),
                         Request::AnnounceDivergences(all) => core.announce_divergences(&all),
                     };
                     replies.insert(id, reply);
@@ -95,16 +96,18 @@ impl Archive {
         content: Content<Blob>,
     ) -> Result<()> {
         let blob = match content {
-            Content::Replay(blob) => blob,
+            Content::File(blob) => blob,
             Content::Json(json) => checksum::with_checksum(&json),
         };
-        // A host that shares this folder has the object already.
-        if host != cell.me()
-            && let Some(theirs) = cell.checksum_of(host, name).await?
-            && checksum::verify(name, &blob).await == Some(theirs)
-        {
-            return Ok(());
+        let date = self.date_of_new_object()?;
+        if host != cell.me() {
+            return cell.put(host, name, blob, date).await;
         }
-        cell.put(host, name, blob, self.date_of_new_object()?).await
+        match self.store.put(name, blob, date).await {
+            // This folder's version stays, though another has prevailed. The other hosts' answers
+            // decide whether that one is safe.
+            Err(error) if error.is::<Conflict>() && self.store.is_folder() => Ok(()),
+            result => result,
+        }
     }
 }

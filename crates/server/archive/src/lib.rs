@@ -9,12 +9,16 @@
 //! - `scrub` reads every object back, replaces damaged ones, and looks for single lost copies.
 //! - `expiry` deletes old objects, by a time that no single host's clock decides.
 //!
+//! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
+//! offered twice agree with what is stored.
+//!
 //! Hosts may also share one folder. They then find that every copy is already there.
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
 
 #![forbid(unsafe_code)]
 
 mod anti_entropy;
+mod bucket;
 mod cell;
 mod checksum;
 mod expiry;
@@ -22,6 +26,8 @@ mod folder;
 mod ingest;
 mod inventory;
 mod layout;
+mod lookup;
+mod matches;
 mod monitor;
 mod pacer;
 mod scrub;
@@ -34,9 +40,9 @@ pub use checksum::{Checksum, read_json};
 pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{Batch, Keeper, Name};
 pub use ironfield_server_storage::Blob;
+pub use lookup::Lookup;
 pub use monitor::{Probe, ProbeAnswer};
 pub use pacer::Pacer;
-pub use search::Search;
 pub use store::{Location, Store};
 
 use anyhow::Result;

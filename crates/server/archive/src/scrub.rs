@@ -1,7 +1,7 @@
 //! Reads every object in the folder back, slowly and for ever, and replaces those that are damaged.
 
 use crate::anti_entropy::COPY_BYTES_PER_S;
-use crate::{Archive, Cell, Name, Pacer, Result, Search};
+use crate::{Archive, Cell, Lookup, Name, Pacer, Result};
 use std::time::{Duration, Instant};
 
 /// The most bytes that the scrub reads in a second. After each scan of the folder, it rests for
@@ -42,7 +42,7 @@ impl Archive {
             fastrand::shuffle(&mut names);
             for name in names {
                 // The store takes note of damage, whoever reads the object.
-                let size = self.store.get(name).await?.map_or(0, |blob| blob.size());
+                let size = self.store.get(name).await?.found().map_or(0, |blob| blob.size());
                 let worth = (size as f64 / BYTES_PER_S).max(1.0 / OBJECTS_PER_S);
                 pacer.book(Duration::from_secs_f64(worth)).await;
                 if began.elapsed() >= SAMPLE_TIME {
@@ -80,7 +80,7 @@ impl Archive {
             self.store.damaged().remove(&name);
             return Ok(());
         };
-        if let Search::Found(blob) = self.find(cell, name).await {
+        if let Lookup::Found(blob) = self.find(cell, name).await {
             pacer.book(Duration::from_secs_f64(blob.size() as f64 / COPY_BYTES_PER_S)).await;
             self.store.put(name, blob, archived_unix_s).await?;
             metrics::counter!("ironfield_archive_copies_restored_total").increment(1);

@@ -1,42 +1,73 @@
 //! Reads an object from whichever host has it.
 
-use crate::{Archive, Blob, Cell, Name, checksum};
+use crate::{Archive, Blob, Cell, Lookup, Name, checksum};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-
-pub enum Search {
-    Found(Blob),
-    /// No host supplied the object. `silent` counts those that could not say whether they have it,
-    /// or that have only a damaged copy.
-    Missing {
-        silent: usize,
-    },
-}
+use ironfield_protocol::NodeId;
 
 impl Archive {
     /// Finds an undamaged copy of an object, looking on this host first. Of the other hosts, only
-    /// the first that has one sends it.
-    pub async fn find(&self, cell: &impl Cell, name: Name) -> Search {
-        let mut silent = match self.store.get(name).await {
-            Ok(Some(blob)) => return Search::Found(blob),
-            here => usize::from(here.is_err() || self.store.damaged().contains(&name)),
+    /// the first that has one sends it. The object is absent only if every host says so.
+    pub async fn find(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
+        let mut outcome = match self.store.get(name).await {
+            Ok(Lookup::Found(blob)) => return Lookup::Found(blob),
+            Ok(Lookup::Absent) => Lookup::Absent,
+            Ok(Lookup::Unreadable) | Err(_) => Lookup::Unreadable,
         };
-        let keepers = if self.store.is_folder() { cell.keepers() } else { Vec::new() };
-        let others = keepers.into_iter().map(|keeper| keeper.id).filter(|&id| id != cell.me());
+        let ask = |host| async move { (host, cell.checksum_of(host, name).await) };
         let mut answers: FuturesUnordered<_> =
-            others.map(|host| async move { (host, cell.checksum_of(host, name).await) }).collect();
+            self.other_keepers(cell, |_| true).map(ask).collect();
         while let Some((host, answer)) = answers.next().await {
-            if let Ok(None) = answer {
+            if let Ok(Lookup::Absent) = answer {
                 continue;
             }
-            if answer.is_ok()
-                && let Ok(Some(blob)) = cell.get(host, name).await
-                && checksum::verify(name, &blob).await.is_some()
+            if let Ok(Lookup::Found(_)) = answer
+                && let Some(blob) = fetch(cell, host, name).await
             {
-                return Search::Found(blob);
+                return Lookup::Found(blob);
             }
-            silent += 1;
+            outcome = Lookup::Unreadable;
         }
-        Search::Missing { silent }
+        outcome
     }
+
+    /// Finds the version of an object that most hosts have, of this one and `others`. Hosts can
+    /// differ only after a write that was cut short, and the version that was announced is then the
+    /// one with more copies. In a tie another host's wins, because a write begins on its own host.
+    pub(crate) async fn find_prevailing(
+        &self,
+        cell: &impl Cell,
+        others: &[NodeId],
+        name: Name,
+    ) -> Lookup<Blob> {
+        let hosts = [&[cell.me()], others].concat();
+        let answers = join_all(hosts.iter().map(|&host| cell.checksum_of(host, name))).await;
+        let answers: Vec<_> =
+            answers.into_iter().map(|it| it.unwrap_or(Lookup::Unreadable)).collect();
+        let holders = hosts.iter().zip(&answers).filter(|(_, it)| matches!(it, Lookup::Found(_)));
+        match holders.max_by_key(|(_, its)| answers.iter().filter(|other| other == its).count()) {
+            Some((&host, _)) => {
+                fetch(cell, host, name).await.map_or(Lookup::Unreadable, Lookup::Found)
+            }
+            None if answers.contains(&Lookup::Unreadable) => Lookup::Unreadable,
+            None => Lookup::Absent,
+        }
+    }
+
+    /// The wanted hosts that may have objects which this one cannot see. A bucket has none.
+    pub(crate) fn other_keepers(
+        &self,
+        cell: &impl Cell,
+        is_wanted: impl Fn(&crate::Keeper) -> bool,
+    ) -> impl Iterator<Item = NodeId> {
+        let keepers = if self.store.is_folder() { cell.keepers() } else { Vec::new() };
+        let others = keepers.into_iter().filter(is_wanted).map(|keeper| keeper.id);
+        others.filter(move |&id| id != cell.me())
+    }
+}
+
+async fn fetch(cell: &impl Cell, host: NodeId, name: Name) -> Option<Blob> {
+    let blob = cell.get(host, name).await.ok()??;
+    checksum::verify(name, &blob).await.map(|_| blob)
 }

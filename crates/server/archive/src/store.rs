@@ -1,30 +1,33 @@
 //! The objects that one host can reach by itself: its folder, or the cell's bucket.
 
+use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
-use crate::{Blob, Checksum, Difference, Name, Result, Summary, blocking, checksum, streaming};
-use anyhow::{Context, ensure};
+use crate::{
+    Blob, Checksum, Difference, Lookup, Name, Result, Summary, blocking, checksum, streaming,
+};
+use anyhow::{Context, bail, ensure};
 use futures_util::TryStreamExt;
 use ironfield_core_archive::Storage;
 use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_net::{Faults, Traffic};
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
-use tokio::sync::Semaphore;
 
-/// A large object goes to S3 in parts of this size, which is the least that S3 takes.
-const PART_BYTES: usize = 5 << 20;
+/// The error of a write whose name is taken by an undamaged object with other contents.
+#[derive(Debug, thiserror::Error)]
+#[error("the archive already has another version of {0:?}")]
+pub struct Conflict(Name);
 
-/// The most large objects that are uploaded at once. Each upload holds one part in memory.
-const LARGE_UPLOADS_MAX: usize = 4;
+enum Place {
+    /// The folder is written through `Folder`, and listed and expired as an object store.
+    Folder(Folder, LocalFileSystem),
+    Bucket(Bucket),
+}
 
 pub struct Location<'a> {
     /// A folder, or `s3://bucket/prefix`. S3 takes the usual `AWS_*` variables.
@@ -36,13 +39,12 @@ pub struct Location<'a> {
 }
 
 pub struct Store {
-    objects: Box<dyn ObjectStore>,
-    /// The same objects, if they are in a folder.
-    folder: Option<Folder>,
+    place: Place,
     cell: CellId,
     scratch: PathBuf,
     faults: Faults,
-    large_uploads: Semaphore,
+    /// Held while a damaged file is replaced, so that its replacement is not replaced in turn.
+    repairing: tokio::sync::Mutex<()>,
     /// Files in the folder that failed their checksum. Each stays until a good copy replaces it.
     damaged: Mutex<BTreeSet<Name>>,
 }
@@ -52,31 +54,23 @@ impl Store {
     /// `rustls`.
     pub fn open(location: Location, faults: Faults) -> Result<Store> {
         let Location { archive, cell, host, scratch } = location;
-        let (objects, folder): (Box<dyn ObjectStore>, _) = match archive.strip_prefix("s3://") {
-            Some(rest) => {
-                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                // Archiving is retried anyway, and a download should fail while someone still
-                // waits.
-                let retry_timeout = Duration::from_secs(3);
-                let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
-                let s3 = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-                (Box::new(PrefixStore::new(s3.build()?, prefix)), None)
-            }
+        let place = match archive.strip_prefix("s3://") {
+            Some(place) => Place::Bucket(Bucket::open(place)?),
             None => {
                 ensure!(!archive.contains("://"), "only folders and s3:// are supported");
                 let folder = Folder::open(archive.as_ref(), cell, host);
                 let folder = folder.context("cannot make the folder")?;
                 let objects = LocalFileSystem::new_with_prefix(archive)?;
-                (Box::new(objects.with_automatic_cleanup(true)), Some(folder))
+                Place::Folder(folder, objects.with_automatic_cleanup(true))
             }
         };
-        let (large_uploads, damaged) = (Semaphore::new(LARGE_UPLOADS_MAX), Mutex::default());
-        Ok(Store { objects, folder, cell, scratch, faults, large_uploads, damaged })
+        let (repairing, damaged) = Default::default();
+        Ok(Store { place, cell, scratch, faults, repairing, damaged })
     }
 
     /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
     pub fn is_folder(&self) -> bool {
-        self.folder.is_some()
+        matches!(self.place, Place::Folder(..))
     }
 
     pub(crate) fn storage(&self) -> Storage {
@@ -88,14 +82,18 @@ impl Store {
         let traffic = if self.is_folder() { Traffic::Local } else { Traffic::Peer };
         let is_up = !self.faults.archive_down() && self.faults.can_send(traffic);
         ensure!(is_up, "the archive does not answer");
-        Ok(&self.objects)
+        Ok(match &self.place {
+            Place::Folder(_, objects) => objects,
+            Place::Bucket(bucket) => &bucket.objects,
+        })
     }
 
     pub(crate) async fn in_folder<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let folder = self.folder.clone().context("this host's archive is not a folder")?;
+        let Place::Folder(folder, _) = &self.place else { bail!("this archive is not a folder") };
+        let folder = folder.clone();
         blocking(move || work(&folder)).await.context("the archive folder failed")
     }
 
@@ -103,62 +101,61 @@ impl Store {
         self.damaged.lock().expect("no holder panics")
     }
 
-    /// Stores the object durably, unless it is damaged. A bucket dates objects by its own clock.
+    /// Stores the object durably, unless it is damaged. It fails with [`Conflict`] rather than
+    /// replace a good copy. A bucket dates objects by its own clock.
     pub async fn put(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
         self.reach()?;
-        checksum::verify(name, &blob).await.context("an object was damaged on its way")?;
-        if !self.is_folder() {
-            return self.upload(&layout::path(self.cell, name).into(), blob).await;
+        let new =
+            checksum::verify(name, &blob).await.context("an object was damaged on its way")?;
+        let created = match &self.place {
+            Place::Bucket(bucket) => {
+                bucket.create(&layout::path(self.cell, name).into(), blob.clone()).await
+            }
+            Place::Folder(..) => {
+                let blob = blob.clone();
+                self.in_folder(move |folder| folder.create(name, &blob, archived_unix_s)).await
+            }
+        };
+        if let Err(error) = created {
+            let _alone = if self.is_folder() { Some(self.repairing.lock().await) } else { None };
+            match (self.checksum_of(name).await?, self.is_folder()) {
+                (Lookup::Found(old), _) if old != new => bail!(Conflict(name)),
+                // The write that put the file there may have failed before its last sync.
+                (Lookup::Found(_), true) => self.in_folder(move |folder| folder.sync(name)).await?,
+                (Lookup::Found(_), false) => {}
+                (Lookup::Unreadable, true) => {
+                    self.in_folder(move |it| it.replace(name, &blob, archived_unix_s)).await?;
+                }
+                // A bucket's object may be intact although one read of it was garbled.
+                (Lookup::Unreadable, false) | (Lookup::Absent, _) => return Err(error),
+            }
         }
-        self.in_folder(move |folder| folder.write(name, &blob, archived_unix_s)).await?;
         self.damaged().remove(&name);
         Ok(())
     }
 
-    async fn upload(&self, path: &Path, blob: Blob) -> Result<()> {
-        if let Blob::Memory(bytes) = blob {
-            self.objects.put(path, bytes.into()).await?;
-            return Ok(());
-        }
-        let _slot = self.large_uploads.acquire().await?;
-        let mut upload = self.objects.put_multipart(path).await?;
-        let send = async {
-            let mut parts = pin!(streaming::chunks_of(blob.reader(), PART_BYTES));
-            while let Some(part) = parts.try_next().await? {
-                upload.put_part(part.into()).await?;
-            }
-            anyhow::Ok(upload.complete().await.map(drop)?)
-        };
-        let sent = send.await;
-        if sent.is_err() {
-            upload.abort().await.ok();
-        }
-        sent
-    }
-
-    /// Reads an object. A damaged copy gives `None`, so that the caller looks for a good one on
-    /// another host.
-    pub async fn get(&self, name: Name) -> Result<Option<Blob>> {
+    /// Reads an object, and checks it against its checksum.
+    pub async fn get(&self, name: Name) -> Result<Lookup<Blob>> {
         Ok(self.get_verified(name).await?.map(|(blob, _)| blob))
     }
 
-    /// Returns an object's checksum, or `None` if this host has no undamaged copy.
-    pub async fn checksum_of(&self, name: Name) -> Result<Option<Checksum>> {
+    pub async fn checksum_of(&self, name: Name) -> Result<Lookup<Checksum>> {
         Ok(self.get_verified(name).await?.map(|(_, checksum)| checksum))
     }
 
-    pub(crate) async fn get_verified(&self, name: Name) -> Result<Option<(Blob, Checksum)>> {
-        let Some(blob) = self.read(name).await? else { return Ok(None) };
-        let checksum = checksum::verify(name, &blob).await;
-        if checksum.is_some() {
+    async fn get_verified(&self, name: Name) -> Result<Lookup<(Blob, Checksum)>> {
+        let Some(blob) = self.read(name).await? else { return Ok(Lookup::Absent) };
+        if let Some(checksum) = checksum::verify(name, &blob).await {
             // An operator, or a host that shares the folder, may have put a good copy back.
             self.damaged().remove(&name);
-        } else if !self.is_folder() || self.damaged().insert(name) {
+            return Ok(Lookup::Found((blob, checksum)));
+        }
+        if !self.is_folder() || self.damaged().insert(name) {
             let path = layout::path(self.cell, name);
             tracing::error!(%path, "an object in the archive is damaged");
             metrics::counter!("ironfield_archive_objects_damaged_total").increment(1);
         }
-        Ok(checksum.map(|checksum| (blob, checksum)))
+        Ok(Lookup::Unreadable)
     }
 
     async fn read(&self, name: Name) -> Result<Option<Blob>> {

@@ -1,21 +1,43 @@
 //! The hook through which ended matches leave the host. The archive itself is another crate.
 
 use crate::mailbox::{Mailbox, Message};
-use ironfield_core_host::Done;
-use ironfield_protocol::MatchId;
+use ironfield_core_host::{Done, InArchive};
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::{MatchId, NodeId};
 use ironfield_server_storage::Blob;
 use std::sync::Arc;
 
 pub(crate) type Archiver = Arc<dyn Fn(ArchiveJob) + Send + Sync>;
 
-/// An ended match to be stored. The same match may come more than once.
-pub struct ArchiveJob {
-    pub status: MatchStatus,
-    /// The finished replay file, checked to be whole. There is none if some of the match's turns
-    /// are lost and an operator has accepted that.
-    pub replay: Option<Blob>,
-    pub receipt: Receipt,
+/// Work for the archive.
+pub enum ArchiveJob {
+    /// Store an ended match. The same match may come more than once.
+    Store {
+        status: Box<MatchStatus>,
+        /// The finished replay file, checked to be whole. There is none if some of the match's
+        /// turns are lost and an operator has accepted that.
+        replay: Option<Blob>,
+        receipt: Receipt,
+    },
+    Ask(Question),
+}
+
+/// Asks whether the archive has a match, as [`Job::AskArchive`](ironfield_core_host::Job) describes.
+/// Dropping it sends `answer` to the core.
+pub struct Question {
+    pub room: MatchId,
+    pub lost_hosts: Vec<NodeId>,
+    /// It is `Unknown` until it is set.
+    pub answer: InArchive,
+    pub(crate) term: u64,
+    pub(crate) mailbox: Mailbox,
+}
+
+impl Drop for Question {
+    fn drop(&mut self) {
+        let Question { room, term, answer, .. } = *self;
+        self.mailbox.post(Message::Done(Done::ArchiveAnswered { room, term, answer }));
+    }
 }
 
 /// The way to report that a match is archived. Dropping it without calling

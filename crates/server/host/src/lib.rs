@@ -21,7 +21,7 @@ mod priority;
 mod stats;
 mod timer;
 
-pub use archive::{ArchiveJob, Receipt};
+pub use archive::{ArchiveJob, Question, Receipt};
 pub use handle::Handle;
 pub use marker::path as marker_path;
 
@@ -84,7 +84,7 @@ pub enum StartError {
 
 /// Reads the data directory and starts the host's threads.
 ///
-/// `archiver` is called on a background thread with each ended match, and may take its time.
+/// `archiver` is called on a background thread with each job for the archive, and may take its time.
 pub fn start(
     config: Config,
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
@@ -170,7 +170,7 @@ fn restore(dir: &DataDir) -> io::Result<(Restored, Wal)> {
     let mut restored = Restored::default();
     restored.adopted(dir.format().unwrap_or_default());
     let wal = dir.recover()?.replay(|found| match found {
-        Found::Batch { bytes, .. } => restored.batch(bytes),
+        Found::Batch { bytes, .. } | Found::Remains { bytes, .. } => restored.batch(bytes),
         Found::Summary { bytes, .. } => restored.summary(bytes),
         Found::Gap(_) => restored.gap(),
     })?;

@@ -117,7 +117,9 @@ fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
     let Reply::Status(ended) = one.call(Call::End(id)) else { panic!("not a status") };
 
     drop(until(|| one.archive.try_recv().ok()));
-    let ArchiveJob { replay, receipt, .. } = until(|| one.archive.try_recv().ok());
+    let ArchiveJob::Store { replay, receipt, .. } = until(|| one.archive.try_recv().ok()) else {
+        panic!("not a match to store")
+    };
     assert_eq!(one.handle.stats().matches_archived, 0);
     receipt.stored();
     until(|| (one.handle.stats().matches_archived == 1).then_some(()));

@@ -8,7 +8,7 @@ use crate::sim::World;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_archive::{
-    Archiver, Content, Effect, Keeper, Name, RequestId, Storage, WriteId,
+    Archiver, Content, Effect, Ended, Keeper, Name, RequestId, Storage, WriteId,
 };
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
@@ -74,8 +74,8 @@ impl ArchiveDriver {
             self.write_failures += 1;
             self.write_failure = Some(self.draw_write_failure(world.roster()));
         }
-        let room = status.id;
-        self.jobs.insert(self.core.archive(status, Some(turns)), room);
+        let (room, ended) = (status.id, Ended { status, status_file: None, replay: Some(turns) });
+        self.jobs.insert(self.core.archive(ended), room);
     }
 
     fn draw_write_failure(&mut self, hosts: usize) -> WriteFailure {

@@ -11,8 +11,8 @@ use crate::oracle::Checked;
 use crate::sim::World;
 use bytes::Bytes;
 use ironfield_core_host::{
-    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, Input, Job, Marker, Member,
-    PeerChannel, Recording, Refusal, Reply, SegmentId, Stats,
+    BatchNumber, Call, CallId, Config, Done, EdgeId, Effect, Host, InArchive, Input, Job, Marker,
+    Member, PeerChannel, Recording, Refusal, Reply, SegmentId, Stats,
 };
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{Time, frame};
@@ -380,6 +380,14 @@ impl HostDriver {
                 token,
                 ok: ironfield_core_room::check_snapshot(&header, &packed),
             },
+            Job::AskArchive { room, term, .. } => {
+                let answer = match world.oracle.is_archived(room) {
+                    _ if world.archive_down => InArchive::Unknown,
+                    true => InArchive::Yes,
+                    false => InArchive::No,
+                };
+                Done::ArchiveAnswered { room, term, answer }
+            }
             Job::Archive(recording) => {
                 if recording.status.turns_lost {
                     world.oracle.fail("P18", "a match was given up though nobody accepted a loss");

@@ -214,6 +214,8 @@ pub struct GroupView {
     pub recent_elections: u32,
     /// Whether it waits for a part of its log that is damaged on every disk.
     pub log_lost: bool,
+    /// Whether it has gone on after a loss, and cannot learn which of its matches are archived.
+    pub waits_for_archive: bool,
     /// On a leader, the matches with turns in a lost segment whose loss no operator has accepted.
     pub turns_lost: Vec<MatchId>,
     /// On a recovering replica, the hosts that it must still hear from. On a leader, the replicas

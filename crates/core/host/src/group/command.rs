@@ -34,6 +34,10 @@ pub enum Command<'a> {
     },
     /// Removes a match, now that the archive has it.
     Release(MatchId),
+    /// Releases a match that was archived in a history which this log has lost.
+    FoundInArchive(MatchId),
+    /// Says that the archive has none of the matches that were live when this era began.
+    BeginEra(u64),
     Claim {
         key: Digest,
         request: Digest,

@@ -71,6 +71,9 @@ pub struct State {
     /// The group's age, measured by its leaders' monotonic clocks so that no wall clock decides
     /// anything.
     age_s: u32,
+    /// The era of the last `BeginEra`, and the group's age at that time.
+    era: u64,
+    era_began_s: u32,
     disbanded: bool,
     /// How many `Rehearse` commands there have been.
     #[serde(default, with = "Since::<REHEARSAL>")]
@@ -91,6 +94,17 @@ impl State {
     /// Whether this is a key group that has been opened for keys.
     pub fn takes_keys(&self) -> bool {
         self.keys.is_open()
+    }
+
+    pub fn era(&self) -> u64 {
+        self.era
+    }
+
+    /// Whether this match may have been played and archived in a history that was lost, so recently
+    /// that its idempotency key can still lead here.
+    pub fn may_have_forgotten(&self, id: MatchId) -> bool {
+        let is_recent = self.era > 0 && self.age_s - self.era_began_s <= RELEASED_LIFE_S;
+        is_recent && matches!(self.find(id), Err(Refusal::NoSuchMatch))
     }
 
     pub fn is_disbanded(&self) -> bool {
@@ -167,6 +181,15 @@ impl State {
                 self.preload(id, turns, last).unwrap_or_else(Outcome::Refused)
             }
             Command::Release(id) => self.release(id),
+            Command::FoundInArchive(id) => {
+                cov_mark::hit!(archived_match_was_not_revived);
+                self.released.insert(id, self.age_s);
+                self.release(id)
+            }
+            Command::BeginEra(era) => {
+                (self.era, self.era_began_s) = (era, self.age_s);
+                Outcome::Nothing
+            }
             Command::Claim { key, request, candidate } => {
                 answered(self.keys.claim(key, request, candidate, self.age_s))
             }

@@ -49,6 +49,7 @@ impl Host {
             commits: false,
             recent_elections: 0,
             log_lost: true,
+            waits_for_archive: false,
             turns_lost: Vec::new(),
             waiting_for: Vec::new(),
         })

@@ -39,6 +39,14 @@ impl Host {
                     leading.on_archived(room);
                 }
             }
+            Done::ArchiveAnswered { room, term, answer } => {
+                cx.pending.finish_archiving(room);
+                if let Some(Replica::Active(group)) = self.replicas.wake(room.group())
+                    && group.consensus.term() == term
+                {
+                    group.on_archive_answer(room, answer, cx);
+                }
+            }
         }
     }
 

@@ -78,6 +78,7 @@ fn recovering_view(
         commits: false,
         recent_elections: 0,
         log_lost: recovery.repair().is_blocked(),
+        waits_for_archive: false,
         turns_lost: Vec::new(),
         waiting_for: recovery.waiting_for(cx).into_iter().collect(),
     }

@@ -5,6 +5,7 @@ use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply}
 use crate::feeds::Feed;
 use crate::group::command::{Command, Slot};
 use crate::group::state::{Hosted, Outcome};
+use crate::interface::InArchive;
 use crate::leader::state::Leading;
 use crate::leader::waiters::{Asker, Operation, Waiter, close};
 use ironfield_protocol::MatchId;
@@ -26,6 +27,15 @@ impl Leading<'_> {
         let id = MatchId::new(self.cx.config.cell, self.consensus.group, self.cx.rng.u64(..));
         self.leader.reserved.insert(id, self.cx.now + RESERVATION);
         id
+    }
+
+    /// Takes the archive's answer about a match whose creation was refused until it came.
+    pub fn on_archive_answer(&mut self, id: MatchId, answer: InArchive) {
+        match answer {
+            InArchive::Yes => _ = self.consensus.propose(&Command::FoundInArchive(id), self.cx),
+            InArchive::No => _ = self.leader.reserved.insert(id, self.cx.now + RESERVATION),
+            InArchive::Unknown => {}
+        }
     }
 
     pub fn on_call(&mut self, call_id: CallId, call: Call) {
@@ -55,6 +65,11 @@ impl Leading<'_> {
                     )));
                 }
                 registration.check(spec).map_err(|why| Refusal::Invalid(why.to_string()))?;
+                // An id that this leader has not just given out may come from a late retry.
+                if self.state.may_have_forgotten(id) && !self.leader.reserved.contains_key(&id) {
+                    self.cx.ask_archive(id, self.leader.term);
+                    return Err(Refusal::Unavailable);
+                }
                 let created_unix_s = Some(self.cx.unix_s);
                 let (spec, registration) = (spec.clone(), registration.clone());
                 let create =

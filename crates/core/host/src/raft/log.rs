@@ -26,6 +26,10 @@ pub struct Position {
 /// its log must count as older than any since, and none of its segments may pass for a new one.
 pub const TERMS_PER_ERA: u64 = 1 << 20;
 
+pub fn era_of(term: u64) -> u64 {
+    term / TERMS_PER_ERA
+}
+
 impl Position {
     /// Where every group's log begins.
     pub const FOUNDING: Position = Position { term: 1, index: 1 };
@@ -33,7 +37,7 @@ impl Position {
     /// The lowest segment number in this position's era. An era has numbers for 15 years of
     /// segments.
     pub fn first_segment_of_era(self) -> SegmentNumber {
-        u8::try_from(self.term / TERMS_PER_ERA).map_or(0, |era| SegmentNumber::from(era) << 24)
+        u8::try_from(era_of(self.term)).map_or(0, |era| SegmentNumber::from(era) << 24)
     }
 }
 

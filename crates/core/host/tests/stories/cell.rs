@@ -36,6 +36,7 @@ pub struct Cell {
     pub stalled: BTreeSet<NodeId>,
     held: Vec<(NodeId, Effect)>,
     pub archive_is_down: bool,
+    pub archived: BTreeSet<MatchId>,
     /// Changes the settings of every host that starts from now on.
     pub configure: Option<fn(&mut Config)>,
     /// Each turn that reached the edge, and when it first did.
@@ -297,7 +298,17 @@ impl Cell {
             }
             Job::DeleteSegment(id) => return drop(segments.remove(&id)),
             Job::Archive(recording) => {
-                Done::Archived { room: recording.status.id, ok: !self.archive_is_down }
+                let (room, ok) = (recording.status.id, !self.archive_is_down);
+                self.archived.extend(ok.then_some(room));
+                Done::Archived { room, ok }
+            }
+            Job::AskArchive { room, term, .. } => {
+                let answer = match self.archived.contains(&room) {
+                    _ if self.archive_is_down => InArchive::Unknown,
+                    true => InArchive::Yes,
+                    false => InArchive::No,
+                };
+                Done::ArchiveAnswered { room, term, answer }
             }
             Job::Read { .. } | Job::ScanReports { .. } | Job::CheckSnapshot { .. } => {
                 panic!("no story needs {job:?}")

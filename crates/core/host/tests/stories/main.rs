@@ -11,6 +11,7 @@ mod feeds;
 mod officials;
 mod placement;
 mod relays;
+mod revival;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};

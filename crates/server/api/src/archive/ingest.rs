@@ -2,8 +2,8 @@
 
 use super::failed;
 use crate::leader::unexpected;
-use crate::{Node, Result};
-use ironfield_core_host::{Call, Reply};
+use crate::{Host, Node, Result};
+use ironfield_core_host::{Call, InArchive, Reply};
 use ironfield_server_host::ArchiveJob;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,13 +35,28 @@ impl Node {
         }
     }
 
-    async fn archive(&self, ArchiveJob { status, replay, receipt }: ArchiveJob) {
-        let (Some(host), id) = (&self.host, status.id) else { return };
-        match host.archive.add_match(status, replay).await {
-            Ok(()) => receipt.stored(),
-            Err(error) => {
-                metrics::counter!("ironfield_archive_failures_total").increment(1);
-                tracing::warn!(%id, %error, "cannot archive a match; its replicas keep it");
+    async fn archive(&self, job: ArchiveJob) {
+        let Some(Host { archive, .. }) = &self.host else { return };
+        match job {
+            ArchiveJob::Store { status, replay, receipt } => {
+                let id = status.id;
+                match archive.add_match(self, *status, replay).await {
+                    Ok(()) => receipt.stored(),
+                    Err(error) => {
+                        metrics::counter!("ironfield_archive_failures_total").increment(1);
+                        tracing::warn!(%id, %error, "cannot archive a match; its replicas keep it");
+                    }
+                }
+            }
+            ArchiveJob::Ask(mut question) => {
+                let id = question.room;
+                match archive.complete_match(self, id, &question.lost_hosts).await {
+                    Ok(true) => question.answer = InArchive::Yes,
+                    Ok(false) => question.answer = InArchive::No,
+                    Err(error) => {
+                        tracing::warn!(%id, %error, "cannot look for a match in the archive")
+                    }
+                }
             }
         }
     }

@@ -6,7 +6,7 @@ pub mod peers;
 use crate::{Error, Node, Result};
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::ProblemCode;
-use ironfield_server_archive::{Blob, Name, Search};
+use ironfield_server_archive::{Blob, Lookup, Name};
 
 /// Turns a failure of the archive into an error that is worth another try.
 pub fn failed(error: impl Into<anyhow::Error>) -> Error {
@@ -15,16 +15,17 @@ pub fn failed(error: impl Into<anyhow::Error>) -> Error {
 
 impl Node {
     /// Finds an object in the archive, or fails with `otherwise`. "Not found" is final for a
-    /// caller, so it is said only if every host that might have the object has looked.
+    /// caller, so it is said only if every host that might have the object has looked, and
+    /// none has found a damaged copy.
     pub(crate) async fn find_archived(&self, name: Name, otherwise: Error) -> Result<Blob> {
         match self.host()?.archive.find(self, name).await {
-            Search::Found(blob) => Ok(blob),
-            Search::Missing { silent: 1.. } if otherwise.code() == ProblemCode::NotFound => {
+            Lookup::Found(blob) => Ok(blob),
+            Lookup::Unreadable if otherwise.code() == ProblemCode::NotFound => {
                 Err(Error::unavailable(
                     "no such match is live, and part of the archive is out of reach or damaged",
                 ))
             }
-            Search::Missing { .. } => Err(otherwise),
+            Lookup::Absent | Lookup::Unreadable => Err(otherwise),
         }
     }
 

@@ -6,7 +6,7 @@ use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_protocol::{NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Keeper, Name, ProbeAnswer, Summary,
+    Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Summary,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +38,7 @@ impl Cell for Node {
         Ok(self.call(&self.keeper(host)?, &Compare(summary.clone())).await?)
     }
 
-    async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Option<Checksum>> {
+    async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Lookup<Checksum>> {
         Ok(self.call(&self.keeper(host)?, &ChecksumOf(name)).await?)
     }
 
@@ -93,9 +93,9 @@ pub struct ChecksumOf(Name);
 
 impl Rpc for ChecksumOf {
     const NAME: &str = "archive-checksum";
-    type Response = Option<Checksum>;
+    type Response = Lookup<Checksum>;
 
-    async fn handle(self, node: &Node) -> Result<Option<Checksum>> {
+    async fn handle(self, node: &Node) -> Result<Lookup<Checksum>> {
         node.host()?.archive.store().checksum_of(self.0).await.map_err(failed)
     }
 }
@@ -107,7 +107,7 @@ impl Transfer for Get {
     const NAME: &str = "archive-get";
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        node.host()?.archive.store().get(self.0).await.map_err(failed)
+        Ok(node.host()?.archive.store().get(self.0).await.map_err(failed)?.found())
     }
 }
 

@@ -1,4 +1,5 @@
-//! The check for data that is damaged on every disk, which only an operator can settle.
+//! The check for data that is damaged on every disk, which only an operator can settle, and for
+//! groups that cannot go on after such a loss.
 
 use super::Evidence;
 use std::collections::BTreeSet;
@@ -15,6 +16,9 @@ pub fn nothing_is_lost(evidence: &Evidence) -> Vec<String> {
         );
         if view.log_lost {
             problems.insert(format!("Group {group} stands still: part of its log is damaged on every disk that saved it. {advice}"));
+        }
+        if view.waits_for_archive {
+            problems.insert(format!("Group {group} has gone on after a loss, and stands still until the archive can be read, since that may have some of its matches. Mend the archive, or start the hosts that are down or accept their loss."));
         }
         if !view.turns_lost.is_empty() {
             let named: Vec<_> =

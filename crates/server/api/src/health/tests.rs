@@ -31,6 +31,7 @@ fn sound_cell() -> Evidence {
             commits: leads,
             recent_elections: 0,
             log_lost: false,
+            waits_for_archive: false,
             turns_lost: Vec::new(),
             waiting_for: vec![],
         };

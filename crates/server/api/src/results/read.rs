@@ -8,7 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::frame;
-use ironfield_server_archive::{Batch, Name, Search, read_json};
+use ironfield_server_archive::{Batch, Lookup, Name, read_json};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -53,10 +53,15 @@ impl Rpc for ReadResults {
         if lists.iter().all(Result::is_ok) {
             cursor.retain(|stream, _| listed.contains_key(stream));
         }
-        let mut events = Vec::new();
+        let (mut events, mut held_up) = (Vec::new(), Ok(()));
         for (stream, numbers) in listed {
             let fetch = |number| fetch_batch(node, Name::Batch { stream, number });
-            read_stream(fetch, numbers, cursor.entry(stream).or_default(), &mut events).await;
+            let next = cursor.entry(stream).or_default();
+            held_up = held_up.and(read_stream(fetch, numbers, next, &mut events).await);
+        }
+        // An empty page would tell the caller that it has caught up.
+        if events.is_empty() {
+            held_up?;
         }
         let mut bytes = Vec::new();
         frame::put_value(&mut bytes, &cursor);
@@ -81,13 +86,12 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
 
 /// Finds one batch in the archive, or returns `None` if it has expired.
 async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Batch>> {
-    let archive = &node.host()?.archive;
-    // An archive in folders has each batch on two machines, so one silent host cannot be hiding it.
-    let spare_copies = usize::from(archive.store().is_folder());
-    match archive.find(node, name).await {
-        Search::Found(json) => read_json(json).await.map(Some).map_err(failed),
-        Search::Missing { silent } if silent <= spare_copies => Ok(None),
-        Search::Missing { .. } => Err(Error::unavailable("part of the feed is out of reach")),
+    match node.host()?.archive.find(node, name).await {
+        Lookup::Found(json) => read_json(json).await.map(Some).map_err(failed),
+        Lookup::Absent => Ok(None),
+        Lookup::Unreadable => {
+            Err(Error::unavailable("part of the feed is out of reach or damaged"))
+        }
     }
 }
 
@@ -98,10 +102,9 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
     mut unread: BTreeSet<u64>,
     next: &mut u64,
     events: &mut Vec<FeedEvent>,
-) {
+) -> Result<()> {
     while let Some(number) = unread.pop_first().filter(|_| events.len() < PAGE_EVENTS) {
-        let Ok(batch) = fetch(number).await else { return };
-        if let Some(batch) = batch {
+        if let Some(batch) = fetch(number).await? {
             if let Some(skipped) = batch.previous.filter(|&one| (*next..number).contains(&one)) {
                 unread.extend([skipped, number]);
                 continue;
@@ -110,6 +113,7 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
         }
         *next = number + 1;
     }
+    Ok(())
 }
 
 /// Asks a host for every stream in its archive, each with the numbers of its next few batches after
@@ -154,7 +158,7 @@ mod tests {
             Ok(Some(Batch { previous, events }))
         };
         let (mut next, mut events) = (0, Vec::new());
-        read_stream(fetch, [0, 3].into(), &mut next, &mut events).await;
+        read_stream(fetch, [0, 3].into(), &mut next, &mut events).await.ok();
         let label = |event| match event {
             FeedEvent::Divergence { label, .. } => label,
             FeedEvent::Result { .. } => unreachable!(),

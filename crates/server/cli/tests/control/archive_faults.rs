@@ -12,18 +12,18 @@ use std::time::{Duration, Instant};
 /// The contents of an archive folder's objects, by their paths within it.
 type Objects = BTreeMap<PathBuf, Vec<u8>>;
 
-fn folder(lab: &Lab, host: u32) -> PathBuf {
+pub fn folder(lab: &Lab, host: u32) -> PathBuf {
     lab.path(&format!("data-{host}.archive"))
 }
 
-fn objects(folder: &Path) -> Objects {
+pub fn objects(folder: &Path) -> Objects {
     let found = Command::new("find").args([".", "-type", "f"]).current_dir(folder).output();
     let found = found.map(|output| text(&output)).unwrap_or_default();
     let paths = found.lines().filter(|path| path.ends_with(".json") || path.ends_with(".replay"));
     paths.filter_map(|path| Some((path.into(), std::fs::read(folder.join(path)).ok()?))).collect()
 }
 
-fn archive_a_match(lab: &Lab, label: &str) -> MatchId {
+pub fn archive_a_match(lab: &Lab, label: &str) -> MatchId {
     let api = lab.api(1);
     let id = api.create_running(label);
     end(&api, id);

@@ -19,3 +19,4 @@ mod scopes;
 mod season;
 mod settings;
 mod upgrades;
+mod write_once;

@@ -12,11 +12,11 @@ mod writer;
 pub use scrub::Scrubbed;
 
 use crate::Tuning;
-use crate::archive::{ArchiveJob, Archiver, Receipt};
+use crate::archive::{ArchiveJob, Archiver, Question, Receipt};
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
 use crossbeam_channel::Sender;
-use ironfield_core_host::{Done, Job, Recording, Refusal, SegmentId};
+use ironfield_core_host::{Done, InArchive, Job, Recording, Refusal, SegmentId};
 use ironfield_protocol::upstream::Urgency;
 use ironfield_server_storage::segment::{self, Segments};
 use reader::Reader;
@@ -135,6 +135,13 @@ impl Jobs {
                 })
             }
             Job::Archive(recording) => self.archive(*recording),
+            Job::AskArchive { room, term, lost_hosts } => {
+                let archiver = self.archiver.clone();
+                run(&self.archive, move |reader| {
+                    let (answer, mailbox) = (InArchive::Unknown, reader.mailbox.clone());
+                    archiver(ArchiveJob::Ask(Question { room, lost_hosts, answer, term, mailbox }));
+                });
+            }
         }
     }
 
@@ -153,9 +160,13 @@ impl Jobs {
         run(&self.archive, move |reader| {
             let receipt = Receipt::new(recording.status.id, reader.mailbox.clone());
             if recording.status.turns_lost {
-                archiver(ArchiveJob { status: recording.status, replay: None, receipt });
+                archiver(ArchiveJob::Store {
+                    status: recording.status.into(),
+                    replay: None,
+                    receipt,
+                });
             } else if let replay @ Some(_) = reader.replay(&recording) {
-                archiver(ArchiveJob { status: recording.status, replay, receipt });
+                archiver(ArchiveJob::Store { status: recording.status.into(), replay, receipt });
             }
         });
     }

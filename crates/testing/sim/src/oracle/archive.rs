@@ -40,7 +40,7 @@ impl Oracle {
         content: &Content<Bytes>,
         storage: Storage,
     ) {
-        let (Content::Replay(bytes) | Content::Json(bytes)) = content;
+        let (Content::File(bytes) | Content::Json(bytes)) = content;
         let (part, ids) = match name {
             Name::Replay(id) => (Part::Replay, vec![id]),
             Name::Status(id) => (Part::Status, vec![id]),
@@ -90,6 +90,10 @@ impl Oracle {
         if let Some(room) = lost {
             self.fail("P18", format!("match {room} was released before it was safe"));
         }
+    }
+
+    pub fn is_archived(&self, id: MatchId) -> bool {
+        self.room_of(id).is_some_and(|room| self.models[room].archived)
     }
 
     fn room_of(&self, id: MatchId) -> Option<usize> {

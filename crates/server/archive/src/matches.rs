@@ -1,0 +1,145 @@
+//! Archives a match at most once, however often and in whatever state it is offered.
+//!
+//! A match is offered again after a failover, and a group that went on from an old log may offer
+//! another version of it. Whatever the archive already has of the match prevails, and only the
+//! missing objects and copies are added. So its result may be repeated in the feed, but never
+//! changed.
+
+use crate::{Archive, Blob, Cell, Lookup, Name, Result, blocking, read_json};
+use anyhow::{bail, ensure};
+use ironfield_core_archive::Ended;
+use ironfield_protocol::api::{MatchStatus, Phase, RoomStatus};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, stream};
+use ironfield_protocol::{MatchId, NodeId, TurnNumber};
+
+/// What the archive has of one match.
+struct Stored {
+    status: Lookup<Blob>,
+    replay: Lookup<Blob>,
+}
+
+impl Stored {
+    fn is_partly_unreadable(&self) -> bool {
+        [&self.status, &self.replay].iter().any(|it| matches!(it, Lookup::Unreadable))
+    }
+}
+
+impl Archive {
+    /// Succeeds once losing any one machine can lose neither the replay nor the result.
+    pub async fn add_match(
+        &self,
+        cell: &impl Cell,
+        status: MatchStatus,
+        replay: Option<Blob>,
+    ) -> Result<()> {
+        // Folders must take matches while a host is down. A host that is not heard here still
+        // refuses to replace what it has.
+        let others: Vec<_> = self.other_keepers(cell, |keeper| !keeper.is_suspect).collect();
+        let stored = self.look_for(cell, &others, status.id).await;
+        let may_go_on = self.store.is_folder() || !stored.is_partly_unreadable();
+        ensure!(may_go_on, "cannot tell whether the bucket has the match already");
+        let offered = Ended { status, status_file: None, replay };
+        self.ingest(reconcile(stored, Some(offered)).await?).await
+    }
+
+    /// Returns whether the archive has any of this match, and if so makes it as safe as
+    /// [`add_match`](Self::add_match) does. It fails unless every host but the `lost` can say.
+    pub async fn complete_match(
+        &self,
+        cell: &impl Cell,
+        id: MatchId,
+        lost: &[NodeId],
+    ) -> Result<bool> {
+        let others: Vec<_> =
+            self.other_keepers(cell, |keeper| !lost.contains(&keeper.id)).collect();
+        match self.look_for(cell, &others, id).await {
+            Stored { status: Lookup::Absent, replay: Lookup::Absent } => Ok(false),
+            stored if stored.is_partly_unreadable() => {
+                bail!("part of it is damaged or out of reach")
+            }
+            stored => self.ingest(reconcile(stored, None).await?).await.map(|()| true),
+        }
+    }
+
+    async fn look_for(&self, cell: &impl Cell, others: &[NodeId], id: MatchId) -> Stored {
+        let find = |name| self.find_prevailing(cell, others, name);
+        let (status, replay) = tokio::join!(find(Name::Status(id)), find(Name::Replay(id)));
+        Stored { status, replay }
+    }
+}
+
+/// The match to archive: all that is stored, and whatever of `offered` agrees with it.
+async fn reconcile(stored: Stored, offered: Option<Ended<Blob>>) -> Result<Ended<Blob>> {
+    let replicas = offered.as_ref().map(|it| it.status.replicas.clone()).unwrap_or_default();
+    Ok(match (stored.status.found(), stored.replay.found(), offered) {
+        (Some(file), replay, offered) => {
+            let status = MatchStatus { replicas, ..read_json(file.clone()).await? };
+            let agreeing = offered.filter(|offered| offered.status.room == status.room);
+            let replay = replay.or(agreeing.and_then(|offered| offered.replay));
+            Ended { status, status_file: Some(file), replay }
+        }
+        (None, Some(replay), offered) => {
+            let outline = Outline::of(replay.clone()).await?;
+            let status = match offered {
+                Some(offered) if outline.describes(&offered).await? => {
+                    MatchStatus { turns_lost: false, ..offered.status }
+                }
+                _ => outline.into_status(),
+            };
+            Ended { status, status_file: None, replay: Some(replay) }
+        }
+        (None, None, Some(offered)) => offered,
+        (None, None, None) => bail!("there is nothing to archive"),
+    })
+}
+
+/// What tells one version of a match from another, however its replay was packed.
+#[derive(PartialEq)]
+struct Outline {
+    header: Header,
+    turns: TurnNumber,
+    /// It holds the hash of all the turns before it.
+    last_turn: Vec<u8>,
+}
+
+impl Outline {
+    async fn of(replay: Blob) -> Result<Outline> {
+        let read = move || {
+            let body = stream::unpack(replay.reader(), replay.size())?;
+            let mut turns = stream::Turns::new(body, BODY_BYTES_MAX)?;
+            let mut outline =
+                Outline { header: turns.header().clone(), turns: 0, last_turn: vec![] };
+            while let Some(turn) = turns.next_turn()? {
+                outline.turns += 1;
+                turn.bytes().clone_into(&mut outline.last_turn);
+            }
+            anyhow::Ok(outline)
+        };
+        blocking(move || Ok(read())).await?
+    }
+
+    async fn describes(&self, ended: &Ended<Blob>) -> Result<bool> {
+        Ok(match ended.replay.clone() {
+            Some(replay) => Outline::of(replay).await? == *self,
+            None => ended.status.room.turns == self.turns,
+        })
+    }
+
+    /// The status of a match of which only the replay is left. It has no seats and no result.
+    fn into_status(self) -> MatchStatus {
+        let Header { match_id: id, label, spec } = self.header;
+        let (seats, snapshots, divergences, final_hashes) = Default::default();
+        let room = RoomStatus {
+            phase: Phase::Ended,
+            turns: self.turns,
+            seats,
+            snapshots,
+            divergences,
+            end_reason: None,
+            final_hashes,
+            paused_by: None,
+        };
+        let (leader, replicas, policy, result) = Default::default();
+        MatchStatus { id, label, spec, leader, replicas, turns_lost: false, room, policy, result }
+    }
+}

@@ -1,0 +1,152 @@
+//! Three archives that call each other directly.
+
+use anyhow::{Result, ensure};
+use futures_util::future::join_all;
+use ironfield_protocol::api::{FeedEvent, MatchStatus};
+use ironfield_protocol::replay::{Codec, Header, Replay};
+use ironfield_protocol::turn::TurnWriter;
+use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId};
+use ironfield_server_archive::*;
+use ironfield_server_net::Faults;
+use serde_json::json;
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Duration;
+
+pub const ID: MatchId = MatchId([0; 16]);
+
+pub struct Cell {
+    root: PathBuf,
+    archives: Vec<Archive>,
+    pub silent: Mutex<BTreeSet<usize>>,
+}
+
+/// The cell as one host sees it.
+pub struct Host<'a> {
+    cell: &'a Cell,
+    index: usize,
+}
+
+pub fn open_store(root: &Path, index: usize) -> Store {
+    let (archive, host) = (root.join(index.to_string()), NodeId(index as u32));
+    let archive = archive.to_str().unwrap();
+    Store::open(Location { archive, cell: CellId(0), host, scratch: root.into() }, Faults::none())
+        .unwrap()
+}
+
+/// The version of the match that has this many turns.
+pub fn version(turns: u32) -> (MatchStatus, Blob) {
+    let mut replay = Replay::new(Header { match_id: ID, ..Header::default() });
+    for number in 0..turns {
+        let mut bytes = Vec::new();
+        TurnWriter::new(&mut bytes, number).finish(replay.link());
+        replay.push(&bytes).unwrap();
+    }
+    let room = json!({
+        "phase": "ended", "turns": turns, "seats": [], "snapshots": [], "divergences": [],
+        "final_hashes": [],
+    });
+    let status = json!({
+        "id": ID, "label": "", "spec": MatchSpec::default(), "replicas": [], "room": room,
+        "policy": {}, "result": ironfield_protocol::MatchResult::default(),
+    });
+    (serde_json::from_value(status).unwrap(), Blob::Memory(replay.write(Codec::Zstd).into()))
+}
+
+pub fn bytes(blob: &Blob) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    blob.reader().read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+/// The results in this store's part of the feed.
+pub async fn results(store: &Store) -> Vec<MatchStatus> {
+    let mut results = Vec::new();
+    for stream in store.streams().await.unwrap() {
+        for number in store.batches(stream, 0, usize::MAX).await.unwrap() {
+            let file = store.get(Name::Batch { stream, number }).await.unwrap().found().unwrap();
+            for event in read_json::<Batch>(file).await.unwrap().events {
+                let FeedEvent::Result { status } = event else { continue };
+                results.push(status);
+            }
+        }
+    }
+    results
+}
+
+impl Cell {
+    /// Runs `story` once the hosts have compared clocks, which they must do before they store.
+    pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
+        let archives = (0..3).map(|index| Archive::new(open_store(root, index), None)).collect();
+        let cell = &Cell { root: root.into(), archives, silent: Mutex::default() };
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        let story = async {
+            while hosts.iter().any(|host| host.archive().problem(host).is_some()) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            story(cell).await;
+        };
+        tokio::select! {
+            _ = join_all(hosts.iter().map(|host| host.archive().run(host))) => unreachable!(),
+            () = story => {}
+        }
+    }
+
+    pub fn host(&self, index: usize) -> Host<'_> {
+        Host { cell: self, index }
+    }
+
+    fn reach(&self, host: NodeId) -> Result<&Archive> {
+        ensure!(!self.silent.lock().unwrap().contains(&(host.0 as usize)), "it is silent");
+        Ok(&self.archives[host.0 as usize])
+    }
+}
+
+impl Host<'_> {
+    pub fn archive(&self) -> &Archive {
+        &self.cell.archives[self.index]
+    }
+
+    /// The path of the match's file with this extension.
+    pub fn file(&self, extension: &str) -> PathBuf {
+        self.cell.root.join(format!("{}/replays/0/{}/{ID}.{extension}", self.index, ID.group()))
+    }
+
+    pub async fn add(&self, turns: u32) -> Result<()> {
+        let (status, replay) = version(turns);
+        self.archive().add_match(self, status, Some(replay)).await
+    }
+}
+
+impl ironfield_server_archive::Cell for Host<'_> {
+    fn me(&self) -> NodeId {
+        NodeId(self.index as u32)
+    }
+
+    fn keepers(&self) -> Vec<Keeper> {
+        let keeper = |id| Keeper { id: NodeId(id), machine: id.to_string(), is_suspect: false };
+        (0..3).map(keeper).collect()
+    }
+
+    async fn probe(&self, host: NodeId, probe: Probe) -> Result<ProbeAnswer> {
+        Ok(self.cell.reach(host)?.answer_probe(probe))
+    }
+
+    async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {
+        self.cell.reach(host)?.store().compare(summary.clone()).await
+    }
+
+    async fn checksum_of(&self, host: NodeId, name: Name) -> Result<Lookup<Checksum>> {
+        self.cell.reach(host)?.store().checksum_of(name).await
+    }
+
+    async fn get(&self, host: NodeId, name: Name) -> Result<Option<Blob>> {
+        Ok(self.cell.reach(host)?.store().get(name).await?.found())
+    }
+
+    async fn put(&self, host: NodeId, name: Name, blob: Blob, date: u64) -> Result<()> {
+        self.cell.reach(host)?.store().put(name, blob, date).await
+    }
+}

@@ -1,0 +1,7 @@
+//! The archives of a cell's hosts, each in a folder of its own.
+
+mod cell;
+#[path = "../../../storage/tests/platter/mod.rs"]
+mod platter;
+mod syncs;
+mod write_once;
