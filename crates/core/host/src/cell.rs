@@ -6,18 +6,21 @@
 //! A host that stops sending is first *suspected* by the [`failure_detector`], which starts
 //! elections. Later it is *silent*, and gets no new work. Last it is *given up*, and is replaced.
 
-pub mod anchors;
 pub mod contact;
 pub mod decisions;
 pub mod failure_detector;
 pub mod formats;
+pub mod incarnation;
 pub mod placement;
+pub mod register;
 pub mod status;
 pub mod tombstones;
 
 use crate::api::call::{Health, HostView};
-use crate::cell::contact::{Contact, Probe, Stamp};
-use crate::cell::decisions::{Decisions, Verdict};
+use crate::cell::contact::{Contact, Probe};
+use crate::cell::decisions::Verdict;
+use crate::cell::incarnation::Incarnation;
+use crate::cell::register::Register;
 use crate::cell::status::Status;
 use crate::cell::tombstones::Tombstones;
 use crate::interface::{Config, Member};
@@ -63,7 +66,7 @@ impl Peer {
     }
 }
 
-/// The cell's hosts, the last known leader of each group, and what operators have decided.
+/// The cell's hosts, the last known leader of each group, and the register.
 pub struct Cell {
     pub me: NodeId,
     /// A number that distinguishes this run of the process from all others.
@@ -73,10 +76,8 @@ pub struct Cell {
     hosts: BTreeMap<NodeId, Peer>,
     /// The highest known term of each group, and its leader in that term.
     leaders: BTreeMap<GroupId, (u64, NodeId)>,
-    pub decisions: Decisions,
+    pub register: Register,
     tombstones: Tombstones,
-    /// The group that holds the idempotency keys. If two were founded, all hosts use the lower id.
-    pub key_group: Option<GroupId>,
 }
 
 impl Cell {
@@ -87,9 +88,8 @@ impl Cell {
             replace_after: config.replace_after,
             hosts: BTreeMap::new(),
             leaders: BTreeMap::new(),
-            decisions: Decisions::default(),
+            register: Register::default(),
             tombstones: Tombstones::default(),
-            key_group: None,
         }
     }
 
@@ -115,14 +115,12 @@ impl Cell {
     }
 
     pub fn on_status(&mut self, now: Time, from: NodeId, status: Status) {
-        self.note_key_group(status.key_group);
         let was_silent = self.is_silent(now, from);
         if let Some(peer) = self.hosts.get_mut(&from) {
             if was_silent || status.draining || status.degraded || status.groups_recovering > 0 {
                 peer.last_unwell = now;
             }
             (peer.status, peer.heard, peer.ever_heard) = (status, now, true);
-            self.decisions.on_heard(from);
         }
     }
 
@@ -158,13 +156,9 @@ impl Cell {
         arrival.is_some_and(|at| now - at <= SILENT_AFTER) && self.is_silent(now, host)
     }
 
-    pub fn newest_stamp_of(&self, host: NodeId) -> Option<Stamp> {
-        self.get(host)?.contact.newest_stamp()
-    }
-
-    /// When this host made that stamp, if it did so in its present run.
-    pub fn time_of(&self, stamp: Stamp) -> Option<Time> {
-        stamp.time_in(self.run)
+    /// The latest incarnation of that host that this one has heard of.
+    pub fn incarnation_of(&self, host: NodeId) -> Incarnation {
+        self.register.incarnations.of(host)
     }
 
     pub fn is_full(&self, host: NodeId) -> bool {
@@ -221,18 +215,6 @@ impl Cell {
         times.clone().filter(is_met_by_a_majority).min().unwrap_or_default()
     }
 
-    pub fn note_key_group(&mut self, key_group: Option<GroupId>) {
-        let known = self.key_group.into_iter().chain(key_group);
-        self.key_group = known.filter(|&known| !self.decisions.is_key_group_lost(known)).min();
-    }
-
-    /// The key group, unless a lower one is being founded and may yet take its place.
-    pub fn settled_key_group(&self, now: Time) -> Option<GroupId> {
-        let heard = self.hosts().filter(|&(host, _)| !self.is_silent(now, host));
-        let lowest = heard.filter_map(|(_, peer)| peer.status.holds_key_group).min();
-        self.key_group.filter(|&key_group| lowest.is_none_or(|lowest| key_group <= lowest))
-    }
-
     pub fn note_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {
         if self.tombstones.contains(group) {
             return;
@@ -254,6 +236,11 @@ impl Cell {
     /// The last host known to lead this group, whatever has become of it.
     pub fn last_leader(&self, group: GroupId) -> Option<NodeId> {
         self.leaders.get(&group).map(|known| known.1)
+    }
+
+    /// Whether the cell has been founded, and its key group has got as far as electing a leader.
+    pub fn has_seen_its_key_group_led(&self) -> bool {
+        self.register.key_group_id().is_some_and(|id| self.last_leader(id).is_some())
     }
 
     /// The highest term in which a host is known to have led this group, or 0.
@@ -341,21 +328,21 @@ impl Cell {
         let is_change = given_up != self.is_given_up(host);
         if is_change {
             let verdict = if given_up { Verdict::GivenUp } else { Verdict::InService };
-            self.decisions.decide(host, verdict);
+            self.register.decisions.decide(host, verdict);
         }
         is_change
     }
 
     fn is_given_up(&self, host: NodeId) -> bool {
-        self.decisions.verdict(host) != Verdict::InService
+        self.register.decisions.verdict(host) != Verdict::InService
     }
 
     pub fn accept_loss(&mut self, host: NodeId) {
-        self.decisions.decide(host, Verdict::Lost);
+        self.register.decisions.decide(host, Verdict::Lost);
     }
 
     pub fn is_lost(&self, host: NodeId) -> bool {
-        self.decisions.verdict(host) == Verdict::Lost
+        self.register.decisions.verdict(host) == Verdict::Lost
     }
 
     pub fn views(&self, now: Time) -> Vec<HostView> {

@@ -4,6 +4,8 @@ use crate::api::call::Health;
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
+use crate::cell::incarnation::Incarnation;
+use crate::cell::register::Register;
 use crate::feeds::Feeds;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Config, Job, Stats};
@@ -11,6 +13,7 @@ use crate::outbox::Outbox;
 use crate::pending::Pending;
 use crate::schedule::cohorts::Cohorts;
 use crate::storage::cache::Cache;
+use crate::storage::notes::FoundNotes;
 use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
 use bytes::Bytes;
@@ -102,6 +105,34 @@ impl Context {
 
     pub fn me(&self) -> NodeId {
         self.config.id
+    }
+
+    /// Takes up what the last run saved of who this host is. Its incarnation goes on only if the disk
+    /// is proven to hold all that it promised.
+    pub fn resume_identity(&mut self, found: FoundNotes) {
+        let is_proven = found.is_proven();
+        if is_proven {
+            cov_mark::hit!(disk_was_proven_current);
+            tracing::info!("the restart marker proves that the disk is current");
+        } else if found.marker.is_some() {
+            cov_mark::hit!(marker_is_ahead_of_the_disk);
+            tracing::warn!("the disk lacks what this host last saved: it is old or damaged");
+        } else {
+            tracing::info!("no restart marker: this is a first start or a reboot");
+        }
+        self.wal.resume(self.config.seed, found.notes, is_proven);
+        let (last, register) = (self.wal.notes.incarnation(), self.wal.notes.register());
+        let founding = register.founding.or(self.config.founding);
+        self.cell.register = Register { founding, ..register.clone() };
+        self.out.sender.founding = founding;
+        self.speak_as(if is_proven { last } else { last.successor(self.config.seed) });
+    }
+
+    /// Speaks as `incarnation` from now on. Only replicas that have taken part under it are current.
+    pub fn speak_as(&mut self, incarnation: Incarnation) {
+        self.cell.register.incarnations.merge([(self.config.id, incarnation)]);
+        self.out.sender.incarnation = incarnation;
+        self.wal.set_incarnation(incarnation);
     }
 
     /// Whether another replica may start to copy a log from a peer.

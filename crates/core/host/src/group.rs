@@ -17,8 +17,9 @@ use crate::group::state::{Outcome, SavedTurn, State, read_checkpoint};
 use crate::interface::InArchive;
 use crate::leader::state::{Leader, Leading};
 use crate::raft::consensus::Consensus;
-use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position, era_of};
+use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log};
 use crate::raft::members::Members;
+use crate::raft::position::{Position, era};
 use crate::recovery::lost_majority;
 use crate::schedule::pace::Closings;
 use crate::storage::compaction::Compaction;
@@ -54,12 +55,8 @@ pub struct Group {
 
 impl Group {
     /// Makes a replica of a new group. Returns `None` if no group can have these members.
-    pub fn found(
-        id: GroupId,
-        members: Members,
-        key_group: bool,
-        cx: &mut Context,
-    ) -> Option<Group> {
+    pub fn found(id: GroupId, members: Members, cx: &mut Context) -> Option<Group> {
+        let key_group = cx.cell.register.key_group_id() == Some(id);
         let (at, state) = (Position::FOUNDING, cx.formats.in_use.tagged(&State::default()).into());
         let checkpoint = Checkpoint { at, members, key_group, segments: Vec::new(), state };
         let hard_state = HardState { term: at.term, vote: 0, commit: at.index };
@@ -86,6 +83,11 @@ impl Group {
 
     pub fn leader(&self) -> Option<&Leader> {
         self.leader.as_deref()
+    }
+
+    /// The last entry that was applied.
+    pub fn applied(&self) -> Position {
+        self.applied
     }
 
     /// Whether nothing is known to have been committed since the group's founding.
@@ -122,7 +124,7 @@ impl Group {
     }
 
     fn has_begun_era(&self) -> bool {
-        self.state.era() == era_of(self.consensus.term())
+        self.state.era() == era(self.consensus.term())
     }
 
     /// Does whatever is due: applies committed entries, compacts, runs Raft's timers and closes
@@ -216,7 +218,7 @@ impl Group {
             let mut format = cx.formats.in_use;
             let outcome = match body {
                 Body::Members(change) => {
-                    self.consensus.apply_change(at.index, change);
+                    self.consensus.apply_change(at, change, cx);
                     Outcome::Nothing
                 }
                 Body::Command(command) if command.is_empty() => Outcome::Nothing,

@@ -3,21 +3,19 @@
 
 mod allocation;
 mod api;
-mod bulletin;
-mod damage;
 mod disbanding;
 mod edges;
-mod erased_keys;
 mod founding;
-mod goodbye;
 mod jobs;
 mod key_group;
 mod late_reports;
 mod lookup;
 mod losses;
+mod membership;
 mod overview;
 mod peers;
 mod periodic;
+mod register;
 mod replicas;
 pub mod state;
 
@@ -28,10 +26,9 @@ use crate::inspect::ActiveReplica;
 use crate::interface::{Config, Effect, GroupSize, Input, Stats};
 use crate::raft::log::Log;
 use crate::recovery::Recovery;
-use crate::recovery::restart::peers::Receipts;
 use crate::storage::restored::Restored;
-use ironfield_protocol::Time;
 use ironfield_protocol::format::{Format, Unreadable};
+use ironfield_protocol::{FoundingId, Time};
 use std::time::Duration;
 
 /// A gap this long between two ticks means that this process was not running, since the periodic
@@ -48,7 +45,7 @@ impl Host {
     pub fn new(config: Config, restored: Restored, now: Time) -> Host {
         let readable = restored.check(config.format_max);
         let mut host = Host::resume(config, restored, now);
-        host.watch_restored_foundings();
+        host.join_key_group();
         if let Err(unreadable) = readable {
             host.cx.out.halt(unreadable);
         }
@@ -56,18 +53,14 @@ impl Host {
     }
 
     fn resume(config: Config, mut restored: Restored, now: Time) -> Host {
-        let notes = restored.take_notes(config.seed);
         let mut cx = Context::new(config, std::mem::take(&mut restored.segments), now);
-        cx.cell.decisions.clone_from(&notes.host.decisions);
-        cx.wal.notes = notes;
         cx.formats.resume(&restored, &mut cx.wal, &mut cx.out);
-        if !restored.tombstones.is_empty() {
-            restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
-            restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
-            cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
-        }
+        cx.resume_identity(std::mem::take(&mut restored.notes));
+        restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
+        restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
+        cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
         cx.wal.set_may_lack_groups(restored.may_lack_groups);
-        let mut replicas = Replicas::default();
+        let (mut replicas, mut founding) = (Replicas::default(), Founding::default());
         for (group, found) in restored.groups {
             let (log, damage) = found.into_parts();
             if let Some(damage) = &damage {
@@ -76,8 +69,8 @@ impl Host {
             }
             // Written out again at once, so that the old files, whatever their state, can go.
             cx.wal.remains(now, group, log.as_ref(), damage.as_ref());
-            cx.cell.note_key_group(log.as_ref().is_some_and(Log::is_key_group).then_some(group));
-            let recovery = Recovery::new(group, log, &mut cx).with_damage(damage);
+            founding.recent.push((group, now));
+            let recovery = Recovery::new(group, log, damage, &mut cx);
             replicas.insert(group, Replica::Recovering(recovery));
         }
         let (allocations, periodic) = (Allocations::default(), PeriodicTasks::new(now));
@@ -85,15 +78,11 @@ impl Host {
             cx,
             replicas,
             allocations,
-            founding: Founding::default(),
+            founding,
             tombstones_last_shared: 0,
             periodic,
             room_counts: RoomCounts::default(),
-            receipts: Receipts::default(),
-            departure: None,
             unsaved_orders: Vec::new(),
-            missing_key_group: None,
-            accepts_erased_keys: false,
             lookups: Lookups::default(),
             last_tick: now,
         }
@@ -119,9 +108,6 @@ impl Host {
     }
 
     fn route(&mut self, now: Time, input: Input) {
-        if self.departure.is_some() {
-            return self.handle_while_departing(input);
-        }
         match input {
             Input::Peer { from, frame } => self.on_peer(from, frame),
             Input::PeerClosed(peer) => self.on_peer_lost(peer),
@@ -149,19 +135,19 @@ impl Host {
     }
 
     fn do_what_is_due(&mut self, now: Time) {
-        if self.departure.is_some() {
-            return self.tick_departure();
-        }
         if now - std::mem::replace(&mut self.last_tick, now) > STALL {
             self.cx.unsure_until = now + AFTER_STALL;
         }
         self.cx.check_disk();
+        self.start_over_if_superseded();
         self.run_periodic_tasks();
         self.suspect_silent_hosts();
         self.replicas.tick(&mut self.cx);
         self.drop_disbanded_groups();
         self.allocate();
-        self.tick_decisions();
+        self.save_register();
+        self.announce_proposal();
+        self.answer_saved_orders();
         self.tick_lookups();
         self.cx.segments.tick(now, &self.cx.cell, &mut self.cx.out);
         self.cx.wal.flush(now, &mut self.cx.out);
@@ -180,8 +166,8 @@ impl Host {
     }
 
     /// The founding of this host's cell, once the host knows of it.
-    pub fn founding(&self) -> Option<ironfield_protocol::FoundingId> {
-        self.cx.cell.key_group.map(|group| ironfield_protocol::FoundingId(group.0))
+    pub fn founding(&self) -> Option<FoundingId> {
+        self.cx.cell.register.founding
     }
 
     /// The format that the cell uses.
@@ -191,9 +177,6 @@ impl Host {
 
     /// The time by which `tick` must be called again, even if no input arrives.
     pub fn next_deadline(&self) -> Time {
-        if let Some(departure) = &self.departure {
-            return departure.next_deadline();
-        }
         let heartbeats = self.cx.failure_detector.deadline();
         self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline()).min(heartbeats)
     }

@@ -3,11 +3,19 @@
 //! A broken invariant of Raft, such as a second vote in one term, becomes a fork only when several
 //! more rare things happen. Checking the invariant itself finds the bug without waiting for those.
 
-pub use crate::raft::log::{Entry, Log, Position, TERMS_PER_ERA};
+pub use crate::cell::incarnation::Incarnation;
+pub use crate::raft::log::{Entry, Log};
+pub use crate::raft::members::{Change, Members};
+pub use crate::raft::position::{Position, TERMS_PER_ERA};
+pub use crate::recovery::answer::{Answer, Holding, Tombstone};
+pub use crate::recovery::survey::Survey;
 pub use crate::wire::{Kind, RaftMessage};
 
-use crate::wire::{self, GroupMessage, PeerMessage};
+use crate::cell::register::Register;
+use crate::storage::restored::Restored;
+use crate::wire::{self, GroupMessage, PeerFrame, PeerMessage};
 use ironfield_protocol::GroupId;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A replica that has finished recovery, and so may vote, acknowledge and lead.
 #[derive(Clone, Copy)]
@@ -17,10 +25,40 @@ pub struct ActiveReplica<'a> {
     pub log: &'a Log,
 }
 
+/// What a host's write-ahead log holds.
+pub struct DiskState {
+    /// The incarnation that a start would inherit, if the disk is proven.
+    pub proven: Option<Incarnation>,
+    pub register: Register,
+    /// Each log, as far as it is intact.
+    pub intact_logs: BTreeMap<GroupId, Log>,
+    /// The groups whose replicas have taken part under the disk's last incarnation.
+    pub took_part: BTreeSet<GroupId>,
+    pub tombstones: BTreeMap<GroupId, Tombstone>,
+    pub disbanded: Vec<GroupId>,
+}
+
+impl From<Restored> for DiskState {
+    fn from(Restored { groups, notes: found, tombstones: disbanded, .. }: Restored) -> DiskState {
+        let notes = &found.notes;
+        DiskState {
+            proven: found.is_proven().then(|| notes.incarnation()),
+            register: notes.register().clone(),
+            took_part: groups.keys().copied().filter(|&id| notes.has_taken_part(id)).collect(),
+            intact_logs: groups
+                .into_iter()
+                .filter_map(|(id, it)| Some((id, it.into_parts().0?)))
+                .collect(),
+            tombstones: found.notes.tombstones,
+            disbanded,
+        }
+    }
+}
+
 /// The Raft message in one frame between hosts, if that is what it holds.
 pub fn raft_message(frame: &[u8]) -> Option<(GroupId, RaftMessage)> {
-    match wire::decode(frame) {
-        Ok(PeerMessage::Group(group, GroupMessage::Raft(message))) => Some((group, message)),
+    match wire::decode::<PeerFrame>(frame) {
+        Ok((_, PeerMessage::Group(group, GroupMessage::Raft(message)))) => Some((group, message)),
         _ => None,
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, TurnNumber};
+use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
 use std::time::Duration;
 
 /// The size limit of a frame between two hosts. The largest frames hold a whole log or segment.
@@ -31,7 +31,7 @@ pub struct Config {
     pub id: NodeId,
     pub cell: CellId,
     /// The founding that the host's data directory names, if it names one.
-    pub founding: Option<ironfield_protocol::FoundingId>,
+    pub founding: Option<FoundingId>,
     /// The seed of the host's random numbers, which must differ from one start to the next. It also
     /// names this run in a [`Marker`](crate::Marker).
     pub seed: u64,

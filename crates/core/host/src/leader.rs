@@ -6,7 +6,6 @@ mod feeds;
 mod handover;
 mod maintenance;
 mod officials;
-mod opening;
 pub mod pages;
 mod room_effects;
 pub mod state;
@@ -54,7 +53,6 @@ impl Leader {
             revocations: VecDeque::new(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
-            is_opening: false,
             handover: None,
             serial: 0,
             live_rooms: 0,
@@ -162,7 +160,6 @@ impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
         self.close_turns();
-        self.open_key_group_if_anchored();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);
     }

@@ -4,7 +4,7 @@
 use crate::api::call::{CallId, Refusal, Reply};
 use crate::ids::EdgeId;
 use crate::interface::{Effect, Job, PeerChannel};
-use crate::wire::{GroupMessage, PeerMessage};
+use crate::wire::{GroupMessage, PeerMessage, Sender};
 use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, NodeId, frame};
@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 pub struct Outbox {
     /// The format that the cell uses, in which messages to other hosts are encoded.
     pub format: Format,
+    /// Who this host is, which every frame to another host says.
+    pub sender: Sender,
     peers: BTreeMap<(PeerChannel, NodeId), Vec<u8>>,
     edges: BTreeMap<EdgeId, Vec<u8>>,
     others: VecDeque<Effect>,
@@ -36,7 +38,7 @@ impl Outbox {
             _ => PeerChannel::Live,
         };
         let frames = self.peers.entry((channel, to)).or_default();
-        frame::put_with(frames, |out| self.format.put_tagged(out, message));
+        frame::put_with(frames, |out| self.format.put_tagged(out, &(self.sender, message)));
     }
 
     /// Whether something is waiting to be sent to that host on the live channel.

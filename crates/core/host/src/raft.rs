@@ -5,3 +5,4 @@ pub mod consensus;
 pub mod election;
 pub mod log;
 pub mod members;
+pub mod position;

@@ -3,6 +3,7 @@
 pub mod cache;
 pub mod compaction;
 pub mod late_reports_job;
+pub mod notes;
 pub mod restored;
 pub mod segments;
 pub mod wal;

@@ -1,21 +1,34 @@
 //! The messages between the hosts of a cell.
 
-use crate::cell::contact::{Probe, Stamp};
-use crate::cell::decisions::Decisions;
+use crate::cell::contact::Probe;
+use crate::cell::incarnation::Incarnation;
+use crate::cell::register::Register;
 use crate::cell::status::{Status, Support};
 use crate::ids::SegmentId;
-use crate::raft::log::{Entry, Image, Position};
+use crate::raft::log::{Entry, Image};
 use crate::raft::members::Members;
-use crate::recovery::damage::{Extent, Remains};
-use crate::recovery::restart::peers::{Incarnation, Receipt};
+use crate::raft::position::Position;
+use crate::recovery::answer::Answer;
+use crate::recovery::damage::Remains;
 use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::{Format, FormatError};
-use ironfield_protocol::{GroupId, MatchId, NodeId};
+use ironfield_protocol::{FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 /// The content of one frame from one host to another.
+pub type PeerFrame<'a> = (Sender, PeerMessage<'a>);
+
+/// Who a frame is from. The connection gives only the host's id, which a process of another cell or
+/// an earlier incarnation may have too.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sender {
+    pub founding: Option<FoundingId>,
+    pub incarnation: Incarnation,
+}
+
+/// What one host says to another.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerMessage<'a> {
     Group(GroupId, GroupMessage),
@@ -39,18 +52,8 @@ pub enum PeerMessage<'a> {
         nonce: u64,
         location: Location,
     },
-    Bulletin(Bulletin),
-    /// The receiver has resumed this incarnation from its disk, but the sender has heard of a later
-    /// one.
-    Superseded(Incarnation),
-    /// This run of the sender has stopped taking part, and asks for a receipt.
-    Goodbye {
-        run: u64,
-    },
-    Receipt {
-        run: u64,
-        receipt: Receipt,
-    },
+    /// The sender's copy of the register. It is sent every second, and whenever it changes.
+    Register(Register),
     /// The sender is alive, and has had nothing else to say for a while.
     Heartbeat,
     /// The leader of this term cannot read a segment that `job` needs, and asks the receiver to run
@@ -66,30 +69,20 @@ pub enum PeerMessage<'a> {
     },
 }
 
-/// What each host tells the others every second, and whenever it changes.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Bulletin {
-    pub incarnation: Incarnation,
-    pub decisions: Decisions,
-}
-
 /// A message between two replicas of one group.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum GroupMessage {
     Raft(RaftMessage),
-    /// A recovering replica asks what the receiver holds of this group. `member` is set if it
-    /// believes that the receiver should hold it.
+    /// A recovering replica asks what the receiver holds of this group.
     Query {
         nonce: u64,
-        member: bool,
-        incarnation: Incarnation,
     },
+    /// The register comes with the answer, because the asker must not act without knowing which
+    /// incarnations are superseded, and which accepted losses have been withdrawn.
     Holds {
         nonce: u64,
-        /// A description of the intact part of the sender's log.
-        holding: Option<Holding>,
-        /// How far that log had come, if the sender's disk has lost some of it.
-        damaged: Option<Extent>,
+        answer: Box<Answer>,
+        register: Box<Register>,
     },
     /// Asks for every piece of the log that the receiver has, because no intact log is long enough.
     Gather {
@@ -113,32 +106,14 @@ pub enum GroupMessage {
     },
     /// A replica that has no vote, and hears from no leader, asks whether it is still a member.
     Stray,
-    /// The leader says that the receiver is no member as of `index`, and that every member knows
-    /// it.
+    /// The receiver is no member as of this committed entry.
     NotAMember {
-        index: u64,
+        at: Position,
     },
-    /// This entry is committed, and the sender is waiting for a segment that applying it would
-    /// write.
+    /// This entry is committed. The receiver may have it, and no leader to tell it so.
     Committed(Position),
-    /// The founder of a new group asks the receiver to join it.
-    Invite(Invitation),
-}
-
-/// One host's answer to a recovery query.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holding {
-    pub term: u64,
-    pub last: Position,
-    pub members: Members,
-    /// The host's log has no change of members after this index.
-    pub last_change: u64,
-    /// Whether the answer counts towards a majority: its replica has forgotten nothing, and knows
-    /// of no other incarnation of the asker.
-    pub trusted: bool,
-    /// The receipt that the host gave for the asker's goodbye, unless another incarnation has asked
-    /// for it since.
-    pub receipt: Option<Receipt>,
+    /// The founder of a new group asks the receiver to join it, with these members.
+    Invite(Members),
 }
 
 /// The kinds of Raft message that we use. The others, such as forwarded proposals, cannot be sent
@@ -239,16 +214,6 @@ impl GroupMessage {
 /// Reads what [`Format::tagged`] wrote, in whichever format of this build its tag names.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
     Format::REHEARSAL.read_tagged(bytes).map(|(_, value)| value)
-}
-
-/// A founder's request that another host start a replica of the new group, without recovery.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Invitation {
-    pub members: Members,
-    pub key_group: bool,
-    /// A timestamp from the receiver's clock, which the founder had been sent before it drew the
-    /// group's id.
-    pub founded_after: Stamp,
 }
 
 /// One host's answer to [`PeerMessage::Locate`].

@@ -31,6 +31,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// An operator's command, which any host of the cell can carry out.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AdminCommand {
+    Init,
     Add { api: String },
     Drain(NodeId),
     GiveUp { host: NodeId, given_up: bool },
@@ -45,6 +46,7 @@ impl Rpc for AdminCommand {
 
     async fn handle(self, node: &Node) -> Result<Cluster> {
         match self {
+            AdminCommand::Init => init(node).await?,
             AdminCommand::Add { api } => add(node, api.trim_end_matches('/')).await?,
             AdminCommand::Drain(id) => node.call_at(&node.api_of(id)?, &Drain).await?,
             AdminCommand::GiveUp { host, given_up } => {
@@ -99,6 +101,15 @@ async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
             )));
         }
         tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    }
+}
+
+/// Only this host gets the order, since two that do not hear each other would found two cells.
+async fn init(node: &Node) -> Result<()> {
+    match AtCore(Call::Init).handle(node).await? {
+        Ok(_) => Ok(()),
+        Err(Refusal::NoEffect(why) | Refusal::Invalid(why)) => Err(nothing_changed(why)),
+        Err(refusal) => Err(refusal.into()),
     }
 }
 
@@ -189,16 +200,15 @@ impl Node {
 
     /// Drains this node because its process was told to stop, which cannot be refused.
     pub async fn prepare_to_stop(&self) -> Result<()> {
-        let Some(host) = &self.host else { return self.drain().await };
+        if self.host.is_none() {
+            return self.drain().await;
+        }
         let (groups, drained) = tokio::join!(self.groups_that_need_this_node(), self.drain());
         if let Ok(groups @ 1..) = groups {
             tracing::warn!(
                 groups,
                 "stopping costs groups their majority: their matches stand still until this host is back"
             );
-        }
-        if host.core.call(Call::Goodbye).await.is_err() {
-            tracing::warn!("no peer confirmed the goodbye, so do not reboot this machine now");
         }
         drained
     }

@@ -27,6 +27,9 @@ enum Command {
     /// Show the nodes, and what is wrong. Exits with 0 only if it is safe to take one more host
     /// away
     Health,
+    /// Found a new cell without waiting for its absent hosts. Only for a cell that has never run:
+    /// with every host up, a cell founds itself
+    Init,
     /// Add a running node to the cell. One that names a member with --peer adds itself
     Add {
         /// The new node's API
@@ -58,6 +61,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         |method, node: &NodeId, verb| client.request(method, &format!("/v1/nodes/{node}{verb}"));
     let request = match &args.command {
         Command::Health => client.request(Method::GET, "/v1/cluster"),
+        Command::Init => client.request(Method::POST, "/v1/cluster/init"),
         Command::Add { api } => {
             client.request(Method::POST, "/v1/nodes").json(&AddNode { api: api.to_string() })
         }

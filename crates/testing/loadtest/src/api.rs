@@ -151,6 +151,10 @@ impl Api {
         self.get("/v1/cluster")
     }
 
+    pub fn init(&self) -> Result<Cluster, ApiError> {
+        self.json(Method::POST, "/v1/cluster/init", |it| it)
+    }
+
     pub fn node(&self) -> Result<NodeStatus, ApiError> {
         self.get("/v1/node")
     }

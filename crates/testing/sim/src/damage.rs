@@ -4,18 +4,23 @@
 //! keep every promise. [`Fault::DamageAllCopies`] takes no such care. Matches may then stop, but no
 //! turn may ever change.
 
+use crate::census::Census;
 use crate::disk::{Batch, Files, Flaws};
 use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
-use crate::machine::Machine;
+use crate::machine::{Machine, node};
 use crate::scenario::{FaultMode, Scenario};
 use fastrand::Rng;
-use ironfield_core_host::{Stored, contents};
+use ironfield_core_host::inspect::Members;
+use ironfield_core_host::{Stored, contents, forgotten};
+use ironfield_protocol::GroupId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// These faults lose nothing that was saved, so they may come between two rounds of damage.
-const HARMLESS_TO_DISKS: [Fault; 6] = [
+const HARMLESS_TO_DISKS: [Fault; 8] = [
+    Fault::GiveUp,
+    Fault::GiveUp,
     Fault::Kill,
     Fault::PowerLoss,
     Fault::PowerCutOfAll,
@@ -33,17 +38,16 @@ impl Scenario {
             (FaultMode::Overlapping, Duration::ZERO, Vec::new());
         let mut scenario =
             Scenario { fault_mode, last_host_at, faults, ..Scenario::from_seed(seed) };
-        // Replace no replica, because it would drop its copy, which may be the one that was spared.
-        scenario.config.replace_after = ms(60_000);
         let (rng, mut at) = (&mut Rng::with_seed(!seed).fork(), ms(4000));
         let damage = if seed % 4 == 3 { Fault::DamageAllCopies } else { Fault::DamageAllDisks };
         let mut fault = damage;
         while at < scenario.heal_at {
             let target = Target::Machine(rng.usize(..scenario.hosts));
             let lasts = ms(rng.u64(..600));
-            scenario.faults.push(Planned { at, lasts, target, fault });
+            let given_up_for = if fault == Fault::GiveUp { 8 * lasts } else { lasts };
+            scenario.faults.push(Planned { at, lasts: given_up_for, target, fault });
             at += lasts + ms(if rng.bool() { rng.u64(..700) } else { rng.u64(..5000) });
-            fault = if rng.bool() { damage } else { HARMLESS_TO_DISKS[rng.usize(..6)] };
+            fault = if rng.bool() { damage } else { HARMLESS_TO_DISKS[rng.usize(..8)] };
         }
         scenario
     }
@@ -55,19 +59,32 @@ impl Scenario {
 
 /// Damages the disks of `hosts`, which must all be stopped.
 pub fn damage(hosts: &mut [Machine], fault: Fault, rng: &mut Rng) {
+    let groups = Census::take(hosts).groups;
     let mut disks: Vec<_> = hosts.iter_mut().map(|host| &mut host.disk.files).collect();
     let is_reckless = fault == Fault::DamageAllCopies;
     damage_logs(&mut disks, is_reckless, rng);
-    damage_segments(&mut disks, is_reckless, rng);
+    damage_segments(&mut disks, &groups, is_reckless, rng);
 }
 
 fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
     // How many intact copies of each entry and checkpoint each disk has.
     let mut copies: BTreeMap<Stored, Vec<u32>> = BTreeMap::new();
     let mut batches = Vec::new();
+    // The last batch in which each disk dropped each group.
+    let mut dropped = BTreeMap::new();
     for (disk, files) in disks.iter().enumerate() {
         for (at, batch) in files.log.iter().enumerate() {
-            for piece in contents(&batch.bytes) {
+            dropped.extend(forgotten(&batch.bytes).map(|group| ((disk, group), at)));
+        }
+    }
+    let copies_in = |disk, at, bytes: &[u8]| {
+        let mut pieces = contents(bytes);
+        pieces.retain(|piece| dropped.get(&(disk, piece.group)).is_none_or(|&last| at > last));
+        pieces
+    };
+    for (disk, files) in disks.iter().enumerate() {
+        for (at, batch) in files.log.iter().enumerate() {
+            for piece in copies_in(disk, at, &batch.bytes) {
                 copies.entry(piece).or_insert_with(|| vec![0; disks.len()])[disk] += 1;
             }
             batches.push((disk, at));
@@ -82,8 +99,8 @@ fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
             continue;
         }
         let damaged = log[at].after(log[at].draw_hit(rng));
-        let mut lost = contents(&log[at].bytes);
-        for kept in contents(&damaged.bytes) {
+        let mut lost = copies_in(disk, at, &log[at].bytes);
+        for kept in copies_in(disk, at, &damaged.bytes) {
             lost.remove(lost.iter().position(|&piece| piece == kept).expect("damage adds nothing"));
         }
         let is_elsewhere =
@@ -105,17 +122,25 @@ fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
     }
 }
 
-fn damage_segments(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
+fn damage_segments(
+    disks: &mut [&mut Files],
+    groups: &BTreeMap<GroupId, Members>,
+    is_reckless: bool,
+    rng: &mut Rng,
+) {
     for disk in 0..disks.len() {
         for id in disks[disk].segments.keys().copied().collect::<Vec<_>>() {
             let block = rng.usize(..disks[disk].segments[&id].len());
             let flaws = |files: &Files| Some(files.segments.get(&id)?.get(block)?.1);
             let place: Flaws = 1 << rng.u32(..if is_reckless { 2 } else { 8 });
             let after = flaws(disks[disk]).unwrap_or(0) | place;
-            // Some other copy must be sound wherever this one is not.
-            let mut others = (0..disks.len()).filter(|&other| other != disk);
-            let is_mendable =
-                others.any(|other| flaws(disks[other]).is_some_and(|it| it & after == 0));
+            // Another member's copy must be sound wherever this one is not. During a replacement one
+            // member is about to drop its copy, so there must be two.
+            let members = groups.get(&id.group).cloned().unwrap_or_default();
+            let others = (0..disks.len()).filter(|&it| it != disk && members.contains(node(it)));
+            let sound =
+                others.filter(|&other| flaws(disks[other]).is_some_and(|it| it & after == 0));
+            let is_mendable = sound.count() > usize::from(members.all().count() > 3);
             if rng.bool() && (is_reckless || is_mendable) {
                 disks[disk].segments.entry(id).and_modify(|segment| segment[block].1 = after);
             }

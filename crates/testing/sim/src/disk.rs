@@ -17,6 +17,8 @@ pub enum Damage {
     Wipe,
     /// The disk is as it was at some earlier time, and looks healthy.
     Rollback,
+    /// Like `Rollback`, but to any time since the run began.
+    OldBackup,
     /// Some records and segments fail their checksums, or are gone.
     Corruption,
 }
@@ -144,12 +146,17 @@ impl Disk {
         }
     }
 
+    /// Reads the disk for a new run, which numbers its batches from 1 again.
     pub fn restore(&mut self) -> Restored {
+        self.files.log.iter_mut().for_each(|batch| batch.number = 0);
+        self.read_log()
+    }
+
+    pub fn read_log(&self) -> Restored {
         let mut restored = Restored::default();
         restored.marker(self.marker);
-        let mut batches = self.files.log.iter_mut().peekable();
+        let mut batches = self.files.log.iter().peekable();
         while let Some(batch) = batches.next() {
-            batch.number = 0;
             restored.batch(&batch.bytes);
             let has_summary = batches.peek().is_none_or(|next| !next.has_lost_opening);
             match (batch.is_damaged, has_summary) {
@@ -162,13 +169,26 @@ impl Disk {
         restored
     }
 
+    /// Keeps a copy of the host's own directory.
     pub fn back_up(&mut self) {
-        self.backups.push(self.files.clone());
+        if !self.has_moved() {
+            self.backups.push(self.files.clone());
+        }
     }
 
     /// The host goes on from a copy of its files, on a machine that has no marker for them.
     pub fn move_away(&mut self) {
         self.left_behind = Some((self.files.clone(), self.marker.take()));
+    }
+
+    pub fn has_moved(&self) -> bool {
+        self.left_behind.is_some()
+    }
+
+    /// The host is pointed at these files, and leaves its own behind.
+    pub fn move_to(&mut self, files: Files) {
+        self.move_away();
+        self.files = files;
     }
 
     /// The host returns to the files that it left, which still match the restart marker beside
@@ -183,6 +203,9 @@ impl Disk {
             Damage::Rollback => {
                 let recent = &self.backups[self.backups.len().saturating_sub(5)..];
                 self.files = rng.choice(recent).cloned().unwrap_or_default();
+            }
+            Damage::OldBackup => {
+                self.files = rng.choice(&self.backups).cloned().unwrap_or_default()
             }
             Damage::Corruption => {
                 let one_in = 1 << rng.u32(1..8);
@@ -205,6 +228,10 @@ impl Disk {
 
     pub fn segment_ids(&self) -> impl Iterator<Item = SegmentId> {
         self.files.segments.keys().copied()
+    }
+
+    pub fn has_whole(&self, id: SegmentId) -> bool {
+        self.files.segments.get(&id).is_some_and(|segment| !is_damaged(segment))
     }
 
     pub fn damaged_segments(&self) -> impl Iterator<Item = SegmentId> {

@@ -3,15 +3,16 @@
 //! One rule limits them: a disk is damaged only while no other disk is still being repaired. No
 //! system with three replicas could survive otherwise. The module `damage` has the exceptions.
 
-use crate::disk::Damage;
+use crate::census::Census;
+use crate::churn::FOREIGN_FILES;
+use crate::disk::{Damage, Files};
 use crate::edge::{self, UNIX_S};
 use crate::event_queue::{Event, ms};
 use crate::host::{Caller, HostEvent};
-use crate::machine::node;
+use crate::machine::{Machine, node};
 use crate::net::{MachineState, OUTSIDE};
 use crate::sim::{Sim, World};
 use ironfield_core_host::Call;
-use ironfield_protocol::Time;
 use ironfield_protocol::format::Format;
 use std::time::Duration;
 
@@ -22,16 +23,7 @@ const VERY_SLOW_SYNC: Duration = ms(500);
 const SLOW_BUT_USABLE: Duration = ms(200);
 
 /// How long a draining host has before it is stopped.
-const DRAIN_TIME: Duration = ms(1500);
-
-/// The last part of a drain, in which the host says goodbye to a peer.
-const GOODBYE_TIME: Duration = ms(200);
-
-/// The longest that a real host waits for its goodbye to be confirmed.
-pub const GOODBYE_TIME_MAX: Duration = ms(3000);
-
-/// By this time a new cell has opened its key group, if nothing has failed.
-const FOUNDING_TIME: Duration = ms(300);
+pub const DRAIN_TIME: Duration = ms(1500);
 
 /// What can be done to the machine that a [`Target`] names, or to the whole cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +62,17 @@ pub enum Fault {
     /// The process is killed, and started again on the machine and the disk that it moved away
     /// from.
     MoveBack,
+    /// [`Fault::MoveAway`], and [`Fault::MoveBack`] when the fault ends.
+    MoveAndReturn,
+    /// The process is killed, and runs on a directory of another cell until the fault ends.
+    ForeignDisk,
+    /// The process is frozen, and a second one with its id starts on an empty disk or a copy. The two
+    /// then run by turns, each without hearing what the other is told, until the fault ends.
+    Twin,
+    /// An operator gives the host up, and takes that back when the fault ends.
+    GiveUp,
+    /// An operator runs `init` at this host, though the cell may be founded.
+    Init,
     /// Segments are corrupted while the host runs.
     BitRot,
     SlowDisk,
@@ -91,6 +94,9 @@ pub enum Fault {
     /// The machine loses power and never returns.
     Destroy,
     PowerCutOfAll,
+    /// A power cut of all, after which the hosts of the target's group boot only when the fault ends,
+    /// and the others at once.
+    Outage,
     /// Every host loses power, and returns with a damaged disk. One copy of each piece is spared.
     DamageAllDisks,
     /// Like [`Fault::DamageAllDisks`], but every copy of a piece may be lost.
@@ -146,8 +152,15 @@ pub enum Undo {
     Lag(usize, Duration),
     Firewall(usize),
     Archive,
-    /// The end of a drain: the host says goodbye, and then it is stopped.
-    Goodbye(usize),
+    MoveBack(usize),
+    /// The other process with this machine's id takes its turn. After the last, one of them is stopped.
+    SwapTwins {
+        at: usize,
+        left: u32,
+        every: Duration,
+    },
+    TakeBack(usize),
+    /// The end of a drain.
     Stop {
         at: usize,
         reboot: bool,
@@ -162,6 +175,12 @@ impl Fault {
     pub(crate) fn disables(self) -> bool {
         use Fault::*;
         !matches!(self, SlowDisk | SlowSync(_) | SlowLink(_) | CutOneLink | StallPathTo(_))
+    }
+
+    /// Whether a host that has this fault may come back without something that it had saved.
+    pub(crate) fn harms_disk(self) -> bool {
+        use Fault::*;
+        matches!(self, Damage(_) | Swap(_) | BitRot | Destroy | MoveAndReturn | ForeignDisk | Twin)
     }
 
     /// Whether turns would hardly flow if they had to wait for a machine with this fault.
@@ -182,7 +201,7 @@ impl Fault {
             Fault::Mute | Fault::Deafen | Fault::CutOneLink => "faults: one-way partition",
             Fault::StallPathTo(_) => "faults: stalled path",
             Fault::Damage(Damage::Wipe) => "faults: wipe",
-            Fault::Damage(Damage::Rollback) => "faults: rollback",
+            Fault::Damage(Damage::Rollback | Damage::OldBackup) => "faults: rollback",
             Fault::Damage(Damage::Corruption) | Fault::BitRot => "faults: corruption",
             Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => "faults: slow or full disk",
             Fault::SlowLink(_) => "faults: slow link",
@@ -193,7 +212,11 @@ impl Fault {
             Fault::Install(_) => "builds installed",
             Fault::Reboot => "faults: reboot",
             Fault::Swap(_) | Fault::MoveAway | Fault::MoveBack => "faults: disk swapped",
-            Fault::AcceptLoss => "orders in a script",
+            Fault::MoveAndReturn => "faults: old directory",
+            Fault::ForeignDisk => "faults: foreign directory",
+            Fault::Twin => "faults: second process",
+            Fault::Outage => "faults: staggered outage",
+            Fault::AcceptLoss | Fault::GiveUp | Fault::Init => "orders in a script",
             Fault::Destroy => "faults: machine destroyed",
             Fault::PowerCutOfAll => "faults: power cut of all",
             Fault::DamageAllDisks | Fault::DamageAllCopies => "faults: several disks damaged",
@@ -234,19 +257,28 @@ impl Sim<'_> {
         // Only scripts stop a machine for ever like this, and they may mean to lose a majority.
         let is_stop = matches!(fault, Fault::Kill | Fault::PowerLoss);
         let for_ever = lasts == Planned::FOR_EVER && !is_stop;
-        if for_ever && fault.holds_up_turns() && self.is_indispensable(at) {
+        let is_of_another_kind = |lasting: Fault| lasting.name() != fault.name();
+        let is_sick = self.machines[at].lasting_fault.is_some_and(is_of_another_kind);
+        if for_ever && (is_sick || fault.holds_up_turns() && self.is_indispensable(at)) {
             return;
         }
-        // A new cell takes no keyed create until its anchors have reached each other, and every
-        // simulated create has a key. So a link that is cut that early is cut only until the faults
-        // end. docs/guarantees.md states this limit.
-        let is_anchors_link = fault == Fault::CutOneLink && at < 2;
-        let is_too_early = is_anchors_link && self.world.events.now < Time::ZERO + FOUNDING_TIME;
-        let lasts = if for_ever && is_too_early { self.heal_at - Time::ZERO } else { lasts };
-        let disables = for_ever && fault.disables();
-        let harms_disk = disables
-            || matches!(fault, Fault::Damage(_) | Fault::Swap(_) | Fault::BitRot | Fault::Destroy);
-        if harms_disk && *self.world.operator.damaged.get_or_insert(at) != at {
+        let harms_disk = fault.harms_disk() || for_ever && fault.disables();
+        let is_for_a_host = matches!(
+            fault,
+            Fault::Twin | Fault::GiveUp | Fault::ForeignDisk | Fault::MoveAndReturn
+        );
+        if is_for_a_host && !self.machines[at].is_running_host(&self.world) {
+            return;
+        }
+        // A blank host joins the first cell that it hears of, as it must.
+        let hosts = &self.machines[..self.world.scenario.hosts];
+        if fault == Fault::ForeignDisk && Census::take(hosts).has_a_blank_host() {
+            return;
+        }
+        let has_a_double = harms_disk && self.machines[at].has_a_double();
+        if has_a_double && fault != Fault::MoveBack
+            || harms_disk && *self.world.operator.damaged.get_or_insert(at) != at
+        {
             return;
         }
         tracing::warn!("{fault:?} on node {} for {lasts:?}", node(at));
@@ -266,6 +298,7 @@ impl Sim<'_> {
             Fault::StaleMajorityBySwap(damage) => {
                 return self.stale_majority(Fault::Swap(damage), &replicas, lasts);
             }
+            Fault::Outage => return self.outage(&replicas, lasts),
             _ => {}
         }
         let undo = self.apply_fault(fault, at, lasts);
@@ -276,7 +309,10 @@ impl Sim<'_> {
             machine.lasting_fault = Some(fault);
             // Nobody can tell which end of one cut link is at fault, so either may be left behind.
             if let (Fault::CutOneLink, [Undo::Mend(links)]) = (fault, &undo[..]) {
-                links.iter().for_each(|&(_, far)| self.machines[far].lasting_fault = Some(fault));
+                links.iter().for_each(|&(_, far)| {
+                    _ = self.machines[far].lasting_fault.get_or_insert(fault)
+                });
+                self.world.operator.cut_links.extend(links);
             }
         } else {
             undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));
@@ -284,16 +320,20 @@ impl Sim<'_> {
     }
 
     /// Whether the cell cannot spare this machine for ever. Clients need one edge, and turns keep
-    /// their rate only if a majority of replicas is quick.
+    /// their rate only if a majority of each group's replicas is quick.
     fn is_indispensable(&self, at: usize) -> bool {
         let scenario = self.world.scenario;
-        let is_out = |machine: usize| {
-            let machine = &self.machines[machine];
+        let is_out = |machine: &Machine| {
             machine.gone || machine.lasting_fault.is_some_and(Fault::holds_up_turns)
         };
-        let last_edge = scenario.edges.iter().all(|&edge| edge == at || is_out(edge));
-        last_edge
-            || (at < scenario.hosts && (0..scenario.hosts).any(|host| host != at && is_out(host)))
+        let is_other_out = |other: usize| other != at && is_out(&self.machines[other]);
+        let last_edge = scenario.edges.iter().all(|&edge| edge == at || is_other_out(edge));
+        let others_out = (0..scenario.hosts).filter(|&host| is_other_out(host)).count();
+        let would_be_the_second = || {
+            let census = Census::take(&self.machines[..scenario.hosts]);
+            self.world.roster() - others_out <= 3 || census.shares_a_group(at, is_out)
+        };
+        last_edge || at < scenario.hosts && others_out > 0 && would_be_the_second()
     }
 
     fn undo_after(&mut self, wait: Duration, undo: Undo) {
@@ -325,8 +365,31 @@ impl Sim<'_> {
                 }
                 vec![Undo::Start(at)]
             }
+            Fault::MoveAndReturn | Fault::ForeignDisk => {
+                machine.stop(MachineState::NoProcess, world);
+                let files =
+                    if fault == Fault::ForeignDisk { &FOREIGN_FILES } else { &machine.disk.files };
+                machine.disk.move_to(Files::clone(files));
+                machine.start(world);
+                vec![Undo::MoveBack(at)]
+            }
+            Fault::Twin => {
+                machine.start_twin(world);
+                let left = world.events.rng.u32(1..6);
+                self.undo_after(lasts / 2, Undo::SwapTwins { at, left, every: lasts / (2 * left) });
+                Vec::new()
+            }
+            Fault::GiveUp => {
+                world.operator.to_take_back.retain(|&other| other != at);
+                self.call_at_every_host(Call::GiveUp { host: node(at), given_up: true });
+                vec![Undo::TakeBack(at)]
+            }
+            Fault::Init => {
+                self.call_as_operator(at, Call::Init);
+                Vec::new()
+            }
             Fault::AcceptLoss => {
-                self.accept_loss(at);
+                self.call_at_every_host(Call::AcceptLoss(node(at)));
                 Vec::new()
             }
             Fault::PowerCutOfAll => {
@@ -374,10 +437,8 @@ impl Sim<'_> {
                 let others: Vec<_> = others.copied().map(edge::address).collect();
                 machine.edge.iter_mut().for_each(|edge| edge.drain(others.clone()));
                 self.call_as_operator(at, Call::Drain(true));
-                self.undo_after(DRAIN_TIME - GOODBYE_TIME, Undo::Goodbye(at));
-                let stops_after = self.time_to_stop(fault);
-                self.undo_after(stops_after, Undo::Stop { at, reboot: fault == Fault::Reboot });
-                self.undo_after(stops_after + lasts, Undo::Start(at));
+                self.undo_after(DRAIN_TIME, Undo::Stop { at, reboot: fault == Fault::Reboot });
+                self.undo_after(DRAIN_TIME + lasts, Undo::Start(at));
                 Vec::new()
             }
             Fault::BitRot => {
@@ -427,21 +488,13 @@ impl Sim<'_> {
         }
     }
 
-    /// About how long a goodbye takes beside a lastingly slow disk or link, or zero if there is none.
-    pub fn slow_goodbye_time(&self) -> Duration {
-        let hosts = &self.machines[..self.world.scenario.hosts];
-        let lags = hosts.iter().filter_map(|host| match host.lasting_fault {
-            Some(Fault::SlowSync(lag) | Fault::SlowLink(lag)) => Some(lag),
-            _ => None,
-        });
-        4 * lags.max().unwrap_or_default()
-    }
-
-    /// How long a drain or a reboot takes to stop its host. Only a reboot needs its goodbye, so only
-    /// a reboot waits for a slow one, and no longer than a real host would.
-    pub fn time_to_stop(&self, fault: Fault) -> Duration {
-        let is_slow = fault == Fault::Reboot && self.slow_goodbye_time() > GOODBYE_TIME;
-        DRAIN_TIME - GOODBYE_TIME + if is_slow { GOODBYE_TIME_MAX } else { GOODBYE_TIME }
+    fn outage(&mut self, late: &[usize], lasts: Duration) {
+        for at in 0..self.machines.len() {
+            self.machines[at].stop(MachineState::Off, &mut self.world);
+            let is_late = late[..3].contains(&at) || self.world.events.one_in(8);
+            let wait = self.world.events.some_ms(0..500) + if is_late { lasts } else { ms(0) };
+            self.undo_after(wait, Undo::Start(at));
+        }
     }
 
     fn stale_majority(&mut self, damage: Fault, replicas: &[usize], lasts: Duration) {
@@ -483,6 +536,10 @@ impl Sim<'_> {
         }
     }
 
+    pub fn call_at_every_host(&mut self, call: Call) {
+        (0..self.world.scenario.hosts).for_each(|at| self.call_as_operator(at, call.clone()));
+    }
+
     pub fn undo(&mut self, undo: Undo) {
         if !matches!(undo, Undo::Disturb { .. }) {
             tracing::warn!("{undo:?}");
@@ -494,7 +551,17 @@ impl Sim<'_> {
         }
         match undo {
             Undo::Start(at) => self.machines[at].start(world),
-            Undo::Goodbye(at) => self.call_as_operator(at, Call::Goodbye),
+            Undo::MoveBack(at) => {
+                self.weigh_need_for_operator(Fault::MoveBack, at, Duration::ZERO);
+                self.machines[at].move_back(&mut self.world);
+            }
+            Undo::SwapTwins { at, left: 0, .. } => self.machines[at].stop_twin(),
+            Undo::SwapTwins { at, left, every } => {
+                self.weigh_need_for_operator(Fault::Twin, at, Duration::ZERO);
+                self.machines[at].swap_twins(&mut self.world);
+                self.undo_after(every, Undo::SwapTwins { at, left: left - 1, every });
+            }
+            Undo::TakeBack(at) => world.operator.to_take_back.push(at),
             Undo::Stop { at, reboot } if self.machines[at].is_up() => {
                 self.machines[at].stop(MachineState::NoProcess, world);
                 self.machines[at].disk.marker.take_if(|_| reboot);

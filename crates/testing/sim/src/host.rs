@@ -40,7 +40,7 @@ pub enum HostEvent {
 }
 
 pub struct HostDriver {
-    process: Process,
+    pub process: Process,
     core: Host,
     /// The number that names this run of the process in its restart markers.
     run: u64,
@@ -130,6 +130,16 @@ impl HostDriver {
                     *socket = Some(world.net.dial(from, to, delay, &mut world.events));
                 }
             }
+        }
+    }
+
+    /// Drops a connection that ends while the process is frozen.
+    pub fn forget(&mut self, socket: Socket, world: &World) {
+        match world.net.owner(socket) {
+            Owner::Host(_) => self
+                .core
+                .handle(self.process.now(world), Input::EdgeClosed(EdgeId(socket.0 as u64))),
+            _ => self.peers.iter_mut().flatten().for_each(|it| _ = it.take_if(|it| *it == socket)),
         }
     }
 

@@ -13,6 +13,8 @@
 
 mod archive;
 mod bot;
+mod census;
+mod churn;
 mod damage;
 mod disk;
 mod edge;

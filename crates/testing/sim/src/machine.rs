@@ -8,7 +8,9 @@ use crate::fault::Fault;
 use crate::host::{HostDriver, HostEvent};
 use crate::net::{MachineState, Owner, Packet, Socket};
 use crate::sim::World;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{NodeId, Time};
+use std::mem;
 use std::time::Duration;
 
 /// Something that a process has scheduled for itself.
@@ -52,9 +54,21 @@ impl Process {
     }
 }
 
+/// A second process with a host's id, and its disk, while the first one has the id's connections.
+struct Twin {
+    start: u32,
+    build: Format,
+    host: Option<HostDriver>,
+    disk: Disk,
+    deferred: Vec<ProcessEvent>,
+}
+
 pub struct Machine {
     index: usize,
     starts: u32,
+    /// The number of the start that made the present process.
+    start: u32,
+    twin: Option<Twin>,
     pub disk: Disk,
     pub host: Option<HostDriver>,
     pub edge: Option<EdgeDriver>,
@@ -72,6 +86,8 @@ impl Machine {
         Machine {
             index,
             starts: 0,
+            start: 0,
+            twin: None,
             disk,
             host: None,
             edge: None,
@@ -104,6 +120,7 @@ impl Machine {
         }
         tracing::info!("node {} starts", node(self.index));
         self.starts += 1;
+        self.start = self.starts;
         world.builds.on_start(self.index);
         self.lasting_fault.take_if(|lasting_fault| *lasting_fault == Fault::Freeze);
         let process = Process {
@@ -137,6 +154,77 @@ impl Machine {
         world.net.close_sockets(self.index, machine_state, &mut world.events);
     }
 
+    /// Whether the machine is a host whose process runs, and that has no lasting fault.
+    pub fn is_running_host(&self, world: &World) -> bool {
+        let is_running = world.net.machine_state[self.index] == MachineState::Running;
+        self.host.is_some() && is_running && self.is_healthy()
+    }
+
+    /// Whether the host has a second process or a second directory, to which it may yet go back.
+    pub fn has_a_double(&self) -> bool {
+        self.twin.is_some() || self.disk.has_moved()
+    }
+
+    /// Restarts the host on the directory that it moved away from.
+    pub fn move_back(&mut self, world: &mut World) {
+        let was_up = self.is_up();
+        if was_up {
+            self.stop(MachineState::NoProcess, world);
+        }
+        self.disk.move_back();
+        if was_up {
+            self.start(world);
+        }
+    }
+
+    /// Freezes the process, and starts another with its id, on an empty disk or a copy.
+    pub fn start_twin(&mut self, world: &mut World) {
+        let mut disk = Disk::default();
+        if world.events.one_in(2) {
+            disk.files = self.disk.files.clone();
+        }
+        world.oracle.on_twin(node(self.index));
+        self.twin = Some(Twin {
+            start: 0,
+            build: world.builds.of(self.index),
+            host: None,
+            disk,
+            deferred: Vec::new(),
+        });
+        self.swap_twins(world);
+    }
+
+    /// Freezes whichever of the two processes runs, and lets the other go on. Only the host's part of
+    /// a process is kept, so its edge starts afresh.
+    pub fn swap_twins(&mut self, world: &mut World) {
+        if self.is_running_host(world) {
+            let sockets = world.net.sockets_of(self.index);
+            world.net.close_sockets(self.index, MachineState::Off, &mut world.events);
+            let (Some(host), Some(twin)) = (&mut self.host, &mut self.twin) else { return };
+            sockets.into_iter().for_each(|socket| host.forget(socket, world));
+            (twin.disk.slow, twin.disk.full) = (self.disk.slow, self.disk.full);
+            mem::swap(&mut self.start, &mut twin.start);
+            mem::swap(&mut self.host, &mut twin.host);
+            mem::swap(&mut self.disk, &mut twin.disk);
+            mem::swap(&mut self.deferred, &mut twin.deferred);
+            twin.build = world.builds.replace(self.index, twin.build);
+            self.edge = None;
+            let Some(host) = &self.host else { return self.start(world) };
+            host.schedule(Duration::ZERO, HostEvent::DiskChanged, world);
+            if world.scenario.edges.contains(&self.index) {
+                self.deferred
+                    .retain(|it| matches!(it, ProcessEvent::Host(_) | ProcessEvent::WakeHost));
+                self.edge = Some(EdgeDriver::start(host.process, world));
+            }
+            world.net.machine_state[self.index] = MachineState::Frozen;
+            self.thaw(world);
+        }
+    }
+
+    pub fn stop_twin(&mut self) {
+        self.twin = None;
+    }
+
     pub fn freeze(&mut self, world: &mut World) {
         if self.is_up() {
             world.net.machine_state[self.index] = MachineState::Frozen;
@@ -150,7 +238,7 @@ impl Machine {
         if world.net.machine_state[self.index] == MachineState::Frozen && !is_for_ever {
             world.net.machine_state[self.index] = MachineState::Running;
             world.net.retransmit(2, &mut world.events);
-            let (machine, start, wait) = (self.index, self.starts, world.events.some_ms(0..2));
+            let (machine, start, wait) = (self.index, self.start, world.events.some_ms(0..2));
             for event in self.deferred.drain(..) {
                 world.events.after(wait, Event::Process { machine, start, event });
             }
@@ -158,7 +246,10 @@ impl Machine {
     }
 
     pub fn on_event(&mut self, start: u32, event: ProcessEvent, world: &mut World) {
-        if start != self.starts {
+        if start != self.start {
+            if let Some(twin) = self.twin.as_mut().filter(|twin| twin.start == start) {
+                twin.deferred.push(event);
+            }
             return;
         }
         if world.net.machine_state[self.index] == MachineState::Frozen {

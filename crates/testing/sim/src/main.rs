@@ -33,6 +33,9 @@ struct Args {
     /// Give each match an official, who pauses it, reissues seats and removes players.
     #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage", "restarts"])]
     officials: bool,
+    /// In place of each seed's faults, move groups across a large cell, and bring old replicas back.
+    #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage", "restarts", "officials"])]
+    churn: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -76,6 +79,7 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
             Args { damage: true, .. } => (Scenario::with_damage, " --damage"),
             Args { restarts: true, .. } => (Scenario::with_restarts, " --restarts"),
             Args { officials: true, .. } => (Scenario::with_officials, " --officials"),
+            Args { churn: true, .. } => (Scenario::with_churn, " --churn"),
             _ => (Scenario::from_seed, ""),
         };
         let scenario = draw(args.first.wrapping_add(offset));

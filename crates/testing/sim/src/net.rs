@@ -9,7 +9,8 @@ use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-pub const MACHINES_MAX: usize = 8;
+/// The most machines in a run: sixteen hosts and a gateway.
+pub const MACHINES_MAX: usize = 17;
 
 /// The place of all the bots, which is treated as one more machine when links are cut.
 pub const OUTSIDE: usize = MACHINES_MAX;
@@ -261,6 +262,13 @@ impl Net {
             }
         }
         self.retransmit(1, events);
+    }
+
+    /// The open ends that belong to this machine.
+    pub fn sockets_of(&self, machine: usize) -> Vec<Socket> {
+        let is_its =
+            |socket: &Socket| self.ends[socket.0].open && self.owner(*socket).place() == machine;
+        self.open.iter().copied().filter(is_its).collect()
     }
 
     /// Returns the ends of connections between servers whose keepalive has run out.

@@ -1,5 +1,5 @@
 //! What an operator would know from watching the hosts' overviews. Faults use this to find a
-//! match's leader, and to avoid damaging a second disk before the first has been repaired.
+//! match's leader. The `census` has what the disks really hold.
 
 use crate::machine::{Machine, machine_of, node};
 use crate::net::MACHINES_MAX;
@@ -21,6 +21,10 @@ pub struct Operator {
     /// The one machine that may lack something that it once had on disk.
     pub damaged: Option<usize>,
     pub need: Need,
+    /// The links that are cut for ever, each in one direction.
+    pub cut_links: Vec<(usize, usize)>,
+    /// The hosts that were given up, and are to be taken back.
+    pub to_take_back: Vec<usize>,
 }
 
 impl Operator {
@@ -63,9 +67,12 @@ impl Operator {
         self.groups_since_the_last_fault().any(|view| view.log_lost || !view.turns_lost.is_empty())
     }
 
-    /// Whether, since the last fault, some host has said that it is recovering a group.
-    pub fn sees_a_recovery(&self) -> bool {
-        self.groups_since_the_last_fault().any(|view| view.role == Role::Recovering)
+    /// The lowest host that has said, since the last fault, that the cell needs an `init`.
+    pub fn awaits_init(&self, hosts: &[Machine]) -> Option<usize> {
+        let awaits =
+            |(at, overview): &(Time, Overview)| *at > self.disturbed_at && overview.awaits_init;
+        (0..hosts.len())
+            .find(|&at| !hosts[at].is_lost() && self.views[at].as_ref().is_some_and(awaits))
     }
 
     fn groups_since_the_last_fault(&self) -> impl Iterator<Item = &GroupView> {
@@ -86,19 +93,7 @@ impl Operator {
         Some(replicas.into_iter().map(machine_of).collect())
     }
 
-    /// Whether this machine may still hold a replica that was replaced. Such a replica is deleted
-    /// only once every member knows that it is out, and a member on a slow host may never catch up
-    /// that far.
-    fn awaits_deletion(&self, machine: usize, group: GroupId, hosts: &[Machine]) -> bool {
-        let leaders = self.groups().filter(|view| view.id == group && view.role == Role::Leader);
-        let is_slow = |host: &Machine| !host.is_healthy() && !host.is_lost();
-        leaders.max_by_key(|view| view.term).is_some_and(|view| {
-            !view.replicas.contains(&node(machine))
-                && view.waiting_for.iter().any(|&member| is_slow(&hosts[machine_of(member)]))
-        })
-    }
-
-    /// Says why the cell is not whole, or returns `None` if it is. Whole means that no segment is
+    /// Says why the hosts do not call the cell whole, or returns `None` if they do. Whole means that no segment is
     /// damaged, and that every group has a leader and three replicas that keep up, or as many as
     /// there are hosts left. A host with a lasting fault may lead or lag, but one that is lost must
     /// be replaced.
@@ -119,8 +114,7 @@ impl Operator {
             if host.stats().segments_missing > 0 || machine.disk.damaged_segments().any(is_held) {
                 return Some(format!("machine {index} lacks a segment"));
             }
-            let is_kept = |view: &&GroupView| self.awaits_deletion(index, view.id, hosts);
-            groups.extend(overview.groups.iter().filter(|view| !is_kept(view)));
+            groups.extend(&overview.groups);
         }
         let machine = |node: &NodeId| &hosts[machine_of(*node)];
         // A full disk is as good as any other until there is something to write to it.

@@ -138,6 +138,11 @@ impl Oracle {
         self.tally.add("replays checked", 1);
     }
 
+    /// Notes that a second process has this host's id.
+    pub fn on_twin(&mut self, host: NodeId) {
+        self.raft.twins.insert(host);
+    }
+
     /// Checks the frames that one host sends to another, whether or not they arrive.
     pub fn on_peer_frames(&mut self, from: NodeId, to: NodeId, bytes: &[u8]) {
         for (group, message) in frames(bytes).filter_map(inspect::raft_message) {

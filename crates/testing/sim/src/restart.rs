@@ -1,13 +1,14 @@
 //! Scenarios that are full of restarts, and the rule for when the guarantees allow a cell to wait
 //! for an operator's `accept-loss`. In every other case the cell must recover by itself.
 //!
-//! The rule looks only at the faults, and never at what the hosts say that they wait for. Beside a
-//! host that is gone for good, an operator is needed only if another host cannot prove its disk
-//! current. Killing, draining, freezing or cutting off a host never brings that about.
+//! The rule looks only at the faults and the disks, and never at what the hosts say that they wait
+//! for. Beside a host that is gone for good, an operator is needed only if another host cannot prove
+//! its disk current. Killing, draining, freezing or cutting off a host never brings that about.
 
+use crate::census::Census;
 use crate::disk::Damage;
 use crate::event_queue::ms;
-use crate::fault::{Fault, GOODBYE_TIME_MAX, Planned, Target};
+use crate::fault::{DRAIN_TIME, Fault, Planned, Target, Undo};
 use crate::machine::{Machine, node};
 use crate::net::MachineState;
 use crate::scenario::{FaultMode, Scenario};
@@ -19,14 +20,11 @@ use ironfield_protocol::Time;
 use std::time::Duration;
 
 /// Faults after which a host can prove its disk current.
-const PROVABLE: [Fault; 6] = [
-    Fault::Kill,
-    Fault::Kill,
-    Fault::Drain,
-    Fault::Reboot,
-    Fault::Freeze,
-    Fault::IsolateFromServers,
-];
+const PROVABLE: [Fault; 5] =
+    [Fault::Kill, Fault::Kill, Fault::Drain, Fault::Freeze, Fault::IsolateFromServers];
+
+/// How long an operator waits for a new cell to found itself.
+const INIT_AFTER: Duration = ms(2000);
 
 /// Faults that put an old disk where a current one is expected.
 const DECEPTIVE: [Fault; 3] = [
@@ -45,12 +43,9 @@ impl Scenario {
         if rng.bool() {
             let target = any_replica(rng);
             faults.push(Planned { at, lasts: Duration::ZERO, target, fault: Fault::Destroy });
-            // A reboot needs no operator only if nothing else happens meanwhile, so most seeds have
-            // no reboots.
-            let reboots = rng.u32(..3) == 0;
-            kinds.retain(|&kind| reboots || kind != Fault::Reboot);
         } else {
             kinds.extend(DECEPTIVE);
+            kinds.push(Fault::Reboot);
         }
         let (spacing_ms, longest_ms) = (500 << rng.u32(..5), 100 << rng.u32(..6));
         loop {
@@ -66,13 +61,8 @@ impl Scenario {
 
 #[derive(Default)]
 pub struct Need {
-    /// The cell has been seen whole since the last fault, so no host is still catching up.
-    is_whole: bool,
-    /// A reboot is under way. Its goodbye needs the other survivor to stay up and in touch.
-    is_rebooting: bool,
-    /// When the last drain ends. A cell looks whole while a host drains, though that host is about
-    /// to stop.
-    last_drain_ends: Time,
+    /// When the last reboot that has begun will stop its host. A cell looks whole until then.
+    last_reboot_at: Time,
     for_accept_loss: bool,
     /// A script has had the loss accepted. That must be enough, whatever happens afterwards.
     was_met: bool,
@@ -82,30 +72,34 @@ impl Sim<'_> {
     /// Notes whether a fault that is about to hit the machine `at` will make an operator necessary.
     pub fn weigh_need_for_operator(&mut self, fault: Fault, at: usize, lasts: Duration) {
         use Fault::*;
-        let hosts = &self.machines[..self.world.scenario.hosts];
+        let (hosts, now) = (&self.machines[..self.world.scenario.hosts], self.world.events.now);
         let is_one_gone = hosts.iter().any(Machine::is_lost);
         let hits_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
-        // When the faults end, a host that is still draining is stopped at once, with no goodbye.
-        let stops_at = self.world.events.now + self.time_to_stop(fault);
-        let is_cut_short = stops_at > self.heal_at || self.slow_goodbye_time() > GOODBYE_TIME_MAX;
         let need = &mut self.world.operator.need;
-        let was_whole = std::mem::take(&mut need.is_whole);
         let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
-        need.for_accept_loss |= match fault {
-            PowerCutOfAll => is_one_gone,
-            _ if need.is_rebooting && is_one_gone => true,
-            _ if !hits_a_host => false,
-            _ if is_final => is_one_gone || !was_whole,
-            PowerLoss | Damage(_) | Swap(_) | MoveAway | MoveBack | BitRot => is_one_gone,
-            Reboot => is_one_gone && (!was_whole || is_cut_short),
-            _ => false,
-        };
-        need.is_rebooting |= fault == Reboot;
-        need.was_met |= fault == AcceptLoss;
-        if matches!(fault, Drain | Reboot) {
-            need.last_drain_ends = stops_at;
+        let ends_a_proof = matches!(fault, PowerCutOfAll | Outage)
+            || hits_a_host
+                && (fault.harms_disk()
+                    || matches!(fault, PowerLoss | Reboot | MoveAway | MoveBack));
+        if hits_a_host && is_final {
+            let census = Census::take(hosts);
+            let mut others =
+                (0..hosts.len()).filter(|&other| other != at && !hosts[other].is_lost());
+            need.for_accept_loss |= now < need.last_reboot_at
+                || census.shares_a_group(at, Machine::is_lost)
+                || !others.all(|other| census.is_current(other));
+        } else if is_one_gone && ends_a_proof {
+            // Once the lost host has been replaced, it is waited for only after two such faults.
+            let census = Census::take(hosts);
+            need.for_accept_loss |= now < need.last_reboot_at
+                || census.counts_on_a_lost_host()
+                || census.missing_copy(|_| true).is_some();
         }
-        if is_one_gone && hits_a_host && matches!(fault, Kill | Drain | Reboot) {
+        need.was_met |= fault == AcceptLoss;
+        if fault == Reboot {
+            need.last_reboot_at = now + DRAIN_TIME + ms(1);
+        }
+        if is_one_gone && hits_a_host && matches!(fault, Kill | Drain) {
             let unaided = u64::from(!need.for_accept_loss);
             self.world
                 .oracle
@@ -114,30 +108,54 @@ impl Sim<'_> {
         }
     }
 
-    /// Acts as the operator: once the faults are over, it accepts the losses that the rule allows
-    /// it to.
-    pub fn accept_losses_if_needed(&mut self, is_whole: bool, healed: bool) {
-        // A host with a lasting fault may lag in a cell that counts as whole. But while it is
-        // recovering, it needs the others as much as any host does.
-        let is_whole = is_whole && !self.world.operator.sees_a_recovery();
-        let need = &mut self.world.operator.need;
-        need.is_whole = is_whole && self.world.events.now > need.last_drain_ends;
-        need.is_rebooting &= !need.is_whole;
-        if healed && need.for_accept_loss && !need.was_met {
-            for at in 0..self.world.scenario.hosts {
+    /// Acts as the operator: once the faults are over, it does what the rule allows it to.
+    pub fn help_if_needed(&mut self) {
+        let (hosts, need) = (self.world.scenario.hosts, &self.world.operator.need);
+        if need.for_accept_loss && !need.was_met {
+            for at in 0..hosts {
                 if self.machines[at].is_lost() {
                     // The runbook has a host stopped before its loss is accepted.
-                    self.machines[at].stop(MachineState::Off, &mut self.world);
-                    self.machines[at].gone = true;
+                    self.switch_off(at);
                     self.world.oracle.tally.add(tally::CALLS_FOR_AN_OPERATOR, 1);
-                    self.accept_loss(at);
+                    self.call_at_every_host(Call::AcceptLoss(node(at)));
                 }
+            }
+        }
+        // A host that is not current must hear from every other member, so a link to one is mended.
+        for (from, to) in std::mem::take(&mut self.world.operator.cut_links) {
+            let census = Census::take(&self.machines[..hosts]);
+            if to >= hosts || from >= hosts || census.is_current(from) && census.is_current(to) {
+                self.world.operator.cut_links.push((from, to));
+            } else {
+                self.world.oracle.tally.add("links mended by an operator", 1);
+                self.undo(Undo::Mend(vec![(from, to)]));
             }
         }
     }
 
-    pub fn accept_loss(&mut self, lost: usize) {
-        (0..self.world.scenario.hosts)
-            .for_each(|at| self.call_as_operator(at, Call::AcceptLoss(node(lost))));
+    /// Runs `init` for a new cell that a lasting fault keeps from hearing all its hosts.
+    pub fn init_if_needed(&mut self) {
+        let (hosts, world) = (&self.machines[..self.world.scenario.hosts], &self.world);
+        let is_one_unheard =
+            hosts.iter().any(Machine::is_lost) || !world.operator.cut_links.is_empty();
+        let are_the_rest_up = hosts[..world.roster()].iter().all(|it| it.is_lost() || it.is_up());
+        if let Some(at) = world.operator.awaits_init(hosts)
+            && world.events.now >= Time::ZERO + INIT_AFTER
+            && is_one_unheard
+            && are_the_rest_up
+            && !Census::take(hosts).is_founded()
+        {
+            self.world.oracle.tally.add(tally::CALLS_FOR_INIT, 1);
+            self.call_as_operator(at, Call::Init);
+            // A founder whose disk is full holds the others up until it is stopped.
+            if self.machines[0].lasting_fault == Some(Fault::DiskFull) {
+                self.switch_off(0);
+            }
+        }
+    }
+
+    fn switch_off(&mut self, at: usize) {
+        self.machines[at].stop(MachineState::Off, &mut self.world);
+        self.machines[at].gone = true;
     }
 }

@@ -32,6 +32,11 @@ const BETWEEN_STALLS_MS: Range<u64> = 300..3000;
 /// The default is the most common. With the longest, groups notice a dead leader by themselves.
 const FAILURE_TIMEOUTS_MS: [u64; 7] = [100, 100, 400, 100, 150, 400, 60];
 
+/// The sizes of the cells that are large enough for a group to leave all its first hosts. A run costs
+/// about the square of its size, so the largest are rare.
+pub(crate) const LARGE_CELLS: [usize; 12] = [6, 6, 6, 6, 6, 7, 7, 7, 8, 8, 10, 16];
+const LARGE_ONE_IN: u64 = 11;
+
 /// Of the runs with overlapping faults, one in this many has a fault that never heals. That is in
 /// addition to a machine that may be destroyed.
 const LASTING_ONE_IN: u32 = 5;
@@ -75,7 +80,12 @@ const ONE_MACHINE: [Fault; 16] = [
 ];
 
 /// The faults that are used only when faults may overlap.
-const WIDER: [Fault; 12] = [
+const WIDER: [Fault; 17] = [
+    Fault::Outage,
+    Fault::Twin,
+    Fault::MoveAndReturn,
+    Fault::ForeignDisk,
+    Fault::GiveUp,
     Fault::BitRot,
     Fault::Deafen,
     Fault::CutOneLink,
@@ -154,7 +164,8 @@ fn some_time(rng: &mut Rng, before: Duration) -> Duration {
 impl Scenario {
     pub fn from_seed(seed: u64) -> Scenario {
         let rng = &mut Rng::with_seed(seed).fork();
-        let hosts = pick(rng, &[3, 3, 4, 4, 5]);
+        let is_large = seed % LARGE_ONE_IN == LARGE_ONE_IN - 1;
+        let hosts = pick(rng, if is_large { &LARGE_CELLS } else { &[3, 3, 4, 4, 5] });
         let mut edges: Vec<_> = (0..=hosts).collect();
         rng.shuffle(&mut edges);
         edges.truncate(rng.usize(2..=3));
@@ -233,7 +244,7 @@ impl Scenario {
         self.edges.iter().map(|edge| edge + 1).fold(self.hosts, usize::max)
     }
 
-    /// Adds faults that make a machine slow or half reachable, and perhaps one that never heals.
+    /// Adds faults that make a machine slow or half reachable, and perhaps some that never heal.
     fn add_gray_failures(&mut self, rng: &mut Rng) {
         for _ in 0..pick(rng, &[0, 0, 1, 3]) {
             let (at, lasts) = (some_time(rng, self.heal_at), some_time(rng, ms(10_000)));
@@ -241,20 +252,19 @@ impl Scenario {
                 (self.draw_host(rng), draw_gray_failure(rng, &[Fault::Undiallable]));
             self.faults.push(Planned { at, lasts, target, fault });
         }
-        if rng.u32(..LASTING_ONE_IN) == 0 {
-            // Often drop the other faults. They could hide an election loop, by leaving the
-            // affected host with no group to lead.
-            self.faults.truncate(pick(rng, &[0, 1, usize::MAX, usize::MAX]));
+        if rng.u32(..LASTING_ONE_IN) != 0 {
+            return;
+        }
+        // Often drop the other faults. They could hide an election loop, by leaving the affected host
+        // with no group to lead.
+        self.faults.truncate(pick(rng, &[0, 1, usize::MAX, usize::MAX]));
+        for _ in 0..if self.hosts >= 5 { 2 } else { 1 } {
             let (at, lasts) = (some_time(rng, self.heal_at), Planned::FOR_EVER);
             let (target, fault) = (self.draw_host(rng), draw_gray_failure(rng, &LASTING));
             if let Fault::SlowLink(lag) = fault {
                 // A late joiner gets one segment's turns in each round trip. It could never catch
                 // up if compactions, which come every 30 s in production, came that often here.
                 self.config.compact_every = self.config.compact_every.max(10 * lag);
-            }
-            if fault == Fault::CutOneLink {
-                // A cut link affects two hosts, so one more fault could cost a group its majority.
-                self.faults.clear();
             }
             self.faults.push(Planned { at, lasts, target, fault });
         }

@@ -2,6 +2,8 @@
 //! every match has been archived.
 
 use crate::bot::Bot;
+use crate::census::Census;
+use crate::disk::Files;
 use crate::event_queue::{Event, EventQueue, ms};
 use crate::fault::{Planned, Target, Undo};
 use crate::machine::{Machine, node};
@@ -162,6 +164,16 @@ impl<'a> Sim<'a> {
         oracle.verdict()
     }
 
+    /// Plays until the faults end, and returns the files of that machine.
+    pub fn files_at_heal(mut self, machine: usize) -> Files {
+        while self.world.events.now < self.heal_at {
+            let event = self.world.events.advance().expect("the periodic tasks never stop");
+            self.world.oracle.now = self.world.events.now;
+            self.handle(event);
+        }
+        self.machines[machine].disk.files.clone()
+    }
+
     fn handle(&mut self, event: Event) {
         let world = &mut self.world;
         match event {
@@ -234,14 +246,41 @@ impl<'a> Sim<'a> {
         });
     }
 
-    fn run_operator(&mut self) {
-        let (hosts, healed) = (self.world.scenario.hosts, self.world.events.now > self.heal_at);
-        let problem = self.world.operator.problem(&self.machines[..hosts]);
-        if problem.is_none() && !self.machines[..hosts].iter().any(Machine::is_lost) {
-            self.world.operator.damaged = None;
+    /// Says why the cell is not whole, by the hosts' word or by their disks. Once every disk has all
+    /// that it should, another may be harmed.
+    fn problem(&mut self) -> Option<String> {
+        let (hosts, operator) =
+            (&self.machines[..self.world.scenario.hosts], &mut self.world.operator);
+        if let Some(problem) = operator.problem(hosts) {
+            return Some(problem);
         }
-        (0..hosts).for_each(|at| self.call_as_operator(at, Call::Overview));
-        self.accept_losses_if_needed(problem.is_none(), healed);
+        if operator.damaged.is_none() && self.world.events.now <= self.heal_at {
+            // Nothing depends on the answer yet, and reading every disk takes time.
+            return None;
+        }
+        let census = Census::take(hosts);
+        let is_repaired =
+            census.missing_copy(|_| true).is_none() && !census.counts_on_a_lost_host();
+        if is_repaired && census.is_founded() && !hosts.iter().any(Machine::has_a_double) {
+            operator.damaged = None;
+        }
+        census.missing_copy(Machine::is_healthy)
+    }
+
+    fn run_operator(&mut self) {
+        let healed = self.world.events.now > self.heal_at;
+        let problem = self.problem();
+        self.call_at_every_host(Call::Overview);
+        self.init_if_needed();
+        // The order is repeated, since a host that is down or on an old disk may not have it.
+        for at in self.world.operator.to_take_back.clone() {
+            if !self.machines[at].is_lost() {
+                self.call_at_every_host(Call::GiveUp { host: node(at), given_up: false });
+            }
+        }
+        if healed {
+            self.help_if_needed();
+        }
         if healed && self.world.scenario.may_lose_data() && self.world.operator.sees_a_loss() {
             // The other groups play on for a while, in case one of them forks.
             self.finished = self.world.events.now > self.heal_at + AFTER_A_LOSS;

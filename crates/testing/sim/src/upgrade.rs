@@ -53,6 +53,11 @@ impl Builds {
         self.ever_run[machine] = self.ever_run[machine].max(self.running[machine]);
     }
 
+    /// Another process, which runs `build`, takes the machine over. Returns the build before it.
+    pub fn replace(&mut self, machine: usize, build: Format) -> Format {
+        std::mem::replace(&mut self.running[machine], build)
+    }
+
     pub fn on_restored(&mut self, machine: usize, adopted: Format) {
         self.restored[machine] = adopted;
     }

@@ -56,11 +56,23 @@ fn matches_are_created_while_one_host_of_three_is_out_for_good() {
 }
 
 #[test]
-fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
+fn a_new_cell_whose_third_host_never_came_up_needs_init_and_no_accepted_loss() {
     cov_mark::check!(joined_by_invitation);
-    sweep(3, 3, |cell, host| {
+    let tally = sweep(3, 3, |cell, host| {
         cell.faults = vec![lasting(0, Fault::PowerLoss, Target::Machine(host as usize))];
     });
+    assert_eq!((tally.get("calls for init"), tally.get("calls for an operator")), (3, 0));
+}
+
+#[test]
+fn a_group_founded_by_two_outlives_its_founder_before_the_third_has_heard_of_it() {
+    cov_mark::check!(founded_with_an_absent_voter);
+    let tally = sweep(3, 6, |cell, _| {
+        (cell.matches, cell.edges) = (vec![duel_created_at(3000)], vec![3]);
+        let third_is_out = fault(2000, Fault::IsolateFromServers, Target::Machine(2), 4000);
+        cell.faults = vec![third_is_out, fault(5000, Fault::Destroy, LEADER, 0)];
+    });
+    assert_eq!(tally.get("calls for an operator"), 0);
 }
 
 #[test]

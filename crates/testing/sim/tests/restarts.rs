@@ -18,7 +18,7 @@ fn assert_unaided(tally: Tally) {
 
 #[test]
 fn the_fixed_seeds_full_of_restarts_keep_every_promise() {
-    cov_mark::check!(receipt_was_used_up);
+    cov_mark::check!(marker_is_ahead_of_the_disk);
     let mut total = Tally::default();
     for seed in 0..100 {
         match run(&Scenario::with_restarts(seed)) {
@@ -50,14 +50,25 @@ fn a_killed_host_resumes_beside_a_dead_one() {
 
 #[test]
 fn a_cleanly_restarted_host_resumes_beside_a_dead_one() {
-    cov_mark::check!(goodbye_was_confirmed);
+    cov_mark::check!(disk_was_proven_current);
     assert_unaided(restart_twice(Fault::Drain));
 }
 
 #[test]
-fn a_rebooted_host_resumes_beside_a_dead_one() {
-    cov_mark::check!(goodbye_was_confirmed);
-    assert_unaided(restart_twice(Fault::Reboot));
+fn a_rebooted_host_waits_for_an_operator_beside_a_dead_one() {
+    cov_mark::check!(recovered_after_a_loss);
+    assert!(restart_twice(Fault::Reboot).get("calls for an operator") > 0);
+}
+
+#[test]
+fn a_reboot_needs_no_operator_once_the_dead_host_has_been_replaced() {
+    for restart in [Fault::Reboot, Fault::PowerCutOfAll] {
+        assert_unaided(sweep(4, 6, |cell, step| {
+            (cell.config.replace_after, cell.edges) = (ms(2000), vec![4]);
+            let restart = fault(9000, restart, replica(step as usize % 3), 100);
+            cell.faults = vec![fault(3000, Fault::Destroy, LEADER, 0), restart];
+        }));
+    }
 }
 
 #[test]
@@ -77,7 +88,6 @@ fn both_survivors_restart_at_once_and_again_within_their_first_syncs() {
 
 #[test]
 fn a_founding_that_a_restart_cut_short_does_not_wait_for_the_dead_host() {
-    cov_mark::check!(founding_abandoned_after_a_restart);
     // A create looks its key up first, which needs C. The later steps freeze C just after that.
     assert_unaided(sweep(3, 36, |cell, step| {
         let frozen_at = if step < 4 { 5990 } else { 6152 + step % 8 };
@@ -120,11 +130,11 @@ fn a_disk_that_is_swapped_while_its_machine_stays_up_waits_at_its_second_start_t
 }
 
 #[test]
-fn a_copy_from_the_end_of_a_run_does_not_pass_on_a_goodbye_that_was_used() {
-    cov_mark::check!(receipt_was_used_up);
+fn a_copy_from_the_end_of_a_run_does_not_pass_once_the_host_has_gone_on() {
+    cov_mark::check!(stale_replica_waits_for_an_absent_voter);
     for restart in [Fault::Drain, Fault::Reboot] {
         sweep(3, 12, |cell, _| {
-            // B says goodbye to C while A is away, returns, and goes on with A alone.
+            // B stops cleanly while A is away, returns, and goes on with A alone.
             cell.faults = vec![
                 cut_off(A, 2000, 6500),
                 fault(4000, restart, B, 100),
@@ -136,10 +146,10 @@ fn a_copy_from_the_end_of_a_run_does_not_pass_on_a_goodbye_that_was_used() {
 }
 
 #[test]
-fn a_host_that_said_goodbye_does_not_go_on_behind_its_witnesses_back() {
-    cov_mark::check!(goodbye_was_confirmed);
+fn a_host_that_went_on_with_one_peer_does_not_show_the_other_an_old_disk() {
+    cov_mark::check!(stale_replica_waits_for_an_absent_voter);
     sweep(3, 12, |cell, _| {
-        // B's marker matches and A is there, but C would still vouch for the disk as B left it.
+        // B's marker matches and it goes on with A. C last saw the disk as B left it.
         cell.faults = vec![
             cut_off(A, 2000, 5600),
             fault(4000, Fault::Drain, B, 500),
@@ -151,7 +161,7 @@ fn a_host_that_said_goodbye_does_not_go_on_behind_its_witnesses_back() {
 
 #[test]
 fn a_marker_does_not_pass_once_its_host_has_run_elsewhere() {
-    cov_mark::check!(marker_was_superseded);
+    cov_mark::check!(incarnation_was_superseded);
     sweep(3, 6, |cell, step| {
         cell.faults = vec![fault(3000, Fault::MoveAway, B, 100), cut_off(C, 6000, 9100)];
         // C remembers the move through a restart of its own, and B learns nothing by trying again.

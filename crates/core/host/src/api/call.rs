@@ -77,10 +77,9 @@ pub enum Call {
     /// only it and a damaged disk held are lost. The caller sends this to every host. The answer is
     /// `Reply::Done`.
     AcceptLoss(NodeId),
-    /// Prepares this host for a clean stop. If some group cannot do without it, it leaves a peer
-    /// the proof that its disk is current, and then takes part in nothing more. The answer is
-    /// `Reply::Done`.
-    Goodbye,
+    /// Founds a new cell without its absent hosts, or a new key group in place of one that damage may
+    /// have erased. It must be sent to one host only. The answer is `Reply::Done`.
+    Init,
     /// Lets this group go on without the part of its data that is damaged on every disk. The caller
     /// sends this to every host. The answer is `Reply::Done`.
     AcceptDamage(GroupId),
@@ -164,6 +163,8 @@ pub struct Recording {
 pub struct Overview {
     /// Whether this host has caught up and the cell can take matches.
     pub ready: bool,
+    /// Whether the cell has no key group, and cannot found one by itself as things stand.
+    pub awaits_init: bool,
     pub hosts: Vec<HostView>,
     /// The groups with a replica on this host.
     pub groups: Vec<GroupView>,

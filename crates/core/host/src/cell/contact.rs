@@ -14,18 +14,18 @@ const GROWTH_MIN: Duration = Duration::from_millis(20);
 
 /// A moment in one run of one host's process. It means something only to that run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+struct Stamp {
     run: u64,
     nanos: u64,
 }
 
 impl Stamp {
-    pub fn new(run: u64, now: Time) -> Stamp {
+    fn new(run: u64, now: Time) -> Stamp {
         Stamp { run, nanos: now.as_nanos() }
     }
 
     /// When this stamp was made, or `None` if another run made it.
-    pub fn time_in(self, run: u64) -> Option<Time> {
+    fn time_in(self, run: u64) -> Option<Time> {
         (self.run == run).then_some(Time::from_nanos(self.nanos))
     }
 }
@@ -60,10 +60,6 @@ pub struct Contact {
 impl Contact {
     pub fn round_trip(&self) -> Duration {
         self.round_trip
-    }
-
-    pub fn newest_stamp(&self) -> Option<Stamp> {
-        self.newest.map(|(stamp, _)| stamp)
     }
 
     pub fn last_arrival(&self) -> Option<Time> {

@@ -1,13 +1,8 @@
-//! The decisions that bind a whole cell: which hosts an operator has given up or declared lost, and
-//! which key groups are gone.
-//!
-//! They cannot be kept in a Raft group, since they are needed when groups have no majority. Instead
-//! every host saves them in its log and sends them to its peers, and the copies merge: for each
-//! host the higher version wins. So they survive as long as any one disk or process that has them.
+//! Which hosts an operator has given up or declared lost. This is a part of the cell's register.
 
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// What an operator has decided about a host. If two verdicts have the same version, the one
 /// declared later in this enum wins, so that a conflict never ends in accepting a loss.
@@ -25,7 +20,6 @@ pub enum Verdict {
 pub struct Decisions {
     /// The verdict on each host, with its version.
     hosts: BTreeMap<NodeId, (u64, Verdict)>,
-    lost_key_groups: BTreeSet<GroupId>,
 }
 
 impl Decisions {
@@ -51,21 +45,12 @@ impl Decisions {
         self.hosts.values().any(|&(_, verdict)| verdict == Verdict::Lost)
     }
 
-    pub fn lose_key_group(&mut self, key_group: GroupId) {
-        self.lost_key_groups.insert(key_group);
-    }
-
-    pub fn is_key_group_lost(&self, key_group: GroupId) -> bool {
-        self.lost_key_groups.contains(&key_group)
-    }
-
     /// Adds a peer's decisions to these, keeping the newer verdict on each host.
     pub fn merge(&mut self, other: Decisions) {
         for (host, theirs) in other.hosts {
             let ours = self.hosts.entry(host).or_insert(theirs);
             *ours = theirs.max(*ours);
         }
-        self.lost_key_groups.extend(other.lost_key_groups);
     }
 }
 

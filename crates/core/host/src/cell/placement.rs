@@ -47,21 +47,21 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
 /// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
 /// that this host's load spreads over the cell when it dies.
 pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
-    let mut members = Members { voters: vec![cell.me], learners: Vec::new() };
+    let mut voters = vec![cell.me];
     for place in 1..REPLICAS {
         let mut taken = BTreeMap::new();
         for &host in siblings.iter().flat_map(|other| other.voters.iter().skip(1).take(place)) {
             *taken.entry(host).or_insert(0) += 1;
         }
-        let spare = spare(cell, now, rng, &members.voters, |host| taken.get(&host).copied());
-        let has_majority = members.voters.len() > REPLICAS / 2;
-        let next = spare.or_else(|| absent(cell, now, &members.voters).filter(|_| has_majority))?;
+        let spare = spare(cell, now, rng, &voters, |host| taken.get(&host).copied());
+        let has_majority = voters.len() > REPLICAS / 2;
+        let next = spare.or_else(|| absent(cell, now, &voters).filter(|_| has_majority))?;
         if spare.is_none() {
             cov_mark::hit!(founded_with_an_absent_voter);
         }
-        members.voters.push(next);
+        voters.push(next);
     }
-    Some(members)
+    Some(Members::founders(voters.into_iter().map(|host| (host, cell.incarnation_of(host)))))
 }
 
 /// Chooses the best host for one more replica of a group that has replicas on `beside`. Among

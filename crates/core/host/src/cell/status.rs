@@ -1,6 +1,5 @@
 //! What each host tells the others about itself.
 
-use ironfield_protocol::GroupId;
 use ironfield_protocol::format::Format;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -30,10 +29,10 @@ pub struct Status {
     pub awaits_a_group: bool,
     /// The digest of its tombstones.
     pub tombstones: u64,
-    /// The group that it believes to hold the cell's idempotency keys.
-    pub key_group: Option<GroupId>,
-    /// The lowest key group that it has a replica of, even if that is still being founded.
-    pub holds_key_group: Option<GroupId>,
+    /// Set if it holds no key group. One is founded when every host gives the same vote.
+    pub founding_vote: Option<u64>,
+    /// Damage may have destroyed every record that it had of some group.
+    pub may_lack_groups: bool,
     /// It sends heartbeats often enough to be suspected after this much silence.
     pub failure_timeout: Option<Duration>,
 }

@@ -11,7 +11,7 @@ use crate::group::command::Command;
 use crate::group::state::State;
 use crate::interface::InArchive;
 use crate::raft::consensus::Consensus;
-use crate::raft::log::era_of;
+use crate::raft::position::era;
 use ironfield_protocol::{MatchId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -38,7 +38,7 @@ impl ArchiveCheck {
         let mut unsettled =
             live.map(|(_, hosted)| hosted.id).filter(|id| !self.settled.contains(id)).peekable();
         if unsettled.peek().is_none() {
-            let begin = Command::BeginEra(era_of(consensus.term()));
+            let begin = Command::BeginEra(era(consensus.term()));
             self.is_finished = consensus.propose(&begin, cx).is_some();
         }
         unsettled.for_each(|room| cx.ask_archive(room, consensus.term()));

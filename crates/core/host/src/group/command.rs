@@ -61,8 +61,6 @@ pub enum Command<'a> {
     /// Looks for an idempotency key. This read goes through the log because the cell must remember
     /// the asking cell from then on.
     FindKey(KeyRequest),
-    /// Opens a new key group for keys, once enough hosts hold it.
-    OpenKeys,
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

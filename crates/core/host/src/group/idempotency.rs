@@ -49,21 +49,11 @@ pub struct Keys {
     /// The time until which this cell may hold keys from [`Keys::claim`], whose home may be any
     /// cell.
     foreign_keys_until_s: u32,
-    is_open: bool,
 }
 
 impl Keys {
     pub fn is_empty(&self) -> bool {
         self.claims.is_empty()
-    }
-
-    pub fn open(&mut self) {
-        self.is_open = true;
-    }
-
-    /// Whether the group has been opened for keys.
-    pub fn is_open(&self) -> bool {
-        self.is_open
     }
 
     /// Ties a key to `candidate`, unless it is tied already. This cell need not be the key's home.

@@ -91,11 +91,6 @@ impl State {
         self.slots.is_empty() && self.released.is_empty() && self.keys.is_empty()
     }
 
-    /// Whether this is a key group that has been opened for keys.
-    pub fn takes_keys(&self) -> bool {
-        self.keys.is_open()
-    }
-
     pub fn era(&self) -> u64 {
         self.era
     }
@@ -197,10 +192,6 @@ impl State {
                 answered(self.keys.claim_at_home(&asking, candidate, &asked, self.age_s))
             }
             Command::FindKey(asking) => answered(self.keys.find_for_home(&asking, self.age_s)),
-            Command::OpenKeys => {
-                self.keys.open();
-                Outcome::Nothing
-            }
             Command::Compact { elapsed_s } => self.compact(elapsed_s),
             Command::Barrier => Outcome::Nothing,
             Command::Disband => {

@@ -124,7 +124,7 @@ impl Host {
         });
         let wanted = self.allocations.waiting.len().div_ceil(self.cx.config.rooms_per_group.max(1));
         while founding.len() < wanted.min(FOUNDING_MAX)
-            && let Some(id) = self.found_group(false)
+            && let Some(id) = self.found_group()
         {
             founding.push((id, self.cx.now));
         }

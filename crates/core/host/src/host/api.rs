@@ -54,7 +54,7 @@ impl Host {
                 cx.cell.accept_loss(host);
                 return self.answer_when_saved(id);
             }
-            Call::Goodbye => return self.say_goodbye(id),
+            Call::Init => self.init(),
         };
         self.cx.out.reply(id, reply);
     }

@@ -2,21 +2,16 @@
 //!
 //! A group always has three voters. If only two hosts can take it, the third voter is a host that
 //! cannot, and it is treated like any replica that is away: it catches up when it can, or is
-//! replaced.
-//!
-//! A replica normally joins through `recovery`, which needs an answer from both of the others in
-//! case the joiner has forgotten a promise (P19, stale nodes wait). So the founder sends an
-//! [`Invitation`], which proves that there is nothing to forget: the group was founded during the
-//! joiner's present run, and the joiner has dropped no replica since.
+//! replaced. Its invitation is in the log, so it can take that up without the founder.
 
-use crate::cell::contact::Stamp;
 use crate::cell::placement;
 use crate::group::Group;
 use crate::host::replicas::Replica;
-use crate::host::state::{Founding, Host};
-use crate::raft::log::Position;
-use crate::wire::{GroupMessage, Invitation};
-use ironfield_protocol::{GroupId, NodeId, Time};
+use crate::host::state::Host;
+use crate::raft::members::Members;
+use crate::raft::position::Position;
+use crate::wire::GroupMessage;
+use ironfield_protocol::{GroupId, Time};
 use std::time::Duration;
 
 /// A group that has had no leader for this long after its founding is abandoned.
@@ -26,73 +21,50 @@ const LEADERLESS_FOR_MAX: Duration = Duration::from_secs(10);
 /// group's majority. It lets slow hosts finish.
 const FOUNDING_RESPONSES: u32 = 12;
 
-impl Founding {
-    /// The highest term in which this host may have voted before it abandoned the group, or zero.
-    pub fn abandoned_term(&self, id: GroupId) -> u64 {
-        self.abandoned.get(&id).copied().unwrap_or(0)
-    }
-}
-
 impl Host {
-    /// Founds a group whose home is this host. Returns `None` unless another host can take a
-    /// replica, so no host founds anything alone.
-    pub(super) fn found_group(&mut self, key_group: bool) -> Option<GroupId> {
+    /// Chooses the id and the members of a group whose home is this host. Returns `None` unless
+    /// another host can take a replica, so no host founds anything alone.
+    pub(super) fn plan_group(&mut self) -> Option<(GroupId, Members)> {
         let mut rng = self.cx.rng.fork();
         let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
         let members = placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)?;
         let mut ids = std::iter::repeat_with(|| GroupId(std::array::from_fn(|_| rng.u8(..))));
-        let id = ids.find(|&id| !self.cx.cell.tombstones().contains(id))?;
-        tracing::debug!(group = %id, ?members, key_group, "founding");
-        for host in members.all() {
-            if let Some(founded_after) = self.stamp_to_invite(host) {
-                let invitation = Invitation { members: members.clone(), key_group, founded_after };
-                self.cx.out.group(host, id, GroupMessage::Invite(invitation));
-            }
+        Some((ids.find(|&id| !self.cx.cell.tombstones().contains(id))?, members))
+    }
+
+    /// Founds a group for rooms, if the cell itself has been founded.
+    pub(super) fn found_group(&mut self) -> Option<GroupId> {
+        self.cx.cell.register.founding?;
+        let (id, members) = self.plan_group()?;
+        tracing::debug!(group = %id, ?members, "founding");
+        let cx = &mut self.cx;
+        for &host in members.voters[1..].iter().filter(|&&host| !cx.cell.is_full(host)) {
+            cx.out.group(host, id, GroupMessage::Invite(members.clone()));
         }
-        let mut group = Group::found(id, members, key_group, &mut self.cx)?;
-        group.consensus.campaign(&mut self.cx);
-        self.add_founded(id, group);
+        self.accept_invitation(id, members);
         Some(id)
     }
 
-    fn stamp_to_invite(&self, host: NodeId) -> Option<Stamp> {
-        let cell = &self.cx.cell;
-        let is_able = !cell.is_silent(self.cx.now, host) && !cell.is_full(host);
-        cell.newest_stamp_of(host).filter(|_| is_able)
-    }
-
-    /// Starts a replica of a new group. If the invitation does not prove that there is nothing to
-    /// forget, it is ignored, and this host joins through `recovery` when it is asked to vote.
-    pub(super) fn on_invitation(&mut self, id: GroupId, invitation: Invitation) {
-        let Invitation { members, key_group, founded_after } = invitation;
-        let founded_after = self.cx.cell.time_of(founded_after);
-        if founded_after.is_none() || founded_after <= self.founding.last_dropped {
+    /// Starts a replica from nothing but its group's founding, with no survey. That is safe only if
+    /// this incarnation is the one that was invited, and has not held the group before. Otherwise
+    /// this host joins through `recovery`, when it is asked to vote.
+    pub(super) fn accept_invitation(&mut self, id: GroupId, founders: Members) {
+        let cx = &mut self.cx;
+        let Some(invitation) = founders.invitations.get(&cx.me()) else { return };
+        let is_founder = founders.home() == Some(cx.me());
+        let has_held_it = self.replicas.get(id).is_some()
+            || cx.wal.notes.tombstone(id).is_some()
+            || cx.cell.tombstones().contains(id);
+        if has_held_it || invitation.incarnation != cx.wal.notes.incarnation() {
             cov_mark::hit!(stale_invitation_refused);
-            return;
-        }
-        let knows_a_key_group =
-            self.cx.cell.key_group.is_some() || self.key_groups().next().is_some();
-        if key_group && knows_a_key_group || !members.voters.contains(&self.cx.me()) {
-            return;
-        }
-        if let Some(group) = Group::found(id, members, key_group, &mut self.cx) {
+        } else if let Some(mut group) = Group::found(id, founders, cx) {
             cov_mark::hit!(joined_by_invitation);
-            self.add_founded(id, group);
+            if is_founder {
+                group.consensus.campaign(cx);
+            }
+            self.replicas.insert(id, Replica::Active(Box::new(group)));
+            self.founding.recent.push((id, cx.now));
         }
-    }
-
-    fn add_founded(&mut self, id: GroupId, group: Group) {
-        self.replicas.insert(id, Replica::Active(Box::new(group)));
-        self.founding.recent.push((id, self.cx.now));
-    }
-
-    /// Starts the founding timeout again for groups whose founding a restart cut short. Otherwise
-    /// such a replica could wait for ever for a third voter that was absent from the start.
-    pub(super) fn watch_restored_foundings(&mut self) {
-        let is_current = |id| self.cx.wal.notes.standing(id).current;
-        let restored =
-            self.replicas.iter().filter(|&(id, replica)| is_current(id) && is_new(replica));
-        self.founding.recent.extend(restored.map(|(id, _)| (id, self.cx.now)));
     }
 
     /// Whether a founding that began at `began` has taken longer than `fixed` plus the allowance
@@ -103,27 +75,20 @@ impl Host {
         self.cx.now - began >= fixed + FOUNDING_RESPONSES * response_time
     }
 
-    /// Drops the replicas of groups that never elected a leader. Their logs hold only the founding.
+    /// Drops the replicas of groups of rooms that never elected a leader. Their logs hold only the
+    /// founding, and their tombstones keep the term, so nothing is forgotten.
     pub(super) fn abandon_failed_foundings(&mut self) {
         for (id, began) in std::mem::take(&mut self.founding.recent) {
-            let Some(replica) = self.replicas.get(id).filter(|replica| is_new(replica)) else {
-                continue;
-            };
-            if self.is_founding_overdue(id, began, LEADERLESS_FOR_MAX) {
-                if replica.active().is_none() {
-                    cov_mark::hit!(founding_abandoned_after_a_restart);
-                }
-                let term = replica.log().map_or(0, |log| log.hard_state.term);
-                self.founding.abandoned.insert(id, term);
-                self.forget(id);
-            } else {
+            let intact = self.replicas.get(id).filter(|replica| replica.damage().is_none());
+            let is_new = intact
+                .and_then(Replica::log)
+                .is_some_and(|log| log.last() == Position::FOUNDING && !log.checkpoint.key_group);
+            if is_new && self.is_founding_overdue(id, began, LEADERLESS_FOR_MAX) {
+                cov_mark::hit!(founding_abandoned);
+                self.bury(id, Position::default());
+            } else if is_new {
                 self.founding.recent.push((id, began));
             }
         }
     }
-}
-
-/// Whether this replica's log holds nothing but its group's founding.
-fn is_new(replica: &Replica) -> bool {
-    replica.log().is_some_and(|log| log.last() == Position::FOUNDING)
 }

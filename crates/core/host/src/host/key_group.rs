@@ -1,34 +1,33 @@
-//! Founding the key group, which holds the cell's idempotency keys, and passing calls to it.
+//! Founding the cell and its key group, which holds the idempotency keys.
 //!
-//! [`crate::cell::anchors`] has the rule that keeps a cell from using two key groups.
+//! A second key group would forget the first one's keys, and a wiped host looks exactly like a new
+//! one. So no majority is enough: a key group is founded only when *every* host says that it holds
+//! none. The register records the result. The same rule founds a new cell, and replaces a key group
+//! that every disk has lost. A new cell that lacks a host needs an operator's `init`.
 
-use crate::api::call::{Health, Refusal};
-use crate::cell::anchors;
+use crate::api::call::{Refusal, Reply};
+use crate::cell::STATUS_EVERY;
+use crate::cell::register::{KeyGroup, Register};
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
-use crate::raft::log::Log;
-use ironfield_protocol::{GroupId, NodeId};
+use crate::wire::PeerMessage;
+use ironfield_protocol::{FoundingId, GroupId, NodeId};
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-/// How long a host that has just started waits for every known host to be up. After that, it makes
-/// do with a majority.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
+/// How long all hosts must have said that they lack the key group before it is replaced. A host with
+/// an empty disk learns who its peers are within about a second.
+const KEY_GROUP_LOST_AFTER: Duration = Duration::from_secs(5);
 
 impl Host {
-    /// This host's replicas of key groups. There can be several if two hosts each began to found
-    /// one.
-    pub(super) fn key_groups(&self) -> impl Iterator<Item = (GroupId, &Log)> {
-        let logs = self.replicas.iter().filter_map(|(id, replica)| Some((id, replica.log()?)));
-        logs.filter(|(_, log)| log.checkpoint.key_group)
-    }
-
     /// The group that calls about keys go to.
     ///
     /// Even looking a key up is a write to that group's log. If most of its disks refuse writes,
     /// the caller is told so now, instead of after a timeout.
     pub(super) fn key_group_for_calls(&self) -> Result<GroupId, Refusal> {
         let cell = &self.cx.cell;
-        let id = cell.settled_key_group(self.cx.now).ok_or(Refusal::Unavailable)?;
+        let id = cell.register.key_group_id().ok_or(Refusal::Unavailable)?;
         if let Some(group) = self.replicas.get(id).and_then(Replica::active) {
             let members = &group.consensus.members;
             let refusing = members.voters.iter().filter(|&&host| cell.refuses_writes(host));
@@ -39,78 +38,109 @@ impl Host {
         Ok(id)
     }
 
-    /// Whether the key group need not keep this host from being ready. It need not if it works, or
-    /// if it only waits for absent hosts, since matches without a key can be created meanwhile.
-    pub(super) fn is_key_group_ready_or_excused(&self) -> bool {
+    /// This host's vote for founding a key group, or `None` if it holds one. The vote is a digest of
+    /// the hosts that it knows and of the key group that it misses, so that votes are equal only
+    /// among hosts that mean the same thing.
+    pub(super) fn founding_vote(&self) -> Option<u64> {
         let cell = &self.cx.cell;
-        let Some(id) = cell.key_group else {
-            return self.has_waited_for_all() && !anchors::may_found(cell, self.cx.now);
-        };
-        let own = self.replicas.get(id).and_then(Replica::active);
-        let is_open = own.is_none_or(|group| group.state.takes_keys());
-        cell.last_leader(id).is_some() && (is_open || self.has_waited_for_all())
+        let missed = cell.register.key_group_id();
+        let holds_it = missed.is_some_and(|id| self.replicas.get(id).is_some());
+        let hosts: Vec<_> = cell.hosts_not_lost().collect();
+        (!holds_it && self.cx.wal.notes.proposal().is_none())
+            .then(|| FxBuildHasher.hash_one((hosts, missed)))
     }
 
-    /// Founds the key group if there is none and this is the lowest host that is up.
-    pub(super) fn found_key_group_if_first(&mut self) {
-        let saved = self.key_groups().filter(|(_, log)| log.is_key_group()).map(|(id, _)| id).min();
-        self.cx.cell.note_key_group(saved);
-        self.drop_overtaken_key_group();
-
+    /// Whether all these hosts are heard, and vote as this one does.
+    fn is_unanimous(&self, mut hosts: impl Iterator<Item = NodeId>) -> bool {
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        let is_held = cell.hosts().any(|(host, peer)| {
-            peer.status.holds_key_group.is_some() && !cell.is_silent(now, host)
-        });
-        let is_founding = is_held && !self.intact_disks_rule_out_erased_keys();
-        if cell.key_group.is_none() && is_founding && self.key_groups().next().is_none() {
-            cov_mark::hit!(key_group_awaited_from_another_founder);
+        let vote_of =
+            |host| cell.get(host).filter(|_| !cell.is_silent(now, host))?.status.founding_vote;
+        self.founding_vote().is_some_and(|vote| hosts.all(|host| vote_of(host) == Some(vote)))
+    }
+
+    /// Whether damage may have erased a key group. That takes two disks, since every key is on two.
+    fn may_have_been_erased(&self) -> bool {
+        self.cx.cell.hosts().filter(|(_, peer)| peer.status.may_lack_groups).count() >= 2
+    }
+
+    /// Whether the cell has no key group, and cannot found one without a missing host or an `init`.
+    pub(super) fn awaits_init(&self) -> bool {
+        match self.is_unanimous(self.cx.cell.hosts_not_lost()) {
+            true => self.may_have_been_erased(),
+            false => self.cx.cell.register.key_group.is_none() && self.founding_vote().is_some(),
         }
-        if cell.key_group.is_some() || is_founding {
+    }
+
+    /// Has the lowest host found a key group once all have voted for that.
+    pub(super) fn found_key_group_if_unanimous(&mut self) {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        if !self.is_unanimous(cell.hosts_not_lost()) || self.may_have_been_erased() {
+            self.founding.unanimous_since = None;
             return;
         }
-        let are_all_up = self.hosts_up().count() == cell.hosts_not_lost().count();
-        if self.hosts_up().next() != Some(cell.me) || !(are_all_up || self.has_waited_for_all()) {
-            return;
+        let since = *self.founding.unanimous_since.get_or_insert(now);
+        let is_due = cell.register.founding.is_none() || now - since >= KEY_GROUP_LOST_AFTER;
+        if is_due && cell.hosts_not_lost().next() == Some(cell.me) {
+            self.propose_key_group();
         }
-        if !anchors::may_found(cell, now) {
-            cov_mark::hit!(key_group_awaited_from_silent_hosts);
-        } else if self.a_recovering_replica_may_be_the_key_group() {
-            cov_mark::hit!(key_group_awaited_from_damaged_logs);
+    }
+
+    /// Carries out `Call::Init`. The operator's word stands in for the votes of a new cell's absent
+    /// hosts, and for what damaged disks cannot tell. It never replaces a key group that a silent
+    /// host may hold.
+    pub(super) fn init(&mut self) -> Result<Reply, Refusal> {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        let is_new = cell.register.key_group.is_none();
+        let voters = cell.hosts_not_lost().filter(|&host| !(is_new && cell.is_silent(now, host)));
+        if !self.awaits_init() {
+            Err(Refusal::NoEffect("the cell is already founded".into()))
+        } else if !self.is_unanimous(voters) {
+            Err(Refusal::Unavailable)
+        } else if self.propose_key_group() {
+            Ok(Reply::Done)
         } else {
-            self.found_group(true);
+            Err(Refusal::Invalid("a cell needs three hosts, of which two must be running".into()))
         }
     }
 
-    /// A key group whose founding was cut short must not be finished once the cell uses another.
-    fn drop_overtaken_key_group(&mut self) {
-        let is_overtaken = |id| self.cx.cell.key_group.is_some_and(|used| used != id);
-        let stillborn = self
-            .key_groups()
-            .find(|(id, log)| !log.is_key_group() && is_overtaken(*id))
-            .map(|(id, _)| id);
-        if let Some(id) = stillborn {
-            cov_mark::hit!(overtaken_key_group_dropped);
-            self.forget(id);
+    /// Saves a proposal for a new key group. Returns false if too few hosts are well to hold one.
+    fn propose_key_group(&mut self) -> bool {
+        let Some((id, founders)) = self.plan_group() else { return false };
+        let cx = &mut self.cx;
+        let register = &cx.cell.register;
+        if let Some(lost) = register.key_group_id() {
+            cov_mark::hit!(key_group_was_lost);
+            tracing::error!(%lost, "no host has the idempotency keys any more; starting afresh");
+        }
+        let register = Register {
+            founding: register.founding.or(Some(FoundingId(id.0))),
+            key_group: Some(KeyGroup { generation: register.generation() + 1, id, founders }),
+            ..register.clone()
+        };
+        cx.wal.set_proposal(register);
+        self.founding.proposed_in = cx.wal.newest_batch();
+        true
+    }
+
+    /// Tells the peers of this host's proposal, once no restart can make it propose another.
+    ///
+    /// The host adopts it only when it comes back in a peer's register. So a founder that was cut
+    /// off at the wrong moment is still blank, and can join the cell that was founded without it.
+    pub(super) fn announce_proposal(&mut self) {
+        let (cx, founding) = (&mut self.cx, &mut self.founding);
+        if let Some(proposal) = cx.wal.notes.proposal()
+            && cx.wal.is_logged(founding.proposed_in)
+            && cx.now >= founding.next_announcement
+        {
+            founding.next_announcement = cx.now + STATUS_EVERY;
+            cx.cell.broadcast(&mut cx.out, &PeerMessage::Register(proposal.clone()));
         }
     }
 
-    /// A replica whose checkpoint is damaged cannot tell whether its group is the key group. A new
-    /// one would forget the keys without a word, so the cell waits for the repair or for an
-    /// operator.
-    pub(super) fn a_recovering_replica_may_be_the_key_group(&self) -> bool {
-        let (cell, now) = (&self.cx.cell, self.cx.now);
-        cell.hosts()
-            .any(|(host, peer)| peer.status.groups_recovering > 0 && !cell.is_silent(now, host))
-    }
-
-    /// Whether this host has given the whole cell time to come up, and a majority has.
-    fn has_waited_for_all(&self) -> bool {
-        self.cx.now - self.periodic.started >= WAIT_FOR_ALL
-            && self.hosts_up().count() > self.cx.cell.hosts_not_lost().count() / 2
-    }
-
-    fn hosts_up(&self) -> impl Iterator<Item = NodeId> {
-        let cell = &self.cx.cell;
-        cell.hosts_not_lost().filter(|&host| cell.health(self.cx.now, host) == Health::Up)
+    /// Starts this host's replica of the key group, if the register invites it.
+    pub(super) fn join_key_group(&mut self) {
+        if let Some(KeyGroup { id, founders, .. }) = self.cx.cell.register.key_group.clone() {
+            self.accept_invitation(id, founders);
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! Describing this host and its cell, for the health report.
 
 use crate::api::call::{GroupView, Overview, Role};
-use crate::context::Context;
 use crate::group::command::Command;
 use crate::group::state::State;
 use crate::host::replicas::Replica;
@@ -44,28 +43,28 @@ impl Host {
         counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));
         let view = |(id, replica): (GroupId, &Replica)| match replica {
             Replica::Active(group) => group.view(cx),
-            Replica::Recovering(recovery) => recovering_view(id, recovery, counts, cx),
+            Replica::Recovering(recovery) => recovering_view(id, recovery, counts),
         };
         let mut groups: Vec<_> = replicas.iter().map(view).collect();
-        groups.extend(self.stand_in_view());
         let cx = &self.cx;
         groups.sort_unstable_by_key(|group| group.id);
         let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
         let ready = caught_up
-            && self.is_key_group_ready_or_excused()
+            && cx.cell.has_seen_its_key_group_led()
             && cx.cell.is_connected(cx.now)
             && !cx.draining;
         let segments_missing = cx.segments.missing() as u32;
-        Overview { ready, hosts: cx.cell.views(cx.now), groups, segments_missing }
+        Overview {
+            ready,
+            awaits_init: self.awaits_init(),
+            hosts: cx.cell.views(cx.now),
+            groups,
+            segments_missing,
+        }
     }
 }
 
-fn recovering_view(
-    id: GroupId,
-    recovery: &Recovery,
-    counts: &mut RoomCounts,
-    cx: &Context,
-) -> GroupView {
+fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut RoomCounts) -> GroupView {
     let members = recovery.log().map(Log::possible_members).unwrap_or_default();
     GroupView {
         id,
@@ -80,6 +79,6 @@ fn recovering_view(
         log_lost: recovery.repair().is_blocked(),
         waits_for_archive: false,
         turns_lost: Vec::new(),
-        waiting_for: recovery.waiting_for(cx).into_iter().collect(),
+        waiting_for: recovery.waiting_for().iter().copied().collect(),
     }
 }

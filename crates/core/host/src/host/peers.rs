@@ -4,10 +4,9 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::SegmentNumber;
 use crate::raft::log::Log;
-use crate::recovery::Recovery;
 use crate::recovery::damage::Remains;
-use crate::recovery::restart::peers::Incarnation;
-use crate::wire::{GroupMessage, Holding, Lack, PeerMessage};
+use crate::recovery::{self, Recovery};
+use crate::wire::{GroupMessage, Lack, PeerFrame, PeerMessage};
 use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{GroupId, NodeId};
 
@@ -16,11 +15,14 @@ impl Host {
     /// this host.
     pub(super) fn on_peer(&mut self, from: NodeId, body: &[u8]) {
         let cx = &mut self.cx;
-        cx.failure_detector.on_message(from, cx.now);
-        match cx.formats.newest.read_tagged(body) {
-            Ok((format, message)) => {
-                cx.formats.advance_to(format, &mut cx.wal, &mut cx.out);
-                self.in_format(|host| host.on_peer_message(from, message));
+        match cx.formats.newest.read_tagged::<PeerFrame>(body) {
+            Ok((format, (sender, message))) => {
+                if self.admits(from, sender, &message) {
+                    let cx = &mut self.cx;
+                    cx.failure_detector.on_message(from, cx.now);
+                    cx.formats.advance_to(format, &mut cx.wal, &mut cx.out);
+                    self.in_format(|host| host.on_peer_message(from, message));
+                }
             }
             Err(why @ FormatError::TooNew { .. }) => {
                 cx.out.halt(why.in_reading(format_args!("what host {from} says")));
@@ -54,6 +56,8 @@ impl Host {
     fn on_peer_message(&mut self, from: NodeId, message: PeerMessage) {
         let cx = &mut self.cx;
         match message {
+            // A blank host takes no part in any group. It will soon get the sender's register.
+            PeerMessage::Group(..) if cx.cell.register.founding.is_none() => {}
             PeerMessage::Group(group, message) => self.on_group(from, group, message),
             PeerMessage::Status(status, probe) => {
                 if cx.cell.on_probe(cx.now, from, probe, &mut cx.out) {
@@ -62,11 +66,7 @@ impl Host {
             }
             // Its arrival has been noted, like that of any other message.
             PeerMessage::Heartbeat => {}
-            PeerMessage::Bulletin(bulletin) => self.on_bulletin(from, bulletin),
-            PeerMessage::Superseded(incarnation) => self.on_superseded(from, incarnation),
-            PeerMessage::Goodbye { run } => self.on_goodbye(from, run),
-            // A receipt is wanted only during a goodbye, so this one answers an earlier run's.
-            PeerMessage::Receipt { .. } => {}
+            PeerMessage::Register(register) => self.on_register(register),
             PeerMessage::Leads(groups) => {
                 groups.into_iter().for_each(|(group, term)| cx.cell.note_leader(group, term, from));
             }
@@ -100,39 +100,27 @@ impl Host {
             return self.cx.out.peer(from, &PeerMessage::Tombstones(vec![id]));
         }
         if !message.is_answer() {
-            self.notify_if_removed(from, id);
+            self.dismiss_if_no_member(from, id);
         }
-        // A full host takes no new replica. It will be asked again, and catch up once it has room.
-        let has_room = !self.is_full();
         let cx = &mut self.cx;
         match (message, self.replicas.wake(id)) {
-            (GroupMessage::Invite(invitation), None) => self.on_invitation(id, invitation),
             (GroupMessage::Raft(message), Some(Replica::Active(group))) => {
                 group.on_raft(from, message, cx)
             }
-            // The sender takes this host for a member, so either its disk was wiped or it has just
-            // been added to the group.
-            (GroupMessage::Raft(message), None) if message.expects_a_member() && has_room => {
-                self.start_recovery(id)
+            (GroupMessage::Raft(message), None) if message.expects_a_member() => {
+                self.on_addressed_as_member(from, id)
             }
-            (GroupMessage::Query { nonce, member, incarnation }, _) => {
-                let holding = self.holding(id, from, incarnation);
-                // The bulletin goes first, so that the asker does not act on an accepted loss which
-                // this host knows to be withdrawn.
-                let bulletin = self.bulletin();
-                self.cx.out.peer(from, &bulletin);
-                let damaged = self.replicas.get(id).and_then(Replica::damage).map(|it| it.extent);
-                let damaged = damaged.or(self.cx.wal.doubt_about(id).filter(|_| holding.is_none()));
-                self.cx.out.group(from, id, GroupMessage::Holds { nonce, holding, damaged });
-                if member && self.replicas.get(id).is_none() && has_room {
-                    self.start_recovery(id);
-                }
-            }
+            (GroupMessage::Invite(founders), _) => self.accept_invitation(id, founders),
+            (GroupMessage::NotAMember { at }, _) => self.on_dismissed(id, at),
+            (GroupMessage::Query { nonce }, _) => self.answer_survey(from, id, nonce),
             (
-                GroupMessage::Holds { nonce, holding, damaged },
+                GroupMessage::Holds { nonce, answer, register },
                 Some(Replica::Recovering(recovery)),
             ) => {
-                recovery.on_holds(from, nonce, holding, damaged);
+                let invited = answer.holding.iter().flat_map(|held| held.members.incarnations());
+                cx.cell.register.incarnations.merge(invited);
+                recovery.on_answer(from, nonce, *answer);
+                self.on_register(*register);
             }
             (GroupMessage::Gather { nonce }, Some(replica)) => {
                 let intact = log_for(replica, from).map(Log::image);
@@ -164,67 +152,28 @@ impl Host {
                 let recovery = Recovery::behind(id, group.consensus.log().clone(), from, cx);
                 self.replicas.insert(id, Replica::Recovering(recovery));
             }
-            // A log that goes beyond `index` may hold a later change that took this host back in.
-            (GroupMessage::NotAMember { index }, Some(replica))
-                if replica.log().is_none_or(|log| log.last().index <= index)
-                    && replica.damage().is_none_or(|damage| damage.extent.last.index <= index) =>
-            {
-                tracing::info!(group = %id, "this host's replica has been replaced; dropping it");
-                self.forget(id);
-            }
             _ => {}
         }
     }
 
-    /// What this host holds of a group, as the answer to a recovery query by that incarnation of
-    /// `peer`.
-    fn holding(&mut self, id: GroupId, peer: NodeId, incarnation: Incarnation) -> Option<Holding> {
-        let is_latest = self.hear_incarnation(peer, incarnation);
-        let receipt = self.receipts.claim(peer, incarnation);
-        let replica = self.replicas.wake(id)?;
-        let applied_change = replica.active().map(|group| group.consensus.last_change);
-        let log = log_for(replica, peer)?;
-        let last_change = log.last_change().or(applied_change).unwrap_or(log.checkpoint.at.index);
-        Some(Holding {
-            term: log.hard_state.term,
-            last: log.last(),
-            members: log.possible_members(),
-            last_change,
-            trusted: is_latest && self.cx.wal.notes.standing(id).current,
-            receipt,
-        })
-    }
-
-    fn start_recovery(&mut self, id: GroupId) {
-        let forgotten = self.founding.abandoned_term(id);
-        let recovery = Recovery::new(id, None, &mut self.cx).having_heard_of(forgotten);
-        self.replicas.insert(id, Replica::Recovering(recovery));
-    }
-
-    fn notify_if_removed(&mut self, host: NodeId, id: GroupId) {
-        if let Some(leading) = self.replicas.leading(id, &mut self.cx)
-            && leading.may_notify_of_removal(host)
-        {
-            let index = leading.consensus.committed();
-            self.cx.out.group(host, id, GroupMessage::NotAMember { index });
-        }
-    }
-
-    /// Drops this host's replica of a group that may go on elsewhere.
-    pub(super) fn forget(&mut self, id: GroupId) {
-        self.founding.last_dropped = Some(self.cx.now);
-        self.drop_replica(id);
-    }
-
-    /// Drops this host's replica of a group, with its log and its segments.
-    pub(super) fn drop_replica(&mut self, id: GroupId) {
+    /// Tells a recovering replica what this host holds of its group.
+    ///
+    /// The asker may take part as soon as it has its answers, and its earlier incarnations must then
+    /// be shut out for good. So it gets none until this disk names its incarnation. It asks again.
+    fn answer_survey(&mut self, asker: NodeId, id: GroupId, nonce: u64) {
         let cx = &mut self.cx;
-        if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
-            group.resign(cx);
+        if !cx.wal.has_saved(asker, cx.cell.incarnation_of(asker)) {
+            cov_mark::hit!(answer_withheld_until_the_incarnation_is_saved);
+            return;
         }
-        cx.transfers.remove(&id);
-        cx.wal.forget(id);
-        cx.segments.delete(id, &mut cx.out, |_| true);
+        let mut replica = self.replicas.wake(id);
+        if let Some(Replica::Active(group)) = &mut replica {
+            group.consensus.forget_progress(asker);
+        }
+        let (log, damage) = replica.map_or((None, None), |it| (it.log(), it.damage()));
+        let answer = Box::new(recovery::answer(id, log, damage, cx));
+        let register = Box::new(cx.cell.register.clone());
+        cx.out.group(asker, id, GroupMessage::Holds { nonce, answer, register });
     }
 }
 

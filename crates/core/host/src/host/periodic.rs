@@ -2,7 +2,6 @@
 
 use crate::cell::STATUS_EVERY;
 use crate::cell::status::Status;
-use crate::host::erased_keys::STAND_IN;
 use crate::host::replicas::Replica;
 use crate::host::state::{Host, PeriodicTasks};
 use crate::interface::Stats;
@@ -19,7 +18,6 @@ const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 impl PeriodicTasks {
     pub fn new(now: Time) -> PeriodicTasks {
         PeriodicTasks {
-            started: now,
             next_status: now,
             next_tidy: now,
             next_orphan_sweep: now + ORPHANS_KEPT_FOR,
@@ -41,14 +39,13 @@ impl Host {
         self.cx.check_network();
         self.report_status();
         self.cx.failure_detector.follow(&self.cx.cell, now);
-        self.replace_lost_key_group();
-        self.found_key_group_if_first();
+        self.found_key_group_if_unanimous();
         if now >= self.periodic.next_tidy {
             self.periodic.next_tidy = now + TIDY_EVERY;
             let leads = PeerMessage::Leads(self.replicas.led().collect());
             self.cx.cell.broadcast(&mut self.cx.out, &leads);
             self.abandon_failed_foundings();
-            self.broadcast_bulletin();
+            self.broadcast_register();
             self.recover_stranded_replicas();
             self.share_tombstones();
             self.tidy_disk();
@@ -109,12 +106,8 @@ impl Host {
             groups_leaderless,
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
-            key_group: self.cx.cell.key_group,
-            holds_key_group: self
-                .key_groups()
-                .map(|(id, _)| id)
-                .min()
-                .or(self.suspects_erased_keys().then_some(STAND_IN)),
+            founding_vote: self.founding_vote(),
+            may_lack_groups: self.cx.wal.may_lack_groups(),
             failure_timeout: Some(self.cx.config.failure_timeout),
         };
         let cx = &mut self.cx;
@@ -135,7 +128,7 @@ impl Host {
         }
         // Once no host is recovering any more, every group that counts on this host has contacted
         // it. So it can no longer lack a group without knowing, unless that is an erased key group.
-        if cx.cell.key_group.is_some()
+        if cx.cell.has_seen_its_key_group_led()
             && cx
                 .cell
                 .hosts()

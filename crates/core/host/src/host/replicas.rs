@@ -55,6 +55,13 @@ impl Replica {
         }
     }
 
+    /// The highest term in which this replica is known to have been.
+    pub fn term(&self) -> u64 {
+        let logged = self.log().map_or(0, |log| log.hard_state.term);
+        let running = self.active().map_or(0, |group| group.consensus.term());
+        logged.max(running).max(self.damage().map_or(0, |damage| damage.extent.term))
+    }
+
     /// Whether it waits for a part of the log that is on no disk.
     pub fn is_blocked(&self) -> bool {
         matches!(self, Replica::Recovering(recovery) if recovery.repair().is_blocked())
@@ -83,6 +90,17 @@ impl Replicas {
         self.timers.remove(&(wake, id));
         self.recovering.remove(&id);
         Some(replica)
+    }
+
+    /// Takes the replica out of its group, if it is active, and has it begin a new survey.
+    pub fn recover_again(&mut self, id: GroupId, cx: &mut Context) {
+        let Some(mut replica) = self.remove(id) else { return };
+        if let Replica::Active(group) = &mut replica {
+            group.resign(cx);
+        }
+        cx.transfers.remove(&id);
+        let recovery = Recovery::new(id, replica.log().cloned(), replica.damage().cloned(), cx);
+        self.insert(id, Replica::Recovering(recovery));
     }
 
     pub fn get(&self, id: GroupId) -> Option<&Replica> {

@@ -91,10 +91,6 @@ impl Leading<'_> {
             Call::Recording(id) => (None, Operation::Recording(id)),
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
         };
-        if matches!(operation, Operation::Key) && !self.state.takes_keys() {
-            cov_mark::hit!(key_refused_until_anchored);
-            return Err(Refusal::Unavailable);
-        }
         let waiter =
             Waiter { asker: Asker::Api(call_id, operation), until: self.cx.now + CALL_TIMEOUT };
         match command {

@@ -192,31 +192,27 @@ impl Leading<'_> {
             }
             None if short || lost.is_some() => {
                 let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
-                placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())
-                    .map(Change::AddLearner)
+                let spare = placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())?;
+                Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))
             }
             None => None,
             Some(learner) if given_up(&learner) || !short && lost.is_none() => {
                 Some(Change::Remove(learner))
             }
-            Some(learner) if !self.consensus.keeps_up(learner, cx.now) => None,
+            Some(learner) if !self.consensus.keeps_up(learner, cx.now) => {
+                // A new incarnation cannot use the old one's invitation, and without one it would
+                // wait for the very voter that it is to replace.
+                let present = (learner, cx.cell.incarnation_of(learner));
+                let is_invited = members.incarnations().any(|invited| invited == present);
+                if !is_invited {
+                    cov_mark::hit!(learner_lost_its_invitation);
+                }
+                (!is_invited).then_some(Change::Remove(learner))
+            }
             Some(learner) => {
                 cx.stats.replicas_replaced += 1;
                 Some(Change::Promote(learner))
             }
         }
-    }
-
-    /// Whether a host that is no longer a member may drop its copy. It may only once every member
-    /// knows that it is out, because until then a member that recovers from an old disk may need
-    /// its answer.
-    pub fn may_notify_of_removal(&self, host: NodeId) -> bool {
-        let (consensus, members) = (&self.consensus, &self.consensus.members);
-        let settled = members.voters.len() == REPLICAS && !consensus.is_changing_members();
-        let knows = |member| {
-            member == self.cx.me()
-                || consensus.has_saved(member, consensus.last_change, self.cx.now)
-        };
-        !members.contains(host) && settled && members.all().all(knows)
     }
 }

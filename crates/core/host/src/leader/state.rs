@@ -34,8 +34,6 @@ pub struct Leader {
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     pub(super) reserved: BTreeMap<MatchId, Time>,
     pub(super) maintenance: Maintenance,
-    /// Whether this leader has proposed to open a new key group for keys.
-    pub(super) is_opening: bool,
     pub(super) handover: Option<Handover>,
     /// A counter that numbers the feeds and attachments of this term.
     pub(super) serial: u64,

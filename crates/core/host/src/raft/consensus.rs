@@ -9,9 +9,9 @@ use crate::group::command::Command;
 use crate::ids::BatchNumber;
 use crate::raft::backoff::HandoverBackoff;
 use crate::raft::election::ElectionTimer;
-use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
+use crate::raft::log::{Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
-use crate::recovery::restart::standing::Standing;
+use crate::raft::position::{NUMBER_MAX, Position};
 use crate::schedule::pace::Arrivals;
 use crate::wire::{GroupMessage, Kind, RaftMessage};
 use ironfield_protocol::format::Format;
@@ -57,8 +57,6 @@ pub struct Consensus {
     node: RawNode<Log>,
     /// The group's members, as of the last entry that was applied.
     pub members: Members,
-    /// An index at or after the last change of members that was applied.
-    pub last_change: u64,
     held: VecDeque<Held>,
     newest_batch: BatchNumber,
     timer: ElectionTimer,
@@ -95,7 +93,8 @@ impl Consensus {
             max_size_per_msg: 64 << 10,
             ..Default::default()
         };
-        cx.wal.notes.standings.insert(group, Standing::CURRENT);
+        cx.cell.register.incarnations.merge(log.possible_members().incarnations());
+        cx.wal.take_part(group);
         let newest_batch = cx.wal.base(cx.now, group, &log);
         let members = log.checkpoint.members.clone();
         let silent = slog::Logger::root(slog::Discard, slog::o!());
@@ -103,7 +102,6 @@ impl Consensus {
             group,
             node: RawNode::new(&config, log, &silent).expect("a checked log and a fixed config"),
             members,
-            last_change: config.applied,
             held: VecDeque::new(),
             newest_batch,
             timer: ElectionTimer::new(cx.now, cx.config.failure_timeout),
@@ -307,8 +305,8 @@ impl Consensus {
     pub fn campaign(&mut self, cx: &mut Context) {
         self.timer.on_pre_vote_sent(cx.now, &mut cx.rng);
         self.handed_over = false;
-        // This replica may have been replaced. Only the leader can say so, and the leader may be a
-        // host that this replica has never known as a voter.
+        // This replica may have been replaced. Only a member can say so, and by now the members
+        // may all be hosts that this replica has never known as voters.
         let leader = cx.cell.last_leader(self.group).filter(|&leader| leader != cx.me());
         if let Some(leader) = leader.filter(|leader| !self.members.voters.contains(leader)) {
             cov_mark::hit!(replica_asks_a_leader_that_it_knows_as_no_voter);
@@ -433,10 +431,13 @@ impl Consensus {
         }
     }
 
-    pub fn apply_change(&mut self, index: u64, change: Change) {
-        self.last_change = index;
+    pub fn apply_change(&mut self, at: Position, change: Change, cx: &mut Context) {
         if self.node.apply_conf_change(&change.to_raft()).is_ok() {
-            self.members.apply(change);
+            self.members.apply(at, change);
+            cx.cell.register.incarnations.merge(self.members.incarnations());
+            // The commit index is otherwise saved only with the next entry. An idle group has none,
+            // and after a power cut would wait for the host that it had removed.
+            cx.wal.append(self.group, self.log(), self.log().hard_state, &[]);
         }
         // A host can be elected with its own removal still in its log. The crate would let it lead.
         if self.is_leader() && !self.node.raft.promotable() {
@@ -466,11 +467,6 @@ impl Consensus {
         let matched = self.node.raft.prs().get(follower.0.into()).map(|progress| progress.matched);
         matched >= Some(index)
             && self.answered.get(&follower).is_some_and(|&at| now - at < RESPONSIVE_FOR)
-    }
-
-    /// Whether this leader's own disk has the log up to `index`.
-    pub fn has_saved_own(&self, index: u64) -> bool {
-        self.node.raft.raft_log.persisted >= index
     }
 
     /// Whether that follower is responsive and no more than a moment behind.

@@ -2,44 +2,13 @@
 
 use crate::ids::SegmentNumber;
 use crate::raft::members::{Change, Members};
+use crate::raft::position::{NUMBER_MAX, Position};
 use bytes::Bytes;
 use ironfield_protocol::format::Format;
 use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
-
-/// The highest term or index that is accepted. No real one comes near it, and the `raft` crate adds
-/// to them without checking for overflow.
-pub const NUMBER_MAX: u64 = u64::MAX / 2;
-
-/// The term and index of an entry. Comparing the last positions of two logs tells which is more up
-/// to date, in Raft's sense.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
-    pub term: u64,
-    pub index: u64,
-}
-
-/// The number of terms in an *era*. A group jumps to a new era when an operator accepts a loss,
-/// after which it may write other turns than those on the lost disk. Should that disk come back,
-/// its log must count as older than any since, and none of its segments may pass for a new one.
-pub const TERMS_PER_ERA: u64 = 1 << 20;
-
-pub fn era_of(term: u64) -> u64 {
-    term / TERMS_PER_ERA
-}
-
-impl Position {
-    /// Where every group's log begins.
-    pub const FOUNDING: Position = Position { term: 1, index: 1 };
-
-    /// The lowest segment number in this position's era. An era has numbers for 15 years of
-    /// segments.
-    pub fn first_segment_of_era(self) -> SegmentNumber {
-        u8::try_from(era_of(self.term)).map_or(0, |era| SegmentNumber::from(era) << 24)
-    }
-}
 
 /// The part of a replica's Raft state that must be on disk before it answers: its term, its vote in
 /// that term, and its commit index.
@@ -118,12 +87,6 @@ impl Log {
         Image { hard_state: self.hard_state, checkpoint: self.checkpoint.clone(), entries }
     }
 
-    /// Whether this is the cell's key group, and a majority has saved it. Until then it may vanish
-    /// with its founder, so nobody must be told of it.
-    pub fn is_key_group(&self) -> bool {
-        self.checkpoint.key_group && self.hard_state.commit > 1
-    }
-
     /// Extends this log back to the checkpoint of `older`, if that log's entries lead to our
     /// checkpoint. Applying those entries writes the segments in between again. That matters when
     /// the only other copy of one is damaged.
@@ -195,12 +158,6 @@ impl Log {
         }
     }
 
-    /// The index of the last change of members since the checkpoint.
-    pub fn last_change(&self) -> Option<u64> {
-        let entries = self.after(self.checkpoint.at.index);
-        entries.filter(|entry| matches!(entry.body, Body::Members(_))).last().map(|it| it.at.index)
-    }
-
     /// Every host that may be a member. Additions count as soon as they are in the log, and
     /// removals only once they are known to be committed.
     pub fn possible_members(&self) -> Members {
@@ -208,7 +165,7 @@ impl Log {
         for entry in self.after(self.checkpoint.at.index) {
             match entry.body {
                 Body::Members(Change::Remove(_)) if entry.at.index > self.hard_state.commit => {}
-                Body::Members(change) => members.apply(change),
+                Body::Members(change) => members.apply(entry.at, change),
                 Body::Command(_) => {}
             }
         }

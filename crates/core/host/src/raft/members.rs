@@ -1,8 +1,11 @@
 //! Which hosts hold a group.
 
+use crate::cell::incarnation::Incarnation;
+use crate::raft::position::Position;
 use ironfield_protocol::NodeId;
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The number of voters that a group normally has.
 pub const REPLICAS: usize = 3;
@@ -14,17 +17,44 @@ pub struct Members {
     pub voters: Vec<NodeId>,
     /// The replacements that are still catching up, and have no vote yet.
     pub learners: Vec<NodeId>,
+    /// The invitation of each voter and learner.
+    pub invitations: BTreeMap<NodeId, Invitation>,
+}
+
+/// The record, in a group's log, by which a host holds a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invitation {
+    /// The replica's number, which is the position of the entry that admitted it. So no number is
+    /// used twice, and a later replica has a higher one.
+    pub number: Position,
+    /// The host's latest incarnation, as far as the founder or the leader knew.
+    pub incarnation: Incarnation,
 }
 
 /// One step in changing a group's members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    AddLearner(NodeId),
+    AddLearner(NodeId, Incarnation),
     Promote(NodeId),
     Remove(NodeId),
 }
 
 impl Members {
+    /// The members of a new group.
+    pub fn founders(voters: impl IntoIterator<Item = (NodeId, Incarnation)>) -> Members {
+        let mut members = Members::default();
+        for (host, incarnation) in voters {
+            members.apply(Position::FOUNDING, Change::AddLearner(host, incarnation));
+            members.apply(Position::FOUNDING, Change::Promote(host));
+        }
+        members
+    }
+
+    /// The incarnations that were invited. They shut earlier ones out, like those in the register.
+    pub fn incarnations(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {
+        self.invitations.iter().map(|(&host, invitation)| (host, invitation.incarnation))
+    }
+
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
     }
@@ -42,14 +72,18 @@ impl Members {
         self.voters.len() / 2 + 1
     }
 
-    pub fn apply(&mut self, change: Change) {
-        let (Change::AddLearner(host) | Change::Promote(host) | Change::Remove(host)) = change;
+    /// Makes the change that the entry `at` holds.
+    pub fn apply(&mut self, at: Position, change: Change) {
+        let (Change::AddLearner(host, _) | Change::Promote(host) | Change::Remove(host)) = change;
         self.voters.retain(|&voter| voter != host);
         self.learners.retain(|&learner| learner != host);
         match change {
-            Change::AddLearner(_) => self.learners.push(host),
+            Change::AddLearner(_, incarnation) => {
+                self.learners.push(host);
+                self.invitations.insert(host, Invitation { number: at, incarnation });
+            }
             Change::Promote(_) => self.voters.push(host),
-            Change::Remove(_) => {}
+            Change::Remove(_) => _ = self.invitations.remove(&host),
         }
     }
 
@@ -62,7 +96,7 @@ impl Members {
 impl Change {
     pub fn to_raft(self) -> ConfChange {
         let (change_type, host) = match self {
-            Change::AddLearner(host) => (ConfChangeType::AddLearnerNode, host),
+            Change::AddLearner(host, _) => (ConfChangeType::AddLearnerNode, host),
             Change::Promote(host) => (ConfChangeType::AddNode, host),
             Change::Remove(host) => (ConfChangeType::RemoveNode, host),
         };

@@ -5,7 +5,8 @@
 //! stored with the position of its predecessor is useful by itself, whichever disk it comes from:
 //! following those positions back to any checkpoint gives a log that some leader once had.
 
-use crate::raft::log::{Entry, HardState, Image, Log, NUMBER_MAX, Position};
+use crate::raft::log::{Entry, HardState, Image, Log};
+use crate::raft::position::{NUMBER_MAX, Position};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -55,6 +56,10 @@ impl Pieces {
 
     pub fn positions(&self) -> impl Iterator<Item = Position> + '_ {
         self.0.keys().copied()
+    }
+
+    pub fn drop_up_to(&mut self, index: u64) {
+        self.0.retain(|at, _| at.index > index);
     }
 
     pub fn merge(&mut self, other: Pieces) {

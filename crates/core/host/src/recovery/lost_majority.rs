@@ -7,8 +7,9 @@
 use crate::cell::Cell;
 use crate::cell::placement;
 use crate::context::Context;
-use crate::raft::log::{Body, Entry, HardState, Log, Position, TERMS_PER_ERA};
+use crate::raft::log::{Body, Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
+use crate::raft::position::{Position, TERMS_PER_ERA};
 
 /// The fewest voters that a group may be left with. With one, a turn would be delivered from a
 /// single disk, against P1 (saved before seen).
@@ -35,8 +36,15 @@ pub fn changes(log: &Log, cx: &mut Context) -> Option<Vec<Change>> {
     if voters.len() < VOTERS_MIN {
         voters.push(placement::spare(&cx.cell, cx.now, &mut cx.rng, &voters, |_| ())?);
     }
-    let new = voters.into_iter().filter(|voter| !members.voters.contains(voter));
-    Some(new.map(Change::Promote).chain(lost.into_iter().map(Change::Remove)).collect())
+    let mut changes = Vec::new();
+    for host in voters.into_iter().filter(|voter| !members.voters.contains(voter)) {
+        changes.extend([
+            Change::AddLearner(host, cx.cell.incarnation_of(host)),
+            Change::Promote(host),
+        ]);
+    }
+    changes.extend(lost.into_iter().map(Change::Remove));
+    Some(changes)
 }
 
 /// Appends `changes` in the log's term, which must be the first of a new era, and commits the whole

@@ -1,17 +1,18 @@
 //! Recovery when disks have lost parts of a log: protocol-aware recovery (Alagappan et al.,
 //! FAST 2018). [journal/repair.md](../../../journal/repair.md) has the argument in full.
 //!
-//! A damaged replica answers a recovery query with the intact start of its log, and with the
+//! A damaged replica answers a survey with the intact start of its log, and with the
 //! [`Extent`] that the log really had. If no intact log reaches that far, the recovering replica
 //! gathers what every disk has left and assembles the longest log that it can. What is still
 //! missing then is given up only if it cannot have been committed. Otherwise the group waits, for a
 //! host that has the piece or for an operator to accept the loss.
 
 use crate::context::Context;
-use crate::raft::log::{Log, Position, TERMS_PER_ERA};
-use crate::raft::members::Members;
+use crate::raft::log::Log;
+use crate::raft::position::{Position, TERMS_PER_ERA, era};
 use crate::recovery::damage::{Damage, Extent, Pieces, Remains};
-use crate::wire::{GroupMessage, Holding};
+use crate::recovery::survey::{BestLog, Survey};
+use crate::wire::GroupMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,17 +28,15 @@ const SEARCH_EVERY: Duration = Duration::from_secs(5);
 /// No entry is committed until this many replicas have saved it, in a group of three or four.
 const COPIES_TO_COMMIT: usize = 2;
 
-/// The answers to a recovery query, once they are all in.
+/// A survey that has all its answers.
 pub struct Findings<'a> {
     pub group: GroupId,
     pub nonce: u64,
-    pub answers: &'a BTreeMap<NodeId, Option<Holding>>,
+    pub survey: &'a Survey,
     pub own: Option<&'a Log>,
-    /// Where the most up-to-date intact log ends, and its members.
-    pub best: Option<(Position, &'a Members)>,
 }
 
-/// What recovery should do about the damage that its query found.
+/// What recovery should do about the damage that its survey found.
 pub enum Verdict {
     /// The best intact log has every entry that may have been committed.
     Proceed,
@@ -47,7 +46,7 @@ pub enum Verdict {
     /// The pieces make a better log than any disk had. It may have other members, who must be
     /// asked.
     Assembled(Box<Log>),
-    QueryAgain {
+    AskAgain {
         at: Time,
     },
 }
@@ -94,8 +93,8 @@ pub struct Repair {
     /// The damage to this replica's own log. It is kept, on disk too, until the replica has a log
     /// that repairs it.
     damage: Option<Damage>,
-    /// The extents of the damaged replicas that have answered the present query.
-    extents: BTreeMap<NodeId, Extent>,
+    /// The latest entry that the tombstones of earlier surveys showed to be committed.
+    known_commit: Position,
     gathering: Option<Gathering>,
     timeout: Duration,
     blocked: bool,
@@ -111,10 +110,6 @@ impl Repair {
         self.damage.as_ref()
     }
 
-    pub fn knows_of_damage(&self) -> bool {
-        self.damage.is_some() || self.extents.values().any(|extent| *extent != Extent::UNKNOWN)
-    }
-
     /// Whether the last search found that something which may have been committed is on no disk.
     pub fn is_blocked(&self) -> bool {
         self.blocked
@@ -124,20 +119,8 @@ impl Repair {
         self.loss_accepted = true;
     }
 
-    /// The highest term that a damaged replica is known to have reached.
-    pub fn term(&self) -> u64 {
-        let own = self.damage.iter().map(|damage| &damage.extent);
-        self.extents.values().chain(own).map(|extent| extent.term).max().unwrap_or(0)
-    }
-
     pub fn forget_answers(&mut self) {
-        self.extents.clear();
         self.gathering = None;
-    }
-
-    pub fn on_answer(&mut self, from: NodeId, damaged: Option<Extent>) {
-        self.extents.remove(&from);
-        self.extents.extend(damaged.map(|extent| (from, extent)));
     }
 
     pub fn on_remains(&mut self, from: NodeId, remains: Remains) {
@@ -151,20 +134,31 @@ impl Repair {
     /// Decides whether the best intact log is good enough, gathering pieces from the peers first if
     /// it may not be.
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
-        let best = findings.best.map(|(last, _)| last).unwrap_or_default();
-        let mut damaged = self.damaged(findings, cx);
+        let survey = findings.survey;
+        if survey.best().is_some_and(|best| survey.is_vouched_for(best)) {
+            self.blocked = false;
+            return Verdict::Proceed;
+        }
+        let best = survey.best().map(|best| best.last).unwrap_or_default();
+        let mut damaged = damaged(survey);
         if damaged.values().any(|extent| extent.last > best)
             && let Some(verdict) = self.gather(findings, best, &damaged, cx)
         {
             return verdict;
         }
-        let held_elsewhere = findings.answers.iter().filter(|(_, held)| held.is_some());
-        let mut copies: BTreeSet<_> = held_elsewhere.map(|(&host, _)| host).collect();
-        copies.extend(findings.own.map(|_| cx.me()).iter().chain(damaged.keys()));
-        if let Some(best) = findings.best {
+        let has_moved_on = survey.known_commit() > best;
+        if has_moved_on && survey.known_commit() > self.known_commit {
+            // The logs may only have been described before that entry was written.
+            self.known_commit = survey.known_commit();
+            return Verdict::AskAgain { at: cx.now };
+        }
+        let holders = survey.holdings().map(|(host, _)| host);
+        let copies: BTreeSet<_> = holders.chain(damaged.keys().copied()).collect();
+        if let Some(best) = survey.best() {
             dismiss_doubts_of_learners(best, &copies, &mut damaged);
         }
-        self.blocked = may_lack_a_committed_entry(findings.best, &damaged)
+        self.blocked = has_moved_on
+            || may_lack_a_committed_entry(survey.best(), &damaged)
             || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, best));
         if !self.blocked {
             Verdict::Proceed
@@ -176,34 +170,8 @@ impl Repair {
         } else {
             cov_mark::hit!(log_lost_on_every_disk);
             tracing::error!(group = %findings.group, ?best, ?damaged, "part of the log is on no disk; the group's matches stand still");
-            Verdict::QueryAgain { at: cx.now + SEARCH_EVERY }
+            Verdict::AskAgain { at: cx.now + SEARCH_EVERY }
         }
-    }
-
-    /// The extents of all damaged replicas, including this one. Damage from before an accepted loss
-    /// no longer counts.
-    fn damaged(&self, findings: &Findings, cx: &Context) -> BTreeMap<NodeId, Extent> {
-        let theirs = findings.answers.values().flatten().map(|held| held.term);
-        let term = theirs.chain(findings.own.map(|log| log.hard_state.term)).max().unwrap_or(0);
-        let mut damaged = self.extents.clone();
-        let doubt = cx.wal.doubt_about(findings.group).filter(|_| findings.own.is_none());
-        let own = self.damage.as_ref().map(|damage| damage.extent).or(doubt);
-        damaged.extend(own.map(|extent| (cx.me(), extent)));
-        // If a running host has only just founded the group, no host can have held it and forgotten
-        // it.
-        let is_founder = |held: &Holding| held.trusted && held.last == Position::FOUNDING;
-        if findings.answers.values().flatten().any(is_founder) {
-            damaged.retain(|_, extent| *extent != Extent::UNKNOWN);
-        }
-        // A host that has lost all trace of the group cannot say in which era. Its doubt is set
-        // aside only while an accepted loss is the last thing that has happened, before any
-        // election.
-        let is_new_era = term > 0 && term.is_multiple_of(TERMS_PER_ERA);
-        damaged.retain(|_, extent| match *extent {
-            Extent::UNKNOWN => !is_new_era,
-            _ => extent.term / TERMS_PER_ERA >= term / TERMS_PER_ERA,
-        });
-        damaged
     }
 
     /// Collects every replica's remains and tries to assemble them. Returns `None` once they are
@@ -227,7 +195,7 @@ impl Repair {
         }
         cx.transfers.remove(&findings.group);
         if !is_complete {
-            return Some(Verdict::QueryAgain { at: cx.now });
+            return Some(Verdict::AskAgain { at: cx.now });
         }
         // Another replica may have assembled the same log since it answered. That does no harm.
         let log = gathering.assemble().filter(|log| log.last() > best)?;
@@ -244,9 +212,9 @@ impl Repair {
     }
 
     fn begin_gathering(&mut self, findings: &Findings, cx: &mut Context) {
-        let intact = findings.answers.iter().filter(|(_, held)| held.is_some());
-        let damaged = self.extents.iter().filter(|(_, extent)| **extent != Extent::UNKNOWN);
-        let awaited: BTreeSet<_> = intact.map(|it| *it.0).chain(damaged.map(|it| *it.0)).collect();
+        let others = findings.survey.answers.iter().filter(|(host, _)| **host != cx.me());
+        let awaited: BTreeSet<_> =
+            others.filter(|(_, answer)| answer.has_remains()).map(|(&host, _)| host).collect();
         for &host in &awaited {
             cx.out.group(host, findings.group, GroupMessage::Gather { nonce: findings.nonce });
         }
@@ -260,6 +228,23 @@ impl Repair {
     }
 }
 
+/// The extents of the damaged replicas. Damage from before an accepted loss no longer counts.
+fn damaged(survey: &Survey) -> BTreeMap<NodeId, Extent> {
+    let term = survey.log_term();
+    // A host that has lost all trace of the group cannot say in which era. Its doubt is set aside
+    // while an accepted loss is the last thing that has happened, before any election. Nor can it
+    // have held a group that a running host has only just founded.
+    let is_new_era = term > 0 && term.is_multiple_of(TERMS_PER_ERA);
+    let is_new_group =
+        survey.holdings().any(|(_, held)| held.has_taken_part && held.last == Position::FOUNDING);
+    let counts = |extent: &Extent| match *extent {
+        Extent::UNKNOWN => !is_new_era && !is_new_group,
+        _ => era(extent.term) >= era(term),
+    };
+    let answers = survey.answers.iter();
+    answers.filter_map(|(&host, answer)| Some((host, answer.damage.filter(counts)?))).collect()
+}
+
 /// Sets aside the damage of learners that merely cannot tell how far they had come, if a majority
 /// of the voters have undamaged logs. `copies` are the hosts that have a log, damaged or not.
 ///
@@ -267,7 +252,7 @@ impl Repair {
 /// would then have the promotion in its log. Without such a majority the promotion may itself be
 /// lost, so the doubt stands. A learner that is known to have come further always counts.
 fn dismiss_doubts_of_learners(
-    (last, members): (Position, &Members),
+    BestLog { last, members, .. }: BestLog,
     copies: &BTreeSet<NodeId>,
     damaged: &mut BTreeMap<NodeId, Extent>,
 ) {
@@ -281,14 +266,11 @@ fn dismiss_doubts_of_learners(
 ///
 /// A replica that holds nothing and shows no damage is believed, because it cannot be told from one
 /// that has yet to join. If it did hold more, the commit index of a damaged replica shows that.
-fn may_lack_a_committed_entry(
-    best: Option<(Position, &Members)>,
-    damaged: &BTreeMap<NodeId, Extent>,
-) -> bool {
+fn may_lack_a_committed_entry(best: Option<BestLog>, damaged: &BTreeMap<NodeId, Extent>) -> bool {
     // If no disk has a checkpoint, everything but the group's founding is lost.
-    let last = best.map_or(Position::FOUNDING, |(last, _)| last);
+    let last = best.map_or(Position::FOUNDING, |best| best.last);
     let is_member = |host, extent: &Extent| {
-        best.map_or(*extent != Extent::UNKNOWN, |(_, members)| members.contains(host))
+        best.map_or(*extent != Extent::UNKNOWN, |best| best.members.contains(host))
     };
     let was_committed = |extent: &Extent| extent.last > last && extent.commit > last.index;
     let holders = damaged
@@ -311,9 +293,11 @@ fn is_last_copy_short(only: &Extent, intact_to: Position) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::raft::consensus::rig::{at, members};
+    use crate::raft::members::Members;
 
-    fn at(term: u64, index: u64) -> Position {
-        Position { term, index }
+    fn best(members: &Members) -> BestLog<'_> {
+        BestLog { holder: NodeId(3), last: at(2, 10), members }
     }
 
     fn reached(last: Position, commit: u64) -> Extent {
@@ -323,9 +307,8 @@ mod tests {
     /// Whether recovery must wait, given this damage. Hosts 1 to 3 are the members, and the best
     /// log ends at index 10 of term 2.
     fn must_wait(damaged: &[(u32, Extent)]) -> bool {
-        let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() };
         let damaged = damaged.iter().map(|&(host, extent)| (NodeId(host), extent)).collect();
-        may_lack_a_committed_entry(Some((at(2, 10), &members)), &damaged)
+        may_lack_a_committed_entry(Some(best(&members())), &damaged)
     }
 
     #[test]
@@ -343,36 +326,16 @@ mod tests {
 
     #[test]
     fn only_a_learners_doubt_is_dismissed_and_only_by_a_majority_of_undamaged_voters() {
-        let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: vec![NodeId(4)] };
+        let members = Members { learners: vec![NodeId(4)], ..members() };
         let remaining = |voters: &[u32], learner| {
             let voters = voters.iter().map(|&host| (NodeId(host), Extent::UNKNOWN));
             let mut damaged = voters.chain([(NodeId(4), learner)]).collect();
-            dismiss_doubts_of_learners(
-                (at(2, 10), &members),
-                &members.all().collect(),
-                &mut damaged,
-            );
+            dismiss_doubts_of_learners(best(&members), &members.all().collect(), &mut damaged);
             damaged.into_keys().map(|host| host.0).collect::<Vec<_>>()
         };
         assert_eq!(remaining(&[1], Extent::UNKNOWN), [1]);
         assert_eq!(remaining(&[1, 2], Extent::UNKNOWN), [1, 2, 4]);
         assert_eq!(remaining(&[1], reached(at(2, 11), 10)), [1, 4]);
-    }
-
-    #[test]
-    fn a_peers_damage_counts_until_the_next_query_and_ones_own_for_longer() {
-        let mut repair = Repair::new(None);
-        repair.on_answer(NodeId(2), Some(Extent::UNKNOWN));
-        assert!(!repair.knows_of_damage() && !repair.is_blocked());
-        repair.on_answer(NodeId(3), Some(reached(at(7, 9), 9)));
-        assert_eq!((repair.knows_of_damage(), repair.term()), (true, 7));
-        repair.forget_answers();
-        assert_eq!((repair.knows_of_damage(), repair.term()), (false, 0));
-
-        let own = Damage { extent: reached(at(5, 9), 9), ..Damage::default() };
-        let mut repair = Repair::new(Some(own));
-        repair.forget_answers();
-        assert_eq!((repair.knows_of_damage(), repair.term()), (true, 5));
     }
 
     #[test]

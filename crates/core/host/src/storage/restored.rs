@@ -5,9 +5,10 @@
 
 use crate::group::state::read_checkpoint;
 use crate::ids::SegmentId;
-use crate::raft::log::{Entry, HardState, Log, NUMBER_MAX, Position};
+use crate::raft::log::{Entry, HardState, Log};
+use crate::raft::position::{NUMBER_MAX, Position};
 use crate::recovery::damage::{Damage, Extent};
-use crate::recovery::restart::notes::{FoundNotes, Marker, Notes};
+use crate::storage::notes::{FoundNotes, Marker};
 use crate::storage::wal::Record;
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::{GroupId, frame};
@@ -22,6 +23,18 @@ pub(crate) struct Found {
 }
 
 impl Found {
+    /// Takes a newer start of the log. The entries beyond it that were found so far are kept as
+    /// pieces, in case the records that repeat them are damaged.
+    fn begin_again(&mut self, log: Log) {
+        if let Some(older) = &self.log {
+            let from = older.checkpoint.at.index.max(log.checkpoint.at.index);
+            self.rest.pieces.add(older.before(from + 1), older.after(from).cloned());
+        }
+        self.rest.pieces.drop_up_to(log.checkpoint.at.index);
+        self.rest.extent = Extent::of(&log);
+        self.log = Some(log);
+    }
+
     fn append(&mut self, hard_state: HardState, previous: Position, entries: Vec<Entry>) {
         let last = entries.last().map_or(previous, |entry| entry.at);
         let HardState { term, commit, .. } = hard_state;
@@ -55,7 +68,7 @@ pub struct Restored {
     pub(crate) tombstones: Vec<GroupId>,
     /// Set if batches were lost without a trace since the last complete list of groups.
     pub(crate) may_lack_groups: bool,
-    notes: FoundNotes,
+    pub(crate) notes: FoundNotes,
     /// The newest format that this host had adopted, and the newest that it had used.
     pub(crate) adopted: Format,
     pub(crate) in_use: Format,
@@ -118,12 +131,6 @@ impl Restored {
         self.notes.marker = marker;
     }
 
-    /// Takes the notes that the new run begins with. They say which logs are proven current.
-    pub(crate) fn take_notes(&mut self, run: u64) -> Notes {
-        let is_whole = |group| self.groups.get(&group).is_some_and(Found::is_whole);
-        std::mem::take(&mut self.notes).conclude(run, is_whole)
-    }
-
     /// Notes that this segment's file is on the disk.
     pub fn segment(&mut self, id: SegmentId) {
         self.segments.insert(id);
@@ -137,8 +144,7 @@ impl Restored {
         match record {
             Record::Base(group, image) => {
                 if let Some(log) = Log::from_image(*image) {
-                    let rest = Damage { extent: Extent::of(&log), ..Damage::default() };
-                    *self.group(group) = Found { log: Some(log), rest };
+                    self.group(group).begin_again(log);
                 }
             }
             Record::Append(group, hard_state, previous, entries) => {
@@ -147,7 +153,10 @@ impl Restored {
             Record::Adopted(format) => self.adopted(format),
             Record::Note(note) => self.notes.note(note),
             Record::Tombstones(groups) => self.tombstones.extend(groups),
-            Record::Forget(group) => drop(self.groups.remove(&group)),
+            Record::Forget(group) => {
+                self.groups.remove(&group);
+                self.notes.notes.took_part.remove(&group);
+            }
             Record::Damaged(group, damage) => {
                 let (rest, damage) = (&mut self.group(group).rest, damage.into_owned());
                 rest.extent = damage.extent;

@@ -7,15 +7,18 @@
 //! also stored apart from its entries, in two ways. Each batch has a summary, which the driver
 //! keeps in another place. Against damage that takes both, an `Inventory` follows within a second.
 
+use crate::cell::incarnation::Incarnation;
+use crate::cell::register::Register;
 use crate::ids::BatchNumber;
 use crate::interface::Effect;
 use crate::outbox::Outbox;
-use crate::raft::log::{Entry, HardState, Image, Log, Position};
+use crate::raft::log::{Entry, HardState, Image, Log};
+use crate::raft::position::Position;
+use crate::recovery::answer::Tombstone;
 use crate::recovery::damage::{Damage, Extent};
-use crate::recovery::restart::notes::{HostNote, Marker, Note, Notes};
-use crate::recovery::restart::standing::Standing;
+use crate::storage::notes::{Marker, Note, Notes};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{GroupId, Time, frame};
+use ironfield_protocol::{GroupId, NodeId, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
@@ -28,6 +31,7 @@ const UNLOGGED_BYTES_MAX: usize = 64 << 20;
 /// One record in a batch of the write-ahead log.
 #[derive(Serialize, Deserialize)]
 pub enum Record<'a> {
+    /// The start of a log that is written out whole. Its entries follow as `Append`s.
     Base(GroupId, Box<Image>),
     /// A group's new hard state, and entries that follow the one at that position.
     Append(GroupId, HardState, Position, Cow<'a, [Entry]>),
@@ -85,6 +89,8 @@ pub struct Wal {
     trim: Option<(BatchNumber, BatchNumber)>,
     pub failing: bool,
     pub notes: Notes,
+    /// The batch that first held each host's latest incarnation, if this run wrote it.
+    incarnations_written: BTreeMap<NodeId, BatchNumber>,
     adopted: Format,
     /// The newest adopted format that the driver has been told of.
     announced: Format,
@@ -109,13 +115,20 @@ impl Wal {
     }
 
     /// Writes a group's whole log, which makes its earlier records obsolete. Returns the batch that
-    /// it is in.
+    /// it is in. Each entry gets a record of its own, so that one flipped bit costs one entry.
     pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
-        let record = Record::Base(group, Box::new(log.image()));
-        let batch = self.write(group, &record, Some(Extent::of(log)));
+        let (hard_state, checkpoint) = (log.hard_state, log.checkpoint.clone());
+        let image = Box::new(Image { hard_state, checkpoint, entries: Vec::new() });
+        let batch = self.write(group, &Record::Base(group, image), Some(Extent::of(log)));
+        for entry in log.after(log.checkpoint.at.index) {
+            let (previous, entries) = (log.before(entry.at.index), std::slice::from_ref(entry));
+            self.put(&Record::Append(group, hard_state, previous, entries.into()));
+        }
         self.bases.insert(group, (batch, now));
-        self.note(Note::Standing(group, self.notes.standing(group)));
-        self.note(Note::Host(self.notes.host.clone()));
+        if self.notes.has_taken_part(group) {
+            self.note(Note::TookPart(group, self.notes.host.incarnation));
+        }
+        self.note_host();
         batch
     }
 
@@ -193,37 +206,82 @@ impl Wal {
     pub fn forget(&mut self, group: GroupId) {
         self.write(group, &Record::Forget(group), None);
         self.bases.remove(&group);
-        self.notes.standings.remove(&group);
+        self.notes.took_part.remove(&group);
     }
 
-    pub fn set_standing(&mut self, group: GroupId, standing: Standing) -> BatchNumber {
-        self.notes.standings.insert(group, standing);
-        self.note(Note::Standing(group, standing))
+    /// Begins the run `run` with the notes of the last one.
+    pub fn resume(&mut self, run: u64, notes: Notes, is_proven: bool) {
+        self.notes = Notes { run, ..notes };
+        if !is_proven {
+            self.note(Note::Unproven);
+        }
     }
 
-    /// Writes the host's note to the log and returns the number of its batch, or returns `None` if
-    /// the note has not changed.
-    pub fn set_host_note(&mut self, note: HostNote) -> Option<BatchNumber> {
-        (note != self.notes.host).then(|| {
-            self.notes.host = note.clone();
-            self.note(Note::Host(note))
-        })
+    pub fn set_incarnation(&mut self, incarnation: Incarnation) {
+        self.notes.host.incarnation = incarnation;
+        self.note_host();
     }
 
-    fn note(&mut self, note: Note) -> BatchNumber {
+    /// Notes that the replica takes part in its group from its next `Base` on.
+    pub fn take_part(&mut self, group: GroupId) {
+        self.notes.took_part.insert(group, self.notes.host.incarnation);
+    }
+
+    pub fn set_register(&mut self, register: Register) {
+        for (host, incarnation) in register.incarnations.iter() {
+            if incarnation != self.notes.host.register.incarnations.of(host) {
+                self.incarnations_written.insert(host, self.issued + 1);
+            }
+        }
+        self.notes.host.proposal.take_if(|it| it.generation() <= register.generation());
+        self.notes.host.register = register;
+        self.note_host();
+    }
+
+    pub fn set_proposal(&mut self, proposal: Register) {
+        self.notes.host.proposal = Some(proposal);
+        self.note_host();
+    }
+
+    /// Whether the disk names this incarnation of that host, so that no restart of this host can let
+    /// an earlier one back in.
+    pub fn has_saved(&self, host: NodeId, incarnation: Incarnation) -> bool {
+        self.notes.host.register.incarnations.of(host) == incarnation
+            && self.incarnations_written.get(&host).is_none_or(|&batch| self.is_logged(batch))
+    }
+
+    fn note_host(&mut self) {
+        self.note(Note::Host(Box::new(self.notes.host.clone())));
+    }
+
+    fn note(&mut self, note: Note) {
         self.put(&Record::Note(note));
-        self.issued + 1
     }
 
+    /// Writes that these groups have been disbanded.
     pub fn add_tombstones(&mut self, now: Time, groups: Vec<GroupId>) {
+        groups.iter().for_each(|group| _ = self.notes.tombstones.remove(group));
         self.put(&Record::Tombstones(groups));
+        self.note_host();
         self.tombstones.get_or_insert((self.issued + 1, now));
     }
 
-    /// Writes all the tombstones again, so that the older batches which hold them can be trimmed.
-    pub fn renew_tombstones(&mut self, now: Time, all: Vec<GroupId>) {
+    /// Writes the tombstone of this host's replica of a group.
+    pub fn add_tombstone(&mut self, now: Time, group: GroupId, tombstone: Tombstone) {
+        self.notes.tombstones.entry(group).or_default().merge(tombstone);
+        self.note(Note::Tombstone(group, tombstone));
+        self.note_host();
+        self.tombstones.get_or_insert((self.issued + 1, now));
+    }
+
+    /// Writes all the tombstones again, given the `disbanded` groups, so that the older batches which
+    /// hold them can be trimmed.
+    pub fn renew_tombstones(&mut self, now: Time, disbanded: Vec<GroupId>) {
         self.tombstones = None;
-        self.add_tombstones(now, all);
+        self.add_tombstones(now, disbanded);
+        for (group, tombstone) in self.notes.tombstones.clone() {
+            self.note(Note::Tombstone(group, tombstone));
+        }
     }
 
     /// Whether the batch that holds the tombstones is on disk and is older than `time`, so that
@@ -285,6 +343,11 @@ impl Wal {
         }
     }
 
+    /// The batch that holds the last record written.
+    pub fn newest_batch(&self) -> BatchNumber {
+        self.issued + u64::from(!self.open.is_empty())
+    }
+
     pub fn is_logged(&self, batch: BatchNumber) -> bool {
         batch <= self.logged
     }
@@ -315,10 +378,9 @@ impl Wal {
     /// Plans to trim the log up to the oldest `Base` that is still needed, once all that has been
     /// written so far is on disk.
     pub fn plan_trim(&mut self) {
-        let newest = self.issued + u64::from(!self.open.is_empty());
         let oldest = self.bases.values().chain(&self.tombstones).map(|base| base.0).min();
         if let (None, Some(oldest)) = (self.trim, oldest) {
-            self.trim = Some((oldest, newest));
+            self.trim = Some((oldest, self.newest_batch()));
         }
     }
 }
@@ -336,8 +398,7 @@ pub struct Stored {
 /// everything.
 pub fn contents(batch: &[u8]) -> Vec<Stored> {
     let mut all = Vec::new();
-    for (_, record) in frame::each(batch).flatten().flat_map(|it| Format::REHEARSAL.read_tagged(it))
-    {
+    for record in records(batch) {
         let at = |entries: &[Entry]| entries.iter().map(|entry| entry.at).collect::<Vec<_>>();
         let (group, checkpoint, entries) = match record {
             Record::Base(group, image) => (group, Some(image.checkpoint.at), at(&image.entries)),
@@ -353,6 +414,17 @@ pub fn contents(batch: &[u8]) -> Vec<Stored> {
         );
     }
     all
+}
+
+/// The groups that a batch drops. What the disk had of them before is no longer a copy.
+pub fn forgotten(batch: &[u8]) -> impl Iterator<Item = GroupId> {
+    records(batch)
+        .filter_map(|record| if let Record::Forget(group) = record { Some(group) } else { None })
+}
+
+fn records(batch: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    let records = frame::each(batch).flatten().flat_map(|it| Format::REHEARSAL.read_tagged(it));
+    records.map(|(_, record)| record)
 }
 
 #[cfg(test)]

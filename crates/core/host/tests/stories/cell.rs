@@ -23,7 +23,12 @@ pub struct Disk {
     pub segments: BTreeMap<SegmentId, Vec<Block>>,
     /// Whether the next start finds that batches before these were lost without a trace.
     pub has_gap: bool,
+    /// The restart marker that the last run left.
+    pub marker: Option<Marker>,
 }
+
+/// A host's process and its disk, while another process has its id.
+pub struct Twin(Host, Disk);
 
 #[derive(Default)]
 pub struct Cell {
@@ -35,6 +40,10 @@ pub struct Cell {
     /// What is sent to these hosts waits in `held` until it is released.
     pub stalled: BTreeSet<NodeId>,
     held: Vec<(NodeId, Effect)>,
+    /// The disks of these hosts lose every write, and never say that it is done.
+    pub full_disks: BTreeSet<NodeId>,
+    /// No message passes between the two hosts of each pair.
+    pub cut_links: Vec<[NodeId; 2]>,
     pub archive_is_down: bool,
     pub archived: BTreeSet<MatchId>,
     /// Changes the settings of every host that starts from now on.
@@ -52,6 +61,7 @@ pub struct Cell {
     /// The feeds that were told of a revoked pass, once for each time.
     pub revoked: Vec<FeedId>,
     hosts: BTreeMap<NodeId, Host>,
+    runs: BTreeMap<NodeId, u64>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
     /// only the storage crate understands.
     exported: Vec<Vec<Block>>,
@@ -79,8 +89,16 @@ impl Cell {
         cell
     }
 
+    /// Starts a host as after a reboot, with no restart marker.
     pub fn start(&mut self, id: NodeId) {
+        self.disks.get_mut(&id).unwrap().marker = None;
+        self.restart(id);
+    }
+
+    /// Starts a host on a machine that has stayed up, and so still has its restart marker.
+    pub fn restart(&mut self, id: NodeId) {
         let (disk, mut restored) = (self.disks.get_mut(&id).unwrap(), Restored::default());
+        restored.marker(disk.marker);
         if std::mem::take(&mut disk.has_gap) {
             restored.gap();
         }
@@ -98,6 +116,7 @@ impl Cell {
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
         self.configure.inspect(|configure| configure(&mut config));
+        self.runs.insert(id, config.seed);
         let mut host = Host::new(config, restored, self.now);
         let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
@@ -110,6 +129,16 @@ impl Cell {
 
     pub fn stop(&mut self, id: NodeId) {
         self.hosts.remove(&id);
+    }
+
+    /// Freezes a host, and leaves its id to another process.
+    pub fn set_aside(&mut self, id: NodeId) -> Twin {
+        Twin(self.hosts.remove(&id).unwrap(), self.disks[&id].clone())
+    }
+
+    pub fn wake(&mut self, id: NodeId, Twin(host, disk): Twin) {
+        self.hosts.insert(id, host);
+        self.disks.insert(id, disk);
     }
 
     /// Delivers all that was held back for the `stalled` hosts.
@@ -193,7 +222,7 @@ impl Cell {
 
     /// Opens the edge's feed at `leader`. It asks from one turn back, so that each new leader is
     /// checked against the last.
-    fn open(&mut self, leader: NodeId) {
+    pub fn open(&mut self, leader: NodeId) {
         let (Some(room), mut body) = (self.watched, Vec::new()) else { return };
         self.feeds += 1;
         let from = Some(self.turns.len().saturating_sub(1) as u32);
@@ -226,6 +255,9 @@ impl Cell {
         match effect {
             Effect::ToPeer { to, .. }
                 if self.cut_off.contains(&from) || self.cut_off.contains(&to) => {}
+            Effect::ToPeer { to, .. }
+                if self.cut_links.iter().any(|link| link.contains(&from) && link.contains(&to)) => {
+            }
             Effect::ToPeer { to, .. } if self.stalled.contains(&to) => {
                 self.held.push((from, effect))
             }
@@ -237,7 +269,9 @@ impl Cell {
             Effect::ToEdge { frames, .. } => {
                 frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
             }
+            Effect::Log { .. } if self.full_disks.contains(&from) => {}
             Effect::Log { batch, bytes, .. } => {
+                disk.marker = Some(Marker { run: self.runs[&from], batch });
                 disk.batches.push((batch, bytes));
                 self.give(from, Input::Logged(batch));
             }

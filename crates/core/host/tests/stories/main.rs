@@ -1,6 +1,5 @@
 //! One story for each thing that a cell must survive. The simulator mixes them at random.
 
-mod anchors;
 mod answers;
 mod cell;
 mod cohorts;
@@ -8,6 +7,8 @@ mod damage;
 mod decisions;
 mod disbanding;
 mod feeds;
+mod founding;
+mod identity;
 mod officials;
 mod placement;
 mod relays;

@@ -75,7 +75,8 @@ fn hosts_that_abandoned_a_founding_and_are_drawn_back_in_do_not_vote_twice() {
     cell.run_ms(6000);
     assert!(founded(&mut cell, NodeId(1)).is_none() && founded(&mut cell, NodeId(2)).is_none());
 
-    // Only now does host 3 get its invitation.
+    // Only now does host 3 get its invitation. The others remember their terms through a restart.
+    [1, 2].into_iter().for_each(|host| cell.restart(NodeId(host)));
     cell.cut_off.clear();
     cell.release();
     cell.run_ms(1500);
@@ -102,22 +103,40 @@ fn an_invitation_from_before_a_restart_does_not_spare_a_host_its_recovery() {
 }
 
 #[test]
-fn a_group_whose_second_host_never_joined_is_given_up_by_both() {
+fn a_host_whose_invitation_was_lost_joins_without_the_third() {
     let mut cell = Cell::new(3);
     cell.run_ms(4000);
     cell.stop(NodeId(3));
-    // The invitation is lost, so host 2 tries to recover the group, and waits for host 3.
     cell.cut_off.insert(NodeId(2));
     cell.give(NodeId(1), Input::Call(CallId(1), Call::Allocate));
     cell.run_ms(50);
     cell.cut_off.clear();
-    cell.run_ms(500);
-    assert_eq!(cell.stats(NodeId(2)).groups_recovering, 1);
+    assert!(matches!(cell.next_reply(), Ok(Reply::Id(_))));
     cell.run_ms(30_000);
     assert_eq!(cell.stats(NodeId(2)).groups_recovering, 0);
     let held = [1, 2].map(|host| cell.stats(NodeId(host)));
-    // The key group, and the group that was founded in its place.
+    // The key group, and the one group that was founded.
     assert!(held.iter().all(|stats| stats.groups_led + stats.groups_followed == 2), "{held:?}");
+}
+
+#[test]
+fn a_group_whose_second_host_cannot_join_is_given_up_by_both() {
+    cov_mark::check!(founding_abandoned);
+    let mut cell = Cell::new(3);
+    cell.run_ms(4000);
+    let key_group = cell.overview(NodeId(2)).groups[0].id;
+    cell.stop(NodeId(3));
+    // Host 2 reboots, so it is not the incarnation that is invited, and waits for host 3.
+    cell.start(NodeId(2));
+    cell.give(NodeId(1), Input::Call(CallId(1), Call::Allocate));
+    cell.run_ms(1000);
+    let abandoned = cell.overview(NodeId(2)).groups.into_iter().find(|it| it.id != key_group);
+    let abandoned = abandoned.filter(|group| group.role == Role::Recovering).unwrap().id;
+    let _ = cell.next_reply();
+    cell.run_ms(30_000);
+    for host in [1, 2].map(NodeId) {
+        assert!(cell.overview(host).groups.iter().all(|group| group.id != abandoned));
+    }
 }
 
 #[test]

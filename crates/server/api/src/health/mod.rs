@@ -32,6 +32,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(900);
 const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     nodes::all_are_ready,
     nodes::hosts_hear_each_other,
+    groups::cell_is_founded,
     damage::nothing_is_lost,
     groups::none_waits_for_a_host,
     groups::all_make_progress,

@@ -40,6 +40,7 @@ fn sound_cell() -> Evidence {
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
                 ready: true,
+                awaits_init: false,
                 hosts: HOSTS.map(host_view).into(),
                 groups: vec![group],
                 segments_missing: 0,

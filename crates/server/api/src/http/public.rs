@@ -59,6 +59,7 @@ pub fn routes() -> ScopedRoutes {
         .add(Matchmaker, "/v1/matches/{id}/resume", post(end_pause))
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/remove", post(remove))
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
+        .add(Operator, "/v1/cluster/init", post(init))
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
@@ -66,6 +67,10 @@ pub fn routes() -> ScopedRoutes {
         .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_node(AdminCommand::AcceptLoss)))
         .add(Operator, "/v1/nodes/{id}/give-up", post(on_node(give_up)))
         .add(Operator, "/v1/nodes/{id}/give-up", delete(on_node(take_back)))
+}
+
+async fn init(State(node): Shared, Query(cell): Query<InCell>) -> Result<impl IntoResponse> {
+    node.call_cell(cell.or_own(&node), &AdminCommand::Init).await.map(Reply)
 }
 
 async fn accept_damage(

@@ -7,12 +7,16 @@ use std::ffi::{OsStr, OsString};
 use std::process::{Command, Stdio};
 
 #[test]
-fn a_new_cell_takes_matches_though_its_third_host_never_came_up() {
+fn a_new_cell_takes_matches_after_init_though_its_third_host_never_came_up() {
     let cell = Cell::start(3, &[]);
     let hosts = cell.hosts();
     hosts.iter().for_each(|&host| cell.cluster.kill(host));
     hosts.iter().for_each(|&host| disk::wipe(&cell.data(host)).unwrap());
     cell.restart(&hosts[..2]);
+    let api = cell.api_of(hosts[0]);
+    let advises_init = |problem: &String| problem.contains("`ironfield admin init`");
+    until("health says what to do", || ask(|| api.cluster()).problems.iter().any(advises_init));
+    until("the cell is founded", || api.init().is_ok());
     let game = cell.play();
 
     cell.restart(&hosts[2..]);

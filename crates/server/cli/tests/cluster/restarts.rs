@@ -9,14 +9,8 @@ fn terminate(cell: &Cell, host: NodeId) {
     until("it has stopped", || !cell.cluster.is_running(host));
 }
 
-/// What a reboot does to a stopped host.
-fn clear_memory(cell: &Cell, host: NodeId) {
-    std::fs::remove_file(ironfield_server_host::marker_path(&cell.data(host), host).unwrap())
-        .unwrap();
-}
-
 #[test]
-fn beside_a_dead_host_a_kill_a_clean_stop_and_a_reboot_need_no_operator() {
+fn beside_a_dead_host_a_kill_and_a_clean_stop_need_no_operator() {
     let cell = Cell::start(3, &[COMPACT_OFTEN]);
     let game = cell.play();
     let (dead, survivors) = game.replicas();
@@ -27,18 +21,24 @@ fn beside_a_dead_host_a_kill_a_clean_stop_and_a_reboot_need_no_operator() {
     for &host in &survivors {
         cell.restart(&[host]);
         game.advance();
-        for reboots in [false, true] {
-            until("it has caught up", || cell.api_of(host).ready().is_ok());
-            terminate(&cell, host);
-            if reboots {
-                clear_memory(&cell, host);
-            }
-            cell.restart(&[host]);
-            game.advance();
-        }
+        until("it has caught up", || cell.api_of(host).ready().is_ok());
+        terminate(&cell, host);
+        cell.restart(&[host]);
+        game.advance();
         let log = std::fs::read_to_string(&cell.cluster.node(host).log).unwrap();
         assert!(log.contains("stopping costs groups their majority"));
     }
+    game.finish();
+}
+
+#[test]
+fn two_hosts_go_on_after_all_three_were_stopped_cleanly() {
+    let cell = Cell::start(3, &[]);
+    let (game, hosts) = (cell.play(), cell.hosts());
+    cell.await_health();
+    hosts.iter().for_each(|&host| terminate(&cell, host));
+    cell.restart(&hosts[..2]);
+    game.advance();
     game.finish();
 }
 
@@ -50,7 +50,7 @@ fn a_copy_from_the_end_of_an_earlier_run_does_not_pass_as_current() {
     let (b, c) = (followers[0], followers[1]);
     cell.await_health();
 
-    // The copy holds C's receipt for a goodbye, and is whole in every way.
+    // The copy is from a clean stop, and is whole in every way.
     cell.cluster.kill(a);
     game.advance();
     terminate(&cell, b);

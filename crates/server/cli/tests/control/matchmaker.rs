@@ -68,6 +68,9 @@ fn every_operation_works_over_tls_as_it_is_described() {
     let sound_group = api.call("POST /v1/groups/0123456789ab/accept-damage");
     sound_group.assert_refused(409, Conflict, "nothing changed");
     api.covered.borrow_mut().insert("acceptDamage".into());
+    // And this one only in a new cell that lacks a host.
+    api.call("POST /v1/cluster/init").assert_refused(409, Conflict, "already founded");
+    api.covered.borrow_mut().insert("initCell".into());
     [3, 4].into_iter().for_each(|id| lab.kill(id));
     api.call("DELETE /v1/nodes/4").bytes();
     api.call("POST /v1/nodes/3/accept-loss").bytes();

@@ -24,6 +24,9 @@ pub struct Raft {
     eras: BTreeMap<(GroupId, u64), Era>,
     /// Every group that was founded as the cell's key group.
     pub key_groups: BTreeSet<GroupId>,
+    /// The hosts that have had two processes. The superseded one goes on voting and acknowledging, to
+    /// peers that must ignore it, so for these hosts only the outcomes are checked.
+    pub twins: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -56,6 +59,7 @@ impl Raft {
     ) -> Verdict {
         let term = message.term;
         match (message.kind, message.reject) {
+            _ if self.twins.contains(&from) => Ok(()),
             (Kind::Vote, None) => self.era(group, term).on_vote(from, term, to),
             (Kind::Appended, None) => {
                 let newest = self.era(group, term).acknowledged.entry(from).or_default();
@@ -78,8 +82,9 @@ impl Raft {
         if known_commit.is_none() && log.checkpoint.key_group {
             self.key_groups.insert(group);
         }
+        let has_twin = self.twins.contains(&host);
         let era = self.era(group, log.hard_state.term);
-        if known_commit.is_none() {
+        if known_commit.is_none() && !has_twin {
             era.check_memory(host, log)?;
         }
         if leads {

@@ -5,9 +5,10 @@ use crate::group::command::Command;
 use crate::group::state::State;
 use crate::host::state::Host;
 use crate::interface::{Config, Effect};
-use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
-use crate::raft::members::Members;
-use crate::wire::PeerMessage;
+use crate::raft::consensus::rig::members;
+use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log};
+use crate::raft::position::Position;
+use crate::wire::PeerFrame;
 use ironfield_protocol::format::FormatError;
 use ironfield_protocol::{CellId, GroupId, frame};
 
@@ -22,7 +23,7 @@ fn layouts_are_as_recorded() {
             .add::<crate::storage::wal::Record>("log record")
             .add::<State>("checkpoint")
             .add::<Command>("command")
-            .add::<PeerMessage>("peer message");
+            .add::<PeerFrame>("peer message");
     });
 }
 
@@ -36,7 +37,7 @@ fn context() -> Context {
 
 /// A log with this checkpoint, and these commands committed after it.
 fn log(state: Vec<u8>, commands: &[Vec<u8>]) -> Log {
-    let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() };
+    let members = members();
     let (at, state) = (Position::FOUNDING, state.into());
     let checkpoint = Checkpoint { at, members, key_group: false, segments: Vec::new(), state };
     let entry = |(command, index): (&Vec<u8>, u64)| Entry {

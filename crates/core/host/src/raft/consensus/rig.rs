@@ -4,9 +4,10 @@ use crate::context::Context;
 use crate::group::state::State;
 use crate::interface::{Config, Effect, FAILURE_TIMEOUT_MAX, Job, Member};
 use crate::raft::consensus::Consensus;
-use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log, Position};
+use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log};
 use crate::raft::members::Members;
-use crate::wire::{self, GroupMessage, Kind, PeerMessage, RaftMessage};
+use crate::raft::position::Position;
+use crate::wire::{self, GroupMessage, Kind, PeerFrame, PeerMessage, RaftMessage};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, GroupId, NodeId, Time, frame};
 use std::time::Duration;
@@ -23,6 +24,11 @@ pub fn entries(first: u64, terms: &[u64]) -> Vec<Entry> {
     (first..).zip(terms).map(entry).collect()
 }
 
+/// Hosts 1 to 3, invited under no real incarnation.
+pub fn members() -> Members {
+    Members::founders([1, 2, 3].map(|host| (NodeId(host), Default::default())))
+}
+
 /// A log of hosts 1 to 3 with entries of these terms after `checkpoint`, none of them committed.
 pub fn log(checkpoint: Position, terms: &[u64]) -> Log {
     let term = terms.last().copied().unwrap_or(checkpoint.term);
@@ -30,7 +36,7 @@ pub fn log(checkpoint: Position, terms: &[u64]) -> Log {
     let entries = entries(checkpoint.index + 1, terms);
     let checkpoint = Checkpoint {
         at: checkpoint,
-        members: Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() },
+        members: members(),
         key_group: false,
         segments: Vec::new(),
         state: Format::FIRST.tagged(&State::default()).into(),
@@ -49,6 +55,7 @@ pub fn context(me: u32) -> Context {
     let (replace_after, failure_timeout) = (Duration::from_secs(3600), FAILURE_TIMEOUT_MAX);
     let config = Config { replace_after, failure_timeout, ..config };
     let mut cx = Context::new(config, Default::default(), Time::ZERO);
+    cx.resume_identity(Default::default());
     let member = |id| Member { id: NodeId(id), machine: id.to_string(), zone: String::new() };
     cx.cell.set_roster(Time::ZERO, [1, 2, 3].map(member).into());
     cx
@@ -120,7 +127,7 @@ impl Rig {
     }
 
     fn record(&mut self, to: u32, frame: &[u8]) {
-        match wire::decode(frame).unwrap() {
+        match wire::decode::<PeerFrame>(frame).unwrap().1 {
             PeerMessage::Group(_, GroupMessage::Raft(message)) => self.sent.push((to, message)),
             PeerMessage::Group(_, GroupMessage::Stray) => self.strays.push(to),
             _ => {}

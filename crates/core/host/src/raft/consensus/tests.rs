@@ -4,8 +4,8 @@
 use crate::cell::status::Status;
 use crate::group::command::Command;
 use crate::raft::consensus::rig::{GROUP, Rig, at, entries, log, message};
-use crate::raft::log::NUMBER_MAX;
 use crate::raft::members::Change;
+use crate::raft::position::NUMBER_MAX;
 use crate::wire::{Kind, RaftMessage};
 use ironfield_protocol::NodeId;
 use std::time::Duration;
@@ -344,7 +344,7 @@ fn members_change_one_at_a_time() {
     let mut rig = Rig::leader();
     assert!(!rig.consensus.is_changing_members());
     for host in [4, 5] {
-        rig.consensus.propose_change(Change::AddLearner(NodeId(host)));
+        rig.consensus.propose_change(Change::AddLearner(NodeId(host), Default::default()));
         rig.settle();
     }
     assert!(rig.consensus.is_changing_members());

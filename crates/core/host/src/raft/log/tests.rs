@@ -13,7 +13,7 @@ fn entries(term: u64, indexes: std::ops::RangeInclusive<u64>) -> Vec<Entry> {
 
 /// A checkpoint at `start`, and entries up to `last`, all of term 2.
 fn image(start: u64, last: u64) -> Image {
-    let members = Members { voters: [1, 2, 3].map(NodeId).into(), learners: Vec::new() };
+    let members = crate::raft::consensus::rig::members();
     let (segments, state) = Default::default();
     let checkpoint = Checkpoint { at: at(2, start), members, key_group: false, segments, state };
     let hard_state = HardState { term: 2, vote: 3, commit: start };
@@ -96,22 +96,14 @@ fn raft_is_told_what_was_compacted_and_what_is_not_there_yet() {
 
 #[test]
 fn a_removal_counts_only_once_it_is_committed_and_an_addition_at_once() {
-    let changes = [(6, Change::AddLearner(NodeId(4))), (7, Change::Remove(NodeId(1)))];
+    let changes =
+        [(6, Change::AddLearner(NodeId(4), Default::default())), (7, Change::Remove(NodeId(1)))];
     let entries = changes.map(|(index, it)| Entry { at: at(2, index), body: Body::Members(it) });
     assert_eq!(Entry::from_raft(&entries[0].to_raft()), entries[0]);
     for (commit, members) in [(5, &[1, 2, 3, 4][..]), (6, &[1, 2, 3, 4]), (7, &[2, 3, 4])] {
         let mut log = log(5, 5);
         assert!(log.append(HardState { commit, ..log.hard_state }, entries.to_vec()));
         assert_eq!(log.possible_members().all().map(|id| id.0).collect::<Vec<_>>(), members);
-    }
-}
-
-#[test]
-fn a_key_group_counts_once_more_than_its_founding_is_committed() {
-    let mut log = log(1, 2);
-    for (key_group, commit, counts) in [(true, 1, false), (true, 2, true), (false, 2, false)] {
-        (log.checkpoint.key_group, log.hard_state.commit) = (key_group, commit);
-        assert_eq!(log.is_key_group(), counts);
     }
 }
 

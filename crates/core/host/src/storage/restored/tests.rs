@@ -22,7 +22,7 @@ fn entry(at: Position) -> Entry {
 
 /// A log with a checkpoint at `start`, and no entries.
 fn log_from(start: Position) -> Log {
-    let members = Members { voters: vec![NodeId(1)], learners: Vec::new() };
+    let members = Members { voters: vec![NodeId(1)], ..Members::default() };
     let (segments, state) = Default::default();
     let checkpoint = Checkpoint { at: start, members, key_group: false, segments, state };
     let hard_state = HardState { term: start.term, vote: 0, commit: start.index };
@@ -228,17 +228,15 @@ fn the_contents_of_a_batch_are_its_checkpoints_and_entries() {
 
 #[test]
 fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
-    let mut disk = Disk::with_entries_to(3);
-    disk.wal.set_standing(GROUP, crate::recovery::restart::standing::Standing::CURRENT);
-    disk.flush();
+    let disk = Disk::with_entries_to(3);
     let is_current = |lost: &[usize], batch| {
         let mut restored = disk.without(lost);
         restored.marker(Some(Marker { run: 0, batch }));
-        restored.take_notes(1).standing(GROUP).current
+        restored.notes.is_proven()
     };
-    assert!(is_current(&[], 5));
-    assert!(!is_current(&[], 6));
-    assert!(!is_current(&[2], 5));
+    assert!(is_current(&[], 4));
+    assert!(!is_current(&[], 5));
+    assert!(!is_current(&[2], 4));
 }
 
 #[test]

@@ -11,7 +11,7 @@ fn second(count: u64) -> Time {
 }
 
 fn log() -> Log {
-    let members = Members { voters: vec![NodeId(1)], learners: Vec::new() };
+    let members = Members { voters: vec![NodeId(1)], ..Members::default() };
     let (at, (segments, state)) = (Position::FOUNDING, Default::default());
     let checkpoint = Checkpoint { at, members, key_group: false, segments, state };
     Log::from_image(Image { hard_state: HardState::default(), checkpoint, entries: Vec::new() })
@@ -92,19 +92,27 @@ fn the_log_is_backed_up_while_too_much_waits_for_the_disk() {
 }
 
 #[test]
-fn a_note_or_a_new_format_is_saved_with_the_next_batch_and_only_once() {
+fn a_new_format_is_saved_with_the_next_batch_and_only_once() {
     let (mut wal, now) = (Wal::default(), second(0));
     wal.base(now, A, &log());
     flush(&mut wal, now);
-    let mut note = HostNote::default();
-    note.incarnation.id = 7;
-    assert_eq!(wal.set_host_note(note.clone()), Some(2));
-    assert_eq!(wal.set_host_note(note), None);
-    assert_eq!(wal.set_standing(A, Standing::CURRENT), 2);
     assert_eq!(wal.adopt(Format::REHEARSAL), 2);
     for is_announced in [true, false] {
         let mut out = Outbox::default();
         wal.flush(now, &mut out);
         assert_eq!(matches!(out.pop(), Some(Effect::Adopt(_))), is_announced);
     }
+}
+
+#[test]
+fn an_incarnation_counts_as_saved_only_once_its_batch_is_on_disk() {
+    let (mut wal, now, host) = (Wal::default(), second(0), NodeId(2));
+    let (mut register, incarnation) = (Register::default(), Incarnation::default().successor(7));
+    register.incarnations.merge([(host, incarnation)]);
+    assert!(!wal.has_saved(host, incarnation));
+    wal.set_register(register);
+    wal.flush(now, &mut Outbox::default());
+    assert!(!wal.has_saved(host, incarnation));
+    wal.on_logged(now, 1, &mut Vec::new());
+    assert!(wal.has_saved(host, incarnation));
 }

@@ -1,4 +1,4 @@
-//! A new cell never ties one idempotency key to two matches, whichever of its hosts are away.
+//! A cell is founded once, and never ties one idempotency key to two matches, whichever of its hosts are away.
 
 use crate::cell::{Cell, Disk};
 use ironfield_core_host::{Call, Refusal, Reply};
@@ -34,7 +34,7 @@ fn assert_key_is_kept(mut cell: Cell, [a, b, c]: [NodeId; 3]) {
     cell.start(a);
     cell.run_ms(5000);
     let last = claim(&mut cell, &[a, b, c], 3);
-    assert!(last.is_some());
+    assert!(first.is_some() && last.is_some());
     assert!([first, second].iter().all(|id| id.is_none() || *id == last), "{a} {b} {c}");
 }
 
@@ -44,13 +44,14 @@ fn a_wiped_host_and_one_that_never_ran_do_not_pass_for_a_new_cell() {
         let hosts = order.map(NodeId);
         let mut cell = new_cell(&hosts[..2]);
         cell.run_ms(5000);
+        assert_eq!(cell.call(hosts[0], Call::Init), Ok(Reply::Done));
+        cell.run_ms(1000);
         assert_key_is_kept(cell, hosts);
     }
 }
 
 #[test]
-fn a_key_group_takes_no_key_while_an_anchor_that_was_heard_at_its_founding_lacks_it() {
-    cov_mark::check!(key_refused_until_anchored);
+fn a_host_that_dies_just_after_its_vote_does_not_hide_the_founding() {
     let [first, second, third] = [1, 2, 3].map(NodeId);
     let mut cell = new_cell(&[first, second, third]);
     cell.run_ms(50);
@@ -61,24 +62,52 @@ fn a_key_group_takes_no_key_while_an_anchor_that_was_heard_at_its_founding_lacks
 }
 
 #[test]
-fn a_new_cell_that_lacks_an_anchor_is_ready_and_takes_keys_once_its_loss_is_accepted() {
-    let running = [NodeId(2), NodeId(3)];
-    let mut cell = new_cell(&running);
-    cell.run_ms(5000);
-    assert!(cell.overview(running[0]).ready);
-    assert!(matches!(cell.call(running[0], Call::Allocate), Ok(Reply::Id(_))));
-    assert_eq!(claim(&mut cell, &running, 1), None);
+fn a_new_cell_that_lacks_a_host_waits_for_init_or_for_its_loss_to_be_accepted() {
+    for order in [Call::Init, Call::AcceptLoss(NodeId(1))] {
+        let running = [NodeId(2), NodeId(3)];
+        let mut cell = new_cell(&running);
+        cell.run_ms(5000);
+        let waiting = cell.overview(running[0]);
+        assert!(waiting.awaits_init && !waiting.ready);
+        assert_eq!(cell.call(running[0], Call::Allocate), Err(Refusal::Unavailable));
+        assert_eq!(claim(&mut cell, &running, 1), None);
 
-    cell.call(running[0], Call::AcceptLoss(NodeId(1))).unwrap();
-    cell.run_ms(1000);
-    assert!(claim(&mut cell, &running, 1).is_some());
+        assert_eq!(cell.call(running[1], order), Ok(Reply::Done));
+        cell.run_ms(1000);
+        assert!(running.iter().all(|&host| cell.overview(host).ready));
+        assert!(claim(&mut cell, &running, 1).is_some());
+        assert!(matches!(cell.call(running[0], Call::Init), Err(Refusal::NoEffect(_))));
+    }
 }
 
 #[test]
-fn anchors_that_know_nothing_found_no_key_group_while_two_other_hosts_are_silent() {
+fn a_founding_is_not_announced_until_it_is_on_disk() {
+    let hosts = [1, 2, 3].map(NodeId);
+    let mut cell = new_cell(&hosts);
+    cell.full_disks.insert(hosts[0]);
+    cell.run_ms(2000);
+    assert!(hosts.iter().all(|&host| cell.overview(host).groups.is_empty()));
+    cell.full_disks.clear();
+    cell.restart(hosts[0]);
+    cell.run_ms(1000);
+    assert!(hosts.iter().all(|&host| cell.overview(host).ready));
+}
+
+#[test]
+fn init_does_not_replace_a_key_group_whose_hosts_are_only_silent() {
+    let mut cell = Cell::new(6);
+    let holders = cell.overview(NodeId(1)).groups.remove(0).replicas;
+    holders.iter().for_each(|&host| cell.stop(host));
+    cell.run_ms(10_000);
+    for host in (1..=6).map(NodeId).filter(|host| !holders.contains(host)) {
+        assert!(matches!(cell.call(host, Call::Init), Err(Refusal::NoEffect(_))));
+    }
+}
+
+#[test]
+fn hosts_that_lack_the_key_group_found_no_other_while_its_holders_are_silent() {
     let mut cell = Cell::new(7);
     let holders = cell.overview(NodeId(1)).groups.remove(0).replicas;
-    assert!(!holders.contains(&NodeId(2)), "the second anchor must not hold the key group");
     (1..=7).for_each(|host| cell.stop(NodeId(host)));
     cell.disks.insert(NodeId(1), Disk::default());
     let early = (1..=7).map(NodeId).filter(|host| *host == NodeId(1) || !holders.contains(host));
@@ -88,7 +117,7 @@ fn anchors_that_know_nothing_found_no_key_group_while_two_other_hosts_are_silent
 }
 
 #[test]
-fn a_cell_whose_logs_were_all_erased_by_damage_takes_keys_only_once_that_is_accepted() {
+fn a_cell_whose_logs_were_all_erased_by_damage_takes_keys_only_after_init() {
     let (mut cell, hosts) = (Cell::new(3), [1, 2, 3].map(NodeId));
     assert!(claim(&mut cell, &hosts, 1).is_some());
     hosts.iter().for_each(|&host| cell.stop(host));
@@ -97,11 +126,8 @@ fn a_cell_whose_logs_were_all_erased_by_damage_takes_keys_only_once_that_is_acce
     cell.run_ms(20_000);
     assert_eq!(claim(&mut cell, &hosts, 2), None);
 
-    for &host in &hosts[1..] {
-        let lost = cell.overview(host).groups.remove(0);
-        assert!(lost.log_lost);
-        assert_eq!(cell.call(host, Call::AcceptDamage(lost.id)), Ok(Reply::Done));
-    }
+    assert!(hosts.iter().all(|&host| cell.overview(host).awaits_init));
+    assert_eq!(cell.call(hosts[1], Call::Init), Ok(Reply::Done));
     cell.run_ms(2000);
     assert!(claim(&mut cell, &hosts, 2).is_some());
 }

@@ -1,17 +1,24 @@
 //! What a wiped replica of host 1 makes of the answers of hosts 2 and 3.
 
+use crate::cell::incarnation::Incarnation;
 use crate::context::Context;
 use crate::raft::consensus::rig::{GROUP, at, context, log};
-use crate::raft::log::{Log, Position};
+use crate::raft::log::Log;
+use crate::raft::position::Position;
+use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Extent};
 use crate::recovery::{Progress, Recovery, Step};
-use crate::wire::Holding;
 use ironfield_protocol::NodeId;
+
+/// The answer of a host that knows nothing, and is not the incarnation that was invited.
+fn restarted() -> Answer {
+    Answer { incarnation: Incarnation::default().successor(0), ..Answer::default() }
+}
 
 fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Context) {
     let (term, last, members) = (log.hard_state.term, log.last(), log.possible_members());
-    let holding = Holding { term, last, members, last_change: 0, trusted: true, receipt: None };
-    recovery.on_holds(NodeId(from), nonce, Some(holding), None);
+    let holding = Some(Holding { term, last, members, has_taken_part: true });
+    recovery.on_answer(NodeId(from), nonce, Answer { holding, ..restarted() });
     recovery.tick(cx);
 }
 
@@ -24,7 +31,7 @@ fn source(recovery: &Recovery) -> Option<u32> {
 
 /// A replica to which both hosts have described these logs.
 fn queried(logs: [&Log; 2], cx: &mut Context) -> Box<Recovery> {
-    let mut recovery = Recovery::new(GROUP, None, cx);
+    let mut recovery = Recovery::new(GROUP, None, None, cx);
     let nonce = recovery.nonce;
     (2..).zip(logs).for_each(|(from, log)| answer(&mut recovery, from, nonce, log, cx));
     recovery
@@ -40,12 +47,24 @@ fn the_log_with_the_newest_term_is_copied_though_another_is_longer() {
 #[test]
 fn an_answer_to_an_earlier_query_does_not_count() {
     let (cx, held) = (&mut context(1), log(Position::FOUNDING, &[2]));
-    let earlier = Recovery::new(GROUP, None, cx).nonce;
-    let mut recovery = Recovery::new(GROUP, None, cx);
+    let earlier = Recovery::new(GROUP, None, None, cx).nonce;
+    let mut recovery = Recovery::new(GROUP, None, None, cx);
     let current = recovery.nonce;
     answer(&mut recovery, 2, current, &held, cx);
     answer(&mut recovery, 3, earlier, &held, cx);
-    assert_eq!(recovery.waiting_for(cx), [NodeId(3)].into());
+    assert_eq!(*recovery.waiting_for(), [NodeId(3)].into());
+}
+
+#[test]
+fn an_answer_stops_counting_when_its_host_has_a_later_incarnation() {
+    let (cx, held) = (&mut context(1), log(Position::FOUNDING, &[2]));
+    let mut recovery = Recovery::new(GROUP, None, None, cx);
+    let nonce = recovery.nonce;
+    answer(&mut recovery, 2, nonce, &held, cx);
+    let later = restarted().incarnation.successor(0);
+    cx.cell.register.incarnations.merge([(NodeId(2), later)]);
+    answer(&mut recovery, 3, nonce, &held, cx);
+    assert_eq!(*recovery.waiting_for(), [NodeId(2)].into());
 }
 
 #[test]
@@ -79,13 +98,16 @@ fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
     held.checkpoint.members.learners.push(NodeId(4));
     let extent = Extent { open_ended: true, ..Extent::of(&held) };
     let damage = Damage { extent, ..Damage::default() };
-    let mut recovery = Recovery::new(GROUP, None, cx).with_damage(Some(damage));
+    let mut recovery = Recovery::new(GROUP, None, Some(damage), cx);
     let nonce = recovery.nonce;
-    recovery.on_holds(NodeId(4), nonce, None, Some(learner));
+    recovery.on_answer(NodeId(4), nonce, Answer { damage: Some(learner), ..restarted() });
     if host_3_has_the_log {
-        answer(&mut recovery, 3, nonce, &held, cx);
+        // After a power cut it is not current, so it cannot vouch for the log by itself.
+        let (term, last, members) = (held.hard_state.term, held.last(), held.possible_members());
+        let holding = Some(Holding { term, last, members, has_taken_part: false });
+        recovery.on_answer(NodeId(3), nonce, Answer { holding, ..restarted() });
     } else {
-        recovery.on_holds(NodeId(3), nonce, None, None);
+        recovery.on_answer(NodeId(3), nonce, restarted());
     }
     answer(&mut recovery, 2, nonce, &held, cx);
     assert_ne!(recovery.repair().is_blocked(), source(&recovery).is_some());

@@ -1,0 +1,58 @@
+//! The facts that bind a whole cell: which cell it is, which process speaks for each host, and what
+//! operators have decided.
+//!
+//! They cannot be kept in a Raft group, since they are needed before any group has a majority.
+//! Instead every host saves the register in its log and sends it to its peers, and copies merge in
+//! any order. So each fact survives as long as one disk or process that has it.
+
+use crate::cell::decisions::Decisions;
+use crate::cell::incarnation::Incarnations;
+use crate::raft::members::Members;
+use ironfield_protocol::{FoundingId, GroupId};
+use serde::{Deserialize, Serialize};
+
+/// One host's copy of its cell's register.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register {
+    /// This is `None` on a *blank* host, which has yet to found a cell or to hear of one.
+    pub founding: Option<FoundingId>,
+    pub key_group: Option<KeyGroup>,
+    pub incarnations: Incarnations,
+    pub decisions: Decisions,
+}
+
+/// The group that holds the cell's idempotency keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyGroup {
+    /// It is 1 for the cell's first key group, and rises when that is lost and another is founded.
+    pub generation: u32,
+    pub id: GroupId,
+    /// Its first members. The record invites them, so the group does not depend on its founder.
+    pub founders: Members,
+}
+
+impl Register {
+    pub fn key_group_id(&self) -> Option<GroupId> {
+        self.key_group.as_ref().map(|key_group| key_group.id)
+    }
+
+    /// The generation of the key group, or 0 if there is none.
+    pub fn generation(&self) -> u32 {
+        self.key_group.as_ref().map_or(0, |key_group| key_group.generation)
+    }
+
+    /// Whether the two are the registers of different cells, which must never be merged.
+    pub fn is_foreign_to(&self, founding: Option<FoundingId>) -> bool {
+        self.founding.zip(founding).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// Adds what another copy of this cell's register knows.
+    pub fn merge(&mut self, other: Register) {
+        self.founding = self.founding.or(other.founding);
+        if (other.generation(), other.key_group_id()) > (self.generation(), self.key_group_id()) {
+            self.key_group = other.key_group;
+        }
+        self.incarnations.merge(other.incarnations.iter());
+        self.decisions.merge(other.decisions);
+    }
+}

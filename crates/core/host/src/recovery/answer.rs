@@ -1,0 +1,53 @@
+//! What a host says of a group when a recovering replica asks.
+
+use crate::cell::incarnation::Incarnation;
+use crate::raft::members::Members;
+use crate::raft::position::Position;
+use crate::recovery::damage::Extent;
+use serde::{Deserialize, Serialize};
+
+/// All that one host knows of one group. A host that never heard of the group has only an
+/// incarnation to give.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    pub incarnation: Incarnation,
+    pub holding: Option<Holding>,
+    /// How far the log had come, if the host's disk has lost some of it.
+    pub damage: Option<Extent>,
+    pub tombstone: Option<Tombstone>,
+}
+
+impl Answer {
+    /// Whether the host has anything of the group's log, if only a note of how far it had come.
+    pub fn has_remains(&self) -> bool {
+        self.holding.is_some() || self.damage.is_some_and(|extent| extent != Extent::UNKNOWN)
+    }
+}
+
+/// A description of the intact part of a log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    pub term: u64,
+    pub last: Position,
+    pub members: Members,
+    /// Whether the replica has taken part under its host's present incarnation, and so has forgotten
+    /// nothing.
+    pub has_taken_part: bool,
+}
+
+/// What a host keeps of a replica that it has dropped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// A committed entry as of which the host was no member. Its invitations up to there are spent,
+    /// and a log that ends before it is out of date. This is zero for a group that was abandoned
+    /// before it had saved anything.
+    pub at: Position,
+    /// The last term in which the replica may have voted.
+    pub term: u64,
+}
+
+impl Tombstone {
+    pub fn merge(&mut self, other: Tombstone) {
+        *self = Tombstone { at: self.at.max(other.at), term: self.term.max(other.term) };
+    }
+}

@@ -1,0 +1,120 @@
+//! The survey: whose answers a recovering replica needs, and what they tell it.
+//!
+//! This is the whole of the argument for P19 (stale nodes wait). It reads no clock and no state of
+//! the host, so the model checker runs this very code.
+
+use crate::raft::members::Members;
+use crate::raft::position::{NUMBER_MAX, Position, era};
+use crate::recovery::answer::{Answer, Holding};
+use ironfield_protocol::NodeId;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The answers that one replica has so far, its own host's among them.
+pub struct Survey {
+    pub me: NodeId,
+    pub answers: BTreeMap<NodeId, Answer>,
+}
+
+/// The most up-to-date log that a survey has found.
+#[derive(Clone, Copy)]
+pub struct BestLog<'a> {
+    pub holder: NodeId,
+    pub last: Position,
+    pub members: &'a Members,
+}
+
+impl Survey {
+    pub fn holdings(&self) -> impl Iterator<Item = (NodeId, &Holding)> {
+        self.answers.iter().filter_map(|(&host, answer)| Some((host, answer.holding.as_ref()?)))
+    }
+
+    pub fn has_found_nothing(&self) -> bool {
+        !self.answers.values().any(Answer::has_remains)
+    }
+
+    pub fn best(&self) -> Option<BestLog<'_>> {
+        // Equal logs may differ in how much is known to be committed. The one with the fewest
+        // members knows the most, and among the rest this host's own needs no copying.
+        let rank = |&(host, held): &(NodeId, &Holding)| {
+            (held.last, Reverse(held.members.all().count()), host == self.me)
+        };
+        let (holder, held) = self.holdings().max_by_key(rank)?;
+        Some(BestLog { holder, last: held.last, members: &held.members })
+    }
+
+    /// The hosts that must answer before this replica may go on, given the hosts of the `cell`.
+    pub fn needed(&self, cell: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
+        let Some(best) = self.best() else { return cell.collect() };
+        let members = best.members.all();
+        if self.is_vouched_for(best) {
+            // A replica that may have forgotten a promise asks everyone who may be relying on it.
+            // They all save its new incarnation, which shuts the old one out.
+            let may_have_forgotten =
+                best.members.contains(self.me) && !self.is_current(self.me, best.members);
+            members.filter(|_| may_have_forgotten).collect()
+        } else if self.is_accounted_for(best) {
+            members.collect()
+        } else {
+            // A voter that shows nothing may have been replaced, and then wiped. The group could be
+            // anywhere.
+            members.chain(cell).collect()
+        }
+    }
+
+    /// Whether a majority of the best log's voters are current. Whatever has been committed is on
+    /// one of them, and so is in that log.
+    pub fn is_vouched_for(&self, best: BestLog) -> bool {
+        let current = best.members.voters.iter().filter(|&&it| self.is_current(it, best.members));
+        current.count() >= best.members.majority() && self.known_commit() <= best.last
+    }
+
+    /// Whether every voter of the best log shows how far its own log had come, as after a power cut.
+    /// Whatever has been committed is on two of them, so one may be an old disk.
+    fn is_accounted_for(&self, best: BestLog) -> bool {
+        let accounts_for_its_log = |answer: &Answer| match answer.damage {
+            Some(extent) => !extent.may_exceed(best.last),
+            None => answer.holding.is_some(),
+        };
+        let mut answers = best.members.voters.iter().map(|voter| self.answers.get(voter));
+        answers.all(|answer| answer.is_some_and(accounts_for_its_log))
+            && self.known_commit() <= best.last
+    }
+
+    /// Whether that host has forgotten nothing that its replica ever promised. That is so if the
+    /// replica has taken part under the host's present incarnation. It is also so if this very
+    /// incarnation was invited and has not used the invitation yet, since it has promised nothing.
+    fn is_current(&self, host: NodeId, members: &Members) -> bool {
+        let Some(answer) = self.answers.get(&host) else { return false };
+        let spent = answer.tombstone.unwrap_or_default().at;
+        let is_invited = members.invitations.get(&host).is_some_and(|invitation| {
+            invitation.incarnation == answer.incarnation && invitation.number > spent
+        });
+        is_invited || answer.holding.as_ref().is_some_and(|held| held.has_taken_part)
+    }
+
+    /// The latest entry that a tombstone shows to be committed. A log that ends before it is from
+    /// before the group moved on. An accepted loss voids the tombstones of earlier eras.
+    pub fn known_commit(&self) -> Position {
+        let tombstones = self.answers.values().filter_map(|answer| answer.tombstone);
+        let valid = tombstones.filter(|tombstone| era(tombstone.at.term) >= era(self.log_term()));
+        valid.map(|tombstone| tombstone.at).max().unwrap_or_default()
+    }
+
+    /// The highest term of any intact log.
+    pub fn log_term(&self) -> u64 {
+        self.holdings().map(|(_, held)| held.term).max().unwrap_or(0)
+    }
+
+    /// The highest term in which this replica may have voted.
+    pub fn highest_term(&self) -> u64 {
+        let lost = self.answers.values().flat_map(|answer| {
+            answer.damage.map(|it| it.term).into_iter().chain(answer.tombstone.map(|it| it.term))
+        });
+        let held = self.holdings().map(|(_, held)| held.term);
+        held.chain(lost).filter(|&term| term <= NUMBER_MAX).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests;

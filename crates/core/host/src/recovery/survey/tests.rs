@@ -1,0 +1,114 @@
+//! Whose answers host 1 needs, in a cell of six whose group began on hosts 1 to 3.
+
+use super::Survey;
+use crate::cell::incarnation::Incarnation;
+use crate::raft::consensus::rig::at;
+use crate::raft::members::{Change, Members};
+use crate::raft::position::{Position, TERMS_PER_ERA};
+use crate::recovery::answer::{Answer, Holding, Tombstone};
+use crate::recovery::damage::Extent;
+use ironfield_protocol::NodeId;
+
+const EVERY_HOST: [u32; 6] = [1, 2, 3, 4, 5, 6];
+const MEMBERS: [u32; 3] = [1, 2, 3];
+const NOBODY: [u32; 0] = [];
+
+fn invited() -> Incarnation {
+    Incarnation::default().successor(0)
+}
+
+fn founders() -> Members {
+    Members::founders(MEMBERS.map(|host| (NodeId(host), invited())))
+}
+
+/// A host that has lost its disk.
+fn wiped() -> Answer {
+    Answer { incarnation: invited().successor(0), ..Answer::default() }
+}
+
+/// A host that was invited, and has not restarted or heard of the group since.
+fn absent() -> Answer {
+    Answer { incarnation: invited(), ..Answer::default() }
+}
+
+fn holder(has_taken_part: bool) -> Answer {
+    let holding = Holding { term: 2, last: at(2, 10), members: founders(), has_taken_part };
+    Answer { holding: Some(holding), ..wiped() }
+}
+
+fn current() -> Answer {
+    holder(true)
+}
+
+fn rebooted() -> Answer {
+    holder(false)
+}
+
+fn buried(at: Position, answer: Answer) -> Answer {
+    Answer { tombstone: Some(Tombstone { at, term: 9 }), ..answer }
+}
+
+fn survey<const N: usize>(answers: [Answer; N]) -> Survey {
+    Survey { me: NodeId(1), answers: (1..).map(NodeId).zip(answers).collect() }
+}
+
+fn needed<const N: usize>(answers: [Answer; N]) -> Vec<u32> {
+    survey(answers).needed(EVERY_HOST.map(NodeId).into_iter()).iter().map(|it| it.0).collect()
+}
+
+#[test]
+fn a_current_replica_needs_only_one_more_that_is_current() {
+    assert_eq!(needed([current(), current()]), NOBODY);
+    assert_eq!(needed([current(), rebooted()]), EVERY_HOST);
+    assert_eq!(needed([current(), rebooted(), rebooted()]), MEMBERS);
+}
+
+#[test]
+fn an_invitation_that_is_unused_makes_its_incarnation_current() {
+    assert_eq!(needed([absent(), current()]), NOBODY);
+    assert_eq!(needed([current(), absent()]), NOBODY);
+    assert_eq!(needed([wiped(), current()]), EVERY_HOST);
+    assert_eq!(needed([buried(at(2, 5), absent()), current()]), EVERY_HOST);
+    assert_eq!(needed([buried(Position::default(), absent()), current()]), NOBODY, "abandoned");
+}
+
+#[test]
+fn a_replica_that_may_have_forgotten_needs_the_learners_too() {
+    let mut leader = current();
+    let held = leader.holding.as_mut().unwrap();
+    held.last = at(2, 11);
+    held.members.apply(held.last, Change::AddLearner(NodeId(4), invited()));
+    assert_eq!(needed([wiped(), leader.clone(), current()]), [1, 2, 3, 4]);
+    assert_eq!(needed([current(), leader]), NOBODY);
+}
+
+#[test]
+fn after_a_power_cut_the_voters_are_enough_only_if_each_shows_its_log() {
+    assert_eq!(needed([rebooted(), rebooted(), rebooted()]), MEMBERS);
+    assert_eq!(needed([rebooted(), rebooted(), wiped()]), EVERY_HOST);
+    assert_eq!(needed([wiped(), rebooted(), rebooted()]), EVERY_HOST);
+    for (last, needs) in [(at(2, 10), &MEMBERS[..]), (at(2, 11), &EVERY_HOST)] {
+        let damage = Some(Extent { term: 2, last, commit: 1, open_ended: false });
+        assert_eq!(needed([rebooted(), rebooted(), Answer { damage, ..rebooted() }]), needs);
+    }
+}
+
+#[test]
+fn a_tombstone_beyond_the_best_log_outweighs_any_majority_of_its_era() {
+    let replaced = || buried(at(2, 11), wiped());
+    assert_eq!(needed([current(), current(), replaced()]), EVERY_HOST);
+    assert_eq!(needed([rebooted(), rebooted(), rebooted(), replaced()]), EVERY_HOST);
+    assert_eq!(needed([current(), current(), buried(at(2, 10), wiped())]), NOBODY);
+
+    let mut after_a_loss = current();
+    after_a_loss.holding.as_mut().unwrap().term = TERMS_PER_ERA;
+    assert_eq!(needed([current(), after_a_loss, replaced()]), NOBODY);
+}
+
+#[test]
+fn the_terms_of_dropped_and_damaged_replicas_count_too() {
+    assert_eq!(survey([wiped(), current()]).highest_term(), 2);
+    assert_eq!(survey([buried(Position::default(), absent()), current()]).highest_term(), 9);
+    let damage = Some(Extent { term: 7, ..Extent::UNKNOWN });
+    assert_eq!(survey([wiped(), Answer { damage, ..wiped() }]).highest_term(), 7);
+}

@@ -1,0 +1,190 @@
+//! The notes that a host writes in its write-ahead log for its next start, and how that start
+//! decides whether it has forgotten anything.
+//!
+//! Nothing on a disk can prove that the disk is whole, because the proof would be rolled back with
+//! it. So the log is compared with a [`Marker`] that is kept in the machine's memory. If they match
+//! and the log has no damage, the run inherits its incarnation, and otherwise it begins a new one.
+//! `journal/safe-restart.md` has the argument for why an old disk cannot pass.
+
+use crate::cell::incarnation::Incarnation;
+use crate::cell::register::Register;
+use crate::ids::BatchNumber;
+use crate::recovery::answer::Tombstone;
+use ironfield_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Names one batch of one run of a host.
+///
+/// The driver keeps the marker of the newest synced batch in storage that outlives the process, is
+/// lost with the machine's memory, and is no part of any backup. It must store the marker *before*
+/// it reports the batch as logged, so that nothing is ever promised from a batch beyond it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    /// The run's [`Config::seed`](crate::Config::seed), which differs at every start.
+    pub run: u64,
+    pub batch: BatchNumber,
+}
+
+/// One note in the write-ahead log.
+#[derive(Serialize, Deserialize)]
+pub enum Note {
+    /// The name of a batch. It is the last record of every batch.
+    Stamp(Marker),
+    /// A run has begun without a proof. No marker from before this note matches the disk any more,
+    /// and no damage before it counts against the new incarnation.
+    Unproven,
+    /// It follows every `Base`, so that no trim removes the last copy, and is written again when it
+    /// changes.
+    Host(Box<HostNote>),
+    /// The replica has taken part in its group under this incarnation. It follows each `Base`.
+    TookPart(GroupId, Incarnation),
+    Tombstone(GroupId, Tombstone),
+}
+
+/// What a host remembers that belongs to no group.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct HostNote {
+    pub incarnation: Incarnation,
+    pub register: Register,
+    /// A register with a new key group, which this host proposes until it hears of one.
+    pub proposal: Option<Register>,
+}
+
+/// What the notes of a running host say, as they were last written.
+#[derive(Default)]
+pub struct Notes {
+    pub(super) run: u64,
+    pub(super) host: HostNote,
+    pub(super) took_part: BTreeMap<GroupId, Incarnation>,
+    pub(crate) tombstones: BTreeMap<GroupId, Tombstone>,
+}
+
+impl Notes {
+    pub fn incarnation(&self) -> Incarnation {
+        self.host.incarnation
+    }
+
+    pub fn register(&self) -> &Register {
+        &self.host.register
+    }
+
+    pub fn proposal(&self) -> Option<&Register> {
+        self.host.proposal.as_ref()
+    }
+
+    /// Whether this host's replica has taken part in the group under the present incarnation.
+    pub fn has_taken_part(&self, group: GroupId) -> bool {
+        self.took_part.get(&group) == Some(&self.host.incarnation)
+    }
+
+    pub fn tombstone(&self, group: GroupId) -> Option<Tombstone> {
+        self.tombstones.get(&group).copied()
+    }
+}
+
+/// The notes that are found while the log is read at a start.
+#[derive(Default)]
+pub struct FoundNotes {
+    pub marker: Option<Marker>,
+    pub notes: Notes,
+    /// The last batch of each run, since the last one that began without a proof.
+    reached: BTreeMap<u64, BatchNumber>,
+    /// Whether anything has been lost since that run began.
+    has_gap: bool,
+    last_stamp: Option<Marker>,
+}
+
+impl FoundNotes {
+    pub fn note(&mut self, note: Note) {
+        let notes = &mut self.notes;
+        match note {
+            Note::Stamp(stamp) => {
+                let follows = |last: Marker| last.run == stamp.run && last.batch + 1 == stamp.batch;
+                // Otherwise files from two different histories of this disk have been put together.
+                self.has_gap |= stamp.batch != 1 && !self.last_stamp.is_none_or(follows);
+                self.reached.insert(stamp.run, stamp.batch);
+                self.last_stamp = Some(stamp);
+            }
+            Note::Unproven => {
+                self.reached.clear();
+                self.has_gap = false;
+            }
+            Note::Host(host) => notes.host = *host,
+            Note::TookPart(group, incarnation) => _ = notes.took_part.insert(group, incarnation),
+            Note::Tombstone(group, tombstone) => {
+                notes.tombstones.entry(group).or_default().merge(tombstone);
+            }
+        }
+    }
+
+    /// Notes that something is missing from the log here.
+    pub fn gap(&mut self) {
+        self.has_gap = true;
+    }
+
+    /// Whether the log holds everything that its last incarnation ever promised.
+    pub fn is_proven(&self) -> bool {
+        // The disk may hold more than the marker names, if the process died between a sync and
+        // storing the marker. Nothing was promised from those batches, so they do not matter.
+        let is_on_disk = |marker: Marker| self.reached.get(&marker.run) >= Some(&marker.batch);
+        self.marker.is_some_and(is_on_disk) && !self.has_gap
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a start finds, in order: the batch of this number of this run, the start of a run that
+    /// had no proof, or damage.
+    enum Found {
+        Batch(u64, BatchNumber),
+        Unproven,
+        Gap,
+    }
+    use Found::*;
+
+    /// Whether a disk passes against the marker of this batch of this run.
+    fn passes(disk: &[Found], run: u64, batch: BatchNumber) -> bool {
+        let mut notes = FoundNotes { marker: Some(Marker { run, batch }), ..FoundNotes::default() };
+        for found in disk {
+            match *found {
+                Batch(run, batch) => notes.note(Note::Stamp(Marker { run, batch })),
+                Unproven => notes.note(Note::Unproven),
+                Gap => notes.gap(),
+            }
+        }
+        notes.is_proven()
+    }
+
+    #[test]
+    fn a_disk_passes_only_if_it_holds_the_batch_that_the_marker_names() {
+        assert!(passes(&[Batch(1, 1), Batch(1, 2)], 1, 2));
+        assert!(!passes(&[Batch(1, 1)], 1, 2));
+        assert!(!passes(&[], 1, 1));
+        assert!(!passes(&[Batch(1, 1), Batch(1, 2)], 2, 1), "another run's batch of that number");
+    }
+
+    #[test]
+    fn a_crash_between_a_sync_and_the_marker_costs_nothing() {
+        assert!(passes(&[Batch(1, 1), Batch(1, 2)], 1, 1));
+        assert!(passes(&[Batch(1, 1), Batch(2, 1)], 1, 1), "in the first sync of the next run");
+    }
+
+    #[test]
+    fn a_marker_is_stale_once_the_disk_has_run_without_it() {
+        assert!(!passes(&[Batch(1, 1), Unproven, Batch(2, 1), Batch(2, 2)], 1, 1));
+    }
+
+    #[test]
+    fn a_log_pieced_together_from_two_histories_does_not_pass() {
+        assert!(!passes(&[Batch(1, 1), Batch(1, 2), Batch(2, 3)], 2, 3));
+    }
+
+    #[test]
+    fn damage_voids_the_proof_unless_it_is_from_before_the_incarnation() {
+        assert!(!passes(&[Batch(1, 1), Gap, Batch(1, 2)], 1, 2));
+        assert!(passes(&[Batch(1, 1), Gap, Unproven, Batch(2, 1)], 2, 1));
+    }
+}

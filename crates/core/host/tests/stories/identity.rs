@@ -1,0 +1,169 @@
+//! Who belongs to a group, and which process speaks for a host, is recorded. So no old replica, old
+//! directory or second process can pass for the real one.
+//!
+//! The cell compares every turn that reaches its edge with the first copy, so a fork fails the story
+//! by itself.
+
+use crate::cell::{Cell, Disk};
+use ironfield_core_host::{Call, Reply, Role};
+use ironfield_protocol::{MatchId, NodeId};
+
+fn assert_turns_flow(cell: &mut Cell) {
+    let before = cell.turns.len();
+    cell.run_ms(5000);
+    assert!(cell.turns.len() > before + 10);
+}
+
+fn role(cell: &mut Cell, host: NodeId, id: MatchId) -> Option<Role> {
+    cell.overview(host).groups.iter().find(|group| group.id == id.group()).map(|group| group.role)
+}
+
+/// A cell of six whose match has left its first three hosts, and those three. The first was switched
+/// off, and still has its replica.
+fn moved_match() -> (Cell, MatchId, [NodeId; 3]) {
+    let mut cell = Cell::new(6);
+    let (id, [leader, b, c]) = cell.play();
+    cell.stop(b);
+    for host in [b, c, leader] {
+        cell.call(leader, Call::GiveUp { host, given_up: true }).unwrap();
+        cell.run_ms(6000);
+    }
+    assert!([c, leader].iter().all(|&host| role(&mut cell, host, id).is_none()));
+    (cell, id, [b, c, leader])
+}
+
+#[test]
+fn the_hosts_that_once_held_a_group_do_not_bring_it_back_by_booting_first() {
+    for are_wiped in [false, true] {
+        let (mut cell, id, former @ [stale, ..]) = moved_match();
+        (1..=6).for_each(|host| cell.stop(NodeId(host)));
+        if are_wiped {
+            cell.disks.extend(former[1..].iter().map(|&host| (host, Disk::default())));
+        }
+        former.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(15_000);
+        assert_eq!(
+            former.map(|host| role(&mut cell, host, id)),
+            [Some(Role::Recovering), None, None]
+        );
+
+        (1..=6).map(NodeId).filter(|host| !former.contains(host)).for_each(|host| cell.start(host));
+        assert_turns_flow(&mut cell);
+        assert_eq!(role(&mut cell, stale, id), None);
+    }
+}
+
+/// Without the tombstones, the three would take themselves for the whole cell.
+#[test]
+fn a_group_that_has_moved_on_is_reported_lost_even_if_its_new_hosts_are_forgotten() {
+    let (mut cell, id, former @ [stale, ..]) = moved_match();
+    (1..=6).for_each(|host| cell.stop(NodeId(host)));
+    cell.disks.retain(|host, _| former.contains(host));
+    former.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(15_000);
+    let groups = cell.overview(stale).groups;
+    assert!(groups.iter().any(|group| group.id == id.group() && group.log_lost), "{groups:?}");
+
+    cell.stop_watching();
+    assert_eq!(cell.call(stale, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+    cell.run_ms(8000);
+    assert!(former.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok()));
+}
+
+#[test]
+fn two_processes_with_one_id_make_no_two_majorities() {
+    cov_mark::check!(message_from_a_superseded_incarnation_dropped);
+    let mut cell = Cell::new(3);
+    let (_, [a, b, c]) = cell.play();
+    let old = cell.set_aside(c);
+    cell.disks.insert(c, Disk::default());
+    cell.start(c);
+    cell.run_ms(3000);
+
+    // The new process goes on with B. Then the old one wakes, on A's side of the partition.
+    cell.cut_links = vec![[a, b], [a, c]];
+    assert_turns_flow(&mut cell);
+    cell.wake(c, old);
+    cell.cut_links = vec![[a, b], [b, c]];
+    cell.run_ms(5000);
+    assert_eq!([a, c].map(|host| cell.stats(host).rooms_led), [0, 0]);
+
+    cell.cut_links.clear();
+    assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn a_host_that_cannot_save_a_new_incarnation_does_not_help_it_to_recover() {
+    cov_mark::check!(answer_withheld_until_the_incarnation_is_saved);
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.full_disks.insert(c);
+    let left_behind = cell.disks[&b].clone();
+    cell.start(b);
+    cell.run_ms(5000);
+    assert_eq!(role(&mut cell, b, id), Some(Role::Recovering));
+
+    // B goes back to its old directory, whose marker still matches, and C has forgotten the move.
+    cell.stop(a);
+    cell.full_disks.clear();
+    cell.disks.insert(b, left_behind);
+    [b, c].into_iter().for_each(|host| cell.restart(host));
+    assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn a_directory_of_another_cell_is_not_listened_to() {
+    cov_mark::check!(message_from_another_cell_dropped);
+    let mut staging = Cell::configured(3, |config| config.seed += 1000);
+    let (foreign, _) = staging.play();
+    let mut cell = Cell::new(3);
+    let (_, [a, b, _]) = cell.play();
+    let groups = cell.overview(a).groups.len();
+    cell.disks.insert(b, staging.disks[&b].clone());
+    cell.start(b);
+    assert_turns_flow(&mut cell);
+    assert_eq!((cell.overview(a).groups.len(), role(&mut cell, a, foreign)), (groups, None));
+    assert!(!cell.overview(b).ready);
+}
+
+#[test]
+fn a_group_with_two_copies_goes_on_with_its_third_host_when_its_leader_dies() {
+    let (mut cell, absent) = (Cell::new(3), NodeId(3));
+    cell.cut_off.insert(absent);
+    cell.run_ms(1000);
+    let (_, [leader, ..]) = cell.play();
+    cell.stop(leader);
+    cell.restart(absent);
+    cell.cut_off.clear();
+    assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn two_hosts_that_kept_their_markers_go_on_after_all_three_were_stopped() {
+    let mut cell = Cell::new(3);
+    let (_, hosts) = cell.play();
+    for host in hosts {
+        cell.call(host, Call::Drain(true)).unwrap();
+        cell.run_ms(1000);
+        cell.stop(host);
+    }
+    hosts[..2].iter().for_each(|&host| cell.restart(host));
+    assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn a_replacement_that_reboots_is_invited_again_and_does_not_wait_for_the_dead_host() {
+    cov_mark::check!(learner_lost_its_invitation);
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [leader, dead, _]) = cell.play();
+    let spare = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    cell.stop(dead);
+    cell.call(leader, Call::GiveUp { host: dead, given_up: true }).unwrap();
+    while role(&mut cell, spare, id).is_none() {
+        cell.run_ms(1);
+    }
+    cell.start(spare);
+    cell.run_ms(5000);
+    let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
+    assert!(status.replicas.contains(&spare) && !status.replicas.contains(&dead), "{status:?}");
+}

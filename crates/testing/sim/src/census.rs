@@ -1,0 +1,106 @@
+//! What the hosts' disks really hold, whatever the hosts say.
+//!
+//! A host's overview cannot show a replica that is missing altogether, or a group that is newer than
+//! the overview. So the decisions that make a run fair are taken from the disks: when one more disk
+//! may be harmed, and when the guarantees allow a cell to wait for an operator.
+
+use crate::machine::{Machine, machine_of, node};
+use ironfield_core_host::SegmentId;
+use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members, Position};
+use ironfield_protocol::{GroupId, NodeId};
+use std::collections::BTreeMap;
+
+/// The state of every host's disk at one moment, as a start would find it.
+pub struct Census<'a> {
+    hosts: &'a [Machine],
+    disks: Vec<DiskState>,
+    /// Each group's members, by the most up-to-date log on any disk.
+    pub groups: BTreeMap<GroupId, Members>,
+}
+
+impl<'a> Census<'a> {
+    pub fn take(hosts: &'a [Machine]) -> Census<'a> {
+        let disks: Vec<_> =
+            hosts.iter().map(|host| DiskState::from(host.disk.read_log())).collect();
+        let mut logs: Vec<_> = disks.iter().flat_map(|disk| &disk.intact_logs).collect();
+        logs.sort_by_key(|(_, log)| (log.last(), log.hard_state.commit));
+        // The key group exists from the moment that a register names it.
+        let key_groups = disks.iter().filter_map(|disk| disk.register.key_group.clone());
+        let mut groups: BTreeMap<_, _> = key_groups.map(|it| (it.id, it.founders)).collect();
+        groups.extend(logs.into_iter().map(|(&id, log)| (id, log.possible_members())));
+        groups.retain(|id, _| disks.iter().all(|disk| !disk.disbanded.contains(id)));
+        Census { hosts, disks, groups }
+    }
+
+    /// Whether a host that can still work knows of the cell's founding.
+    pub fn is_founded(&self) -> bool {
+        let mut disks = self.disks.iter().zip(self.hosts).filter(|(_, host)| !host.is_lost());
+        disks.any(|(disk, _)| disk.register.key_group.is_some())
+    }
+
+    pub fn has_a_blank_host(&self) -> bool {
+        self.disks.iter().any(|disk| disk.register.founding.is_none())
+    }
+
+    /// Whether some group has a replica on this machine, and one on another that `is_other` picks.
+    pub fn shares_a_group(&self, at: usize, is_other: impl Fn(&Machine) -> bool) -> bool {
+        let others = |members: &Members| {
+            members.all().any(|host| host != node(at) && is_other(&self.hosts[machine_of(host)]))
+        };
+        self.groups.values().any(|members| members.contains(node(at)) && others(members))
+    }
+
+    /// Whether some group still counts on a machine that is lost.
+    pub fn counts_on_a_lost_host(&self) -> bool {
+        self.memberships().any(|(_, host)| self.hosts[machine_of(host)].is_lost())
+    }
+
+    /// Whether this machine could go on in each of its groups with one other member's answer. It
+    /// need not have heard of a group yet, so long as its invitation is still good.
+    pub fn is_current(&self, at: usize) -> bool {
+        let mut groups = self.memberships().filter(|&(_, host)| host == node(at));
+        groups.all(|(group, host)| self.has_taken_part(group, host) || self.is_invited(group, host))
+    }
+
+    /// Names a member that lacks its copy of a group or of one of its segments, among the machines
+    /// that `is_judged` picks.
+    pub fn missing_copy(&self, is_judged: impl Fn(&Machine) -> bool) -> Option<String> {
+        let mut judged =
+            self.memberships().filter(|&(_, it)| is_judged(&self.hosts[machine_of(it)]));
+        judged.find_map(|(group, host)| {
+            let log = self.log(group, host).filter(|_| self.has_taken_part(group, host));
+            let Some(log) = log else { return Some(format!("node {host} lacks group {group}")) };
+            let mut segments =
+                log.checkpoint.segments.iter().map(|&number| SegmentId { group, number });
+            let disk = &self.hosts[machine_of(host)].disk;
+            segments.find(|&id| !disk.has_whole(id)).map(|id| format!("node {host} lacks {id:?}"))
+        })
+    }
+
+    fn memberships(&self) -> impl Iterator<Item = (GroupId, NodeId)> {
+        self.groups
+            .iter()
+            .flat_map(|(&group, members)| members.all().map(move |host| (group, host)))
+    }
+
+    fn log(&self, group: GroupId, host: NodeId) -> Option<&Log> {
+        self.disks[machine_of(host)].intact_logs.get(&group)
+    }
+
+    /// The incarnation that the host's next start would inherit, unless a later one has been seen.
+    fn incarnation(&self, host: NodeId) -> Option<Incarnation> {
+        let latest = self.disks.iter().map(|disk| disk.register.incarnations.of(host)).max();
+        self.disks[machine_of(host)].proven.filter(|&own| Some(own) == latest)
+    }
+
+    fn has_taken_part(&self, group: GroupId, host: NodeId) -> bool {
+        self.incarnation(host).is_some() && self.disks[machine_of(host)].took_part.contains(&group)
+    }
+
+    fn is_invited(&self, group: GroupId, host: NodeId) -> bool {
+        let invitation = self.groups[&group].invitations[&host];
+        let spent = self.disks[machine_of(host)].tombstones.get(&group).map(|it| it.at);
+        self.incarnation(host) == Some(invitation.incarnation)
+            && invitation.number > spent.unwrap_or(Position::default())
+    }
+}
