@@ -28,6 +28,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [write-ahead-log](write-ahead-log.md) | One frame for each sync and one checksum for each record, so that a loss is noticed and stays small. |
 | [recovery](recovery.md) | A restarted replica asks its peers before it trusts its disk. |
 | [safe-restart](safe-restart.md) | A proof kept in memory lets a host restart beside a dead one. |
+| [recorded-membership](recorded-membership.md) | Foundings, incarnations, invitations and tombstones replace what recovery used to infer. |
 | [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
 | [formats](formats.md) | One format number versions all that servers store and send. |
 | [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
@@ -99,6 +100,7 @@ The project once had a vocabulary of its own, which older entries and commit mes
 | Older word | Today |
 |---|---|
 | ailing, sick | degraded; in the simulator, having a lasting fault |
+| anchor, stand-in, goodbye, receipt, witness, bulletin, standing | gone; see [recorded-membership](recorded-membership.md) |
 | ballot | hard state; in a room, a snapshot vote |
 | book, witness (in the simulator) | match model, client checker |
 | borrow, lend | copy a log from a peer (state transfer) |
@@ -120,7 +122,6 @@ The project once had a vocabulary of its own, which older entries and commit mes
 | spacer | staggering the groups' ticks |
 | standby (of a host) | `--avoid-leading` |
 | stranger, unticketed | unauthenticated connection |
-| survey | recovery query |
 | trunk | upstream connection (edge to host), peer connection (host to host) |
 
 The crates had other names too.

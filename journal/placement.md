@@ -1,5 +1,7 @@
 # Placement: a sick host costs only itself
 
+*Partly overtaken. Anchors, stand-ins and the stamped invitation have since been replaced: see [recorded-membership.md](recorded-membership.md).*
+
 An independent review found three ways in which one host harmed its whole cell. The figures here are from
 its scripts, on real processes, before and after.
 

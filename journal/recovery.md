@@ -1,5 +1,7 @@
 # Recovery: no start trusts its disk
 
+*Partly overtaken. Who must answer a survey, and how a replica joins a group, have since changed: see [recorded-membership.md](recorded-membership.md).*
+
 **Problem.** Raft assumes that a replica remembers what it acknowledged and whom it voted for. A wiped
 disk breaks that visibly, and a disk restored from ten seconds ago breaks it invisibly: every checksum
 holds. With the `raft` crate, a replica that comes back short panics on its first heartbeat, or helps a

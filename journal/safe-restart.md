@@ -1,5 +1,7 @@
 # Safe restart: proving that a disk is current
 
+*Partly overtaken. The marker remains. Goodbyes are gone, and incarnations are now ordered: see [recorded-membership.md](recorded-membership.md).*
+
 **Problem.** No start trusted its disk ([recovery.md](recovery.md)), so a restarted replica needed an
 answer from both of the others. An independent review killed one of three hosts and restarted a second
 with SIGTERM, its disk intact. No turn came in the 70 s watched. `accept-loss` resumed play, but was held

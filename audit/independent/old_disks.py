@@ -26,10 +26,10 @@ async def at_a_clean_stop(faults, b, a):
         cluster.start(b)
 
 
-async def after_a_goodbye(faults, b, a):
-    """The copy holds the receipt for B's goodbye to C. B then restarts with its marker, so it does not need it."""
+async def beside_a_dead_host(faults, b, a):
+    """The copy is from a clean stop while only C was up. B then restarts with its marker."""
     cluster = faults.cluster
-    async with faults.fault("a backup after a goodbye", [a, b], majority=False):
+    async with faults.fault("a backup beside a dead host", [a, b], majority=False):
         await cluster.kill(a)
         await sleep(1)
         await cluster.terminate(b)
@@ -48,7 +48,7 @@ async def left_behind_by_a_move(faults, b, a):
         cluster.start(b, data=elsewhere)
 
 
-BACKUPS = while_running, at_a_clean_stop, after_a_goodbye, left_behind_by_a_move
+BACKUPS = while_running, at_a_clean_stop, beside_a_dead_host, left_behind_by_a_move
 
 
 async def old_disk(faults, back_up):

@@ -70,7 +70,7 @@ impl Step {
 /// The result of one tick of recovery.
 pub enum Progress {
     Waiting,
-    Recovered(Log),
+    Recovered(Box<Log>),
     /// This host holds nothing of the group and is not a member, so the replica is to be dropped.
     Unwanted,
 }
@@ -212,7 +212,7 @@ impl Recovery {
         }
         self.request_log(cx);
         if matches!(self.step, Step::Fetching) && !cx.segments.is_fetching(self.group, &cx.cell) {
-            return self.log.take().map_or(Progress::Unwanted, Progress::Recovered);
+            return self.log.take().map(Box::new).map_or(Progress::Unwanted, Progress::Recovered);
         }
         self.nudge(cx);
         Progress::Waiting

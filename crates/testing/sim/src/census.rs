@@ -6,7 +6,7 @@
 
 use crate::machine::{Machine, machine_of, node};
 use ironfield_core_host::SegmentId;
-use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members, Position};
+use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::BTreeMap;
 
@@ -101,6 +101,6 @@ impl<'a> Census<'a> {
         let invitation = self.groups[&group].invitations[&host];
         let spent = self.disks[machine_of(host)].tombstones.get(&group).map(|it| it.at);
         self.incarnation(host) == Some(invitation.incarnation)
-            && invitation.number > spent.unwrap_or(Position::default())
+            && invitation.number > spent.unwrap_or_default()
     }
 }

@@ -98,7 +98,7 @@ fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
     // Only a power loss reaches that branch, since a killed leader's kernel still delivers the news
     // of the commit when the link heals. A kill must keep the promises too.
     for stop in [Fault::PowerLoss, Fault::Kill] {
-        sweep(3, 60, |cell, step| {
+        sweep(3, 120, |cell, step| {
             cell.config.compact_every = ms(700);
             let at = 6000 + 25 * step;
             let mut faults = vec![fault(at, Fault::BitRot, LEADER, 0); 4];

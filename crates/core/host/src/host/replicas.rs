@@ -178,7 +178,7 @@ impl Replicas {
             }
             Replica::Recovering(recovery) => match recovery.tick(cx) {
                 Progress::Waiting => cx.now + RECOVERY_EVERY,
-                Progress::Recovered(log) => return self.activate(id, log, cx),
+                Progress::Recovered(log) => return self.activate(id, *log, cx),
                 Progress::Unwanted => {
                     if cx.wal.holds(id) {
                         cx.wal.forget(id);
