@@ -19,6 +19,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
 | [membership](membership.md) | A process has one view of who is in the cluster. |
+| [identity](identity.md) | Directories, connections and calls say whose they are, and an id has one process. |
 | [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
 
 ## Disks, restarts and upgrades

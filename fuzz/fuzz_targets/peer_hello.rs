@@ -3,8 +3,8 @@
 #![no_main]
 
 use ironfield_fuzz::Edit;
-use ironfield_protocol::{NodeId, NodeInfo, frame};
-use ironfield_server_membership::Membership;
+use ironfield_protocol::{Identity, NodeId, NodeInfo, frame};
+use ironfield_server_membership::{Entry, Membership};
 use ironfield_server_net::{Faults, PeerConfig, PeerConnections, PeerEvent, Purpose, clock};
 use std::io::Write;
 use std::time::Duration;
@@ -15,10 +15,11 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
         peer_address: Some("[::1]:1".into()),
         ..Default::default()
     };
+    let entry = |id| Entry { info: node(id), version: 1, ..Default::default() };
     let mut bytes = vec![0];
-    frame::put(&mut bytes, &(4u8, (1u8, 1u8), Purpose::Edge, node(2)));
+    frame::put(&mut bytes, &(3u8, (1u8, 1u8), Purpose::Edge, entry(2), Identity::default()));
     bytes.push(0);
-    frame::put(&mut bytes, &(2u8, vec![node(3), node(4)]));
+    frame::put(&mut bytes, &(1u8, vec![entry(3), entry(4)]));
     frame::put_bytes(&mut bytes, b"message");
     edits.iter().for_each(|edit| edit.apply(&mut bytes));
 

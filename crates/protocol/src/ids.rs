@@ -89,6 +89,11 @@ number! {
     /// removes the seat. A pass of a lower generation than its seat's is revoked.
     PassGeneration(u32)
 }
+#[cfg(feature = "internal")]
+bytes! {
+    /// The id of a cluster. It is drawn with the cluster's first keys, and outlives them.
+    ClusterId(8)
+}
 bytes! {
     /// What a cell draws at random when it is founded. It tells the cell from any other that has
     /// the same number, before it or beside it.

@@ -31,6 +31,8 @@ mod edge_order;
 #[cfg(feature = "internal")]
 pub mod format;
 #[cfg(feature = "internal")]
+mod identity;
+#[cfg(feature = "internal")]
 pub mod registration;
 #[cfg(feature = "internal")]
 pub mod ticket;
@@ -39,6 +41,10 @@ pub mod upstream;
 
 #[cfg(feature = "internal")]
 pub use edge_order::{EdgeOrder, alternate_machines};
+#[cfg(feature = "internal")]
+pub use identity::{Identity, Mismatch};
+#[cfg(feature = "internal")]
+pub use ids::ClusterId;
 pub use ids::{
     CellId, Digest, FoundingId, GroupId, Link, MatchId, NodeId, PassGeneration, Seat, SeatSet,
     StateHash,

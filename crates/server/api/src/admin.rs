@@ -9,7 +9,7 @@ use crate::rpc::Rpc;
 use crate::{Error, Node, Result, edge_list};
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
-use ironfield_protocol::{EdgeOrder, GroupId, NodeId};
+use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
 use ironfield_server_membership::gossip::Introduction;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
@@ -38,6 +38,7 @@ pub enum AdminCommand {
     AcceptLoss(NodeId),
     AcceptDamage(GroupId),
     Remove(NodeId),
+    RetireCell(CellId),
 }
 
 impl Rpc for AdminCommand {
@@ -48,7 +49,7 @@ impl Rpc for AdminCommand {
         match self {
             AdminCommand::Init => init(node).await?,
             AdminCommand::Add { api } => add(node, api.trim_end_matches('/')).await?,
-            AdminCommand::Drain(id) => node.call_at(&node.api_of(id)?, &Drain).await?,
+            AdminCommand::Drain(id) => node.call(&node.own_member(id)?, &Drain).await?,
             AdminCommand::GiveUp { host, given_up } => {
                 ensure_host(node, host)?;
                 node.command_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
@@ -64,6 +65,7 @@ impl Rpc for AdminCommand {
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
             AdminCommand::Remove(id) => remove(node, id).await?,
+            AdminCommand::RetireCell(cell) => retire(node, cell).await?,
         }
         CheckHealth.handle(node).await
     }
@@ -77,7 +79,7 @@ fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
     if node.own_host(id).is_some() {
         return Ok(());
     }
-    node.api_of(id)?;
+    node.own_member(id)?;
     Err(nothing_changed(format_args!("node {id} is a gateway, and holds no replicas")))
 }
 
@@ -123,7 +125,7 @@ async fn add(node: &Node, url: &str) -> Result<()> {
 }
 
 async fn remove(node: &Node, id: NodeId) -> Result<()> {
-    node.api_of(id)?;
+    node.own_member(id)?;
     ensure_stopped(node, id).await?;
     let cluster = CheckHealth.handle(node).await?;
     let held = cluster.groups.iter().filter(|group| group.replicas.contains(&id)).count();
@@ -133,6 +135,23 @@ async fn remove(node: &Node, id: NodeId) -> Result<()> {
         )));
     }
     node.membership.update(|view| view.remove(id));
+    Ok(())
+}
+
+async fn retire(node: &Node, cell: CellId) -> Result<()> {
+    let view = node.membership.view();
+    if view.is_retired(cell) {
+        return Err(nothing_changed(format_args!("cell {cell} is already retired")));
+    }
+    if node.call_cell(cell, &ListMembers).await.is_ok() {
+        return Err(nothing_changed(format_args!(
+            "cell {cell} is still running; stop its nodes, and ask a node of another cell"
+        )));
+    }
+    let unknown = || Error::not_found(format_args!("no cell {cell} is known here"));
+    let retired = node.registry.retire(view.record(cell).ok_or_else(unknown)?.clone()).await;
+    retired.map_err(|error| Error::caused_by("recording that in etcd", error))?;
+    tracing::warn!(%cell, "an operator has retired a cell");
     Ok(())
 }
 

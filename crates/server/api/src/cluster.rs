@@ -17,6 +17,6 @@ impl Rpc for Scrape {
         if self.0 == node.info.id {
             return Ok(node.scrape().await);
         }
-        node.call_at(&node.api_of(self.0)?, &self).await
+        node.call_at(&node.target(&node.own_member(self.0)?)?, &self).await
     }
 }

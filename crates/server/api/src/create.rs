@@ -41,7 +41,7 @@ impl Node {
         let key =
             key.map(|key| (Digest::of(key), fingerprint(&request, &registration, seed, &log)));
         match request.cell {
-            Some(cell) => self.ensure_cell_exists(cell).await?,
+            Some(cell) => self.ensure_cell_exists(cell)?,
             None if key.is_some() => self.ensure_cells_known()?,
             None => {}
         }
@@ -85,7 +85,7 @@ impl Node {
                     creation.on_answer(answer.unwrap_or(Err(Refusal::Unavailable)), clock::now())
                 }
                 Step::ConfirmRetired(cell) => {
-                    creation.on_registry_answer(self.registry.confirm_retired(cell).await)
+                    creation.on_registry_answer(self.membership.view().is_retired(cell))
                 }
                 Step::Created(status) => return Ok(*status),
                 Step::Archived(id) => return self.call_cell(id.cell(), &Inspect(id)).await,

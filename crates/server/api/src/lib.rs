@@ -11,6 +11,7 @@ mod client;
 mod cluster;
 mod create;
 mod edge_list;
+mod envelope;
 mod error;
 mod health;
 mod http;
@@ -144,6 +145,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     });
     node.spawn(|node| http::serve(node, listener, tls));
     node.spawn(async |node| node.membership.keep_gossiping(&*node).await);
+    node.spawn(async |node| node.membership.keep_holding_id(&*node).await);
     node.spawn(async |node| node.keep_looking_up_cells().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
     if let Some(jobs) = archive_jobs {

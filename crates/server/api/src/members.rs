@@ -1,11 +1,12 @@
 //! Connects the node's [`Membership`](ironfield_server_membership::Membership) to the API, which
 //! carries its gossip and its lookups of other cells.
 
+use crate::envelope::Target;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{CellId, NodeId, NodeInfo};
+use ironfield_protocol::{CellId, Identity, MatchId, NodeId, NodeInfo};
 use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
 use ironfield_server_membership::{Load, Member, Status};
 use serde::{Deserialize, Serialize};
@@ -28,11 +29,10 @@ impl Node {
         self.own_hosts().into_iter().find(|host| host.id == id)
     }
 
-    /// The URL of the API of a member of this node's cell.
-    pub(crate) fn api_of(&self, id: NodeId) -> Result<String> {
+    pub(crate) fn own_member(&self, id: NodeId) -> Result<NodeInfo> {
         let member = self.own_members().into_iter().find(|member| member.id == id);
         let unknown = || Error::not_found(format_args!("cell {} has no node {id}", self.info.cell));
-        member.and_then(|member| member.api).ok_or_else(unknown)
+        member.ok_or_else(unknown)
     }
 
     /// Fails until this node has a list of cells. Without one it could look for an idempotency key
@@ -44,19 +44,26 @@ impl Node {
         }
     }
 
-    /// Fails unless `cell` is known here. A caller takes "no such cell" as final, and the cell may
-    /// have been added while this node was cut off, so that is said only after asking the registry.
-    pub(crate) async fn ensure_cell_exists(&self, cell: CellId) -> Result<()> {
-        if cell == self.info.cell || self.membership.view().contacts(cell).is_some() {
-            return Ok(());
-        }
-        match self.registry.lists_cell_now(cell).await {
-            Ok(false) => Err(Error::not_found(format_args!("there is no cell {cell}"))),
-            Ok(true) => Err(Error::unavailable(format_args!("cell {cell} is not yet known here"))),
-            Err(error) => {
-                Err(Error::caused_by(format_args!("asking etcd about cell {cell}"), error))
+    /// Fails unless `cell` is known here and not retired. A caller takes "not found" as final, so
+    /// that is not said of a cell that etcd merely does not list: etcd may have lost it.
+    pub(crate) fn ensure_cell_exists(&self, cell: CellId) -> Result<()> {
+        match self.membership.view().record(cell) {
+            _ if cell == self.info.cell => Ok(()),
+            Some(record) if record.retired => {
+                Err(Error::not_found(format_args!("cell {cell} has been retired")))
             }
+            Some(_) => Ok(()),
+            None if self.registry.has_etcd() => {
+                Err(Error::unavailable(format_args!("no cell {cell} is known here so far")))
+            }
+            None => Err(Error::not_found(format_args!("there is no cell {cell}"))),
         }
+    }
+
+    /// The cell to ask about a match that may have ended. That of a retired cell can only be in the
+    /// archive, which this node's cell may share.
+    pub(crate) fn cell_to_read(&self, id: MatchId) -> CellId {
+        if self.membership.view().is_retired(id.cell()) { self.info.cell } else { id.cell() }
     }
 
     /// The members of any cell, with their statuses as a host of that cell knows them.
@@ -107,8 +114,8 @@ impl LocalNode for Node {
         self.own_load()
     }
 
-    async fn send(&self, url: &str, gossip: &Gossip) -> Result<GossipReply> {
-        self.call_at(url, gossip).await
+    async fn send(&self, url: &str, meant: Identity, gossip: &Gossip) -> Result<GossipReply> {
+        self.call_at(&Target { url: url.into(), meant }, gossip).await
     }
 }
 
@@ -117,9 +124,7 @@ impl Rpc for Gossip {
     type Response = GossipReply;
 
     async fn handle(self, node: &Node) -> Result<GossipReply> {
-        let NodeInfo { id, cell, .. } = node.info;
-        let wrong_cell = || Error::bad_request(format_args!("node {id} belongs to cell {cell}"));
-        node.membership.on_gossip(node, self).ok_or_else(wrong_cell)
+        Ok(node.membership.on_gossip(node, self))
     }
 }
 

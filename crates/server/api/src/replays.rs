@@ -32,12 +32,12 @@ impl Node {
         codec: Codec,
         with_result: bool,
     ) -> Result<ReplayFile> {
-        let download = &Download(id);
-        let found = if self.is_host_of(id.cell()) {
+        let (download, cell) = (&Download(id), self.cell_to_read(id));
+        let found = if self.is_host_of(cell) {
             download.clone().handle(self, None).await
         } else {
-            let at = |url: String| async move { self.transfer_at(&url, download, None).await };
-            self.at_any_host_of(id.cell(), at).await
+            let at = |to| async move { self.transfer_at(&to, download, None).await };
+            self.at_any_host_of(cell, at).await
         };
         let blob = found?.ok_or_else(unexpected)?;
         if codec == Codec::Zstd && !with_result {
@@ -45,7 +45,7 @@ impl Node {
         }
         // The archive keeps the result in the match's status, beside a file of version 1.
         let result = match with_result {
-            true => Some(self.call_cell(id.cell(), &Inspect(id)).await?.result.unwrap_or_default()),
+            true => Some(self.call_cell(cell, &Inspect(id)).await?.result.unwrap_or_default()),
             false => None,
         };
         let reader = tokio::task::spawn_blocking(move || rewrite(&blob, codec, result));

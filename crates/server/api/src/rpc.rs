@@ -8,13 +8,14 @@
 //! A request is tagged with the newest format that the caller speaks, and is answered in that
 //! format. An older node refuses it in its own newest format, and is then called again in that one.
 
+use crate::envelope::Target;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::format::{Format, Inexpressible};
 use ironfield_protocol::{CellId, NodeInfo};
-use ironfield_server_net::{Keys, Traffic};
+use ironfield_server_net::Keys;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::Mutex;
@@ -48,8 +49,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     fn handle(self, node: &Node) -> impl Future<Output = Result<Self::Response>> + Send;
 }
 
+/// The start of the path of every RPC.
+pub const PATH: &str = "/internal/rpc/";
+
 pub fn path<R: Rpc>() -> String {
-    format!("/internal/rpc/{}", R::NAME)
+    format!("{PATH}{}", R::NAME)
 }
 
 /// The pool of connections to other nodes. It is replaced when the keys change.
@@ -57,7 +61,7 @@ pub fn path<R: Rpc>() -> String {
 pub struct PeerClient(Mutex<Option<(u64, reqwest::Client)>>);
 
 impl PeerClient {
-    fn get(&self, keys: &Keys) -> reqwest::Result<reqwest::Client> {
+    pub fn get(&self, keys: &Keys) -> reqwest::Result<reqwest::Client> {
         let (mut made, version) = (self.0.lock().unwrap(), keys.version());
         if let Some((_, client)) = made.as_ref().filter(|(made_for, _)| *made_for == version) {
             return Ok(client.clone());
@@ -94,22 +98,22 @@ pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
 impl Node {
     /// Calls one node, which may be this one.
     pub(crate) async fn call<R: Rpc>(&self, to: &NodeInfo, request: &R) -> Result<R::Response> {
-        if to.id == self.info.id {
+        if self.is_me(to) {
             return request.clone().handle(self).await;
         }
-        let url = to.api.as_deref().ok_or_else(|| Error::unavailable("that node has no API"))?;
-        self.call_at(url, request).await
+        self.call_at(&self.target(to)?, request).await
     }
 
-    /// Calls the node whose API is at `url`, in the newest format that both ends speak.
-    pub(crate) async fn call_at<R: Rpc>(&self, url: &str, request: &R) -> Result<R::Response> {
+    /// Calls the node at `to`, in the newest format that both ends speak.
+    pub(crate) async fn call_at<R: Rpc>(&self, to: &Target, request: &R) -> Result<R::Response> {
+        let url = &to.url;
         let mut format = self.membership.versions().newest();
         loop {
             if format < R::SINCE {
                 return Err(Error::unavailable(Inexpressible(format)));
             }
             let request = format.try_tagged(request).map_err(Error::unavailable)?;
-            let sent = self.post(&format!("{url}{}", path::<R>()), request).await;
+            let sent = self.exchange(to, &path::<R>(), request).await;
             self.membership.liveness().on_call(url, sent.is_ok());
             let body =
                 sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
@@ -123,24 +127,17 @@ impl Node {
     }
 
     /// Returns the body of the response, or `None` if the node has no such route.
-    async fn post(&self, url: &str, body: Vec<u8>) -> anyhow::Result<Option<Bytes>> {
-        let request = self.request_to_peer(url).await?.body(body);
-        let response = request.timeout(RPC_TIMEOUT).send().await?;
+    async fn exchange(
+        &self,
+        to: &Target,
+        path: &str,
+        body: Vec<u8>,
+    ) -> anyhow::Result<Option<Bytes>> {
+        let response = self.post(to, path, body.into(), RPC_TIMEOUT).await?;
         if response.status() == reqwest::StatusCode::NOT_FOUND {
             return Ok(None);
         }
         Ok(Some(response.error_for_status()?.bytes().await?))
-    }
-
-    pub(crate) async fn request_to_peer(
-        &self,
-        url: &str,
-    ) -> anyhow::Result<reqwest::RequestBuilder> {
-        if !self.faults.can_send(Traffic::Peer) {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            anyhow::bail!("timed out");
-        }
-        Ok(self.peer_client.get(&self.keys)?.post(url).bearer_auth(self.keys.peer_key()))
     }
 
     /// Calls all of `nodes` at once, and returns their responses in the same order.
@@ -157,24 +154,25 @@ impl Node {
         if self.is_host_of(cell) {
             return request.clone().handle(self).await;
         }
-        self.at_any_host_of(cell, |url| async move { self.call_at(&url, request).await }).await
+        self.at_any_host_of(cell, |to| async move { self.call_at(&to, request).await }).await
     }
 
     pub(crate) fn is_host_of(&self, cell: CellId) -> bool {
         cell == self.info.cell && self.host.is_some()
     }
 
-    /// Makes `call` with the URL of one host of `cell` after another, until one of them answers.
+    /// Makes `call` to one host of `cell` after another, until one of them answers.
     pub(crate) async fn at_any_host_of<T, F: Future<Output = Result<T>>>(
         &self,
         cell: CellId,
-        call: impl Fn(String) -> F,
+        call: impl Fn(Target) -> F,
     ) -> Result<T> {
-        self.ensure_cell_exists(cell).await?;
+        self.ensure_cell_exists(cell)?;
+        let meant = self.membership.view().identity_of(cell, None);
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         let mut last = Error::unavailable(format_args!("no host of cell {cell} is known here"));
         for url in self.entry_points_of(cell) {
-            match call(url).await {
+            match call(Target { url, meant }).await {
                 Err(error) if error.code() == ProblemCode::Unavailable => last = error,
                 answer => return answer,
             }
@@ -191,7 +189,7 @@ impl Node {
     fn entry_points_of(&self, cell: CellId) -> Vec<String> {
         let view = self.membership.view();
         let mut urls: Vec<_> = view.hosts(cell).into_iter().filter_map(|h| h.api).collect();
-        urls.extend(view.contacts(cell).cloned().unwrap_or_default());
+        urls.extend(view.record(cell).into_iter().flat_map(|record| record.contacts.clone()));
         urls.sort_by_cached_key(|url| {
             (
                 self.membership.liveness().suspects_url(url),

@@ -4,6 +4,7 @@
 //! puts its request in the URL, and streams the file as the HTTP body. The receiver spools that to
 //! disk at once, so a slow client at the far end never stalls the connection between nodes.
 
+use crate::envelope::Target;
 use crate::{Error, Node, Result};
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
@@ -66,27 +67,24 @@ impl Node {
         request: T,
         sent: Option<Blob>,
     ) -> Result<Option<Blob>> {
-        if to.id == self.info.id {
+        if self.is_me(to) {
             return request.handle(self, sent).await;
         }
-        let url = to.api.as_deref().ok_or_else(|| Error::unavailable("that node has no API"))?;
-        self.transfer_at(url, &request, sent).await
+        self.transfer_at(&self.target(to)?, &request, sent).await
     }
 
     pub(crate) async fn transfer_at<T: Transfer>(
         &self,
-        url: &str,
+        to: &Target,
         request: &T,
         sent: Option<Blob>,
     ) -> Result<Option<Blob>> {
-        let encoded = Format::FIRST.tagged(request);
-        let target = format!("{url}{}{}", path::<T>(), BASE64.encode(encoded));
+        let url = &to.url;
+        let path = path::<T>() + &BASE64.encode(Format::FIRST.tagged(request));
+        let stream = |blob| reqwest::Body::wrap_stream(streaming::chunks(blob));
         let exchange = async {
-            let mut request = self.request_to_peer(&target).await?.timeout(TRANSFER_TIMEOUT);
-            if let Some(blob) = sent {
-                request = request.body(reqwest::Body::wrap_stream(streaming::chunks(blob)));
-            }
-            let response = request.send().await?;
+            let body = sent.map(stream).unwrap_or_default();
+            let response = self.post(to, &path, body, TRANSFER_TIMEOUT).await?;
             if !response.status().is_success() {
                 return Ok(Err(Error(response.json().await?)));
             }

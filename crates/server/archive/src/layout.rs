@@ -53,6 +53,11 @@ impl Partition {
 }
 
 pub fn path(cell: CellId, name: Name) -> String {
+    // A shared archive also holds the matches of retired cells, which any cell may read.
+    let cell = match name {
+        Name::Replay(id) | Name::Status(id) => id.cell(),
+        Name::Batch { .. } => cell,
+    };
     let partition = Partition::of(name).path(cell);
     match name {
         Name::Replay(id) => format!("{partition}/{id}.replay"),

@@ -53,6 +53,9 @@ enum Command {
     /// Let a group go on without the data that `health` reports as damaged on every disk. Its
     /// matches lose those turns for good
     AcceptDamage { group: GroupId },
+    /// Record that another cell, whose nodes are stopped, is gone for good. Its number cannot be
+    /// used again
+    RetireCell { number: CellId },
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
@@ -70,6 +73,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::GiveUp { host, undo: true } => on(Method::DELETE, host, "/give-up"),
         Command::Remove { node } => on(Method::DELETE, node, ""),
         Command::AcceptLoss { host } => on(Method::POST, host, "/accept-loss"),
+        Command::RetireCell { number } => {
+            client.request(Method::POST, &format!("/v1/cells/{number}/retire"))
+        }
         Command::AcceptDamage { group } => {
             client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
         }

@@ -11,6 +11,7 @@ mod server;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use ironfield_server_membership::Ousted;
 use std::process::ExitCode;
 
 /// This allocator is faster than glibc's for the buffers of thousands of rooms, which all grow at
@@ -20,6 +21,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The package's version and the commit, such as `0.1.0+a3b3c74`.
 const BUILD: &str = env!("IRONFIELD_BUILD");
+
+const EXIT_ERROR: u8 = 2;
+/// The status of a node that has no place in its cluster. A supervisor should not start it again,
+/// or a twin would take the id as soon as the rightful process was restarted.
+const EXIT_OUSTED: u8 = 3;
 
 /// A replicated lockstep turn server.
 #[cfg_attr(feature = "bots", doc = "Try `ironfield dev` first.")]
@@ -49,7 +55,7 @@ enum Command {
 fn main() -> ExitCode {
     run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        ExitCode::from(2)
+        ExitCode::from(if error.is::<Ousted>() { EXIT_OUSTED } else { EXIT_ERROR })
     })
 }
 

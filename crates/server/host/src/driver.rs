@@ -65,6 +65,8 @@ pub struct Driver {
     membership: Membership,
     membership_generation: u64,
     members: Vec<Member>,
+    /// Whether the data directory and the membership have been told the cell's founding.
+    knows_founding: bool,
     /// The newest live connection from each peer. Only its end suggests that the peer has died; an
     /// older one may end at any time.
     heard_on: FxHashMap<NodeId, ConnectionId>,
@@ -91,6 +93,7 @@ impl Driver {
         let peer_connections = PeerConnections::new(poll.registry(), peer_connections)?;
         Ok(Driver {
             core,
+            knows_founding: membership.view().me().founding.is_some(),
             timer: Timer::new(poll.registry(), TIMER)?,
             peer_connections,
             poll,
@@ -129,6 +132,7 @@ impl Driver {
             if let Some(unreadable) = self.core.halted() {
                 return self.membership.versions().halt(unreadable.clone());
             }
+            self.record_founding();
             while let Some(effect) = self.core.poll() {
                 self.perform(effect);
             }
@@ -172,6 +176,18 @@ impl Driver {
         if members != self.members {
             self.members.clone_from(&members);
             self.core.handle(now, Input::Roster(members));
+        }
+    }
+
+    /// This comes before the core's effects, so that a directory names its cell before it holds
+    /// any of that cell's data.
+    fn record_founding(&mut self) {
+        if !self.knows_founding
+            && let Some(founding) = self.core.founding()
+        {
+            self.knows_founding = true;
+            self.membership.set_founding(founding);
+            self.order(Order::Own(self.membership.view().me().identity()));
         }
     }
 

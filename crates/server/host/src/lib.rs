@@ -38,7 +38,8 @@ use std::time::Duration;
 
 /// What [`start`] needs to run a host.
 pub struct Config {
-    /// The core's settings. Their seed is replaced by a random one.
+    /// The core's settings. Their seed is replaced by a random one, and their founding by the
+    /// membership's.
     pub replica: ironfield_core_host::Config,
     pub data: PathBuf,
     /// Where peers and edges connect.
@@ -90,8 +91,9 @@ pub fn start(
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
 ) -> Result<Handle, StartError> {
     let Config { mut replica, data, listener, membership, keys, faults, tuning } = config;
-    let dir =
-        Arc::new(DataDir::open_speaking(&data, replica.id, disk(&faults), replica.format_max)?);
+    let me = membership.view().me().identity();
+    replica.founding = me.founding;
+    let dir = Arc::new(DataDir::open_speaking(&data, me, disk(&faults), replica.format_max)?);
     let (mut restored, wal) = restore(&dir)?;
     replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let (marker_file, marker) = open_marker(&data, &replica, &faults).unzip();

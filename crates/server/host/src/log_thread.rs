@@ -6,6 +6,7 @@
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crate::marker::MarkerFile;
 use ironfield_core_host::BatchNumber;
+use ironfield_protocol::Identity;
 use ironfield_protocol::format::Format;
 use ironfield_server_storage::DataDir;
 use ironfield_server_storage::wal::Wal;
@@ -26,6 +27,8 @@ pub enum Order {
     },
     /// Mark the data directory as needing this format, before any later batch is written.
     Adopt(Format),
+    /// Record the directory's owner anew, before any later batch is written.
+    Own(Identity),
     Trim {
         before: BatchNumber,
     },
@@ -36,6 +39,7 @@ struct LogThread {
     marker: Option<MarkerFile>,
     dir: Arc<DataDir>,
     unsaved_format: Option<Format>,
+    unsaved_owner: Option<Identity>,
     /// What to add to the core's batch numbers to get the log's. The core counts from 1 at every
     /// start, while the log goes on counting.
     offset: u64,
@@ -69,6 +73,7 @@ pub fn spawn(
         marker,
         dir,
         unsaved_format: None,
+        unsaved_owner: None,
         orders,
         unsaved: Vec::new(),
         summary: Vec::new(),
@@ -113,6 +118,7 @@ impl LogThread {
     fn take(&mut self, order: Order) {
         match order {
             Order::Adopt(format) => self.unsaved_format = Some(format),
+            Order::Own(owner) => self.unsaved_owner = Some(owner),
             Order::Append { bytes, summary } => {
                 self.unsaved.push(bytes);
                 self.summary.extend(summary);
@@ -125,6 +131,10 @@ impl LogThread {
         if let Some(format) = self.unsaved_format {
             self.dir.save_format(format)?;
             self.unsaved_format = None;
+        }
+        if let Some(owner) = self.unsaved_owner {
+            self.dir.save_owner(owner)?;
+            self.unsaved_owner = None;
         }
         if self.unsaved.is_empty() {
             return Ok(());

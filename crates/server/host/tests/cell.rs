@@ -2,9 +2,10 @@
 
 use ironfield_core_host::{Call, Health, Reply};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
-use ironfield_protocol::{CellId, MatchSpec, NodeId, NodeInfo};
+use ironfield_protocol::{CellId, Identity, MatchSpec, NodeId, NodeInfo};
 use ironfield_server_host::{ArchiveJob, Config, Handle, Tuning};
-use ironfield_server_membership::Membership;
+use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
+use ironfield_server_membership::{Load, Membership, Status};
 use ironfield_server_net::Faults;
 use ironfield_server_storage::Blob;
 use std::path::Path;
@@ -40,6 +41,25 @@ fn start(root: &Path, id: u32, knows: &[&Running]) -> Running {
     let (archiver, archive) = mpsc::channel();
     let handle = ironfield_server_host::start(config, move |job| drop(archiver.send(job))).unwrap();
     Running { handle, seed, membership, archive }
+}
+
+/// These hosts have no API, so a restarted one finds that its predecessor does not answer.
+struct NoApi;
+
+impl LocalNode for NoApi {
+    type Error = &'static str;
+
+    fn status(&self) -> Status {
+        Status::default()
+    }
+
+    fn load(&self) -> Load {
+        Load::default()
+    }
+
+    async fn send(&self, _: &str, _: Identity, _: &Gossip) -> Result<GossipReply, Self::Error> {
+        Err("there is no API")
+    }
 }
 
 fn block_on<T>(future: impl Future<Output = T>) -> T {
@@ -95,7 +115,10 @@ fn a_later_host_is_learnt_from_its_hello_and_remembered_over_a_restart() {
     // It comes back at another address, so only its own memory can bring the two together.
     drop(first);
     let first = start(root.path(), 1, &[]);
-    until(|| first.membership.view().connected().into_iter().find(|it| it.id == later.seed.id));
+    let membership = first.membership.clone();
+    std::thread::spawn(move || block_on(membership.keep_holding_id(&NoApi)));
+    let connected = || first.membership.view().connected();
+    until(|| connected().into_iter().find(|it| it.info.id == later.seed.id));
 }
 
 #[test]

@@ -1,11 +1,9 @@
 //! The copy of the view on disk. With it a node can restart while etcd is down, and still knows
 //! the members that joined after its flags were written.
 
-use crate::{Contacts, Entry, Membership, View};
+use crate::{CellRecord, Entry, Membership, View};
 use ironfield_protocol::format::Stamped;
-use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -18,12 +16,12 @@ const FILE: &str = "registry";
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The part of a [`View`] that outlives the process.
+/// The part of a [`View`] that outlives the process. The node's own entry is not part of it,
+/// because only the cell can say who holds an id now.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct Saved {
-    me: Entry,
-    others: BTreeMap<NodeId, Entry>,
-    cells: BTreeMap<CellId, Contacts>,
+    others: Vec<Entry>,
+    cells: Vec<CellRecord>,
 }
 
 impl Membership {
@@ -32,15 +30,14 @@ impl Membership {
     pub fn restore(&self, data: &Path) {
         let path = data.join(FILE);
         let Ok(file) = fs::read(&path) else { return };
-        let Some(Saved { me, others, cells }) = decode(&file) else {
+        let Some(Saved { others, cells }) = decode(&file) else {
             tracing::warn!(path = %path.display(), "ignoring an unreadable copy of the membership");
             return;
         };
         self.update(|view| {
             // A node that only a flag ever named is forgotten when that flag is taken away.
-            view.merge_all(others.into_values().chain([me]).filter(Entry::is_described));
-            view.contacts = cells;
-            true
+            view.merge_all(others.into_iter().filter(Entry::is_described))
+                | view.adopt_records(cells)
         });
     }
 
@@ -70,9 +67,8 @@ impl Membership {
 
 impl Saved {
     fn of(view: &View) -> Saved {
-        let others = view.entries().filter(|&entry| entry != view.me());
-        let others = others.map(|entry| (entry.info.id, entry.clone())).collect();
-        Saved { me: view.me().clone(), others, cells: view.contacts.clone() }
+        let others = view.entries().filter(|&entry| entry != view.me()).cloned().collect();
+        Saved { others, cells: view.records.values().cloned().collect() }
     }
 }
 
@@ -100,11 +96,10 @@ fn save(path: &Path, contents: &str) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ironfield_protocol::NodeInfo;
 
     #[test]
     fn a_copy_reads_back_unless_any_byte_has_changed() {
-        let saved = Saved::of(&View::new(NodeInfo::default()));
+        let saved = Saved { others: vec![Entry::default()], cells: Vec::new() };
         let file = encode(&saved).into_bytes();
         assert_eq!(decode(&file), Some(saved));
         for at in 0..file.len() {

@@ -38,6 +38,7 @@ struct ResponseBody {
     kvs: Vec<Pair>,
     events: Vec<Event>,
     canceled: bool,
+    succeeded: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -90,10 +91,23 @@ impl Etcd {
         self.post("kv/put", body).await.map(drop)
     }
 
-    pub(crate) async fn has(&self, key: &str) -> Result<bool> {
-        let response = self.post("kv/range", json!({ "key": BASE64.encode(key) })).await?;
+    /// Writes `value` if the key holds `expected`, and returns whether it did.
+    pub(crate) async fn compare_and_put(
+        &self,
+        key: &str,
+        expected: Option<&[u8]>,
+        value: &[u8],
+    ) -> Result<bool> {
+        let key = BASE64.encode(key);
+        let compare = match expected {
+            Some(old) => json!({ "key": key, "target": "VALUE", "value": BASE64.encode(old) }),
+            None => json!({ "key": key, "target": "VERSION", "version": "0" }),
+        };
+        let put = json!({ "request_put": { "key": key, "value": BASE64.encode(value) } });
+        let response =
+            self.post("kv/txn", json!({ "compare": [compare], "success": [put] })).await?;
         let body: ResponseBody = tokio::time::timeout(REQUEST_TIMEOUT, response.json()).await??;
-        Ok(!body.kvs.is_empty())
+        Ok(body.succeeded)
     }
 
     /// Returns everything under `prefix`, and a watch that starts at the next revision.

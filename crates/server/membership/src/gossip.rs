@@ -1,16 +1,16 @@
 //! The gossip that the nodes of one cell exchange over their APIs.
 //!
-//! A gossip message carries the sender's own entry, its [`Status`], its [`Load`] and a digest of
+//! A gossip message carries the sender's [`Status`], its [`Load`] and a digest of
 //! its view. If the receiver's digest differs, the reply carries all of the receiver's entries.
 //! Every node does this with every host, so the views of a cell converge soon after any change.
 
-use crate::{Contacts, Entry, Load, Membership, Status};
+use crate::{CellRecord, Entry, Load, Membership, Status};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, NodeId, NodeInfo};
+use ironfield_protocol::{Identity, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
@@ -34,17 +34,19 @@ pub trait LocalNode: Sync {
     /// What this node carries at present.
     fn load(&self) -> Load;
 
-    /// Has the node at `url` call [`Membership::on_gossip`], and returns the reply.
+    /// Has the node at `url` call [`Membership::on_gossip`], and returns the reply. Like any call,
+    /// it fails unless that node is `meant` and the two admit each other.
     fn send(
         &self,
         url: &str,
+        meant: Identity,
         gossip: &Gossip,
     ) -> impl Future<Output = Result<GossipReply, Self::Error>> + Send;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Gossip {
-    from: Entry,
+    from: NodeInfo,
     digest: [u8; 32],
     status: Status,
     /// The sender has not yet read the registry, and asks for the list of cells.
@@ -69,7 +71,7 @@ pub struct GossipReply {
     status: Status,
     /// This is empty if the two views agree.
     entries: Vec<Entry>,
-    cells: BTreeMap<CellId, Contacts>,
+    cells: Vec<CellRecord>,
     load: Option<Load>,
 }
 
@@ -108,23 +110,19 @@ impl Membership {
         }
     }
 
-    /// Answers a peer's gossip message, or returns `None` if the sender belongs to another cell.
-    pub fn on_gossip(&self, node: &impl LocalNode, gossip: Gossip) -> Option<GossipReply> {
-        if gossip.from.info.cell != self.me().cell {
-            return None;
-        }
-        self.liveness().on_gossip(&gossip.from.info, gossip.status, gossip.load);
-        self.update(|view| view.merge(gossip.from));
+    /// Answers a peer's gossip message. Admitting the caller has already merged its own entry.
+    pub fn on_gossip(&self, node: &impl LocalNode, gossip: Gossip) -> GossipReply {
+        self.liveness().on_gossip(&gossip.from, gossip.status, gossip.load);
         let view = self.view();
         let agrees = view.digest() == gossip.digest;
-        Some(GossipReply {
+        GossipReply {
             id: self.me().id,
             format_in_use: self.versions().in_use(),
             status: node.status(),
             load: Some(node.load()),
             entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
-            cells: if gossip.wants_cells { view.contacts.clone() } else { BTreeMap::new() },
-        })
+            cells: view.records.values().filter(|_| gossip.wants_cells).cloned().collect(),
+        }
     }
 
     /// Makes the node at `url` a member, if it belongs to this cell, and tells it of this node.
@@ -133,8 +131,8 @@ impl Membership {
         node: &N,
         url: &str,
     ) -> Result<Introduction, N::Error> {
-        let members = self.view().members();
-        let reply = node.send(url, &self.gossip(node)).await?;
+        let (members, own_cell) = (self.view().members(), self.view().me().identity().any_node());
+        let reply = node.send(url, own_cell, &self.gossip(node)).await?;
         if reply.entries.is_empty() && members.iter().any(|member| member.id == reply.id) {
             return Ok(Introduction::AlreadyKnown(reply.id));
         }
@@ -142,9 +140,9 @@ impl Membership {
         Ok(Introduction::Made)
     }
 
-    fn gossip(&self, node: &impl LocalNode) -> Gossip {
+    pub(crate) fn gossip(&self, node: &impl LocalNode) -> Gossip {
         let view = self.view();
-        let (from, wants_cells) = (view.me().clone(), !view.knows_cells());
+        let (from, wants_cells) = (self.me().clone(), !view.knows_cells());
         let (status, load) = (node.status(), Some(node.load()));
         Gossip { from, digest: view.digest(), status, wants_cells, load }
     }
@@ -163,9 +161,7 @@ impl Membership {
         let sent_at = Instant::now();
         let said = match self.send_to(node, &peer, &gossip).await {
             Ok(reply) => {
-                self.update(|view| {
-                    view.merge_all(reply.entries) | view.adopt_contacts(reply.cells)
-                });
+                self.update(|view| view.merge_all(reply.entries) | view.adopt_records(reply.cells));
                 self.versions().advance_to(reply.format_in_use);
                 Some((reply.status, reply.load))
             }
@@ -193,9 +189,8 @@ impl Membership {
         urls.extend(view.configured_api(peer.id).filter(|&url| peer.api.as_deref() != Some(url)));
         let mut failure = "it has no API".to_owned();
         for url in urls {
-            match node.send(url, gossip).await {
-                Ok(reply) if reply.id == peer.id => return Ok(reply),
-                Ok(reply) => failure = format!("node {} answered in its place", reply.id),
+            match node.send(url, view.identity_of(peer.cell, Some(peer.id)), gossip).await {
+                Ok(reply) => return Ok(reply),
                 Err(error) => failure = error.to_string(),
             }
         }

@@ -8,33 +8,46 @@
 //! |---|---|
 //! | The `--peer` flags | Where to find the first members |
 //! | [Gossip](gossip) between the nodes of a cell | Every member, and who takes clients |
-//! | The hellos on peer connections | A new member, as soon as it connects |
+//! | The entries that head connections and calls | A new member, as soon as it is admitted |
 //! | The [`Registry`] in etcd | The cell's members, and the other cells |
 //! | The node's own copy on disk | What it knew before it restarted |
+//!
+//! Every source names its cluster and cell, and the process that it speaks of, and what does not
+//! fit is kept out. The module `admission` checks that, and `tenure` sees to it that an id has one
+//! process.
 //!
 //! A view says who belongs, not who is alive: a dead host stays a member until an operator removes
 //! it. The host's core is told the list of hosts, and works out for itself which of them are alive.
 //! No turn, failover or reconnect ever waits for this crate.
 
+mod admission;
 mod cache;
+mod cells;
+mod entry;
 mod etcd;
 pub mod gossip;
 mod liveness;
 mod load;
 mod other_cells;
 mod registry;
+mod tenure;
 mod versions;
 mod view;
 
+pub use admission::Rejection;
+pub use cells::CellRecord;
+pub use entry::{Entry, RunId};
 pub use etcd::Etcd;
 pub use liveness::{Liveness, Member, Status};
 pub use load::{GroupLoad, Load, NodeLimits, NodeLoad};
 pub use registry::Registry;
+pub use tenure::Ousted;
 pub use versions::Versions;
-pub use view::{Contacts, Entry, View};
+pub use view::View;
 
-use ironfield_protocol::NodeInfo;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::{ClusterId, FoundingId, NodeId, NodeInfo};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tokio::sync::watch;
@@ -51,23 +64,36 @@ struct Shared {
     liveness: Liveness,
     lookups: other_cells::Lookups,
     versions: Versions,
+    clashes: Mutex<BTreeMap<NodeId, admission::Clash>>,
+    warnings: Mutex<tenure::Warnings>,
 }
 
 impl Membership {
-    /// Starts with a view that holds only this node, which speaks every format of this build.
+    /// For a test's node, which speaks every format of this build and is in the default cluster.
     pub fn new(me: NodeInfo) -> Membership {
-        Membership::speaking(me, Format::NEWEST)
+        Membership::of_process(me, ClusterId::default(), None, Format::NEWEST)
     }
 
-    /// Like [`Membership::new`], for a node that speaks formats up to `newest`.
-    pub fn speaking(me: NodeInfo, newest: Format) -> Membership {
+    /// Starts with a view that holds only this node, which speaks formats up to `newest`.
+    /// `founding` is the one that its data directory names.
+    pub fn of_process(
+        me: NodeInfo,
+        cluster: ClusterId,
+        founding: Option<FoundingId>,
+        newest: Format,
+    ) -> Membership {
+        let run = RunId(getrandom::u64().expect("the system gives random numbers"));
+        let (info, version) = (me.clone(), entry::NEWCOMER);
+        let entry = Entry { info, cluster, founding, run, version, ..Entry::default() };
         Membership(Arc::new(Shared {
-            view: watch::Sender::new(Arc::new(View::new(me.clone()))),
+            view: watch::Sender::new(Arc::new(View::new(entry))),
             me,
             generation: AtomicU64::new(1),
             liveness: Liveness::default(),
             lookups: other_cells::Lookups::default(),
             versions: Versions::new(newest),
+            clashes: Mutex::default(),
+            warnings: Mutex::default(),
         }))
     }
 

@@ -2,14 +2,16 @@
 //!
 //! ```text
 //! /ironfield/nodes/<cell>/<node>   an Entry, which only that cell watches
-//! /ironfield/cells/<cell>          the cell's Contacts, written once it has three hosts
+//! /ironfield/cells/<cell>          a CellRecord, written once the cell is founded
 //! ```
 //!
-//! There are no leases and no polling, so a cluster that does not change sends etcd nothing.
+//! etcd may come back empty or from an old backup, so a key that it lacks means nothing, and hosts
+//! write back the records that they know. There are no leases and no polling, so a cluster that
+//! does not change sends etcd nothing.
 
 use crate::etcd::{Change, Etcd};
 use crate::view::HOSTS_MIN;
-use crate::{Contacts, Entry, Membership, View};
+use crate::{CellRecord, Entry, Membership, Ousted, View};
 use anyhow::{Context, Result};
 use ironfield_protocol::format::Stamped;
 use ironfield_protocol::{CellId, NodeId};
@@ -26,7 +28,7 @@ const RETRY_MAX: Duration = Duration::from_secs(8);
 /// Hosts take turns to publish, in order of id, so that one write usually does for the whole cell.
 const PUBLISH_STAGGER: Duration = Duration::from_millis(400);
 
-/// The authority on which cells exist. Without etcd, that is the node's own view.
+/// This node's link to etcd, if it has one.
 pub struct Registry {
     membership: Membership,
     etcd: Option<Etcd>,
@@ -42,20 +44,18 @@ impl Registry {
         Registry { membership, etcd }
     }
 
-    /// Asks etcd whether `cell` exists, since the view may be out of date.
-    pub async fn lists_cell_now(&self, cell: CellId) -> Result<bool> {
-        match &self.etcd {
-            Some(etcd) => etcd.has(&format!("{CELLS}{cell}")).await,
-            None => Ok(self.membership.view().cells().contains(&cell)),
-        }
+    /// Whether there may be cells that this node has not heard of.
+    pub fn has_etcd(&self) -> bool {
+        self.etcd.is_some()
     }
 
-    /// Whether etcd says that `cell` is gone. If so it is dropped from the view too, since a node
-    /// that was down when the cell was retired has missed that change.
-    pub async fn confirm_retired(&self, cell: CellId) -> bool {
-        let is_retired = self.lists_cell_now(cell).await.is_ok_and(|is_listed| !is_listed);
-        self.membership.update(|view| is_retired && view.set_contacts(cell, None));
-        is_retired
+    /// Records in etcd that the cell of `record` is retired.
+    pub async fn retire(&self, record: CellRecord) -> Result<()> {
+        let etcd = self.etcd.as_ref().context("this node has no `--etcd`")?;
+        let record = CellRecord { retired: true, contacts: Vec::new(), ..record };
+        etcd.put(&format!("{CELLS}{}", record.identity.cell), &encode(&record)?).await?;
+        self.membership.update(|view| view.merge_record(record));
+        Ok(())
     }
 }
 
@@ -77,120 +77,179 @@ fn encode(value: &impl Serialize) -> serde_json::Result<Vec<u8>> {
     serde_json::to_vec(&Stamped::new(value))
 }
 
-/// An unreadable record is an error, and the node stops following etcd until it can be read. Taking
-/// it for deleted would move idempotency keys to other cells, and this node would overwrite it.
-fn decode<T: DeserializeOwned>(record: Option<Vec<u8>>) -> serde_json::Result<Option<T>> {
-    record.map(|json| serde_json::from_slice(&json).map(|it: Stamped<T>| it.value)).transpose()
+/// An unreadable record is an error, and the node stops following etcd until it can be read.
+/// Otherwise this node would overwrite it.
+fn decode<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(json).map(|it: Stamped<T>| it.value)
 }
 
-/// What etcd holds about this cell.
+/// What etcd holds: this cell's entries, and every cell's record.
 #[derive(Default)]
 struct Published {
     entries: BTreeMap<NodeId, Entry>,
-    contacts: Contacts,
+    cells: BTreeMap<CellId, Stored>,
+}
+
+struct Stored {
+    record: CellRecord,
+    json: Vec<u8>,
 }
 
 async fn follow(membership: &Membership, etcd: &Etcd, pause: &mut Duration) -> Result<Infallible> {
-    let cell = membership.me().cell;
-    let prefix = format!("/ironfield/nodes/{cell}/");
+    let prefix = format!("/ironfield/nodes/{}/", membership.me().cell);
     let (mut published, mut local) = (Published::default(), membership.subscribe());
     let (nodes, mut node_watch) = etcd.watch(&prefix).await?;
     let (cells, mut cell_watch) = etcd.watch(CELLS).await?;
-    published.take_nodes(membership, nodes)?;
     published.take_cells(membership, cells)?;
-    membership.update(|view| std::mem::take(&mut view.awaits_registry));
+    published.take_nodes(membership, nodes)?;
+    // A node may not start under a number that is taken. One that is running only reports it,
+    // since the record in etcd may be the mistake, and matches do not depend on etcd.
+    membership.update(|view| {
+        let is_first_read = std::mem::take(&mut view.awaits_registry);
+        if let Some(conflict) = published.conflict(view).filter(|_| is_first_read) {
+            view.oust(Ousted::NumberTaken(conflict));
+        }
+        is_first_read
+    });
     let mut publish_at = None;
     loop {
+        let conflict = published.conflict(&membership.view());
+        membership.update(|view| {
+            std::mem::replace(&mut view.registry_conflict, conflict.clone()) != conflict
+        });
         let view = local.borrow_and_update().clone();
-        for entry in published.missing(&view) {
+        let may_write = conflict.is_none() && view.ousted.is_none();
+        for entry in published.missing_entries(&view).into_iter().filter(|_| may_write) {
             etcd.put(&format!("{prefix}{}", entry.info.id), &encode(&entry)?).await?;
             published.entries.insert(entry.info.id, entry);
         }
         metrics::gauge!("ironfield_registry_up").set(1);
         *pause = RETRY_MIN;
-        let better = published.better_contacts(&view);
+        let due = published.missing_record(&view).zip(turn_to_publish(&view)).filter(|_| may_write);
         let now = tokio::time::Instant::now();
-        publish_at = better.as_ref().map(|(_, wait)| publish_at.unwrap_or(now + *wait));
+        publish_at = due.as_ref().map(|(_, wait)| publish_at.unwrap_or(now + *wait));
         tokio::select! {
-            changes = node_watch.next() => published.take_nodes(membership, changes?)?,
+            biased;
             changes = cell_watch.next() => published.take_cells(membership, changes?)?,
+            changes = node_watch.next() => published.take_nodes(membership, changes?)?,
             _ = local.changed() => {}
-            () = tokio::time::sleep_until(publish_at.unwrap_or(now)), if better.is_some() => {
-                published.contacts = better.map(|(contacts, _)| contacts).unwrap_or_default();
-                let value = encode(&published.contacts)?;
-                etcd.put(&format!("{CELLS}{cell}"), &value).await?;
+            () = tokio::time::sleep_until(publish_at.unwrap_or(now)), if due.is_some() => {
+                if let Some((record, _)) = due && !published.write(etcd, record).await? {
+                    publish_at = None;
+                }
             }
         }
     }
 }
 
+/// How long this node waits in case another host publishes first. A gateway never publishes.
+fn turn_to_publish(view: &View) -> Option<Duration> {
+    let me = &view.me().info;
+    let rank = view.hosts(me.cell).iter().position(|host| host.id == me.id)?;
+    Some(PUBLISH_STAGGER * (rank as u32 + 1))
+}
+
 impl Published {
     fn take_nodes(&mut self, membership: &Membership, changes: Vec<Change>) -> Result<()> {
+        // A node that has yet to learn its cell's founding goes by the published one.
+        let cell = self.cells.get(&membership.me().cell).map(|it| it.record.identity);
         for (name, value) in changes {
             let Ok(id) = name.parse() else { continue };
-            match decode::<Entry>(value)
-                .with_context(|| format!("cannot read the record of node {id}"))?
-            {
-                Some(entry) => {
-                    membership.update(|view| view.merge(entry.clone()));
-                    self.entries.insert(id, entry)
-                }
-                None => self.entries.remove(&id),
-            };
+            self.entries.remove(&id);
+            let Some(json) = value else { continue };
+            let entry: Entry =
+                decode(&json).with_context(|| format!("cannot read the record of node {id}"))?;
+            if cell.is_none_or(|cell| entry.identity().check(cell).is_ok()) {
+                membership.update(|view| view.merge(entry.clone()));
+                self.entries.insert(id, entry);
+            }
         }
         Ok(())
     }
 
     fn take_cells(&mut self, membership: &Membership, changes: Vec<Change>) -> Result<()> {
         for (name, value) in changes {
-            let Ok(cell) = name.parse::<CellId>() else { continue };
-            let contacts = decode::<Contacts>(value)
-                .with_context(|| format!("cannot read the record of cell {cell}"))?;
-            membership.update(|view| {
-                if cell == view.me().info.cell {
-                    self.contacts = contacts.clone().unwrap_or_default();
-                }
-                view.set_contacts(cell, contacts)
-            });
+            let Ok(cell) = name.parse() else { continue };
+            self.cells.remove(&cell);
+            let Some(json) = value else { continue };
+            let record: CellRecord =
+                decode(&json).with_context(|| format!("cannot read the record of cell {cell}"))?;
+            membership.update(|view| view.merge_record(record.clone()));
+            self.cells.insert(cell, Stored { record, json });
         }
         Ok(())
     }
 
-    /// The entries that this node should write: its own, and those of removed nodes.
-    fn missing(&self, view: &View) -> Vec<Entry> {
-        let ours = view.entries().filter(|entry| entry.removed || *entry == view.me());
-        ours.filter(|entry| self.entries.get(&entry.info.id) != Some(entry)).cloned().collect()
+    /// Says so if etcd gives this cell's number to another cell.
+    fn conflict(&self, view: &View) -> Option<String> {
+        let me = view.me().identity();
+        let mismatch = self.cells.get(&me.cell)?.record.identity.check(me).err()?;
+        Some(format!("the cell number {} is in use: etcd lists it for {mismatch}", me.cell))
     }
 
-    /// A new list of contacts to publish, and how long to wait in case another host does it first.
-    /// Every node of the cluster is sent each new list, so the old one is replaced only when fewer
-    /// than three of its hosts are still members.
-    fn better_contacts(&self, view: &View) -> Option<(Contacts, Duration)> {
-        let hosts = view.hosts(view.me().info.cell).into_iter();
-        let contacts: Contacts = hosts.filter_map(|host| host.api).collect();
-        let rank = contacts.iter().position(|url| Some(url) == view.me().info.api.as_ref())?;
-        let standing = self.contacts.iter().filter(|url| contacts.contains(url)).count();
-        (contacts.len() >= HOSTS_MIN && standing < HOSTS_MIN)
-            .then(|| (contacts, PUBLISH_STAGGER * (rank as u32 + 1)))
+    /// The entries that this node should write: its own, and those of removed nodes.
+    fn missing_entries(&self, view: &View) -> Vec<Entry> {
+        let ours = view.entries().filter(|entry| entry.removed || *entry == view.me());
+        let is_news = |entry: &&Entry| {
+            self.entries.get(&entry.info.id).is_none_or(|there| entry.outranks(there))
+        };
+        ours.filter(is_news).cloned().collect()
+    }
+
+    /// A record that this node should write: a cell or a retirement that etcd has forgotten, or
+    /// this cell's own. Every node of the cluster is sent each new record, so contacts are replaced
+    /// only when fewer than three of them are still members.
+    fn missing_record(&self, view: &View) -> Option<CellRecord> {
+        let there = |record: &CellRecord| Some(&self.cells.get(&record.identity.cell)?.record);
+        let own = view.own_record().filter(|own| {
+            let standing = |it: &CellRecord| {
+                it.contacts.iter().filter(|url| own.contacts.contains(url)).count()
+            };
+            there(own).is_none_or(|there| standing(there) < HOSTS_MIN)
+        });
+        let forgotten = view
+            .records
+            .values()
+            .filter(|known| there(known).is_none_or(|there| known.retired && !there.retired));
+        // The choice is random so that the hosts of many cells share the work.
+        own.or_else(|| fastrand::choice(Vec::from_iter(forgotten)).cloned())
+    }
+
+    /// Writes `record` unless etcd's has changed meanwhile, and returns whether it did. So of two
+    /// cells with one number only one is ever published, and no retirement is overwritten.
+    async fn write(&mut self, etcd: &Etcd, record: CellRecord) -> Result<bool> {
+        let (cell, json) = (record.identity.cell, encode(&record)?);
+        let expected = self.cells.get(&cell).map(|stored| &stored.json[..]);
+        let is_written = etcd.compare_and_put(&format!("{CELLS}{cell}"), expected, &json).await?;
+        if is_written {
+            self.cells.insert(cell, Stored { record, json });
+        }
+        Ok(is_written)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ironfield_protocol::NodeInfo;
+    use ironfield_protocol::{FoundingId, Identity, NodeInfo};
 
     #[test]
-    fn a_record_that_cannot_be_read_is_not_taken_for_deleted() {
+    fn a_known_cell_outlasts_a_deleted_an_unreadable_and_a_strangers_record() {
         let membership = Membership::new(NodeInfo::default());
-        let take = |json: &str| {
-            Published::default().take_cells(&membership, vec![("7".into(), Some(json.into()))])
+        let take = |json: Option<Vec<u8>>| {
+            Published::default().take_cells(&membership, vec![("7".into(), json)])
         };
-        take(r#"{"format": 1, "value": ["https://a"]}"#).unwrap();
-        for unreadable in [r#"{"format": 200, "value": ["https://b"]}"#, r#"["https://b"]"#] {
-            assert!(take(unreadable).is_err());
-            let contacts = membership.view().contacts(CellId(7)).cloned();
-            assert_eq!(contacts, Some(vec!["https://a".into()]));
+        let record = |founding| {
+            let founding = Some(FoundingId([founding; 6]));
+            let identity = Identity { cell: CellId(7), founding, ..Identity::default() };
+            CellRecord { identity, contacts: vec!["https://a".into()], retired: false }
+        };
+        for json in [encode(&record(1)).ok(), None, encode(&record(2)).ok()] {
+            take(json).unwrap();
         }
+        for unreadable in [r#"{"format": 200, "value": ["https://b"]}"#, r#"["https://b"]"#] {
+            assert!(take(Some(unreadable.into())).is_err());
+        }
+        assert_eq!(membership.view().record(CellId(7)), Some(&record(1)));
     }
 }

@@ -1,7 +1,7 @@
 //! Real peer connections on loopback, all polled from the test's own thread.
 
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, NodeId, NodeInfo, frame};
+use ironfield_protocol::{CellId, Identity, NodeId, NodeInfo, frame};
 use ironfield_server_membership::Membership;
 use ironfield_server_net::keys::{self, Kind, RotationStep};
 use ironfield_server_net::*;
@@ -135,7 +135,8 @@ fn a_connection_speaks_the_newest_version_that_both_ends_know() {
     for (theirs, agreed) in [(1u8, Format::FIRST), (200, Format::NEWEST)] {
         let mut nodes = [host(1, None)];
         let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
-        frame::put(&mut hello, &(3u8, (1u8, theirs), Purpose::Edge, me));
+        let (from, to) = (Membership::new(me).view().me().clone(), Identity::default());
+        frame::put(&mut hello, &(3u8, (1u8, theirs), Purpose::Edge, from, to));
         let address = nodes[0].membership.me().peer_address.clone().unwrap();
         let mut caller = std::net::TcpStream::connect(address).unwrap();
         caller.write_all(&hello).unwrap();

@@ -3,9 +3,9 @@
 
 use crate::segment::Segments;
 use crate::wal::Recovery;
-use crate::{Disk, format_file};
-use ironfield_protocol::NodeId;
+use crate::{Disk, format_file, owner};
 use ironfield_protocol::format::{Format, Unreadable};
+use ironfield_protocol::{Identity, Mismatch, NodeId};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -15,8 +15,8 @@ use std::path::{Path, PathBuf};
 pub enum OpenError {
     #[error("the data directory {0} is in use by another process")]
     InUse(PathBuf),
-    #[error("the data directory {dir} belongs to host {owner}, not to host {opener}")]
-    OtherHost { dir: PathBuf, owner: NodeId, opener: NodeId },
+    #[error("the data directory {0} belongs to {1}")]
+    OtherOwner(PathBuf, Mismatch),
     #[error(transparent)]
     Unreadable(#[from] Unreadable),
     #[error("cannot use the data directory {0}: {1}")]
@@ -33,15 +33,17 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    /// Opens and locks the directory for `host`, creating it if it is not there.
+    /// Opens a test's directory, for a host of the default cluster and cell.
     pub fn open(root: &Path, host: NodeId, disk: Disk) -> Result<DataDir, OpenError> {
+        let host = Identity { node: Some(host), ..Identity::default() };
         DataDir::open_speaking(root, host, disk, Format::NEWEST)
     }
 
-    /// Like [`open`](Self::open), for a host that speaks only the formats up to `newest`.
+    /// Opens and locks the directory for `host`, which speaks the formats up to `newest`. It
+    /// creates the directory if it is not there.
     pub fn open_speaking(
         root: &Path,
-        host: NodeId,
+        host: Identity,
         disk: Disk,
         newest: Format,
     ) -> Result<DataDir, OpenError> {
@@ -53,10 +55,7 @@ impl DataDir {
             TryLockError::WouldBlock => OpenError::InUse(root.to_owned()),
             TryLockError::Error(error) => failed(error),
         })?;
-        let owner = owner(root).map_err(failed)?;
-        if let Some(owner) = owner.filter(|&owner| owner != host) {
-            return Err(OpenError::OtherHost { dir: root.to_owned(), owner, opener: host });
-        }
+        let owner = owner::check_owner(root, host)?;
         for dir in [&root.join("wal"), &root.join("segments"), root] {
             disk.prepare_dir(dir).map_err(failed)?;
         }
@@ -68,7 +67,7 @@ impl DataDir {
             dir.save_format(Format::FIRST).map_err(failed)?;
         }
         if owner.is_none() {
-            dir.save("identity", identity(host).as_bytes()).map_err(failed)?;
+            dir.save_owner(host).map_err(failed)?;
         }
         Ok(dir)
     }
@@ -82,6 +81,11 @@ impl DataDir {
     /// Marks the directory, so that only a build that speaks `format` may open it from now on.
     pub fn save_format(&self, format: Format) -> io::Result<()> {
         self.save(format_file::NAME, format_file::encode(format).as_bytes())
+    }
+
+    /// Records whose the directory is. A host does so again when it learns its cell's founding.
+    pub fn save_owner(&self, host: Identity) -> io::Result<()> {
+        self.save(owner::NAME, owner::encode(host).as_bytes())
     }
 
     /// Starts to read the log, which must be read to its end before it can be written.
@@ -109,18 +113,4 @@ pub(crate) fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
-}
-
-/// The content of the `identity` file. Its checksum keeps one flipped bit from locking a host out
-/// of its own directory.
-fn identity(host: NodeId) -> String {
-    format!("host {host} {:08x}\n", crc32fast::hash(&host.0.to_le_bytes()))
-}
-
-/// The host that owns the directory, or `None` if the directory is new or its identity is damaged.
-fn owner(root: &Path) -> io::Result<Option<NodeId>> {
-    let bytes = read_if_there(&root.join("identity"))?.unwrap_or_default();
-    let text = String::from_utf8_lossy(&bytes);
-    let host = text.split(' ').nth(1).and_then(|word| word.parse().ok());
-    Ok(host.filter(|&host| identity(host) == text))
 }

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! DATA/lock        held while a host runs
-//! DATA/identity    the id of the host that owns the directory
+//! DATA/identity    the cluster, cell and host that the directory belongs to
 //! DATA/wal/        the write-ahead log, shared by all groups
 //! DATA/segments/   compacted turns, one file for each group and compaction
 //! ```
@@ -14,6 +14,7 @@ mod blob;
 mod data_dir;
 mod disk;
 mod format_file;
+mod owner;
 pub mod segment;
 pub mod wal;
 
@@ -21,3 +22,4 @@ pub use blob::{Blob, BlobReader, BlobWriter};
 pub use data_dir::{DataDir, OpenError};
 pub use disk::{Disk, Switches};
 pub use format_file::check_format;
+pub use owner::check_owner;

@@ -1,6 +1,6 @@
 //! The log gives back what was saved, or says which batches it has lost.
 
-use ironfield_protocol::{NodeId, frame};
+use ironfield_protocol::{Mismatch, NodeId, frame};
 use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use std::fs;
@@ -297,7 +297,7 @@ fn a_directory_serves_one_process_and_one_host() {
     let first = open(1).unwrap();
     assert!(matches!(open(1), Err(OpenError::InUse(_))));
     drop(first);
-    assert!(matches!(open(2), Err(OpenError::OtherHost { owner: NodeId(1), .. })));
+    assert!(matches!(open(2), Err(OpenError::OtherOwner(_, Mismatch::Node { .. }))));
     flip(&root.path().join("identity"), "host ".len());
     open(1).expect("a damaged identity is no reason to stay down");
 }

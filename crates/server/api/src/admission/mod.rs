@@ -74,10 +74,10 @@ impl Rpc for Reserve {
         if let Some(coordinator) = nodes.iter().find(is_serving_host)
             && coordinator.info.id != node.info.id
             && !self.is_forwarded
-            && let Some(url) = &coordinator.info.api
+            && let Ok(target) = node.target(&coordinator.info)
         {
             let forwarded = Reserve { is_forwarded: true, ..self };
-            let call = node.call_at(url, &forwarded);
+            let call = node.call_at(&target, &forwarded);
             match tokio::time::timeout(COORDINATOR_TIMEOUT, call).await {
                 Ok(Err(error)) if error.code() != ProblemCode::Overloaded => {}
                 Ok(decision) => return decision,

@@ -29,9 +29,7 @@ impl Cell for Node {
         host: NodeId,
         probe: ironfield_server_archive::Probe,
     ) -> anyhow::Result<ProbeAnswer> {
-        let (id, answer) = self.call(&self.keeper(host)?, &Probe(probe)).await?;
-        anyhow::ensure!(id == host, "host {id} has taken over the address of host {host}");
-        Ok(answer)
+        Ok(self.call(&self.keeper(host)?, &Probe(probe)).await?)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
@@ -69,10 +67,10 @@ pub struct Probe(ironfield_server_archive::Probe);
 
 impl Rpc for Probe {
     const NAME: &str = "archive-probe";
-    type Response = (NodeId, ProbeAnswer);
+    type Response = ProbeAnswer;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
-        Ok((node.info.id, node.host()?.archive.answer_probe(self.0)))
+        Ok(node.host()?.archive.answer_probe(self.0))
     }
 }
 

@@ -30,6 +30,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// Each check returns its problems as sentences for an operator. They are shown in this order.
 const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
+    nodes::nobody_clashes,
     nodes::all_are_ready,
     nodes::hosts_hear_each_other,
     groups::cell_is_founded,
@@ -51,8 +52,7 @@ impl Evidence {
     pub async fn gather(node: &Node) -> Evidence {
         let report = |info: NodeInfo| async move {
             match tokio::time::timeout(REPORT_TIMEOUT, node.call(&info, &GetReport)).await {
-                // Another node may have taken over the address of one that is down.
-                Ok(Ok(report)) if report.status.info.id == info.id => report,
+                Ok(Ok(report)) => report,
                 _ => NodeReport::unanswered(info),
             }
         };

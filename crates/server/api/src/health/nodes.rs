@@ -6,6 +6,11 @@ use ironfield_protocol::NodeId;
 use ironfield_protocol::api::NodeState;
 use std::collections::BTreeSet;
 
+pub fn nobody_clashes(evidence: &Evidence) -> Vec<String> {
+    let clashes: BTreeSet<_> = evidence.reports.iter().flat_map(|it| &it.clashes).collect();
+    clashes.into_iter().map(|clash| format!("Identities clash: {clash}.")).collect()
+}
+
 pub fn all_are_ready(evidence: &Evidence) -> Vec<String> {
     let members: BTreeSet<_> = evidence.reports.iter().map(|it| it.status.info.id).collect();
     let known_to_cores: BTreeSet<_> =

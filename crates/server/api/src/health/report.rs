@@ -17,6 +17,8 @@ pub struct NodeReport {
     pub segments_verified: bool,
     /// Why `status.repairing_archive` is set, as the end of a sentence about the host.
     pub archive_problem: Option<String>,
+    /// The claims on this cell's ids, or on its number, that the node is rejecting.
+    pub clashes: Vec<String>,
 }
 
 impl NodeReport {
@@ -73,6 +75,7 @@ impl Rpc for GetReport {
             cpu_ms: usage.cpu.as_millis() as u64,
             rss_bytes: usage.rss_bytes,
         };
-        Ok(NodeReport { status, core: overview, segments_verified, archive_problem })
+        let clashes = node.membership.clashes();
+        Ok(NodeReport { status, core: overview, segments_verified, clashes, archive_problem })
     }
 }

@@ -47,6 +47,7 @@ fn sound_cell() -> Evidence {
             }),
             segments_verified: true,
             archive_problem: None,
+            clashes: Vec::new(),
         }
     };
     Evidence { reports: HOSTS.map(report).into() }

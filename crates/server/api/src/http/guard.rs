@@ -82,7 +82,7 @@ pub async fn require_api_key(
     Ok(next.run(request).await)
 }
 
-/// Lets through only the requests of other nodes.
+/// Lets through only the requests of other nodes that are meant for this one.
 pub async fn require_peer_key(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
@@ -92,7 +92,7 @@ pub async fn require_peer_key(
     authenticate(&request, |key| node.keys.accepts_peer_key(key).then_some(()))?;
     caller.note_peer();
     caller.until_connected(&node.faults).await;
-    Ok(next.run(request).await)
+    crate::envelope::receive(&node, request, next).await
 }
 
 /// Refuses a request if too many are in progress, and records the metrics of requests.

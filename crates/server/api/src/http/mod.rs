@@ -99,7 +99,10 @@ fn transfer<T: Transfer>() -> Route {
 }
 
 fn internal() -> Router<Arc<Node>> {
-    rpcs().into_iter().map(|route| route.router).fold(Router::new(), Router::merge)
+    // A call that this build does not know must be answered in its name too.
+    let unknown =
+        Router::new().route(&format!("{}{{name}}", rpc::PATH), post(StatusCode::NOT_FOUND));
+    rpcs().into_iter().map(|route| route.router).fold(unknown, Router::merge)
 }
 
 fn rpcs() -> Vec<Route> {

@@ -61,6 +61,7 @@ pub fn routes() -> ScopedRoutes {
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
         .add(Operator, "/v1/cluster/init", post(init))
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
+        .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
         .add(Operator, "/v1/nodes/{id}/drain", post(on_node(AdminCommand::Drain)))
@@ -79,6 +80,14 @@ async fn accept_damage(
     Query(cell): Query<InCell>,
 ) -> Result<impl IntoResponse> {
     node.call_cell(cell.or_own(&node), &AdminCommand::AcceptDamage(group)).await.map(Reply)
+}
+
+async fn retire_cell(
+    State(node): Shared,
+    Id(retired): Id<CellId>,
+    Query(cell): Query<InCell>,
+) -> Result<impl IntoResponse> {
+    node.call_cell(cell.or_own(&node), &AdminCommand::RetireCell(retired)).await.map(Reply)
 }
 
 async fn slot_of(limit: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
@@ -126,7 +135,7 @@ async fn list(State(node): Shared, Query(query): Query<MatchQuery>) -> Result<Re
 }
 
 async fn inspect(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {
-    node.call_cell(id.cell(), &Inspect(id)).await.map(Reply)
+    node.call_cell(node.cell_to_read(id), &Inspect(id)).await.map(Reply)
 }
 
 async fn end(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {

@@ -8,7 +8,7 @@ pub use args::{HostArgs, NodeArgs};
 
 use anyhow::{Context, Result};
 use args::{LogFormat, ReplicaArgs};
-use ironfield_protocol::format::Unreadable;
+use ironfield_protocol::Identity;
 use ironfield_server_api::telemetry::Metrics;
 use ironfield_server_api::{AUDIT_TARGET, HostConfig};
 use ironfield_server_archive::{Archive, Location, Store};
@@ -95,7 +95,11 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         Some(path) => Faults::listen(path).context("cannot open the fault socket")?,
         _ => Faults::none(),
     };
-    let membership = Membership::speaking(me, args.format_max());
+    let cluster = keys.cluster().context("cannot read the cluster's id")?;
+    let opener = Identity { cluster, cell: me.cell, founding: None, node: Some(me.id) };
+    let owner = args.data.as_ref().map(|data| ironfield_server_storage::check_owner(data, opener));
+    let founding = owner.transpose()?.flatten().and_then(|owner| owner.founding);
+    let membership = Membership::of_process(me, cluster, founding, args.format_max());
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         membership.restore(data);
@@ -130,13 +134,13 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     };
     let node = ironfield_server_api::start(config)?;
     lower_priority();
-    tracing::info!(id = %args.id, cell = %args.cell, api = %args.api, tls, %format_in_use, "started");
+    tracing::info!(id = %args.id, cell = %args.cell, %cluster, api = %args.api, tls, %format_in_use, "started");
 
     let mut stop =
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
     tokio::select! {
         () = stop() => {}
-        unreadable = halt => return Err(unreadable.into()),
+        why = halt => return Err(why),
     }
     tracing::info!("draining; signal again to stop at once");
     tokio::select! {
@@ -154,13 +158,16 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     Ok(())
 }
 
-/// Waits until some thread of this process has met something that it cannot read.
-async fn halted(membership: Membership) -> Unreadable {
+/// Waits until this process has met something that it cannot read, or has lost its place.
+async fn halted(membership: Membership) -> anyhow::Error {
     loop {
-        match membership.versions().halted() {
-            Some(unreadable) => return unreadable.clone(),
-            None => tokio::time::sleep(HALT_CHECK_EVERY).await,
+        if let Some(unreadable) = membership.versions().halted() {
+            return unreadable.clone().into();
         }
+        if let Some(ousted) = membership.ousted() {
+            return ousted.into();
+        }
+        tokio::time::sleep(HALT_CHECK_EVERY).await;
     }
 }
 

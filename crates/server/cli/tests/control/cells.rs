@@ -1,7 +1,7 @@
 use crate::lab::{Lab, tool, until};
 use crate::player::play;
 use ironfield_loadtest::cluster::ChildGuard;
-use ironfield_protocol::api::{Cluster, MatchPage, Passes};
+use ironfield_protocol::api::{Cluster, MatchPage, Passes, ProblemCode};
 use ironfield_protocol::{CellId, MatchId, NodeId};
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -24,9 +24,10 @@ fn await_cells(lab: &Lab, node: u32, count: usize) {
     });
 }
 
-/// Node `n` is in cell `n / 10`.
+/// Node `n` is in cell `n / 10`. All hosts share one archive.
 fn join(lab: &mut Lab, id: u32, role: &str, etcd: SocketAddr) {
-    lab.plan(id, role, &format!("--etcd http://{etcd} --cell {}", id / 10));
+    let shared = if role == "host" { "--archive archive --linger-s 0.2" } else { "" };
+    lab.plan(id, role, &format!("--etcd http://{etcd} --cell {} {shared}", id / 10));
     lab.start(id);
 }
 
@@ -116,20 +117,80 @@ fn a_retry_gets_the_same_match_after_a_cell_is_added_and_after_it_is_retired() {
     assert_eq!(create(&lab, 21, 0..20), first);
     assert!(create(&lab, 11, 20..40).iter().any(|id| id.cell() == CellId(2)));
 
+    let ended = lab.api(11).create("ended", json!({ "cell": 2 })).status.id;
+    lab.api(11).call(&format!("POST /v1/matches/{ended}/end")).bytes();
+    lab.api(11).status_once(ended, |status| status.replicas.is_empty());
+    let retire = |lab: &Lab| lab.api(11).call("POST /v1/cells/2/retire");
+    retire(&lab).assert_refused(409, ProblemCode::Conflict, "still running");
     [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
-    // The key is /ironfield/cells/2, in base64.
-    let retire =
-        reqwest::blocking::ClientBuilder::from(ironfield_server_api::Client::builder(None));
-    let retire = retire.build().unwrap().post(format!("http://{}/v3/kv/deleterange", ports[0]));
-    let retire = retire.body(json!({ "key": "L2lyb25maWVsZC9jZWxscy8y" }).to_string());
-    assert!(retire.send().unwrap().status().is_success());
-    await_cells(&lab, 11, 1);
+    lab.run_ok(11, "admin retire-cell 2");
+    retire(&lab).assert_refused(409, ProblemCode::Conflict, "already retired");
+    await_cells(&lab, 12, 1);
     assert_eq!(create(&lab, 11, 0..20), first);
     assert!(create(&lab, 11, 40..60).iter().all(|id| id.cell() == CellId(1)));
+    for route in ["", "/replay"] {
+        lab.api(12).call(&format!("GET /v1/matches/{ended}{route}")).bytes();
+    }
 
-    // Without etcd this node cannot know that a cell has not been added, so it denies nothing.
-    let elsewhere = format!("GET /v1/matches/{}", MatchId::new(CellId(3), first[0].group(), 1));
-    assert_eq!(lab.api(11).call(&elsewhere).status, 404);
+    // The retirement outlives etcd's data, and keeps the number from being used again.
     drop(etcd);
-    assert_eq!(lab.api(11).call(&elsewhere).status, 503);
+    let _etcd = start_etcd(&lab, "etcd-anew", ports);
+    join(&mut lab, 24, "host", ports[0]);
+    lab.await_error(24, "cell 2 has been retired");
+    assert!(create(&lab, 11, 60..70).iter().all(|id| id.cell() == CellId(1)));
+
+    // Only a recorded retirement denies a match. A cell that is not listed may yet exist.
+    let in_cell =
+        |cell| format!("GET /v1/matches/{}", MatchId::new(CellId(cell), first[0].group(), 1));
+    assert_eq!([2, 3].map(|cell| lab.api(11).call(&in_cell(cell)).status), [404, 503]);
+}
+
+#[test]
+fn a_cell_is_neither_forgotten_with_etcds_data_nor_confused_with_the_next_at_its_addresses() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let etcd = start_etcd(&lab, "etcd", ports);
+    [11, 12, 13, 21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    [11, 12, 13].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    let api = lab.api(11);
+    let mut made = (0..).map(|key: u32| (key, api.create(&key.to_string(), json!({})).status.id));
+    let (key, id) = made.find(|(_, id)| id.cell() == CellId(2)).unwrap();
+    let assert_unavailable = |lab: &Lab, node| {
+        let api = lab.api(node);
+        assert_eq!(api.call(&format!("GET /v1/matches/{id}")).status, 503);
+        assert_eq!(api.call("GET /v1/feed?cell=2").status, 503);
+        let retry = api.unchecked("POST /v1/matches", Some(&key.to_string()), b"{}".into());
+        assert_eq!(retry.unwrap().status, 503);
+    };
+
+    [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
+    drop(etcd);
+    let _etcd = start_etcd(&lab, "etcd-anew", ports);
+    join(&mut lab, 14, "gateway", ports[0]);
+    lab.await_members(14, 4);
+    assert_unavailable(&lab, 14);
+
+    let address = lab.servers[&21].api;
+    lab.plan(15, "host", &format!("--cell 1 {}", lab.as_peer(11)));
+    lab.server(15).arguments.push(format!("--api={address}"));
+    lab.start(15);
+    lab.await_members(11, 5);
+    assert_unavailable(&lab, 11);
+}
+
+#[test]
+fn a_cell_whose_number_is_in_use_is_refused() {
+    let mut lab = Lab::new(false).with_cell("");
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    [4, 5, 6].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    // A node of another cell shows when cell 0 has been published.
+    join(&mut lab, 10, "host", ports[0]);
+    await_cells(&lab, 10, 2);
+
+    lab.kill(1);
+    lab.server(1).arguments.push(format!("--etcd=http://{}", ports[0]));
+    lab.start(1);
+    lab.await_error(1, "the cell number 0 is in use");
+    lab.await_members(4, 3);
 }

@@ -103,7 +103,7 @@ fn record() {
     let expected = Expected { archived, archived_replay, live, live_turns, officiated };
     fs::write(lab.path(EXPECTED), serde_json::to_vec_pretty(&expected).unwrap()).unwrap();
     let disks = (1..=3).flat_map(|id| [format!("data-{id}"), format!("data-{id}.archive")]);
-    tar(&lab, "-czf", Format::NEWEST, disks.chain([EXPECTED.into()]));
+    tar(&lab, "-czf", Format::NEWEST, disks.chain([EXPECTED.into(), "keys/cluster.id".into()]));
 }
 
 #[test]

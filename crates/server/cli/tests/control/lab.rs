@@ -146,6 +146,16 @@ impl Lab {
         Api::new(&self.url(id), &self.keys.api_key(), &self.keys.trust())
     }
 
+    /// Waits until node `id` has stopped by itself, and checks that `words` are in its reason.
+    #[track_caller]
+    pub fn await_error(&mut self, id: u32, words: &str) {
+        let process = self.server(id).process.as_mut().unwrap();
+        until("the node stops", || (!process.is_running()).then_some(()));
+        let log = std::fs::read_to_string(self.path(&format!("node-{id}.log"))).unwrap();
+        let error = log.lines().rfind(|line| line.starts_with("error: ")).unwrap_or_default();
+        assert!(error.contains(words), "{log}");
+    }
+
     /// Waits until node `id` has logged that many timeouts, as it does once it is cut off.
     pub fn await_timeouts(&self, id: u32, count: usize) {
         until("it has given up on its peers", || {

@@ -8,6 +8,7 @@ mod archive_faults;
 mod cells;
 mod fixture;
 mod health;
+mod identity;
 mod lab;
 mod large_replays;
 mod matchmaker;

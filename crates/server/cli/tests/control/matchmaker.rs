@@ -67,10 +67,10 @@ fn every_operation_works_over_tls_as_it_is_described() {
     // This one succeeds only once every disk is damaged, which the cluster tests arrange.
     let sound_group = api.call("POST /v1/groups/0123456789ab/accept-damage");
     sound_group.assert_refused(409, Conflict, "nothing changed");
-    api.covered.borrow_mut().insert("acceptDamage".into());
-    // And this one only in a new cell that lacks a host.
+    // This one only in a new cell that lacks a host, and the next only with a second cell.
     api.call("POST /v1/cluster/init").assert_refused(409, Conflict, "already founded");
-    api.covered.borrow_mut().insert("initCell".into());
+    api.call("POST /v1/cells/0/retire").assert_refused(409, Conflict, "still running");
+    api.covered.borrow_mut().extend(["acceptDamage", "initCell", "retireCell"].map(String::from));
     [3, 4].into_iter().for_each(|id| lab.kill(id));
     api.call("DELETE /v1/nodes/4").bytes();
     api.call("POST /v1/nodes/3/accept-loss").bytes();

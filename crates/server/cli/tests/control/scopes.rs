@@ -15,7 +15,7 @@ fn scope_needed(method: &str, path: &str) -> Scope {
     match (method, path.split('/').nth(2)) {
         ("GET", _) => Scope::ReadOnly,
         (_, Some("matches")) => Scope::Matchmaker,
-        (_, Some("cluster" | "nodes" | "groups")) => Scope::Operator,
+        (_, Some("cells" | "cluster" | "nodes" | "groups")) => Scope::Operator,
         _ => panic!("no scope has been decided for {method} {path}"),
     }
 }

@@ -45,15 +45,11 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[track_caller]
 fn assert_refuses_to_run(lab: &mut Lab, id: u32, words: &str) {
     lab.start(id);
-    let process = lab.server(id).process.as_mut().unwrap();
-    until("the node stops", || (!process.is_running()).then_some(()));
-    let log = fs::read_to_string(lab.path(&format!("node-{id}.log"))).unwrap();
-    let error = log.lines().rfind(|line| line.starts_with("error: ")).unwrap_or_default();
-    assert!(error.contains(words), "{log}");
+    lab.await_error(id, words);
 }
 
 #[track_caller]
-fn assert_refuses_its_disk(lab: &mut Lab, id: u32, words: &str) {
+pub fn assert_refuses_its_disk(lab: &mut Lab, id: u32, words: &str) {
     let data = lab.path(&format!("data-{id}"));
     let before = contents(&data);
     assert_refuses_to_run(lab, id, words);

@@ -12,6 +12,11 @@ fn seed(id: u32, address: &str) -> NodeInfo {
     NodeInfo { id: NodeId(id), peer_address: Some(address.into()), ..NodeInfo::default() }
 }
 
+/// The view of a process that has just started.
+fn view(id: u32, machine: &str) -> View {
+    crate::Membership::new(host(id, machine)).view().as_ref().clone()
+}
+
 fn exchange(a: &mut View, b: &mut View) {
     for _ in 0..2 {
         a.merge_all(b.entries().cloned());
@@ -26,21 +31,26 @@ fn dialed(view: &View) -> Vec<String> {
 
 #[test]
 fn a_node_that_lost_its_disk_and_moved_corrects_the_others() {
-    let (mut a, mut b) = (View::new(host(1, "a")), View::new(host(2, "b")));
+    let (mut a, mut b) = (view(1, "a"), view(2, "b"));
     exchange(&mut a, &mut b);
-    exchange(&mut a, &mut View::new(host(2, "c")));
+    let mut moved = view(2, "c");
+    b.establish();
+    exchange(&mut a, &mut b);
+    moved.merge_all(a.entries().cloned());
+    assert!(moved.outbid(b.me()));
+    exchange(&mut a, &mut moved);
     assert_eq!(a.members(), [host(1, "a"), host(2, "c")]);
 }
 
 #[test]
 fn only_a_removed_node_itself_can_bring_it_back() {
     let [mut a, mut b, mut c] =
-        [(1, "a"), (2, "b"), (3, "c")].map(|(id, machine)| View::new(host(id, machine)));
+        [(1, "a"), (2, "b"), (3, "c")].map(|(id, machine)| view(id, machine));
     exchange(&mut a, &mut c);
     exchange(&mut a, &mut b);
     assert!(a.remove(NodeId(3)));
     a.add_seed(seed(3, "c"));
-    a.hear_of(vec![host(3, "c")]);
+    a.merge(c.me().clone());
     exchange(&mut a, &mut b);
     assert_eq!(b.members(), [host(1, "a"), host(2, "b")]);
     assert_eq!(dialed(&a), ["a", "b"]);
@@ -49,31 +59,24 @@ fn only_a_removed_node_itself_can_bring_it_back() {
 }
 
 #[test]
-fn other_cells_members_are_not_merged() {
+fn the_members_of_another_cluster_cell_or_founding_are_not_merged() {
+    let (mut ours, theirs) = (view(1, "a"), view(2, "b").me().clone());
     let info = NodeInfo { cell: CellId(7), ..host(2, "b") };
-    assert!(!View::new(host(1, "a")).merge(Entry { info, version: 1, removed: false }));
-}
-
-#[test]
-fn a_nodes_own_hello_outranks_what_others_say_for_as_long_as_it_is_connected() {
-    let mut view = View::new(host(1, "a"));
-    exchange(&mut view, &mut View::new(host(2, "old")));
-    assert!(view.on_connected(&host(2, "new")));
-    assert!(!view.on_connected(&host(2, "new")));
-    assert!(!view.hear_of(vec![host(1, "wrong"), host(2, "wrong")]));
-    assert!(!view.on_disconnected(NodeId(2)));
-    assert_eq!(dialed(&view), ["a", "new"]);
-    assert!(view.on_disconnected(NodeId(2)));
-    assert_eq!(view.connected(), [host(1, "a")]);
+    let of_founding = Entry { founding: Some(FoundingId([2; 6])), ..theirs.clone() };
+    assert!(ours.merge(of_founding.clone()), "a node that knows no founding cannot tell yet");
+    ours.set_founding(FoundingId([1; 6]));
+    let cluster = ironfield_protocol::ClusterId([9; 8]);
+    ours.merge_all([Entry { info, ..theirs.clone() }, Entry { cluster, ..theirs }, of_founding]);
+    assert_eq!(ours.members(), [host(1, "a")]);
 }
 
 #[test]
 fn a_seed_is_dialed_at_its_configured_address_and_only_by_the_node_that_names_it() {
-    let (mut a, mut b) = (View::new(host(1, "a")), View::new(host(2, "b")));
+    let (mut a, mut b) = (view(1, "a"), view(2, "b"));
     a.add_seed(seed(3, "proxy"));
     exchange(&mut a, &mut b);
     assert_eq!(dialed(&b), ["a", "b"]);
-    b.hear_of(vec![host(3, "c")]);
+    b.merge(view(3, "c").me().clone());
     exchange(&mut a, &mut b);
     assert_eq!(dialed(&b), ["a", "b", "c"]);
     assert_eq!(dialed(&a), ["a", "b", "proxy"]);

@@ -89,6 +89,9 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
     check_names(names).map_err(at(dir))?;
     std::fs::create_dir_all(dir).map_err(at(dir))?;
     write_authority(dir, &[new_authority().map_err(at(dir))?], names)?;
+    let mut cluster = ClusterId::default();
+    getrandom::fill(&mut cluster.0).map_err(at(dir))?;
+    write(&dir.join(CLUSTER_FILE), &format!("{cluster}\n"), PUBLIC)?;
     for file in secret_files {
         write_secrets(&dir.join(file), &[new_secret().map_err(at(dir))?])?;
     }

@@ -4,6 +4,7 @@
 //!
 //! | File | Holds |
 //! |---|---|
+//! | `cluster.id` | No secret: the cluster's id, which no rotation changes. |
 //! | `authority.pem` | The certificates of the cluster's own authority. |
 //! | `authority.key` | Their keys, and the names to certify. Only [`rotate`] and [`add_names`] need it: keep it off the servers. |
 //! | `node.pem` | The certificate and key with which servers prove themselves. |
@@ -25,6 +26,7 @@ pub use issue::{Kind, RotationStep, add_names, rotate};
 
 use crate::lock;
 use api_keys::ApiKeys;
+use ironfield_protocol::ClusterId;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_transport_tls::trust::NODE_NAME;
 use rustls::{ClientConfig, ServerConfig};
@@ -35,6 +37,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 pub const TRUST_FILE: &str = "trust.pem";
+const CLUSTER_FILE: &str = "cluster.id";
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_KEY_FILE: &str = "authority.key";
 const NODE_FILE: &str = "node.pem";
@@ -148,6 +151,12 @@ impl Keys {
             .spawn(|| watch(watched))
             .map_err(at(dir))?;
         Ok(Keys(shared))
+    }
+
+    /// Reads the id of the cluster that these keys belong to.
+    pub fn cluster(&self) -> Result<ClusterId, KeysError> {
+        let path = self.0.dir.join(CLUSTER_FILE);
+        read(&path)?.trim().parse().map_err(at(&path))
     }
 
     /// Rereads the directory if it has changed. After an error the old keys stay in use.

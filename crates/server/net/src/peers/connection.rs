@@ -6,7 +6,8 @@ use super::{ConnectionId, Purpose};
 use crate::Stream;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
-use ironfield_protocol::{NodeId, NodeInfo, Time, frame};
+use ironfield_protocol::{Identity, NodeId, Time, frame};
+use ironfield_server_membership::{Entry, Rejection};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
 
@@ -30,9 +31,9 @@ const BUFFER_KEPT: usize = 1 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Control {
     /// Sent in place of a hello, with the reason.
-    Refused(String),
+    Refused(Box<Rejection>),
     /// The nodes that a host hears from.
-    Nodes(Vec<NodeInfo>),
+    Nodes(Vec<Entry>),
     KeepAlive,
     Hello(Box<Hello>),
 }
@@ -45,7 +46,9 @@ pub(super) struct Hello {
     /// The newest format that the sender speaks.
     pub newest: Format,
     pub purpose: Purpose,
-    pub node: NodeInfo,
+    pub from: Entry,
+    /// Whom the sender takes the other end to be.
+    pub to: Identity,
 }
 
 pub(super) enum Incoming<'a> {
@@ -67,6 +70,10 @@ pub(super) struct Connection {
     pub dialed: Option<Remote>,
     /// The node at the other end, once the hellos have been exchanged.
     pub remote: Option<Remote>,
+    /// Whom the hello of this side names, if this side dialed.
+    pub meant: Option<Identity>,
+    /// The entry in the other end's hello.
+    pub process: Option<Box<Entry>>,
     /// The newest format that both ends speak, or the first until the hellos have been exchanged.
     pub format: Format,
     /// Whether the other end is in another cell. The two then tell each other nothing about their
@@ -91,6 +98,8 @@ impl Connection {
             stream,
             dialed,
             remote: None,
+            meant: None,
+            process: None,
             format: Format::FIRST,
             is_foreign: false,
             opened: now,

@@ -4,7 +4,7 @@
 
 use super::ConnectionId;
 use crate::Lookup;
-use ironfield_protocol::Time;
+use ironfield_protocol::{Identity, Time};
 use mio::net::TcpStream;
 use std::io;
 use std::time::Duration;
@@ -13,8 +13,11 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 const LOOKUP_POLL: Duration = Duration::from_millis(5);
 
+#[derive(Default)]
 pub(super) struct Dialer {
-    pub address: String,
+    address: String,
+    /// Who must answer there.
+    pub meant: Identity,
     /// The connection that is being made, or that is up.
     pub connection: Option<ConnectionId>,
     lookup: Option<Lookup>,
@@ -26,9 +29,10 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(address: String) -> Dialer {
-        let last_error = String::new();
-        Dialer { address, connection: None, lookup: None, due: Time::ZERO, failures: 0, last_error }
+    /// Takes the latest news of the host, and dials at once if it is not connected. The news may
+    /// be that one end has just taken over its id, so that the other will now accept it.
+    pub fn aim(&mut self, address: String, meant: Identity) {
+        (self.address, self.meant, self.due) = (address, meant, Time::ZERO);
     }
 
     pub fn deadline(&self) -> Time {

@@ -3,14 +3,15 @@
 
 use super::connection::{Connection, Control, Hello, Incoming, Remote};
 use super::{PeerEvent, Purpose};
-use ironfield_protocol::NodeId;
-use ironfield_server_membership::Membership;
+use ironfield_protocol::Identity;
+use ironfield_server_membership::{Membership, Rejection};
 use std::io;
 
-/// This node's hello, for a connection with this purpose.
-pub(super) fn hello(membership: &Membership, purpose: Purpose) -> Control {
+/// This node's hello to the node `to`, for a connection with this purpose.
+pub(super) fn hello(membership: &Membership, purpose: Purpose, to: Identity) -> Control {
     let (in_use, newest) = (membership.versions().in_use(), membership.versions().newest());
-    Control::Hello(Box::new(Hello { in_use, newest, purpose, node: membership.me().clone() }))
+    let from = membership.view().me().clone();
+    Control::Hello(Box::new(Hello { in_use, newest, purpose, from, to }))
 }
 
 /// Handles every whole frame that the connection has read.
@@ -29,31 +30,32 @@ pub(super) fn deliver(
             }
             (Some(Incoming::Control(Control::KeepAlive)), Some(_)) => {}
             (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => {
-                membership.update(|view| view.hear_of(nodes))
+                membership.update(|view| view.merge_all(nodes))
             }
             (Some(Incoming::Control(Control::Hello(hello))), None) => {
                 admit(connection, membership, &hello)?;
-                let Hello { node, purpose, .. } = &*hello;
+                let Hello { from, purpose, .. } = &*hello;
                 let (dialed, format) = (connection.dialed.is_some(), connection.format);
                 handle(PeerEvent::Up {
                     connection: connection.id,
-                    node,
+                    node: &from.info,
                     purpose: *purpose,
                     dialed,
                     format,
                 });
             }
-            (Some(Incoming::Control(Control::Refused(why))), _) => {
-                return Err(io::Error::other(format!("refused: {why}")));
+            (Some(Incoming::Control(Control::Refused(rejection))), _) => {
+                membership.on_rejected(&rejection);
+                return Err(io::Error::other(format!("refused: {rejection}")));
             }
             _ => return Err(io::Error::other("a hello must come first, and only once")),
         }
     }
 }
 
-fn refuse(connection: &mut Connection, why: String) -> io::Result<()> {
-    connection.send_control(&Control::Refused(why.clone()));
-    Err(io::Error::other(why))
+fn refuse(connection: &mut Connection, rejection: Box<Rejection>) -> io::Result<()> {
+    connection.send_control(&Control::Refused(rejection.clone()));
+    Err(io::Error::other(rejection))
 }
 
 /// Checks that this node and the other, which is in the same cell, both speak the cell's format. A
@@ -63,7 +65,7 @@ fn check_formats(
     membership: &Membership,
     theirs: &Hello,
 ) -> io::Result<()> {
-    let (versions, id) = (membership.versions(), theirs.node.id);
+    let (versions, id) = (membership.versions(), theirs.from.info.id);
     versions.advance_to(theirs.in_use);
     if let Some(unreadable) = versions.halted() {
         return Err(io::Error::other(unreadable.clone()));
@@ -71,45 +73,43 @@ fn check_formats(
     let in_use = versions.in_use();
     if theirs.newest < in_use {
         if connection.dialed.is_none() {
-            connection.send_control(&hello(membership, theirs.purpose));
+            connection.send_control(&hello(membership, theirs.purpose, theirs.from.identity()));
         }
-        return refuse(
-            connection,
-            format!("node {id} does not speak format {in_use}, which its cell uses"),
-        );
+        let why = format!("node {id} does not speak format {in_use}, which its cell uses");
+        return refuse(connection, membership.view().reject(why));
     }
     Ok(())
 }
 
 /// Accepts or refuses the other end's hello.
 fn admit(connection: &mut Connection, membership: &Membership, theirs: &Hello) -> io::Result<()> {
-    let (node, purpose) = (&theirs.node, theirs.purpose);
-    let (me, remote) = (membership.me(), Remote { node: node.id, purpose });
-    let objection = if node.cell != me.cell && purpose != Purpose::Edge {
-        Some(format!("node {} is in cell {}, not {}", node.id, node.cell, me.cell))
-    } else if node.id == NodeId(0) || node.id == me.id && (purpose != Purpose::Edge || node != me) {
-        Some(format!("node id {} is reserved or taken", node.id))
-    } else {
-        let meant = connection.dialed.filter(|&meant| meant != remote);
-        meant.map(|meant| format!("node {} answered in place of node {}", node.id, meant.node))
+    let (me, node, purpose) = (membership.me(), &theirs.from.info, theirs.purpose);
+    let verdict = match connection.meant {
+        Some(meant) => membership.admit_callee(&theirs.from, meant),
+        None if node.cell != me.cell && purpose != Purpose::Edge => {
+            let why = format!("node {} is in cell {}, not {}", node.id, node.cell, me.cell);
+            Err(membership.view().reject(why))
+        }
+        None => membership.admit_caller(&theirs.from, theirs.to),
     };
-    if let Some(why) = objection {
-        return refuse(connection, why);
+    if let Err(rejection) = verdict {
+        return refuse(connection, rejection);
     }
     if node.cell == me.cell {
         check_formats(connection, membership, theirs)?;
     }
-    if node.id == me.id {
+    if node == me {
         connection.stream.mark_local();
     }
-    connection.remote = Some(remote);
+    connection.remote = Some(Remote { node: node.id, purpose });
+    connection.process = Some(Box::new(theirs.from.clone()));
     connection.is_foreign = node.cell != me.cell;
     if connection.dialed.is_none() {
-        connection.send_control(&hello(membership, purpose));
+        connection.send_control(&hello(membership, purpose, theirs.from.identity()));
     }
     connection.format = theirs.newest.min(membership.versions().newest());
     if !connection.is_foreign {
-        membership.update(|view| view.on_connected(node));
+        membership.update(|view| view.on_connected(node.id));
         if connection.dialed.is_none() {
             connection.send_control(&Control::Nodes(membership.view().connected()));
         }

@@ -36,10 +36,6 @@ const SILENCE_MAX: Duration = Duration::from_secs(3);
 /// between continents.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A host sends its list of connected nodes whenever that changes, and also this often, because
-/// older builds forget a node that they have not heard of for ten minutes.
-const GOSSIP_EVERY: Duration = Duration::from_secs(60);
-
 /// How often the bytes sent to other servers are added to the metrics.
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 
@@ -112,7 +108,8 @@ pub struct PeerConnections {
     /// Cells besides its own whose hosts this side dials.
     foreign_cells: Vec<CellId>,
     membership_generation: u64,
-    gossip_due: Time,
+    /// Whether the list of connected nodes may have changed since it was last sent.
+    has_news: bool,
     count_due: Time,
     periodic_due: Time,
     deadline: Time,
@@ -140,7 +137,7 @@ impl PeerConnections {
             dialers: BTreeMap::new(),
             foreign_cells: Vec::new(),
             membership_generation: 0,
-            gossip_due: Time::ZERO,
+            has_news: false,
             count_due: Time::ZERO,
             periodic_due: Time::ZERO,
             deadline: Time::ZERO,
@@ -192,7 +189,7 @@ impl PeerConnections {
         if now >= self.deadline || self.config.membership.generation() != self.membership_generation
         {
             self.deadline = Time::NEVER;
-            self.follow_membership(now);
+            self.follow_membership();
             // This comes after reading, so that a stall of this thread is not taken for the silence
             // of its peers.
             self.run_periodic_tasks(now);
@@ -334,11 +331,7 @@ impl PeerConnections {
         stream.register(&self.registry, Token(self.config.first_token + slot))?;
         self.connections_made += 1;
         let id = ConnectionId(self.connections_made * PeerConnections::TOKENS as u64 + slot as u64);
-        let mut connection = Connection::new(id, stream, dialed, now);
-        if let Some(remote) = dialed {
-            connection.send_control(&handshake::hello(&self.config.membership, remote.purpose));
-        }
-        self.connections.insert(connection);
+        self.connections.insert(Connection::new(id, stream, dialed, now));
         Ok(id)
     }
 
@@ -370,12 +363,12 @@ impl PeerConnections {
         connection.stream.close(&self.registry);
     }
 
-    fn follow_membership(&mut self, now: Time) {
+    fn follow_membership(&mut self) {
         let generation = self.config.membership.generation();
         if std::mem::replace(&mut self.membership_generation, generation) == generation {
             return;
         }
-        self.gossip_due = now;
+        self.has_news = true;
         let (me, mut old) = (self.config.membership.me().id, std::mem::take(&mut self.dialers));
         let view = self.config.membership.view();
         let cells = self.foreign_cells.iter().chain([&self.config.membership.me().cell]);
@@ -384,13 +377,21 @@ impl PeerConnections {
                 self.config.dial.iter().filter(|&&p| p == Purpose::Edge || host.id != me)
             {
                 let remote = Remote { node: host.id, purpose };
-                let mut dialer = old.remove(&remote).unwrap_or_else(|| Dialer::new(String::new()));
-                dialer.address = host.peer_address.clone().unwrap_or_default();
+                let mut dialer = old.remove(&remote).unwrap_or_default();
+                let address = host.peer_address.clone().unwrap_or_default();
+                dialer.aim(address, view.identity_of(host.cell, Some(host.id)));
                 self.dialers.insert(remote, dialer);
             }
         }
         for id in old.into_values().filter_map(|dialer| dialer.connection) {
             self.fail(id, "the host has left the cell");
+        }
+        // A process that was admitted may have been replaced since.
+        for (_, connection) in &mut self.connections {
+            if let Some(Err(rejection)) = connection.process.as_ref().map(|it| view.check(it)) {
+                connection.failure.get_or_insert_with(|| io::Error::other(rejection));
+                self.deadline = Time::ZERO;
+            }
         }
     }
 
@@ -411,10 +412,8 @@ impl PeerConnections {
         }
         if now >= self.periodic_due {
             (self.periodic_due, self.may_accept) = (now + PERIODIC_EVERY, true);
-            let gossip = (now >= self.gossip_due).then(|| {
-                self.gossip_due = now + GOSSIP_EVERY;
-                Control::Nodes(self.config.membership.view().connected())
-            });
+            let gossip = std::mem::take(&mut self.has_news)
+                .then(|| Control::Nodes(self.config.membership.view().connected()));
             for (_, connection) in &mut self.connections {
                 let (since, limit) = match connection.remote {
                     None => (connection.opened, HANDSHAKE_TIMEOUT),
@@ -450,7 +449,13 @@ impl PeerConnections {
         let mut dialers = std::mem::take(&mut self.dialers);
         for (&remote, dialer) in &mut dialers {
             match dialer.poll(now).map(|tcp| self.add(now, tcp?, Some(remote))) {
-                Some(Ok(id)) => dialer.connection = Some(id),
+                Some(Ok(id)) => {
+                    let hello =
+                        handshake::hello(&self.config.membership, remote.purpose, dialer.meant);
+                    let connection = &mut self.connections[id.slot()];
+                    connection.send_control(&hello);
+                    (connection.meant, dialer.connection) = (Some(dialer.meant), Some(id));
+                }
                 Some(Err(error)) => dialer.failed(now, &error),
                 None => {}
             }

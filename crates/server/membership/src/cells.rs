@@ -1,0 +1,103 @@
+//! The cells of the cluster. A cell that a node has once heard of stays in its view for good: it
+//! can be recorded as retired, but a list that lacks it says nothing.
+
+use crate::view::HOSTS_MIN;
+use crate::{Member, Ousted, View};
+use ironfield_protocol::{CellId, Identity, NodeId};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// What the cluster records about one founded cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellRecord {
+    pub identity: Identity,
+    /// The base URLs of the APIs of some of its hosts. Any of them can name all the others.
+    pub contacts: Vec<String>,
+    /// An operator has retired it. Nothing undoes that.
+    pub retired: bool,
+}
+
+impl View {
+    /// How a call names `cell`, or one node of it.
+    pub fn identity_of(&self, cell: CellId, node: Option<NodeId>) -> Identity {
+        let me = self.me().identity();
+        let recorded = || self.records.get(&cell)?.identity.founding;
+        let founding = if cell == me.cell { me.founding } else { recorded() };
+        Identity { cell, founding, node, ..me }
+    }
+
+    /// The cells that are known and not retired, with this node's own, in order.
+    pub fn cells(&self) -> Vec<CellId> {
+        let live = self.records.iter().filter(|(_, record)| !record.retired);
+        let mut cells: Vec<_> = live.map(|(&cell, _)| cell).collect();
+        if let Err(at) = cells.binary_search(&self.me().info.cell) {
+            cells.insert(at, self.me().info.cell);
+        }
+        cells
+    }
+
+    /// The cells in which new matches may be placed.
+    ///
+    /// This node's cell is left out until it can be published, as every other cell leaves it out.
+    /// The others may see it published before this node does.
+    pub fn cells_for_matches(&self) -> Vec<CellId> {
+        let (mut cells, own) = (self.cells(), self.me().info.cell);
+        if cells.len() > 1 && self.record(own).is_none() && self.own_record().is_none() {
+            cells.retain(|&cell| cell != own);
+        }
+        cells
+    }
+
+    /// The record to publish for this node's cell, once it is founded and can hold a group.
+    pub(crate) fn own_record(&self) -> Option<CellRecord> {
+        let identity = self.me().identity().any_node();
+        let contacts = Vec::from_iter(self.hosts(identity.cell).into_iter().filter_map(|h| h.api));
+        let is_fit = identity.founding.is_some() && contacts.len() >= HOSTS_MIN;
+        is_fit.then_some(CellRecord { identity, contacts, retired: false })
+    }
+
+    /// This is false while there may be other cells and nothing has told this node of any.
+    pub fn knows_cells(&self) -> bool {
+        !self.awaits_registry || !self.records.is_empty()
+    }
+
+    pub fn record(&self, cell: CellId) -> Option<&CellRecord> {
+        self.records.get(&cell)
+    }
+
+    pub fn is_retired(&self, cell: CellId) -> bool {
+        self.record(cell).is_some_and(|record| record.retired)
+    }
+
+    /// Takes a list of cells from a peer or from the disk, if this node has none yet.
+    pub(crate) fn adopt_records(&mut self, records: Vec<CellRecord>) -> bool {
+        self.records.is_empty()
+            && records.into_iter().fold(false, |changed, it| changed | self.merge_record(it))
+    }
+
+    /// Takes in a record, unless it would give a number to a second cell or undo a retirement.
+    pub(crate) fn merge_record(&mut self, record: CellRecord) -> bool {
+        let cell = record.identity.cell;
+        let is_stranger = record.identity.check(self.identity_of(cell, None)).is_err();
+        if is_stranger || self.is_retired(cell) || self.record(cell) == Some(&record) {
+            return false;
+        }
+        if record.retired && cell == self.me().info.cell {
+            self.oust(Ousted::Retired(cell));
+        }
+        self.records.insert(cell, record);
+        true
+    }
+
+    pub(crate) fn members_of_other_cell(&self, cell: CellId) -> Option<Arc<[Member]>> {
+        self.other_cells.get(&cell).cloned()
+    }
+
+    /// Records what another cell has said of its members. A new status alone is not a change.
+    pub fn set_members_of_other_cell(&mut self, cell: CellId, members: Arc<[Member]>) -> bool {
+        debug_assert_ne!(cell, self.me().info.cell);
+        let before = self.hosts(cell);
+        self.other_cells.insert(cell, members);
+        before != self.hosts(cell)
+    }
+}

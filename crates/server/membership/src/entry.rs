@@ -1,0 +1,62 @@
+//! A node's description of itself. It heads every connection and call that the node makes, and it
+//! is what gossip and etcd spread.
+
+use ironfield_protocol::{ClusterId, FoundingId, Identity, NodeInfo};
+use serde::{Deserialize, Serialize};
+
+/// The version of a process that has just started. Every process that its cell has accepted has a
+/// higher one, so a newcomer never displaces another by merely appearing.
+pub(crate) const NEWCOMER: u64 = 1;
+
+/// Names one process, from its start to its end. It is drawn at random.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
+/// What the nodes of a cell tell each other about one member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub info: NodeInfo,
+    pub cluster: ClusterId,
+    pub founding: Option<FoundingId>,
+    /// The process that holds the node's id.
+    pub run: RunId,
+    /// The process from which it took the id, because that one did not answer.
+    pub replaces: Option<RunId>,
+    /// It is 0 for a node that is known only from a `--peer` flag.
+    pub version: u64,
+    /// A removed node's entry is kept as a tombstone, so that an old list cannot bring it back.
+    pub removed: bool,
+}
+
+impl Entry {
+    pub fn identity(&self) -> Identity {
+        let (cell, node) = (self.info.cell, Some(self.info.id));
+        Identity { cluster: self.cluster, cell, founding: self.founding, node }
+    }
+
+    /// Whether the description came from the node itself, and not from a `--peer` flag.
+    pub(crate) fn is_described(&self) -> bool {
+        self.version > 0
+    }
+
+    /// Whether the process has been accepted by its cell.
+    pub(crate) fn is_established(&self) -> bool {
+        self.version > NEWCOMER
+    }
+
+    pub(crate) fn is_host(&self) -> bool {
+        self.info.peer_address.is_some()
+    }
+
+    /// The order of the entries for one id. It is total between processes, so all nodes come to
+    /// agree on the holder of an id, in whatever order they hear of them.
+    pub(crate) fn outranks(&self, other: &Entry) -> bool {
+        let rank = |it: &Entry| (it.version, it.run, it.removed, it.founding);
+        rank(self) > rank(other)
+    }
+
+    /// Where the process is, for a message to an operator.
+    pub(crate) fn place(&self) -> &str {
+        self.info.api.as_deref().unwrap_or("an unknown address")
+    }
+}
