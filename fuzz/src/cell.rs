@@ -344,6 +344,9 @@ impl Cell {
                 token,
                 ok: ironfield_core_room::check_snapshot(&header, &packed),
             },
+            Job::AskArchive { room, term, .. } => {
+                Done::ArchiveAnswered { room, term, answer: InArchive::No }
+            }
             Job::Archive(recording) => Done::Archived { room: recording.status.id, ok: true },
         })
     }

@@ -63,9 +63,11 @@ fn every_scope_is_tried_on_every_route_and_every_attempt_at_a_change_is_audited(
             let needed = scope_needed(method, pattern);
             assert_eq!(operation["security"], json!([{ "key": [needed.to_string()] }]), "{line}");
             outsiders.iter().for_each(|api| assert_eq!(status(api), 401, "{line}"));
+            // The cell has been founded already, and says so.
+            let answers = if pattern == "/v1/cluster/init" { [409; 2] } else { [200, 400] };
             for (scope, api) in &clients {
                 let (status, allowed) =
-                    (status(api), if *scope < needed { [403; 2] } else { [200, 400] });
+                    (status(api), if *scope < needed { [403; 2] } else { answers });
                 assert!(allowed.contains(&status), "{line} with {scope}: {status}");
                 if method != "GET" {
                     expected_audit.push(json!([name_of(api), method, path, status]));
