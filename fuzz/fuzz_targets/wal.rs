@@ -56,6 +56,8 @@ libfuzzer_sys::fuzz_target!(|damages: Vec<(u8, Damage)>| {
     let mut check = |found: Found| {
         let numbers = match found {
             Found::Gap(numbers) | Found::Summary { numbers, .. } => numbers,
+            // The gap or summary that covers this batch follows.
+            Found::Remains { .. } => return,
             Found::Batch { number, bytes } => {
                 assert_eq!(bytes, batch(number));
                 number..number + 1
