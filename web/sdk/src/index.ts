@@ -4,6 +4,7 @@ export { Client, type Options, type Pass, type Stats } from "./client.js";
 export type { Dial, Socket } from "./connection.js";
 export { checkDeterminism } from "./determinism.js";
 export type { CloseReason, EdgeAddress, Refusal } from "./messages.js";
+export { whileHidden } from "./hidden.js";
 export { Failure, SendError, type Notice } from "./notice.js";
 export type { Request } from "./playback.js";
 export { Malformed } from "./postcard.js";

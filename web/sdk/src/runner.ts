@@ -1,6 +1,7 @@
 // Carries out a client's requests for any game that implements the five functions of `Game`.
 
 import type { Client } from "./client.js";
+import { whileHidden } from "./hidden.js";
 import type { Request } from "./playback.js";
 import type { MatchSpec } from "./spec.js";
 import type { Turn } from "./turn.js";
@@ -19,28 +20,48 @@ export interface Game<World> {
   load(state: Uint8Array): World;
 }
 
-/** Keeps a game's world in sync with a match, by carrying out a client's requests. */
+/** How long a hidden page spends on requests at a time, so that it goes on reading its sockets. */
+const HIDDEN_BUDGET_MS = 15;
+
+/**
+ * Keeps a game's world in sync with a match, by carrying out a client's requests. A hidden page has
+ * no frames, so there the runner advances by itself. Otherwise the match would wait for this player.
+ */
 export class Runner<World> {
   /**
    * The world, or `null` until the match has been joined. It is replaced if a snapshot was wrong.
    */
   world: World | null = null;
+  private stopHiddenTicks: (() => void) | null = null;
 
   /** The runner takes every request of `client`, so nothing else should call `nextRequest`. */
   constructor(
     private readonly client: Client,
     private readonly game: Game<World>,
-  ) {}
+  ) {
+    this.followClient();
+  }
 
   /**
    * Carries out the requests that are due. Call it once a frame. It stops after `budgetMs`, so that
    * a game that is catching up can still draw.
    */
   advance(budgetMs = Infinity): void {
+    this.followClient();
     const until = performance.now() + budgetMs;
     for (let request; (request = this.client.nextRequest());) {
       this.perform(request);
       if (performance.now() >= until) return;
+    }
+  }
+
+  /** Takes hidden ticks for as long as the client is not over. `renew` can revive a failed one. */
+  private followClient(): void {
+    if (this.client.isOver) {
+      this.stopHiddenTicks?.();
+      this.stopHiddenTicks = null;
+    } else {
+      this.stopHiddenTicks ??= whileHidden(() => this.advance(HIDDEN_BUDGET_MS));
     }
   }
 

@@ -3,6 +3,7 @@
 
 import type { Dial } from "./connection.js";
 import { Hedge } from "./hedge.js";
+import { whileHidden } from "./hidden.js";
 import { Jitter } from "./jitter.js";
 import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "./messages.js";
 import { Failure, type Notice } from "./notice.js";
@@ -65,7 +66,7 @@ export class Session {
   private rejections = 0;
   private chainBreaks = 0;
   private lastSent = 0;
-  private timer?: ReturnType<typeof setInterval>;
+  private stopTicking = () => {};
 
   constructor(
     public seat: number | null,
@@ -100,7 +101,7 @@ export class Session {
 
   stop(stage: "complete" | "ended" | "failed"): void {
     this.stage = stage;
-    clearInterval(this.timer);
+    this.stopTicking();
     this.closeAll();
     if (stage === "complete") this.outbox.abandon();
   }
@@ -142,12 +143,18 @@ export class Session {
     if (!this.route.hasEdges) return this.fail("no_edges");
     [this.stage, this.chainBreaks] = ["receiving", 0];
     let [last, skipped] = [performance.now(), false];
-    this.timer = setInterval(() => {
+    const tickUnlessLate = () => {
       const now = performance.now();
-      // Two ticks in a row are never skipped, because in a hidden tab every tick is late.
+      // Two ticks in a row are never skipped, because in a page that stays busy every tick is late.
       [skipped, last] = [!skipped && now - last > TICK_MS_LATE, now];
       if (!skipped) this.tick();
-    }, TICK_MS);
+    };
+    const timer = setInterval(tickUnlessLate, TICK_MS);
+    const stopHiddenTicks = whileHidden(tickUnlessLate);
+    this.stopTicking = () => {
+      clearInterval(timer);
+      stopHiddenTicks();
+    };
     this.tick();
   }
 

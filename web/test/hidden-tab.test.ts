@@ -1,0 +1,64 @@
+// The loop of the SDK's README, in Chromium, in a page that is treated as a hidden one.
+//
+// A browser under automation never hides a tab, and a real one takes five minutes to slow its timers
+// fully. So this page is told that it is hidden, and its timers and frames stop altogether.
+// `journal/hidden-tabs.md` has the run in a tab that really was hidden.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { build } from "esbuild";
+import type { Pass } from "../sdk/src/index.js";
+import { openPage } from "./support/browser.js";
+import { join } from "./support/player.js";
+import { startHosts, until } from "./support/server.js";
+
+const WEB = fileURLToPath(new URL("..", import.meta.url));
+
+const HIDE = `{
+  const noop = () => 0;
+  for (let timer = setTimeout(noop); timer > 0; timer--) clearInterval(timer);
+  window.setTimeout = window.setInterval = window.requestAnimationFrame = noop;
+  Object.defineProperty(document, "hidden", { value: true });
+  document.dispatchEvent(new Event("visibilitychange"));
+}`;
+
+async function readmePage(pass: Pass): Promise<string> {
+  const example = /```ts\n(.*?)```/s.exec(readFileSync(`${WEB}/sdk/README.md`, "utf8"))![1];
+  const contents = `
+    import { referenceGame as game } from "./game/game.js";
+    const [pass, canvas, draw] = [${JSON.stringify(pass)}, {}, () => {}];
+    ${example}
+    window.client = client;`;
+  const { outputFiles } = await build({
+    stdin: { contents, resolveDir: WEB, loader: "ts" },
+    alias: { ironfield: "./sdk/src/index.ts" },
+    absWorkingDir: WEB,
+    bundle: true,
+    write: false,
+  });
+  return outputFiles[0]!.text;
+}
+
+test("a hidden page plays on, and fails over when its edge falls silent", async (t) => {
+  const hosts = await startHosts(t);
+  const { api } = hosts[0]!;
+  const { passes } = await api.json<{ passes: Pass[] }>("/v1/matches", { spec: { seats: 2 } });
+  const opponent = join(t, api, passes[1]!).client;
+  const page = await openPage(t, `${api.url}/healthz`);
+  const read = (name: string) => page.evaluate<number>(`client.${name}`);
+  const playOn = async () => {
+    const goal = opponent.head + 20;
+    await until(`the page is at turn ${goal}`, async () => (await read("playedTurns")) >= goal);
+  };
+  await page.evaluate(await readmePage(passes[0]!));
+  await playOn();
+
+  await page.evaluate(HIDE);
+  await playOn();
+  const edge = await read("edge");
+  hosts.find(({ id }) => id === edge)!.process.kill("SIGSTOP");
+  await playOn();
+  assert.notEqual(await read("edge"), edge);
+});
