@@ -1,8 +1,8 @@
 /* A whole game in C: its world is a running hash of every turn and every input.
  *
- *   cargo build --release -p ironfield-client-c
- *   cc crates/sdk/c/examples/play.c -Icrates/sdk/c/include -Ltarget/release -lironfield_c -o play
- *   LD_LIBRARY_PATH=target/release ./play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM [--no-standby]]]
+ *   cargo build --profile sdk -p ironfield-client-c
+ *   cc crates/sdk/c/examples/play.c -Icrates/sdk/c/include -Ltarget/sdk -lironfield_c -o play
+ *   LD_LIBRARY_PATH=target/sdk ./play PASS_JSON INPUTS [TRANSPORT [TRUST_PEM [--no-standby]]]
  *
  * A player sends INPUTS inputs, one in each turn, and then keeps playing until the match is ended. */
 

@@ -112,8 +112,8 @@ typedef struct IronfieldClient IronfieldClient;
 
 // Settings for `ironfield_connect`. A struct of all zeros gives the defaults.
 typedef struct IronfieldOptions {
-  // One of "tcp", "tls", "websocket" and "udp". If it is null, the client uses TLS where an edge
-  // offers it, and otherwise TCP.
+  // One of "tcp", "tls", "websocket" and "udp". If it is null, the client uses UDP, with TLS
+  // as the fallback. UDP needs `trust_pem`. An edge that offers neither is reached over TCP.
   const char *transport;
   // The text of the cluster's trust.pem. If it is null, the public authorities are trusted.
   const char *trust_pem;

@@ -6,22 +6,19 @@
 
 #![deny(missing_docs)]
 
+mod error;
 mod notice;
 mod request;
 
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
 pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
 
+use error::{catch_panic, set_error};
 use ironfield_client::protocol::Pass;
-use ironfield_client::{Client, Config, Notice, Options, Request, Transport, Trust};
-use std::cell::RefCell;
-use std::ffi::{CStr, CString, c_char};
+use ironfield_client::{Client, Config, Notice, Options, Request, SendError, Transport, Trust};
+use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 use std::time::Duration;
-
-thread_local! {
-    static ERROR: RefCell<CString> = RefCell::default();
-}
 
 /// A player's or a spectator's connection to one match. It fails over and resends by itself.
 pub struct IronfieldClient {
@@ -29,6 +26,22 @@ pub struct IronfieldClient {
     /// The last request, kept alive because the struct given to C points into it.
     request: Option<Request>,
     items: Vec<IronfieldItem>,
+    /// Set by a panic, which may have left the client half changed. It is not driven again.
+    is_broken: bool,
+    /// That panic's message, until the game has been given it with a `FAILED` notice.
+    unreported_panic: Option<String>,
+}
+
+impl IronfieldClient {
+    /// Calls the client, unless it is broken. Returns `None` if it is, or if this call breaks it.
+    fn call<T>(&mut self, call: impl FnOnce(&mut Client) -> T) -> Option<T> {
+        if self.is_broken {
+            return None;
+        }
+        let outcome = catch_panic(|| call(&mut self.client));
+        self.is_broken = outcome.is_err();
+        outcome.map_err(|panic| self.unreported_panic = Some(panic)).ok()
+    }
 }
 
 /// Settings for `ironfield_connect`. A struct of all zeros gives the defaults.
@@ -36,8 +49,8 @@ pub struct IronfieldClient {
 // setting is a flag of `ironfield_connect_with_flags`.
 #[repr(C)]
 pub struct IronfieldOptions {
-    /// One of "tcp", "tls", "websocket" and "udp". If it is null, the client uses TLS where an edge
-    /// offers it, and otherwise TCP.
+    /// One of "tcp", "tls", "websocket" and "udp". If it is null, the client uses UDP, with TLS
+    /// as the fallback. UDP needs `trust_pem`. An edge that offers neither is reached over TCP.
     pub transport: *const c_char,
     /// The text of the cluster's trust.pem. If it is null, the public authorities are trusted.
     pub trust_pem: *const c_char,
@@ -51,10 +64,6 @@ pub struct IronfieldOptions {
 /// connection to another machine. Without it a failover takes about a second, and the client never
 /// returns to its first edge.
 pub const IRONFIELD_NO_STANDBY: u32 = 1;
-
-fn set_error(error: impl ToString) {
-    ERROR.set(CString::new(error.to_string().replace('\0', "")).unwrap_or_default());
-}
 
 /// # Safety
 /// `text` is null, or ends with a zero.
@@ -135,10 +144,14 @@ pub unsafe extern "C" fn ironfield_connect_with_flags(
         options.config.standby = flags & IRONFIELD_NO_STANDBY == 0;
         Client::connect(read_pass(pass)?, options).map_err(|error| error.to_string())
     };
-    match connect().map_err(set_error) {
-        Ok(client) => {
-            Box::into_raw(Box::new(IronfieldClient { client, request: None, items: Vec::new() }))
-        }
+    match catch_panic(connect).flatten().map_err(set_error) {
+        Ok(client) => Box::into_raw(Box::new(IronfieldClient {
+            client,
+            request: None,
+            items: Vec::new(),
+            is_broken: false,
+            unreported_panic: None,
+        })),
         Err(()) => std::ptr::null_mut(),
     }
 }
@@ -152,14 +165,15 @@ pub unsafe extern "C" fn ironfield_connect_with_flags(
 pub unsafe extern "C" fn ironfield_close(client: *mut IronfieldClient) {
     if !client.is_null() {
         // SAFETY: it came from `Box::into_raw`, and the caller gives it up.
-        drop(unsafe { Box::from_raw(client) });
+        let client = unsafe { Box::from_raw(client) };
+        catch_panic(|| drop(client)).unwrap_or_else(set_error);
     }
 }
 
 /// Returns the last error on this thread, as UTF-8. It is valid until this thread's next call.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_error() -> *const c_char {
-    ERROR.with_borrow(|error| error.as_ptr())
+    error::last_error()
 }
 
 /// Returns why a connection last failed, or an empty string. Look here if a client never joins. The
@@ -177,7 +191,7 @@ pub extern "C" fn ironfield_next_request(
     client: &mut IronfieldClient,
     request: &mut MaybeUninit<IronfieldRequest>,
 ) -> bool {
-    client.request = client.client.next_request();
+    client.request = client.call(Client::next_request).flatten();
     let (Some(next), Some(spec)) = (&client.request, client.client.session().spec()) else {
         return false;
     };
@@ -198,7 +212,12 @@ pub extern "C" fn ironfield_next_notice(
     client: &mut IronfieldClient,
     notice: &mut MaybeUninit<IronfieldNotice>,
 ) -> bool {
-    let Some(next) = client.client.next_notice() else { return false };
+    if let Some(panic) = client.unreported_panic.take() {
+        set_error(panic);
+        notice.write(IronfieldNotice { kind: IronfieldNoticeKind::Failed, number: 0 });
+        return true;
+    }
+    let Some(next) = client.call(Client::next_notice).flatten() else { return false };
     if let Notice::Failed(failure) = next {
         set_error(failure);
     }
@@ -210,7 +229,7 @@ pub extern "C" fn ironfield_next_notice(
 /// that have no frame loop.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_wait(client: &mut IronfieldClient, timeout_ms: u32) {
-    client.client.wait(Duration::from_millis(timeout_ms.into()));
+    client.call(|client| client.wait(Duration::from_millis(timeout_ms.into())));
 }
 
 /// Queues an input. Unless `seq` is null, it receives the sequence number that notices will use.
@@ -226,7 +245,8 @@ pub unsafe extern "C" fn ironfield_send(
     seq: Option<&mut MaybeUninit<u32>>,
 ) -> IronfieldSend {
     // SAFETY: as the caller promises.
-    match client.client.send(unsafe { read_bytes(payload, len) }) {
+    let payload = unsafe { read_bytes(payload, len) };
+    match client.call(|client| client.send(payload)).unwrap_or(Err(SendError::Over)) {
         Ok(number) => {
             if let Some(seq) = seq {
                 seq.write(number);
@@ -243,7 +263,7 @@ pub unsafe extern "C" fn ironfield_send(
 /// Answers a `HASH` request with the world's hash after `turn`.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_report(client: &mut IronfieldClient, turn: u32, hash: u64) {
-    client.client.report(turn, hash);
+    client.call(|client| client.report(turn, hash));
 }
 
 /// Answers a `SAVE` request with the world's hash and bytes.
@@ -260,25 +280,26 @@ pub unsafe extern "C" fn ironfield_save(
     len: usize,
 ) {
     // SAFETY: as the caller promises.
-    client.client.save(turn, hash, unsafe { read_bytes(state, len) }.to_vec());
+    let state = unsafe { read_bytes(state, len) }.to_vec();
+    client.call(|client| client.save(turn, hash, state));
 }
 
 /// Answers a `RESTORE` request with whether the state loaded, and the world's hash if it did.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_restored(client: &mut IronfieldClient, loaded: bool, hash: u64) {
-    client.client.restored(loaded.then(|| hash.into()));
+    client.call(|client| client.restored(loaded.then(|| hash.into())));
 }
 
 /// Votes to pause the match, or to resume it. The other players must agree.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_want_pause(client: &mut IronfieldClient, paused: bool) {
-    client.client.want_pause(paused);
+    client.call(|client| client.want_pause(paused));
 }
 
 /// Says that the game is over. The match ends when the other players say so too.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_finish(client: &mut IronfieldClient) {
-    client.client.finish();
+    client.call(Client::finish);
 }
 
 /// Says that the whole game is decided, and how. The match's result shows `outcome`, which may be
@@ -294,7 +315,8 @@ pub unsafe extern "C" fn ironfield_finish_with(
     len: usize,
 ) -> IronfieldSend {
     // SAFETY: as the caller promises.
-    match client.client.finish_with(unsafe { read_bytes(outcome, len) }) {
+    let outcome = unsafe { read_bytes(outcome, len) };
+    match client.call(|client| client.finish_with(outcome)).unwrap_or(Err(SendError::Over)) {
         Ok(()) => IronfieldSend::Queued,
         Err(error) => {
             set_error(error);
@@ -306,7 +328,7 @@ pub unsafe extern "C" fn ironfield_finish_with(
 /// Gives up the seat for good, or stops watching. Keep polling until the status says `over`.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_leave(client: &mut IronfieldClient) {
-    client.client.leave();
+    client.call(Client::leave);
 }
 
 /// Switches to a new pass for the same seat or spectator. A client that has failed tries again.
@@ -322,7 +344,7 @@ pub unsafe extern "C" fn ironfield_renew(
 ) -> bool {
     // SAFETY: as the caller promises.
     let pass = read_pass(unsafe { read_text(pass_json) });
-    pass.map(|pass| client.client.renew(pass)).map_err(set_error).is_ok()
+    pass.map_err(set_error).is_ok_and(|pass| client.call(|client| client.renew(pass)).is_some())
 }
 
 /// Gives the hash that the game reported for the turn that held `ENDING`, or returns false if it has
@@ -345,5 +367,23 @@ pub extern "C" fn ironfield_has_standby(client: &IronfieldClient) -> bool {
 /// Returns the client's current state and measurements.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_status(client: &IronfieldClient) -> IronfieldStatus {
-    client.client.session().into()
+    let status = IronfieldStatus::from(client.client.session());
+    IronfieldStatus { over: status.over || client.is_broken, ..status }
+}
+
+#[test]
+fn a_panic_fails_the_client_and_spares_the_game() {
+    let pass =
+        cr#"{"match_id":"00000000000000000000000000000000","ticket":"","edges":[{"node":1}]}"#;
+    // SAFETY: the strings end with a zero, and the client is used only until it is closed.
+    unsafe {
+        let client = &mut *ironfield_connect(pass.as_ptr(), None);
+        assert!(!ironfield_status(client).over);
+        client.call(|_| panic!("planted"));
+        assert!(ironfield_status(client).over);
+        assert_eq!(ironfield_send(client, std::ptr::null(), 0, None), IronfieldSend::Over);
+        assert!(ironfield_next_notice(client, &mut MaybeUninit::uninit()));
+        assert_eq!(CStr::from_ptr(ironfield_error()), c"the SDK has a bug: planted");
+        ironfield_close(client);
+    }
 }

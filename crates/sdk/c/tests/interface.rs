@@ -17,6 +17,26 @@ fn the_header_is_what_the_code_generates() {
     assert!(std::fs::read(path).unwrap() == generated, "run again with BLESS=1");
 }
 
+/// That is when a C++ static's destructor or an `atexit` handler runs.
+#[test]
+fn an_error_can_be_set_and_read_while_its_thread_exits() {
+    fn fail() -> String {
+        // SAFETY: a null pass is allowed, and the error is a string that ends with a zero.
+        unsafe {
+            assert!(ironfield_connect(null(), None).is_null());
+            CStr::from_ptr(ironfield_error()).to_str().unwrap().to_owned()
+        }
+    }
+    struct FailsLast;
+    impl Drop for FailsLast {
+        fn drop(&mut self) {
+            assert!(fail().starts_with("the pass"));
+        }
+    }
+    thread_local!(static LAST: FailsLast = const { FailsLast });
+    std::thread::spawn(|| LAST.with(|_| fail())).join().unwrap();
+}
+
 #[test]
 fn bad_arguments_give_an_error_that_says_why() {
     let pass =

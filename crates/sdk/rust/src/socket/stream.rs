@@ -17,6 +17,11 @@ pub(super) trait Stream: Read + Write + Send {
         false
     }
 
+    /// Whether it has connected over UDP.
+    fn is_udp(&self) -> bool {
+        false
+    }
+
     /// Tells a transport that has timers of its own the time, before reads and after writes.
     fn advance(&mut self, _now: Time) -> io::Result<()> {
         Ok(())
@@ -78,15 +83,41 @@ impl Write for Tcp {
         self.socket.write(bytes)
     }
 
-    /// rustls hands over each record as a part of its own, and they should share a packet.
+    /// rustls hands over each record as a part of its own, and they should share a packet. They
+    /// are joined here because `writev` on a broken connection raises SIGPIPE, which kills a C game.
+    /// A plain `write` asks the system not to raise it.
     fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
         match parts {
             [only] => self.socket.write(only),
-            _ => self.socket.write_vectored(parts),
+            _ => self.socket.write(&parts.iter().map(|part| &**part).collect::<Vec<_>>().concat()),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// A Rust program ignores the signal, so the test blocks it and looks whether it is pending.
+    #[test]
+    fn writing_to_a_broken_connection_raises_no_sigpipe() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.shutdown(std::net::Shutdown::Write).unwrap();
+        let mut tcp = Tcp::new(TcpStream::from_std(socket));
+        // SAFETY: zero is a valid set of signals, and the set outlives each call.
+        unsafe {
+            let mut signals = std::mem::zeroed();
+            libc::sigaddset(&mut signals, libc::SIGPIPE);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+            let written = tcp.write_vectored(&[IoSlice::new(b"two"), IoSlice::new(b"records")]);
+            assert_eq!(written.unwrap_err().kind(), ErrorKind::BrokenPipe);
+            libc::sigpending(&mut signals);
+            assert_eq!(libc::sigismember(&signals, libc::SIGPIPE), 0);
+        }
     }
 }
