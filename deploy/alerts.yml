@@ -84,6 +84,16 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Over 5% of API requests are answered with 503" }
 
+      - alert: IronfieldCertificateExpiring
+        expr: ironfield_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The public certificate of {{ $labels.instance }} has under 14 days left" }
+
+      - alert: IronfieldCertificateExpired
+        expr: ironfield_certificate_expiry_timestamp_seconds - time() < 86400
+        labels: { severity: page }
+        annotations: { summary: "The public certificate of {{ $labels.instance }} has expired, or will within a day" }
+
       - alert: IronfieldRegistryDown
         expr: ironfield_registry_up == 0
         for: 15m

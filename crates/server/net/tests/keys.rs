@@ -87,18 +87,29 @@ fn keys_are_never_overwritten_and_a_damaged_file_changes_nothing() {
 }
 
 #[test]
-fn a_node_is_good_at_any_address_and_an_operators_certificate_only_at_its_name() {
+fn a_node_is_good_at_any_address_and_only_for_its_own_cluster() {
     let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let keys = Keys::generate(dir.path(), &[]).unwrap();
     assert_eq!(handshake(&keys, &keys.trust(), "10.1.2.3"), Ok(HandshakeKind::Full));
     let other_cluster = Keys::generate(other.path(), &[]).unwrap();
     assert!(handshake(&other_cluster, &keys.trust(), "localhost").is_err());
+}
 
-    let own = rcgen::generate_simple_self_signed(["play.example".into()]).unwrap();
-    fs::write(dir.path().join("public.key"), own.signing_key.serialize_pem()).unwrap();
-    fs::write(dir.path().join("public.pem"), own.cert.pem()).unwrap();
-    fs::write(dir.path().join("public-authority.pem"), own.cert.pem()).unwrap();
-    keys.reload().unwrap();
-    assert_eq!(handshake(&keys, &keys.trust(), "play.example"), Ok(HandshakeKind::Full));
-    assert!(handshake(&keys, &keys.trust(), "other.example").is_err());
+#[test]
+fn a_public_certificate_and_its_renewal_lock_out_no_game_that_has_shipped() {
+    let dir = tempfile::tempdir().unwrap();
+    let keys = Keys::generate(dir.path(), &[]).unwrap();
+    let shipped = keys.trust();
+    for _issuer in 0..2 {
+        let own = rcgen::generate_simple_self_signed(["play.example".into()]).unwrap();
+        fs::write(dir.path().join("public.key"), own.signing_key.serialize_pem()).unwrap();
+        fs::write(dir.path().join("public.pem"), own.cert.pem()).unwrap();
+        keys.reload().unwrap();
+        for name in ["play.example", "10.1.2.3", "node.ironfield.invalid"] {
+            assert_eq!(handshake(&keys, &shipped.for_one_client(), name), Ok(HandshakeKind::Full));
+        }
+        let browser = Trust::from_pem(own.cert.pem()).unwrap();
+        assert_eq!(handshake(&keys, &browser, "play.example"), Ok(HandshakeKind::Full));
+        assert!(handshake(&keys, &browser, "other.example").is_err());
+    }
 }

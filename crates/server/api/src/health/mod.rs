@@ -34,6 +34,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     nodes::all_are_ready,
     nodes::hosts_hear_each_other,
     groups::cell_is_founded,
+    nodes::certificates_are_valid,
     damage::nothing_is_lost,
     groups::none_waits_for_a_host,
     groups::all_make_progress,

@@ -71,3 +71,12 @@ pub fn hosts_hear_each_other(evidence: &Evidence) -> Vec<String> {
     });
     problems.collect()
 }
+
+/// A node whose public certificate has expired can take over no browser from another.
+pub fn certificates_are_valid(evidence: &Evidence) -> Vec<String> {
+    let problem = |report: &NodeReport| {
+        let id = report.status.info.id;
+        format!("Node {id} has a public certificate that has expired, so browsers cannot connect.")
+    };
+    evidence.reports.iter().filter(|it| it.has_expired_certificate).map(problem).collect()
+}

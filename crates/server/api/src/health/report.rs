@@ -19,6 +19,9 @@ pub struct NodeReport {
     pub archive_problem: Option<String>,
     /// The claims on this cell's ids, or on its number, that the node is rejecting.
     pub clashes: Vec<String>,
+    /// Whether the node has a public certificate that has expired. A node that does not answer
+    /// leaves this unset, and is a problem already.
+    pub has_expired_certificate: bool,
 }
 
 impl NodeReport {
@@ -75,7 +78,14 @@ impl Rpc for GetReport {
             cpu_ms: usage.cpu.as_millis() as u64,
             rss_bytes: usage.rss_bytes,
         };
-        let clashes = node.membership.clashes();
-        Ok(NodeReport { status, core: overview, segments_verified, clashes, archive_problem })
+        let now = ironfield_server_net::clock::unix_s().cast_signed();
+        Ok(NodeReport {
+            status,
+            core: overview,
+            segments_verified,
+            archive_problem,
+            clashes: node.membership.clashes(),
+            has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),
+        })
     }
 }

@@ -37,6 +37,7 @@ fn sound_cell() -> Evidence {
         };
         let info = NodeInfo { id, peer_address: Some("host:7001".into()), ..NodeInfo::default() };
         NodeReport {
+            has_expired_certificate: false,
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
                 ready: true,

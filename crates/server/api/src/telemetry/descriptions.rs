@@ -140,6 +140,10 @@ const GAUGES: &[Description] = &[
     ),
     ("ironfield_registry_up", "1 if the node is following etcd; absent with a static peer list"),
     (
+        "ironfield_certificate_expiry_timestamp_seconds",
+        "When the public certificate expires, as Unix time; infinite if there is none",
+    ),
+    (
         "ironfield_clock_skew_seconds",
         "How far the system's wall clock has moved from the node's monotonic clock since the start",
     ),

@@ -66,6 +66,8 @@ impl Node {
         gauge!("ironfield_format_newest").set(version.newest_format.0);
         gauge!("ironfield_format_in_use").set(version.format_in_use.0);
         gauge!("ironfield_clock_skew_seconds").set(ironfield_server_net::clock::skew_s() as f64);
+        let expiry = self.keys.public_expiry_unix_s().map_or(f64::INFINITY, |at| at as f64);
+        gauge!("ironfield_certificate_expiry_timestamp_seconds").set(expiry);
         gauge!("process_resident_memory_bytes").set(usage.rss_bytes as f64);
         self.publish_cell_capacity();
 

@@ -139,6 +139,29 @@ fn a_public_certificate_is_shown_by_the_api_only_to_those_who_dial_its_names() {
     lab.run_ok(2, "admin health");
 }
 
+#[test]
+fn the_expiry_of_a_public_certificate_is_a_metric_and_then_a_problem() {
+    let lab = Lab::new(false).with_cell("");
+    let key = rcgen::KeyPair::generate().unwrap();
+    std::fs::write(lab.path("keys/public.key"), key.serialize_pem()).unwrap();
+    let install = |year, expiry: f64| {
+        let mut params = rcgen::CertificateParams::new(["play.example.com".into()]).unwrap();
+        params.not_after = rcgen::date_time_ymd(year, 1, 1);
+        std::fs::write(lab.path("keys/public.pem"), params.self_signed(&key).unwrap().pem())
+            .unwrap();
+        for host in 1..=3 {
+            let shown = || lab.metric(host, "ironfield_certificate_expiry_timestamp_seconds");
+            crate::lab::until("the expiry is shown", || shown().filter(|&shown| shown == expiry));
+        }
+    };
+    install(2020, 1_577_836_800.0);
+    let health = lab.run(1, "admin health");
+    let said = crate::lab::text(&health);
+    assert!(!health.status.success() && said.contains("certificate that has expired"), "{said}");
+    install(2100, 4_102_444_800.0);
+    lab.await_members(1, 3);
+}
+
 /// Whether a client that trusts `authorities` can call host 1's API under this name. Like a browser
 /// or curl, and unlike our own tools, it checks that the certificate bears the name.
 fn accepts_certificate(lab: &Lab, name: &str, authorities: &[u8]) -> bool {

@@ -53,7 +53,7 @@ impl std::str::FromStr for Scope {
 }
 
 /// Identifies one API key without revealing it. It is displayed as, say, `matchmaker-3fa9c1d2`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeyName {
     /// What the key may do.
     pub scope: Scope,

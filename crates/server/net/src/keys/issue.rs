@@ -2,6 +2,7 @@
 //! not know.
 
 use super::*;
+use ironfield_transport_tls::trust::AUTHORITY_NAME;
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa};
 use rcgen::{Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::ServerName;
@@ -194,7 +195,7 @@ fn parse_authority(text: &str) -> Result<(Vec<KeyPair>, Vec<String>), Box<dyn st
 fn authority_params(key: &KeyPair) -> CertificateParams {
     let mut params = CertificateParams::default();
     let serial = hex::encode(&blake3::hash(key.public_key_raw()).as_bytes()[..8]);
-    params.distinguished_name.push(DnType::CommonName, format!("Ironfield authority {serial}"));
+    params.distinguished_name.push(DnType::CommonName, format!("{AUTHORITY_NAME} {serial}"));
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

@@ -10,12 +10,12 @@
 //! | `node.pem` | The certificate and key with which servers prove themselves. |
 //! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. |
 //! | `matchmaker.keys`, `read-only.keys` | Optional: like `api.keys`, which is the operator's, for the narrower [`Scope`]s. |
-//! | `public.pem`, `public.key` | Optional: the operator's own certificate, shown to clients instead. |
-//! | `public-authority.pem` | Optional: who signed that one, to be copied into `trust.pem`. |
+//! | `public.pem`, `public.key` | Optional: the operator's own certificate, for browsers. |
+//! | `public-authority.pem` | Optional: further authorities to copy into `trust.pem`, such as that of a proxy. |
 //! | `trust.pem` | No secret: what a client needs in order to recognise the cluster. |
 
-mod api_certificate;
 mod api_keys;
+mod certificate_choice;
 mod issue;
 mod resumption;
 mod tls;
@@ -230,6 +230,11 @@ impl Keys {
     /// For one connection to the HTTP API, which was accepted at the address `local`.
     pub fn api_tls(&self, local: IpAddr) -> ServerConfig {
         lock(&self.0.loaded).tls.api(local)
+    }
+
+    /// When the operator's own certificate expires, if there is one. The cluster's own never do.
+    pub fn public_expiry_unix_s(&self) -> Option<i64> {
+        lock(&self.0.loaded).tls.public_expiry_unix_s()
     }
 
     pub fn trust(&self) -> Trust {

@@ -1,6 +1,6 @@
 //! Turns the keys directory into rustls configurations.
 
-use super::api_certificate::ApiCertificate;
+use super::certificate_choice::{CertificateChoice, PublicCertificate};
 use super::resumption::Resumption;
 use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at, read};
 use crate::clock;
@@ -23,7 +23,7 @@ pub(super) struct Configs {
     pub resumable: Arc<ServerConfig>,
     pub peer_server: Arc<ServerConfig>,
     pub peer_client: Arc<ClientConfig>,
-    node: Arc<CertifiedKey>,
+    choice: CertificateChoice,
 }
 
 impl Configs {
@@ -34,56 +34,65 @@ impl Configs {
             WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
         let nodes_only = nodes_only.build().map_err(at(&authority))?;
 
+        let public = dir.join(PUBLIC_FILE);
+        let read_public = || {
+            let certified = certified_key(&public, &dir.join(PUBLIC_KEY_FILE))?;
+            PublicCertificate::new(certified).map(Arc::new).map_err(at(&public))
+        };
+        let choice = CertificateChoice {
+            public: public.exists().then(read_public).transpose()?,
+            node: Arc::new(certified_key(&node, &node)?),
+            authorities: roots.subjects().into(),
+            dialled_address: None,
+        };
+        let node_only = CertificateChoice { public: None, ..choice.clone() };
+
         let (chain, key) = identity(&node, &node)?;
-        let certified = CertifiedKey::from_der(chain.clone(), key.clone_key(), &PROVIDER);
         let peer_client = client_builder().with_root_certificates(roots);
         let mut peer_client = peer_client.with_client_auth_cert(chain, key).map_err(at(&node))?;
         peer_client.resumption = rustls::client::Resumption::disabled();
 
-        let (shown, shown_key) = match dir.join(PUBLIC_FILE) {
-            own if own.exists() => (own, dir.join(PUBLIC_KEY_FILE)),
-            _ => (node.clone(), node.clone()),
-        };
         let anyone = WebPkiClientVerifier::no_client_auth;
         // A resumed TLS 1.2 session makes no key exchange, so a stolen key would open old traffic.
-        let mut resumable = server(&[&TLS13], anyone(), &shown, &shown_key)?;
+        let mut resumable = server(&[&TLS13], anyone(), choice.clone());
         resumable.ticketer = Arc::new(Resumption::new(ticket_keys));
         // A client's first try after a failure may go to an edge that has failed too.
         resumable.send_tls13_tickets = 2;
         Ok(Configs {
-            public: Arc::new(server(DEFAULT_VERSIONS, anyone(), &shown, &shown_key)?),
+            public: Arc::new(server(DEFAULT_VERSIONS, anyone(), choice.clone())),
             resumable: Arc::new(resumable),
-            peer_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, &node, &node)?),
+            peer_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, node_only)),
             peer_client: Arc::new(peer_client),
-            node: Arc::new(certified.map_err(at(&node))?),
+            choice,
         })
     }
 
     pub fn api(&self, local: IpAddr) -> ServerConfig {
         let mut config = ServerConfig::clone(&self.public);
-        let (public, node) = (config.cert_resolver, self.node.clone());
-        config.cert_resolver = Arc::new(ApiCertificate { public, node, local });
+        let choice = CertificateChoice { dialled_address: Some(local), ..self.choice.clone() };
+        config.cert_resolver = Arc::new(choice);
         config
+    }
+
+    pub fn public_expiry_unix_s(&self) -> Option<i64> {
+        self.choice.public.as_ref().map(|public| public.expires_unix_s)
     }
 }
 
 fn server(
     versions: &[&'static SupportedProtocolVersion],
     clients: Arc<dyn rustls::server::danger::ClientCertVerifier>,
-    chain_file: &Path,
-    key_file: &Path,
-) -> Result<ServerConfig, KeysError> {
-    let (chain, key) = identity(chain_file, key_file)?;
+    certificates: CertificateChoice,
+) -> ServerConfig {
     let mut config = ServerConfig::builder_with_details(PROVIDER.clone(), Arc::new(AnchoredClock))
         .with_protocol_versions(versions)
         .expect("ring supports every version")
         .with_client_cert_verifier(clients)
-        .with_single_cert(chain, key)
-        .map_err(at(chain_file))?;
+        .with_cert_resolver(Arc::new(certificates));
     // A client that reconnects goes to another server, so there is no use in keeping sessions here.
     config.send_tls13_tickets = 0;
     config.session_storage = Arc::new(NoServerSessionStorage {});
-    Ok(config)
+    config
 }
 
 pub(super) fn trust(pem: &str) -> std::io::Result<Trust> {
@@ -102,6 +111,11 @@ fn roots(pem: &[u8]) -> Result<RootCertStore, String> {
         roots.add(certificate.map_err(|e| e.to_string())?).map_err(|e| e.to_string())?;
     }
     Ok(roots)
+}
+
+fn certified_key(chain_file: &Path, key_file: &Path) -> Result<CertifiedKey, KeysError> {
+    let (chain, key) = identity(chain_file, key_file)?;
+    CertifiedKey::from_der(chain, key, &PROVIDER).map_err(at(chain_file))
 }
 
 fn identity(

@@ -6,6 +6,7 @@
 mod sessions;
 
 use crate::PROVIDER;
+use rustls::DistinguishedName;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -19,6 +20,9 @@ use std::sync::{Arc, LazyLock};
 /// The name in every node's certificate. No public authority may certify a name in `.invalid`, so
 /// only a cluster's own authority can issue it.
 pub const NODE_NAME: &str = "node.ironfield.invalid";
+
+/// How the name of a cluster's own certificate authority begins.
+pub const AUTHORITY_NAME: &str = "Ironfield authority";
 
 /// The label of the block in `trust.pem` that holds the cluster's public key for UDP.
 pub const DATAGRAM_KEY_TAG: &str = "IRONFIELD DATAGRAM KEY";
@@ -96,8 +100,11 @@ impl From<Arc<ClientConfig>> for Trust {
 }
 
 fn tls_config(roots: RootCertStore, clock: Arc<dyn TimeProvider>) -> io::Result<Arc<ClientConfig>> {
+    let is_a_clusters =
+        |name: &DistinguishedName| String::from_utf8_lossy(name.as_ref()).contains(AUTHORITY_NAME);
+    let clusters = roots.subjects().into_iter().filter(is_a_clusters).collect();
     let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), PROVIDER.clone());
-    let verifier = Arc::new(NodeOrName(verifier.build().map_err(invalid)?));
+    let verifier = Arc::new(NodeOrName { usual: verifier.build().map_err(invalid)?, clusters });
     let builder = ClientConfig::builder_with_details(PROVIDER.clone(), clock)
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions");
@@ -113,7 +120,11 @@ fn invalid(why: impl ToString) -> io::Error {
 /// A certificate verifier that makes the usual checks, except that it accepts a node's certificate
 /// at any address. Servers come and go, and nobody should have to issue a certificate for each one.
 #[derive(Debug)]
-struct NodeOrName(Arc<WebPkiServerVerifier>);
+struct NodeOrName {
+    usual: Arc<WebPkiServerVerifier>,
+    /// The trusted authorities that are a cluster's own.
+    clusters: Vec<DistinguishedName>,
+}
 
 impl ServerCertVerifier for NodeOrName {
     fn verify_server_cert(
@@ -126,7 +137,13 @@ impl ServerCertVerifier for NodeOrName {
     ) -> Result<ServerCertVerified, Error> {
         let node = ServerName::try_from(NODE_NAME).expect("the constant is a valid name");
         let claims_node = verify_server_name(&ParsedCertificate::try_from(leaf)?, &node).is_ok();
-        self.0.verify_server_cert(leaf, chain, if claims_node { &node } else { dialed }, ocsp, now)
+        self.usual.verify_server_cert(
+            leaf,
+            chain,
+            if claims_node { &node } else { dialed },
+            ocsp,
+            now,
+        )
     }
 
     fn verify_tls12_signature(
@@ -135,7 +152,7 @@ impl ServerCertVerifier for NodeOrName {
         leaf: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls12_signature(message, leaf, signature)
+        self.usual.verify_tls12_signature(message, leaf, signature)
     }
 
     fn verify_tls13_signature(
@@ -144,10 +161,16 @@ impl ServerCertVerifier for NodeOrName {
         leaf: &CertificateDer,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.0.verify_tls13_signature(message, leaf, signature)
+        self.usual.verify_tls13_signature(message, leaf, signature)
+    }
+
+    /// Names those authorities in the handshake (RFC 8446, section 4.2.4), so that a node shows its
+    /// own certificate even if it also has a public one.
+    fn root_hint_subjects(&self) -> Option<&[DistinguishedName]> {
+        (!self.clusters.is_empty()).then_some(&self.clusters)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_verify_schemes()
+        self.usual.supported_verify_schemes()
     }
 }
