@@ -30,7 +30,7 @@ mod transfer;
 
 pub use client::{Client, ClientError};
 pub use error::Error;
-pub use http::{AUDIT_TARGET, console, forbidden};
+pub use http::{AUDIT_TARGET, AuditWriter, console, forbidden};
 
 use error::Result;
 use ironfield_protocol::NodeInfo;
@@ -93,6 +93,7 @@ pub struct Node {
     audiences: passes::Audiences,
     reservations: Mutex<admission::Reservations>,
     limits: http::Limits,
+    audit: http::Audit,
 }
 
 struct Host {
@@ -142,6 +143,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         audiences: Default::default(),
         reservations: Default::default(),
         limits: Default::default(),
+        audit: http::Audit::start()?,
     });
     node.spawn(|node| http::serve(node, listener, tls));
     node.spawn(async |node| node.membership.keep_gossiping(&*node).await);

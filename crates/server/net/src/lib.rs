@@ -8,6 +8,7 @@ pub mod keys;
 mod lookup;
 mod peers;
 mod polling;
+mod shares;
 #[cfg(target_os = "linux")]
 mod socket_option;
 mod stream;
@@ -20,6 +21,7 @@ pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
 pub use peers::{ConnectionId, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent, Purpose};
 pub use polling::wait_for_events;
+pub use shares::{Share, Shares};
 pub use stream::{Stream, listen};
 pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
 

@@ -1,5 +1,9 @@
-//! Accepts HTTP connections, and keeps callers without a key from using them all up.
+//! Accepts HTTP connections, and keeps any caller from using them all up.
+//!
+//! A connection is *kept* if it is another node's, or has a slot in an API key's share. Any other
+//! lasts for only a few seconds, and makes way for newer ones.
 
+use super::key_shares::Slot;
 use crate::Node;
 use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -10,8 +14,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -21,7 +25,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Sleep, sleep};
 use tower_http::add_extension::AddExtension;
 
-/// How long a connection may stay without showing a key.
+/// How long a connection may stay without being kept.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -37,17 +41,22 @@ const HEAL_CHECK: Duration = Duration::from_millis(50);
 /// Where a connection comes from, and which kind of key it has presented so far.
 pub struct Caller {
     pub ip: IpAddr,
-    has_key: AtomicBool,
+    /// Its slot in the share of the first key that had one for it.
+    slot: OnceLock<Slot>,
     is_peer: AtomicBool,
 }
 
 impl Caller {
-    pub fn note_key(&self) {
-        self.has_key.store(true, Relaxed);
+    /// Keeps the connection if `take_slot` finds it a slot, and returns whether it is kept.
+    pub fn keep(&self, take_slot: impl FnOnce() -> Option<Slot>) -> bool {
+        self.is_kept() || take_slot().is_some_and(|slot| self.slot.set(slot).is_ok())
+    }
+
+    fn is_kept(&self) -> bool {
+        self.slot.get().is_some() || self.is_peer.load(Relaxed)
     }
 
     pub fn note_peer(&self) {
-        self.note_key();
         self.is_peer.store(true, Relaxed);
     }
 
@@ -65,26 +74,27 @@ impl Caller {
 pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let router = super::router(node.clone());
     let connections_max = ironfield_server_net::Descriptors::shares().api;
-    // A new connection beyond this pushes out the oldest that has shown no key, so callers without
-    // a key cannot lock anybody out.
-    let unauthenticated_max = connections_max / 2;
+    // A new connection beyond this pushes out the oldest that is not kept.
+    let unkept_max = connections_max / 2;
     let slots = Arc::new(Semaphore::new(connections_max));
-    let mut unauthenticated: VecDeque<(Arc<Caller>, AbortHandle)> = VecDeque::new();
+    let mut unkept: VecDeque<(Weak<Caller>, AbortHandle)> = VecDeque::new();
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let Ok((tcp, from)) = listener.accept().await else {
             // The process is most likely out of descriptors, and spinning would not bring any back.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        if unauthenticated.len() >= unauthenticated_max
-            && let Some((oldest, task)) = unauthenticated.pop_front()
-            && !oldest.has_key.load(Relaxed)
+        if unkept.len() >= unkept_max {
+            unkept.retain(|(caller, _)| caller.upgrade().is_some_and(|open| !open.is_kept()));
+        }
+        if unkept.len() >= unkept_max
+            && let Some((_, oldest)) = unkept.pop_front()
         {
-            task.abort();
+            oldest.abort();
         }
         let caller = Arc::new(Caller {
             ip: from.ip().to_canonical(),
-            has_key: false.into(),
+            slot: OnceLock::new(),
             is_peer: false.into(),
         });
         let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
@@ -92,7 +102,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
             let _slot = slot;
             connection.await
         });
-        unauthenticated.push_back((caller, task.abort_handle()));
+        unkept.push_back((Arc::downgrade(&caller), task.abort_handle()));
     }
 }
 
@@ -139,7 +149,7 @@ async fn serve_http(
     if let Ok(result) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await {
         return result.map_err(io::Error::other);
     }
-    if caller.has_key.load(Relaxed) {
+    if caller.is_kept() {
         return connection.await.map_err(io::Error::other);
     }
     connection.as_mut().graceful_shutdown();

@@ -1,5 +1,6 @@
 //! Sends a replay to a client a chunk at a time.
 
+use super::key_shares::Slot;
 use crate::replays::ReplayFile;
 use axum::body::Body;
 use axum::http::header;
@@ -10,14 +11,14 @@ use ironfield_server_archive::streaming::{CHUNK_BYTES, chunks_of};
 use std::io;
 use std::pin::pin;
 use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 
 /// A client that takes no chunk for this long is cut off, so that it cannot keep its slot for ever.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Holds `slot` until the file has been sent. A task of its own does the reading, because the HTTP
 /// server does not poll a body while its client is stalled, so the body could not time itself out.
-pub fn respond(file: ReplayFile, slot: OwnedSemaphorePermit) -> Response {
+pub fn respond(file: ReplayFile, slot: Slot) -> Response {
     // `None` marks the true end of the file.
     let (sender, receiver) = mpsc::channel(1);
     tokio::spawn(async move {

@@ -1,54 +1,34 @@
-//! Authenticates requests, and limits how many a node handles at once. Both happen before a byte of
-//! a request's body is read.
+//! Authenticates requests, before a byte of their bodies is read.
 
 use super::Shared;
 use super::connection::Caller;
+use super::key_shares::{KeyShares, Resource};
 use super::readiness::Readiness;
 use crate::{Error, Result};
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::{HeaderValue, Version, header};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use ironfield_protocol::api::ProblemCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
-/// The most requests under `/v1` in progress. Each may have a call waiting at a core, and a core
-/// takes 2,048 of those from this node and its peers together.
-const REQUESTS_MAX: usize = 1024;
-
-/// The most replays being received, checked or loaded. Each takes about 4 MiB of memory, and as
-/// much disk as its size. One that was compressed with a larger Zstandard window needs that much
-/// memory too, up to 128 MiB.
-const UPLOADS_MAX: usize = 4;
-
-/// The most replays being fetched or sent. Each takes about 4 MiB of memory, and at most as much
-/// disk as its size.
-const DOWNLOADS_MAX: usize = 16;
-
 /// The least time between two answers to `/readyz`.
 const PROBE_GAP: Duration = Duration::from_millis(5);
 
-/// The slots that requests must hold while they run.
+/// What keeps callers from using up the API.
 pub struct Limits {
-    requests: Semaphore,
+    pub(super) shares: KeyShares,
     probes: Semaphore,
-    pub(super) uploads: Arc<Semaphore>,
-    pub(super) downloads: Arc<Semaphore>,
     pub(super) readiness: Readiness,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits {
-            requests: Semaphore::new(REQUESTS_MAX),
-            probes: Semaphore::new(1),
-            uploads: Arc::new(Semaphore::new(UPLOADS_MAX)),
-            downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)),
-            readiness: Readiness::default(),
-        }
+        let (shares, readiness) = Default::default();
+        Limits { shares, probes: Semaphore::new(1), readiness }
     }
 }
 
@@ -69,7 +49,8 @@ fn authenticate<T>(request: &Request, identify: impl Fn(&str) -> Option<T>) -> R
     })
 }
 
-/// Lets through a request with an API key of any scope, and attaches that key's name to it.
+/// Lets through a request with an API key of any scope, and attaches that key's name to it. A
+/// connection beyond the key's share is still served, but is not kept open.
 pub async fn require_api_key(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
@@ -78,8 +59,13 @@ pub async fn require_api_key(
 ) -> Result<Response> {
     let key = authenticate(&request, |key| node.keys.identify_api_key(key))?;
     request.extensions_mut().insert(key);
-    caller.note_key();
-    Ok(next.run(request).await)
+    let is_kept = caller.keep(|| node.limits.shares.try_take(key, Resource::Connection));
+    let must_close = !is_kept && request.version() < Version::HTTP_2;
+    let mut response = next.run(request).await;
+    if must_close {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response)
 }
 
 /// Lets through only the requests of other nodes that are meant for this one.
@@ -95,13 +81,10 @@ pub async fn require_peer_key(
     crate::envelope::receive(&node, request, next).await
 }
 
-/// Refuses a request if too many are in progress, and records the metrics of requests.
-pub async fn limit_requests(State(node): Shared, request: Request, next: Next) -> Response {
+/// Records the metrics of a request.
+pub async fn measure(request: Request, next: Next) -> Response {
     let started = Instant::now();
-    let response = match node.limits.requests.try_acquire() {
-        Ok(_slot) => next.run(request).await,
-        Err(_) => Error::overloaded("this node has too many requests in hand").into_response(),
-    };
+    let response = next.run(request).await;
     let status = response.status().as_str().to_owned();
     metrics::counter!("ironfield_api_requests_total", "status" => status).increment(1);
     metrics::histogram!("ironfield_api_request_seconds").record(started.elapsed());

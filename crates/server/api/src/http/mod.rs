@@ -6,11 +6,12 @@ pub mod console;
 mod download;
 mod extract;
 mod guard;
+mod key_shares;
 mod public;
 mod readiness;
 mod scopes;
 
-pub use audit::AUDIT_TARGET;
+pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
 pub use guard::Limits;
 pub use scopes::forbidden;
@@ -26,7 +27,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use ironfield_protocol::api::NodeState;
@@ -41,10 +42,10 @@ const RPC_BYTES_MAX: usize = 16 << 20;
 type Shared = State<Arc<Node>>;
 
 fn router(node: Arc<Node>) -> Router {
-    let metrics = ScopedRoutes::default().add(Scope::ReadOnly, "/metrics", get(metrics));
-    let keyed = public::routes()
+    let metrics = ScopedRoutes::new(&node).add(Scope::ReadOnly, "/metrics", get(metrics));
+    let keyed = public::routes(&node)
         .into_router()
-        .route_layer(from_fn_with_state(node.clone(), guard::limit_requests))
+        .route_layer(from_fn(guard::measure))
         .merge(metrics.into_router())
         .route_layer(from_fn_with_state(node.clone(), guard::require_api_key));
     let internal = internal()

@@ -2,6 +2,7 @@
 
 use super::Shared;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query, SeatOfMatch};
+use super::key_shares::Resource;
 use super::scopes::ScopedRoutes;
 use crate::admin::AdminCommand;
 use crate::cluster::Scrape;
@@ -25,15 +26,9 @@ use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
 use ironfield_server_net::keys::{KeyName, Scope};
 use serde::Deserialize;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-/// How long a request waits for a slot to upload or download a replay. After that, a refusal is
-/// more use to the caller than more waiting.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Every route, with the narrowest scope of key that may call it.
-pub fn routes() -> ScopedRoutes {
+pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
     use Scope::{Matchmaker, Operator, ReadOnly};
     let on_node = |command: fn(NodeId) -> AdminCommand| {
         async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
@@ -42,7 +37,7 @@ pub fn routes() -> ScopedRoutes {
     };
     let give_up = |host| AdminCommand::GiveUp { host, given_up: true };
     let take_back = |host| AdminCommand::GiveUp { host, given_up: false };
-    ScopedRoutes::default()
+    ScopedRoutes::new(node)
         .add(ReadOnly, "/v1/matches", get(list))
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
         .add(ReadOnly, "/v1/matches/{id}/replay", get(download))
@@ -90,14 +85,6 @@ async fn retire_cell(
     node.call_cell(cell.or_own(&node), &AdminCommand::RetireCell(retired)).await.map(Reply)
 }
 
-async fn slot_of(limit: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit> {
-    let permit = tokio::time::timeout(QUEUE_TIMEOUT, limit.clone().acquire_owned()).await;
-    permit
-        .ok()
-        .and_then(Result::ok)
-        .ok_or_else(|| Error::overloaded("too many replays are in hand"))
-}
-
 /// The answer to a create. The audit line takes the new match's id from its `Location`.
 fn created(body: Created) -> impl IntoResponse {
     let id = body.status.id;
@@ -115,11 +102,12 @@ async fn create(
 
 async fn resume(
     State(node): Shared,
+    Extension(api_key): Extension<KeyName>,
     IdempotencyKey(key): IdempotencyKey,
     Query(request): Query<ResumeMatch>,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let _slot = slot_of(&node.limits.uploads).await?;
+    let _slot = node.limits.shares.take(api_key, Resource::Upload).await?;
     let file = extract::file(body, BODY_BYTES_MAX, &node.scratch).await?;
     let policy = request.policy();
     let ResumeMatch { turns, label, cell, ticket_ttl_s, .. } = request;
@@ -188,6 +176,7 @@ struct Packing {
 
 async fn download(
     State(node): Shared,
+    Extension(api_key): Extension<KeyName>,
     Id(id): Id<MatchId>,
     Query(packing): Query<Packing>,
 ) -> Result<impl IntoResponse> {
@@ -196,7 +185,7 @@ async fn download(
         Some(2) => true,
         Some(_) => return Err(Error::bad_request("`version` must be 1 or 2")),
     };
-    let slot = slot_of(&node.limits.downloads).await?;
+    let slot = node.limits.shares.take(api_key, Resource::Download).await?;
     Ok(super::download::respond(node.replay(id, packing.codec, with_result).await?, slot))
 }
 

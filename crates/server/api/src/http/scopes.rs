@@ -1,10 +1,12 @@
-//! Checks that a request's key has the scope that its route needs.
+//! Lets a request through to its route if its key has the scope and a free slot, and audits it.
 
-use super::audit;
+use super::audit::Line;
+use super::connection::Caller;
+use super::key_shares::Resource;
 use crate::{Error, Node};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
-use axum::middleware::{Next, from_fn, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::MethodRouter;
 use axum::{Extension, Router};
@@ -12,30 +14,53 @@ use ironfield_protocol::api::ProblemCode;
 use ironfield_server_net::keys::{KeyName, Scope};
 use std::sync::Arc;
 
-/// Routes that need an API key. There is no way to add one without a scope, or without the audit.
-#[derive(Default)]
-pub struct ScopedRoutes(Router<Arc<Node>>);
+/// Routes that need an API key. There is no way to add one without a scope, a limit and the audit.
+pub struct ScopedRoutes {
+    node: Arc<Node>,
+    router: Router<Arc<Node>>,
+}
 
 impl ScopedRoutes {
+    pub fn new(node: &Arc<Node>) -> ScopedRoutes {
+        ScopedRoutes { node: node.clone(), router: Router::new() }
+    }
+
     /// Serves `handler` at `path`, to keys whose scope is `needed` or wider.
     pub fn add(self, needed: Scope, path: &str, handler: MethodRouter<Arc<Node>>) -> ScopedRoutes {
-        let handler = handler.route_layer(from_fn_with_state(needed, require_scope));
-        ScopedRoutes(self.0.route(path, handler.route_layer(from_fn(audit::record))))
+        let handler = handler.route_layer(from_fn_with_state((self.node.clone(), needed), admit));
+        ScopedRoutes { router: self.router.route(path, handler), ..self }
     }
 
     /// The routes expect `guard::require_api_key` to have identified the key.
     pub fn into_router(self) -> Router<Arc<Node>> {
-        self.0
+        self.router
     }
 }
 
-async fn require_scope(
-    State(needed): State<Scope>,
+async fn admit(
+    State((node, needed)): State<(Arc<Node>, Scope)>,
     Extension(key): Extension<KeyName>,
+    Extension(caller): Extension<Arc<Caller>>,
     request: Request,
     next: Next,
 ) -> Response {
-    if key.scope >= needed { next.run(request).await } else { forbidden(key, needed) }
+    let (line, shares) = (Line::of(&request, key, caller.ip), &node.limits.shares);
+    let refusal = if key.scope < needed {
+        forbidden(key, needed)
+    } else if let Some(_slot) = shares.try_take(key, Resource::Request) {
+        return match line {
+            Some(line) => node.audit.carry_out(line, next.run(request)).await.into_response(),
+            None => next.run(request).await,
+        };
+    } else {
+        Error::overloaded("this key has too many requests in hand at this node").into_response()
+    };
+    if let Some(line) = line
+        && let Some(slot) = shares.try_take(key, Resource::RefusalLine)
+    {
+        node.audit.refused(line, &refusal, slot);
+    }
+    refusal
 }
 
 /// The answer to a valid key whose scope is too narrow. It has the code `unauthorized`, which

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use args::{LogFormat, ReplicaArgs};
 use ironfield_protocol::Identity;
 use ironfield_server_api::telemetry::Metrics;
-use ironfield_server_api::{AUDIT_TARGET, HostConfig};
+use ironfield_server_api::{AUDIT_TARGET, AuditWriter, HostConfig};
 use ironfield_server_archive::{Archive, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
@@ -22,6 +22,7 @@ use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 /// The most blocking threads that the API may have. They read and write the archive, and decompress
 /// replays.
@@ -62,14 +63,15 @@ fn lower_priority() {
 }
 
 /// Starts logging to standard error. A thread of its own writes the lines, and drops some rather
-/// than let a blocked pipe stall a turn.
+/// than let a blocked pipe stall a turn. Audit lines go past that thread, and are never dropped by it.
 fn start_log(format: LogFormat) -> WorkerGuard {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_QUEUED_MAX);
     let (writer, guard) = queue.thread_name("logger").finish(std::io::stderr());
-    // Lowering the level of the log must not switch the audit off unawares.
+    let writer = (|| AuditWriter).with_filter(|line| line.target() == AUDIT_TARGET).or_else(writer);
+    // No level of the log switches the audit off, since no order is carried out without it.
     let audit = format!("{AUDIT_TARGET}=info");
     let chosen = std::env::var("IRONFIELD_LOG").ok();
-    let filter = chosen.and_then(|levels| EnvFilter::try_new(format!("{audit},{levels}")).ok());
+    let filter = chosen.and_then(|levels| EnvFilter::try_new(format!("{levels},{audit}")).ok());
     let filter = filter.unwrap_or_else(|| EnvFilter::new("info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match format {

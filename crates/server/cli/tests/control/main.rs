@@ -19,5 +19,6 @@ mod player;
 mod scopes;
 mod season;
 mod settings;
+mod shares;
 mod upgrades;
 mod write_once;

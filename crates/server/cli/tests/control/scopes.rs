@@ -20,7 +20,7 @@ fn scope_needed(method: &str, path: &str) -> Scope {
     }
 }
 
-fn client(lab: &Lab, scope: Scope) -> Api {
+pub fn client(lab: &Lab, scope: Scope) -> Api {
     let key = lab.run_ok(1, &format!("keys show keys --scope {scope}"));
     Api::new(&lab.url(1), key.trim(), &lab.keys.trust())
 }
@@ -29,11 +29,22 @@ fn name_of(api: &Api) -> Value {
     api.call("GET /v1/key").json::<Value>()["name"].take()
 }
 
-/// The audit lines of a node that logs in JSON.
+/// The audit lines of a node that logs in JSON, which say how a request ended. It checks that each
+/// request that was not refused had a line before that one.
 fn audit_lines(lab: &Lab, node: u32) -> Vec<Value> {
     let log = fs::read_to_string(lab.path(&format!("node-{node}.log"))).unwrap();
     let lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-    lines.filter(|line| line["target"] == "audit").collect()
+    let (mut received, mut ended) = (Vec::new(), Vec::new());
+    for line in lines.filter(|line| line["target"] == "audit") {
+        let request = json!([line["key"], line["method"], line["path"]]);
+        if line["message"] == "a request was received" {
+            received.push(request);
+        } else {
+            assert!(line["status"] == 403 || received.contains(&request), "{line}");
+            ended.push(line);
+        }
+    }
+    ended
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! What one API key may hold of a node at once. No key's use counts against another's, so a key
+//! that has leaked, or a dashboard that has gone wrong, cannot shut a matchmaker out.
+
+use crate::{Error, Result};
+use ironfield_server_net::keys::KeyName;
+use ironfield_server_net::{Descriptors, Share, Shares};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// How long a request waits for a slot to upload or download a replay. After that, a refusal is
+/// more use to the caller than more waiting.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The things of which each key has a limited number.
+#[derive(Clone, Copy)]
+pub enum Resource {
+    Connection,
+    Request,
+    Upload,
+    Download,
+    /// An audit line about a request that was refused.
+    RefusalLine,
+}
+
+impl Resource {
+    const ALL: [Resource; 5] = {
+        use Resource::*;
+        [Connection, Request, Upload, Download, RefusalLine]
+    };
+
+    fn max_for_one_key(self) -> usize {
+        match self {
+            // Half of the connections are for callers that have shown no key. A key of each scope
+            // takes an eighth, which leaves an eighth for other nodes.
+            Resource::Connection => Descriptors::shares().api / 8,
+            // Each may have a call waiting at a core, and a core takes 2,048 of those from this node
+            // and its peers together.
+            Resource::Request => 512,
+            // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
+            // with a larger Zstandard window needs that much memory too, up to 128 MiB.
+            Resource::Upload => 4,
+            // Each takes about 4 MiB of memory, and at most as much disk as its size.
+            Resource::Download => 16,
+            Resource::RefusalLine => 100,
+        }
+    }
+}
+
+/// One key's share: a semaphore for each [`Resource`].
+struct Allowance([Arc<Semaphore>; Resource::ALL.len()]);
+
+impl Default for Allowance {
+    fn default() -> Allowance {
+        Allowance(Resource::ALL.map(|it| Arc::new(Semaphore::new(it.max_for_one_key()))))
+    }
+}
+
+/// One unit of a resource, which is given back when this is dropped.
+pub struct Slot {
+    _permit: OwnedSemaphorePermit,
+    _share: Share<KeyName, Allowance>,
+}
+
+#[derive(Default)]
+pub struct KeyShares(Shares<KeyName, Allowance>);
+
+impl KeyShares {
+    /// Takes a slot if the key has one free.
+    pub fn try_take(&self, key: KeyName, resource: Resource) -> Option<Slot> {
+        let share = self.0.of(key);
+        let permit = share.0[resource as usize].clone().try_acquire_owned().ok()?;
+        Some(Slot { _permit: permit, _share: share })
+    }
+
+    /// Waits a while for one of the key's slots to be free.
+    pub async fn take(&self, key: KeyName, resource: Resource) -> Result<Slot> {
+        let share = self.0.of(key);
+        let permit = share.0[resource as usize].clone().acquire_owned();
+        match tokio::time::timeout(QUEUE_TIMEOUT, permit).await {
+            Ok(Ok(permit)) => Ok(Slot { _permit: permit, _share: share }),
+            _ => Err(Error::overloaded("this key has too many replays in hand at this node")),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! No API key can use up what another needs, and no order is carried out without its audit line.
+
+use crate::lab::{BINARY, Lab, until};
+use crate::scopes::client;
+use ironfield_protocol::api::{MatchStatus, ProblemCode};
+use ironfield_server_net::Descriptors;
+use ironfield_server_net::keys::Scope;
+use serde_json::json;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+/// Sends a request on a connection of its own, and returns the start of the answer's status line.
+fn ask(lab: &Lab, line: &str, headers: &str) -> (TcpStream, String) {
+    let mut socket = TcpStream::connect(lab.servers[&1].api).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket
+        .write_all(format!("{line} HTTP/1.1\r\nHost: a\r\n{headers}\r\n\r\n").as_bytes())
+        .unwrap();
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).expect("the node answers");
+    (socket, String::from_utf8_lossy(&status[9..]).into())
+}
+
+#[test]
+fn a_key_that_holds_every_connection_it_can_keeps_no_other_key_out() {
+    let lab = Lab::new(false).with_cell("");
+    let key = format!("Authorization: Bearer {}", client(&lab, Scope::ReadOnly).key);
+    let more_than_all = Descriptors::shares().api + 10;
+    let held: Vec<_> = (0..more_than_all).map(|_| ask(&lab, "GET /v1/key", &key)).collect();
+    assert!(held.iter().all(|(_, status)| status == "200"));
+    client(&lab, Scope::Matchmaker).create_running("still served");
+}
+
+#[test]
+fn a_key_that_holds_every_request_slot_it_can_keeps_no_other_key_out() {
+    let lab = Lab::new(false).with_cell("");
+    let (greedy, operator) = (client(&lab, Scope::Matchmaker), lab.api(1));
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
+    let _in_runtime = runtime.enter();
+    // Each of these waits for the rest of a body that never comes.
+    for _connection in 0..2 {
+        let http = ironfield_server_api::Client::builder(Some(&lab.keys.trust()));
+        let http = http.http2_prior_knowledge().build().unwrap();
+        for _ in 0..600 {
+            let never = futures_util::stream::pending::<std::io::Result<Vec<u8>>>();
+            let request = http.post(lab.url(1) + "/v1/matches").bearer_auth(&greedy.key);
+            runtime.spawn(request.body(reqwest::Body::wrap_stream(never)).send());
+        }
+    }
+    until("it is refused", || (greedy.call("GET /v1/key").status == 503).then_some(()));
+    operator.post("/v1/matches", json!({})).bytes();
+}
+
+#[test]
+fn a_key_whose_requests_are_refused_can_add_only_a_little_to_the_log() {
+    let lab = Lab::new(false).with_cell("");
+    let (reader, path) = (client(&lab, Scope::ReadOnly), "x".repeat(30_000));
+    for _ in 0..1000 {
+        assert_eq!(reader.call(&format!("POST /v1/matches?{path}")).status, 403);
+    }
+    let id = lab.api(1).create("k", json!({})).status.id.to_string();
+    let read_log = || std::fs::read_to_string(lab.path("node-1.log")).unwrap();
+    let log = until("the create is audited", || Some(read_log()).filter(|log| log.contains(&id)));
+    let refusals: Vec<_> = log.lines().filter(|line| line.contains("status=403")).collect();
+    assert!((100..1000).contains(&refusals.len()), "{} lines", refusals.len());
+    assert!(refusals.iter().all(|line| line.len() < 1000));
+}
+
+#[test]
+fn an_order_whose_line_cannot_be_written_is_not_carried_out() {
+    let mut lab = Lab::new(false).with_cell("");
+    let id = lab.api(2).create_running("to be ended");
+    lab.kill(1);
+    let mut command = Command::new(BINARY);
+    command.args(&lab.servers[&1].arguments).current_dir(lab.path("")).stdin(Stdio::null());
+    command.stderr(std::fs::File::options().write(true).open("/dev/full").unwrap());
+    lab.server(1).process = Some(ironfield_loadtest::cluster::ChildGuard::spawn(command).unwrap());
+    lab.await_members(1, 3);
+
+    let end = format!("POST /v1/matches/{id}/end");
+    lab.api(1).call(&end).assert_refused(503, ProblemCode::Unavailable, "audit");
+    let status: MatchStatus = lab.api(1).call(&format!("GET /v1/matches/{id}")).json();
+    assert!(json!(status)["room"]["phase"] != "ended");
+    lab.api(2).call(&end).bytes();
+}
