@@ -77,13 +77,15 @@ impl Capacity {
 
     /// Says in words why `demand` does not fit, if it does not fit beside what is `promised`.
     pub fn check(&self, promised: Amount, demand: Demand) -> Result<(), String> {
-        let (what, percent) = match demand {
+        let (what, percent, in_the_way) = match demand {
+            // An edge evicts spectators for players, so they take no room from a match.
             Demand::Match { seats } => {
-                (format!("a match of {seats} seats"), MATCHES_STOP_AT_PERCENT)
+                (format!("a match of {seats} seats"), MATCHES_STOP_AT_PERCENT, promised.seats)
             }
             // An edge takes no spectator beyond this share, and keeps the rest for players.
             Demand::Spectators(count) => {
-                (format!("{count} more spectator(s)"), NON_PLAYERS_STOP_AT_PERCENT as u64)
+                let percent = NON_PLAYERS_STOP_AT_PERCENT as u64;
+                (format!("{count} more spectator(s)"), percent, promised.clients())
             }
         };
         let (more, clients_max) =
@@ -95,7 +97,7 @@ impl Capacity {
             )),
             _ => Ok(()),
         };
-        fits(promised.clients(), more.clients(), clients_max, "connections")?;
+        fits(in_the_way, more.clients(), clients_max, "connections")?;
         fits(promised.rooms, more.rooms, self.rooms_max, "rooms")
     }
 }

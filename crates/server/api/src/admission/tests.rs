@@ -116,3 +116,11 @@ fn four_machines_take_84_000_players_but_three_hosts_do_not_take_41_000_clients(
     assert!(admits(&cell(3, 0), (6600, 5), 0));
     assert!(!admits(&cell(3, 0), (6600, 5), 8000));
 }
+
+#[test]
+fn spectators_take_no_room_from_a_match_since_they_make_way_for_its_players() {
+    let mut nodes = cell(3, 0);
+    nodes.iter_mut().for_each(|node| load(node).spectators = SOCKETS * 85 / 100);
+    assert!(admits(&nodes, (1000, 8), 0));
+    assert!(!admits(&nodes, (0, 0), 1));
+}

@@ -48,7 +48,8 @@ fn a_full_cell_refuses_more_and_still_seats_every_player_when_a_host_dies() {
     }
     let _spectators: Vec<_> = passes.iter().map(|pass| play(pass, true)).collect();
     await_metric(&lab, &[1, 2, 3], "ironfield_edge_spectators", 12);
-    matches.push(create(&lab, 1, 7));
+    // Spectators make way for players, so matches go on until the seats alone fill the cell.
+    matches.extend([7, 8].map(|key| create(&lab, 1, key)));
     let one_more = |lab: &Lab, host| lab.api(host).post("/v1/matches", eight.clone());
     one_more(&lab, 1).assert_refused(503, Overloaded, "no room for a match of 8 seats");
     assert_eq!(lab.metric(1, r#"ironfield_admission_refusals_total{kind="match"}"#), Some(1.0));
@@ -64,15 +65,15 @@ fn a_full_cell_refuses_more_and_still_seats_every_player_when_a_host_dies() {
 
     let seats = matches.iter().flat_map(|created| &created.passes);
     let _players: Vec<_> = seats.map(|pass| play(pass, true)).collect();
-    await_metric(&lab, &[1, 2, 3], "ironfield_edge_players", 64);
-    await_metric(&lab, &[1], "ironfield_cell_clients", 76);
+    await_metric(&lab, &[1, 2, 3], "ironfield_edge_players", 72);
+    await_metric(&lab, &[1], "ironfield_cell_clients", 84);
 
     // Host 1 is also the coordinator. The two that are left keep no further reserve.
     lab.kill(1);
-    await_metric(&lab, &[2, 3], "ironfield_edge_players", 64);
+    await_metric(&lab, &[2, 3], "ironfield_edge_players", 72);
     assert_eq!(lab.metric(2, "ironfield_cell_clients_max"), Some(80.0));
     lab.api(2).call(&format!("POST /v1/matches/{id}/end")).bytes();
-    create(&lab, 3, 8);
+    create(&lab, 3, 9);
 }
 
 #[test]
