@@ -1,7 +1,7 @@
 //! Counts an edge's clients, and decides who must make way when it is full.
 //!
-//! A player gets in ahead of a spectator, and a spectator ahead of a standby. There are two limits:
-//! one on all clients, and a lower one on those that use a socket of their own, since a process has
+//! A player gets in ahead of a spectator, a spectator ahead of a player's standby, and that ahead
+//! of a spectator's standby. There are two limits: one on all clients, and a lower one on those that use a socket of their own, since a process has
 //! only so many descriptors. UDP clients share one socket, and count only against the first.
 
 use crate::{ConnId, Settings};
@@ -16,6 +16,7 @@ pub enum Kind {
     Player,
     Spectator,
     Standby,
+    SpectatorStandby,
 }
 
 /// The place that one client takes up under the limits.
@@ -40,7 +41,8 @@ pub struct Pool {
     max: usize,
     pub players: usize,
     pub spectators: BTreeMap<u64, ConnId>,
-    pub standbys: BTreeMap<u64, ConnId>,
+    standbys: BTreeMap<u64, ConnId>,
+    spectator_standbys: BTreeMap<u64, ConnId>,
 }
 
 impl Pool {
@@ -49,12 +51,15 @@ impl Pool {
         let newest = |clients: &BTreeMap<u64, ConnId>| clients.values().next_back().copied();
         let share = self.max * NON_PLAYERS_STOP_AT_PERCENT / 100;
         let watching = self.players + self.spectators.len();
-        let all = watching + self.standbys.len();
+        let all = watching + self.standbys.len() + self.spectator_standbys.len();
         let victim = match kind {
-            Kind::Standby if all >= share => None,
+            Kind::SpectatorStandby if all >= share => None,
+            Kind::Standby if all >= share => newest(&self.spectator_standbys),
             Kind::Spectator if watching >= share => None,
             Kind::Spectator | Kind::Player if all >= self.max => {
-                newest(&self.standbys).or(newest(&self.spectators))
+                [&self.spectator_standbys, &self.standbys, &self.spectators]
+                    .into_iter()
+                    .find_map(newest)
             }
             _ => return Verdict::Admit,
         };
@@ -96,6 +101,7 @@ impl Capacity {
                 Kind::Player => pool.players += 1,
                 Kind::Spectator => _ = pool.spectators.insert(claim.serial, conn),
                 Kind::Standby => _ = pool.standbys.insert(claim.serial, conn),
+                Kind::SpectatorStandby => _ = pool.spectator_standbys.insert(claim.serial, conn),
             }
         }
     }
@@ -106,6 +112,7 @@ impl Capacity {
                 Kind::Player => pool.players -= 1,
                 Kind::Spectator => _ = pool.spectators.remove(&claim.serial),
                 Kind::Standby => _ = pool.standbys.remove(&claim.serial),
+                Kind::SpectatorStandby => _ = pool.spectator_standbys.remove(&claim.serial),
             }
         }
     }

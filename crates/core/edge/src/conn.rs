@@ -14,6 +14,8 @@ use ironfield_protocol::{Seat, Time, TurnNumber, frame};
 pub struct Conn {
     pub state: ConnState,
     pub has_socket: bool,
+    /// Whether it has ever been given a place as a player, a spectator or a standby.
+    pub was_admitted: bool,
     /// The first bytes of a frame whose rest has not arrived yet.
     pub partial: Vec<u8>,
     /// Encoded messages other than turns and snapshots. They go at the front of the next write.
@@ -41,6 +43,14 @@ pub enum ConnState {
     Lingering {
         since: Time,
     },
+}
+
+/// A lingering connection. Those that were never admitted sort first, and then the oldest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lingerer {
+    pub was_admitted: bool,
+    pub since: Time,
+    pub id: ConnId,
 }
 
 /// A player or spectator that has shown a valid ticket.
@@ -91,6 +101,7 @@ impl Conn {
     pub fn new(now: Time, socket: SocketKind) -> Conn {
         Conn {
             has_socket: socket == SocketKind::Dedicated,
+            was_admitted: false,
             state: ConnState::Unauthenticated { since: now },
             partial: Vec::new(),
             notices: Vec::new(),

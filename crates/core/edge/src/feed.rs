@@ -117,6 +117,8 @@ pub struct Feed {
     pub waiters: BTreeSet<ConnId>,
     pub snapshot_lookups: SnapshotLookups,
     pub last_wanted_at: Time,
+    /// Until when it is kept without clients, for a standby whose pass is being checked.
+    pub checked_until: Time,
 }
 
 impl Feed {
@@ -145,6 +147,7 @@ impl Feed {
             waiters: BTreeSet::new(),
             snapshot_lookups: SnapshotLookups::default(),
             last_wanted_at: now,
+            checked_until: Time::ZERO,
         }
     }
 

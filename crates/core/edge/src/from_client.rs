@@ -7,7 +7,7 @@ use crate::meter::Meter;
 use crate::scheduler::{Class, Work};
 use crate::sweep::alive_after;
 use crate::unsaved::Unsaved;
-use crate::{ConnId, Edge};
+use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{
     Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION,
 };
@@ -66,6 +66,23 @@ impl Edge {
                 return self.disconnect(now, id, why, detail);
             }
         }
+    }
+
+    /// What a connection is using its pass for, if it is a spectator or a standby.
+    pub fn pass_use(&self, id: ConnId) -> Option<PassUse> {
+        match &self.conns.get(id)?.state {
+            &ConnState::Admitted(Client { feed, role: Role::Spectator { view, .. }, .. }) => {
+                Some(PassUse::View { match_id: self.feeds[feed].match_id, serial: view })
+            }
+            ConnState::Standby(standby) => Some(standby.pass_use()),
+            _ => None,
+        }
+    }
+
+    /// Disconnects a connection because a newer one, at another edge of this node, makes the same
+    /// use of its pass.
+    pub fn displace(&mut self, now: Time, id: ConnId) {
+        self.disconnect(now, id, CloseReason::Displaced, "");
     }
 
     /// Asks every client to move to one of `edges`, and admits no more.
@@ -299,6 +316,7 @@ impl Edge {
             }
         }
         self.capacity.insert(claim, id);
+        self.conns.get_mut(id).expect("its bytes are being read").was_admitted = true;
         Ok(claim)
     }
 

@@ -4,7 +4,8 @@
 //!
 //! - Addresses take turns. Each has one read in the scheduler at a time, however many it has waiting.
 //! - An address may have only so many connections waiting. Its further ones are refused.
-//! - When the gate is full, the address that holds the most places loses one.
+//! - When the gate is full, the address that holds the most places loses one. Addresses that may be
+//!   forged are weighed apart from verified ones, so neither kind can take the other's half.
 //! - An address that uses many turns without showing a ticket gets only spare time until it does.
 //!
 //! There is no fixed rate for an address, because one carrier's NAT can hide thousands of honest
@@ -13,6 +14,7 @@
 use crate::scheduler::{Class, Scheduler, Work};
 use crate::{ConnId, Source};
 use ironfield_protocol::Time;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
 
@@ -43,20 +45,41 @@ struct Address {
     reads_without_ticket: usize,
     /// Whether it has held a place since the last sweep.
     is_recent: bool,
+    /// The order of the first place that it has held since it was last forgotten.
+    first_order: u64,
 }
 
 impl Address {
     fn len(&self) -> usize {
         self.waiting.len() + self.idle.len()
     }
+
+    fn rank(&self, source: Source) -> Rank {
+        Rank { places: self.len(), seniority: Reverse(self.first_order), source }
+    }
+}
+
+/// Orders addresses for eviction. The last holds the most places, and among equals it came first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    places: usize,
+    seniority: Reverse<u64>,
+    source: Source,
+}
+
+/// The verified addresses that hold places, or the unverified ones.
+#[derive(Default)]
+struct Half {
+    ranks: BTreeSet<Rank>,
+    places: usize,
 }
 
 #[derive(Default)]
 pub struct Gate {
     places: BTreeMap<ConnId, Place>,
     addresses: BTreeMap<Source, Address>,
-    /// The addresses that hold places, ordered by how many they hold.
-    by_size: BTreeSet<(usize, Source)>,
+    verified: Half,
+    unverified: Half,
     next_order: u64,
 }
 
@@ -69,22 +92,38 @@ impl Gate {
     /// its address is at its limit.
     pub fn enter(&mut self, arrived: Time, conn: ConnId, source: Source) -> bool {
         let (source, order) = (subscriber(source), self.take_order());
-        let address = self.addresses.entry(source).or_default();
+        let address = self
+            .addresses
+            .entry(source)
+            .or_insert_with(|| Address { first_order: order, ..Address::default() });
         if address.waiting.len() >= WAITING_PER_ADDRESS_MAX {
             return false;
         }
-        self.by_size.remove(&(address.len(), source));
+        let half = if source.is_verified { &mut self.verified } else { &mut self.unverified };
+        half.ranks.remove(&address.rank(source));
         address.idle.insert(order, conn);
         address.is_recent = true;
-        self.by_size.insert((address.len(), source));
+        half.ranks.insert(address.rank(source));
+        half.places += 1;
         self.places.insert(conn, Place { source, arrived, order });
         true
     }
 
-    /// Chooses a connection to evict, from the address that holds the most places. It is the one
-    /// that has been silent for longest, or else the last in that address's queue.
+    /// Chooses a connection to evict, from whichever half holds more places.
     pub fn victim(&self) -> Option<ConnId> {
-        let address = &self.addresses[&self.by_size.last()?.1];
+        let is_verified = self.verified.places > self.unverified.places;
+        self.victim_in(if is_verified { &self.verified } else { &self.unverified })
+    }
+
+    /// Chooses among the verified connections, which include all that have a socket.
+    pub fn verified_victim(&self) -> Option<ConnId> {
+        self.victim_in(&self.verified)
+    }
+
+    /// Chooses from the address that holds the most places. The victim is the connection that has
+    /// been silent for longest, or else the last in that address's queue.
+    fn victim_in(&self, half: &Half) -> Option<ConnId> {
+        let address = &self.addresses[&half.ranks.last()?.source];
         address.idle.values().next().or(address.waiting.values().next_back()).copied()
     }
 
@@ -128,11 +167,13 @@ impl Gate {
     pub fn leave(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
         let Some(Place { source, order, .. }) = self.places.remove(&conn) else { return };
         let address = self.addresses.get_mut(&source).expect("an address outlives its places");
-        self.by_size.remove(&(address.len(), source));
+        let half = if source.is_verified { &mut self.verified } else { &mut self.unverified };
+        half.ranks.remove(&address.rank(source));
+        half.places -= 1;
         address.waiting.remove(&order);
         address.idle.remove(&order);
         if address.len() > 0 {
-            self.by_size.insert((address.len(), source));
+            half.ranks.insert(address.rank(source));
         }
         self.schedule_first(now, source, scheduler);
     }

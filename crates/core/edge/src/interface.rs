@@ -1,7 +1,8 @@
 //! The types that pass between an [`Edge`](crate::Edge) and its driver.
 
 use ironfield_protocol::client::{CloseReason, ServerMessage};
-use ironfield_protocol::{CellId, frame};
+use ironfield_protocol::ticket::Grant;
+use ironfield_protocol::{CellId, MatchId, PassGeneration, frame};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -26,6 +27,15 @@ pub enum SocketKind {
     Dedicated,
     /// The thread's UDP socket, which all of its UDP clients share.
     Shared,
+}
+
+/// A use of a pass that only one connection to a node may make at a time. A node has an edge for
+/// each of its threads, so the driver compares them. A seat is not among these uses, because its
+/// match's leader gives it to one connection of the whole cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PassUse {
+    View { match_id: MatchId, serial: u64 },
+    Standby { match_id: MatchId, grant: Grant, generation: PassGeneration },
 }
 
 /// One piece of work for the driver, from [`Edge::next_task`](crate::Edge::next_task).
@@ -88,6 +98,8 @@ pub struct Settings {
     pub sockets_max: usize,
     /// The most connections that may be waiting to show a ticket.
     pub unauthenticated_max: usize,
+    /// The most connections that may stay after their `Bye` while new ones arrive.
+    pub lingering_max: usize,
     /// The least time between two writes of players' actions to one upstream connection.
     pub upstream_batch: Duration,
     pub page_cache_bytes: usize,
@@ -105,6 +117,7 @@ impl Default for Settings {
             socket_clients_max: 16_384,
             clients_max: 16_384,
             unauthenticated_max: 4096,
+            lingering_max: 1024,
             upstream_batch: Duration::from_millis(7),
             page_cache_bytes: 16 << 20,
             snapshot_cache_bytes: 64 << 20,

@@ -42,7 +42,7 @@ mod upstream;
 
 pub use capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use interface::{
-    ConnId, Job, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,
+    ConnId, Job, PassUse, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,
 };
 pub use sweep::SWEEP;
 
@@ -61,8 +61,8 @@ pub struct Edge {
     gate: gate::Gate,
     /// The connection that the driver is reading, and since when.
     reading: Option<(ConnId, Time)>,
-    /// Connections that have been sent `Bye` and have not closed yet, oldest first.
-    lingering: BTreeSet<(Time, ConnId)>,
+    /// Connections that have been sent `Bye` and have not closed yet, in the order of eviction.
+    lingering: BTreeSet<conn::Lingerer>,
     capacity: capacity::Capacity,
     /// The standby that is using each ticket. A ticket is good for one standby at a time.
     standbys: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,

@@ -1,6 +1,6 @@
 //! A standby is a player's second connection, kept idle at an edge on another machine.
 //!
-//! An idle standby costs the edge its memory and costs the hosts nothing. When a turn is late on
+//! An idle standby costs the edge its memory and the hosts one question a minute. When a turn is late on
 //! its first connection, the player sends `Fetch` here. The edge then joins the match's feed for a
 //! short while, sends the turns that were asked for as they come, and forwards the player's inputs.
 //! None of that touches the seat, so a false alarm does no harm. If the first connection stays
@@ -12,9 +12,10 @@ use crate::conn::ConnState;
 use crate::feed::{FeedKey, FeedState};
 use crate::from_client::Disconnect;
 use crate::scheduler::{Class, Work};
+use crate::sweep::SWEEP;
 use crate::to_client::PROMPT_WRITE_BYTES;
 use crate::unsaved::Unsaved;
-use crate::{ConnId, Edge};
+use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
@@ -25,6 +26,10 @@ use std::time::Duration;
 /// turns again, or has moved.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
+/// How often an idle standby's match is asked whether it still exists and still takes the pass. The
+/// question is put by opening the match's feed for a moment.
+const CHECK_EVERY: Duration = Duration::from_secs(60);
+
 pub struct Standby {
     pub claim: Claim,
     match_id: MatchId,
@@ -32,6 +37,7 @@ pub struct Standby {
     generation: PassGeneration,
     /// The first turn that has not been sent. It never falls, so asking twice costs nothing.
     next: TurnNumber,
+    check_at: Time,
     active: Option<Box<Active>>,
 }
 
@@ -39,6 +45,11 @@ impl Standby {
     /// Whether its ticket is for a seat. A spectator's standby has a spectator's rate and priority.
     pub fn is_a_players(&self) -> bool {
         matches!(self.grant, Grant::Seat(_))
+    }
+
+    pub fn pass_use(&self) -> PassUse {
+        let Standby { match_id, grant, generation, .. } = *self;
+        PassUse::Standby { match_id, grant, generation }
     }
 }
 
@@ -65,7 +76,11 @@ impl Edge {
         if let Some(&older) = self.standbys.get(&(match_id, grant, generation)) {
             self.disconnect(now, older, CloseReason::Displaced, "");
         }
-        let claim = self.claim_place(now, id, Kind::Standby)?;
+        let kind = match grant {
+            Grant::Seat(_) => Kind::Standby,
+            Grant::View { .. } => Kind::SpectatorStandby,
+        };
+        let claim = self.claim_place(now, id, kind)?;
         self.standbys.insert((match_id, grant, generation), id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.state = ConnState::Standby(Standby {
@@ -74,6 +89,7 @@ impl Edge {
             grant,
             generation,
             next: 0,
+            check_at: now + CHECK_EVERY,
             active: None,
         });
         conn.notify(&ServerMessage::Alive);
@@ -184,7 +200,7 @@ impl Edge {
     /// it. The sweep calls this.
     pub(crate) fn visit_standby(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let Some(standby) = self.conns.standby(id) else { return Ok(()) };
-        let match_id = standby.match_id;
+        let (match_id, is_check_due) = (standby.match_id, now >= standby.check_at);
         if let Some(active) = &standby.active {
             let is_refused = matches!(self.feeds[active.feed].state, FeedState::Refused(_));
             if is_refused || now - active.asked_at >= ACTIVE_FOR {
@@ -192,7 +208,36 @@ impl Edge {
             }
         }
         // A standby that would be of no use is closed, so that its player finds a better one.
-        self.check_can_serve(now, match_id)
+        self.check_can_serve(now, match_id)?;
+        if is_check_due { self.check_standbys_pass(now, id) } else { Ok(()) }
+    }
+
+    /// Takes one step in asking whether a standby's pass is still good. The sweep calls this until
+    /// the leader has answered.
+    fn check_standbys_pass(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
+        let standby = self.conns.standby(id).expect("the sweep is visiting it");
+        let Standby { match_id, grant, generation, .. } = *standby;
+        let is_new_feed = self.feeds.of_match(match_id).is_none();
+        let key = self.feed_for(now, match_id, Start::Snapshot { before: TurnNumber::MAX });
+        let feed = &mut self.feeds[key];
+        feed.checked_until = now + 2 * SWEEP;
+        match (feed.state, grant) {
+            (FeedState::Refused(why @ CloseReason::NoSuchMatch), _) => return Err((why, "")),
+            (FeedState::Unrouted { .. } | FeedState::Opening(_), _) => {
+                if is_new_feed {
+                    self.open_feed(now, key);
+                }
+                return Ok(());
+            }
+            (FeedState::Open(_), Grant::Seat(seat)) => {
+                self.check_generation(now, key, seat, generation)?;
+            }
+            (FeedState::Open(_) | FeedState::Refused(_), _) => {}
+        }
+        if let Some(standby) = self.conns.standby(id) {
+            standby.check_at = now + CHECK_EVERY;
+        }
+        Ok(())
     }
 
     /// Makes a standby idle again.

@@ -110,7 +110,7 @@ impl Edge {
             return;
         }
         let feed = &mut self.feeds[key];
-        if !feed.has_clients() {
+        if !feed.has_clients() && now >= feed.checked_until {
             let is_open = matches!(feed.state, FeedState::Open(_));
             if !is_open || now - feed.last_wanted_at >= UNWANTED_FEED_KEPT_FOR {
                 self.close_feed(now, key);
@@ -118,7 +118,9 @@ impl Edge {
             }
             return;
         }
-        feed.last_wanted_at = now;
+        if feed.has_clients() {
+            feed.last_wanted_at = now;
+        }
         feed.lift_delay();
         if feed.match_id.cell() != self.settings.cell {
             self.foreign_cells.insert(feed.match_id.cell(), now);

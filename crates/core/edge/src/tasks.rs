@@ -1,7 +1,7 @@
 //! The loop between an edge and its driver: the driver says what is ready, and the edge says what
 //! to do next. Every decision about load is made here, so the simulator runs them all.
 
-use crate::conn::{Conn, ConnState};
+use crate::conn::{Conn, ConnState, Lingerer};
 use crate::scheduler::{Class, Work};
 use crate::{ConnId, Edge, Job, SocketKind, Source, Task};
 use ironfield_protocol::Time;
@@ -28,10 +28,12 @@ impl Edge {
             conn
         } else if self.conns.sockets() > self.settings.sockets_max {
             let has_socket = |&id: &ConnId| self.conns.get(id).is_some_and(|it| it.has_socket);
-            let lingering = self.lingering.first().map(|&(_, id)| id);
-            lingering.into_iter().chain(self.gate.victim()).find(has_socket).unwrap_or(conn)
+            let lingering = self.lingering.iter().map(|it| it.id);
+            lingering.chain(self.gate.verified_victim()).find(has_socket).unwrap_or(conn)
         } else if self.gate.len() > self.settings.unauthenticated_max {
             self.gate.victim()?
+        } else if self.lingering.len() > self.settings.lingering_max {
+            self.lingering.first()?.id
         } else {
             return None;
         };
@@ -44,8 +46,10 @@ impl Edge {
     /// already.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
         self.release(now, conn);
-        if let Some(Conn { state: ConnState::Lingering { since }, .. }) = self.conns.remove(conn) {
-            self.lingering.remove(&(since, conn));
+        if let Some(Conn { state: ConnState::Lingering { since }, was_admitted, .. }) =
+            self.conns.remove(conn)
+        {
+            self.lingering.remove(&Lingerer { was_admitted, since, id: conn });
         }
     }
 

@@ -1,7 +1,7 @@
 //! Builds each write to a client. Only a few notices are ever queued for a client. Its turns and
 //! its snapshot are copied from shared caches at the moment that its socket can take them.
 
-use crate::conn::{Client, ConnState, Cursor, Role};
+use crate::conn::{Client, ConnState, Cursor, Lingerer, Role};
 use crate::feed::{Feed, FeedState};
 use crate::fetch_queue::Fetch;
 use crate::pages::Pages;
@@ -99,7 +99,7 @@ impl Edge {
         if is_last {
             out.append(&mut conn.notices);
             conn.state = ConnState::Lingering { since: now };
-            self.lingering.insert((now, id));
+            self.lingering.insert(Lingerer { was_admitted: conn.was_admitted, since: now, id });
         }
         (!out.is_empty()).then_some(Task::Write { conn: id, is_last })
     }

@@ -6,6 +6,7 @@ use crate::client_stream::{ClientStream, READ_BYTES, Received, Scratch};
 use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
+use crate::pass_shares::{Held, NodeShares, PassShares};
 use crate::transport::Transport;
 use ironfield_core_edge::{ConnId, Edge, Source};
 use ironfield_protocol::Time;
@@ -39,11 +40,19 @@ struct Client {
     is_blocked: bool,
     /// Its part of `Clients::unsent_bytes`.
     counted_bytes: usize,
+    /// Its pass's share of the node, if it is a spectator or a standby.
+    held: Option<Box<Held>>,
 }
 
 impl Client {
     fn slot(stream: ClientStream) -> Slot {
-        Slot::Open(Client { stream, is_closing: false, is_blocked: false, counted_bytes: 0 })
+        Slot::Open(Client {
+            stream,
+            is_closing: false,
+            is_blocked: false,
+            counted_bytes: 0,
+            held: None,
+        })
     }
 }
 
@@ -53,6 +62,7 @@ pub struct Clients {
     unsent_bytes: usize,
     unsent_bytes_max: usize,
     scratch: Scratch,
+    passes: PassShares,
     /// The bytes that closed sockets had sent since they were last counted.
     uncounted_bytes: u64,
     /// The first slot whose socket the next count asks about.
@@ -60,7 +70,12 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(registry: Registry, share: &Share, udp: Option<Datagrams>) -> Clients {
+    pub fn new(
+        registry: Registry,
+        share: &Share,
+        udp: Option<Datagrams>,
+        passes: NodeShares,
+    ) -> Clients {
         Clients {
             registry,
             // The table has its full size from the start, because growing it would delay turns just
@@ -69,6 +84,7 @@ impl Clients {
             unsent_bytes: 0,
             unsent_bytes_max: share.unsent_bytes_max,
             scratch: Scratch::new(udp),
+            passes: PassShares::new(passes),
             uncounted_bytes: 0,
             next_to_count: 0,
         }
@@ -192,6 +208,18 @@ impl Clients {
         has_unread
     }
 
+    /// Disconnects the clients whose passes are now in use at other threads.
+    pub fn drop_displaced(&mut self, now: Time, edge: &mut Edge) {
+        while let Some(tenancy) = self.passes.next_displaced() {
+            if let Some(Slot::Open(client)) = self.slots.get_mut(tenancy.conn.0)
+                && client.held.take_if(|held| held.tenancy == tenancy).is_some()
+                && edge.pass_use(tenancy.conn).is_some()
+            {
+                edge.displace(now, tenancy.conn);
+            }
+        }
+    }
+
     /// Tries every socket again, for when a fault switch has changed what they may do.
     pub fn retry_all(&mut self, now: Time, edge: &mut Edge) {
         let ids: Vec<ConnId> = self.slots.iter().map(|(id, _)| ConnId(id)).collect();
@@ -227,6 +255,10 @@ impl Clients {
             match client.stream.read(client.is_closing, &mut self.scratch) {
                 Ok(Some(Received { raw_len, bytes })) => {
                     edge.receive(now, id, raw_len, bytes);
+                    let pass_use = edge.pass_use(id);
+                    if pass_use != client.held.as_ref().map(|held| held.pass_use) {
+                        client.held = pass_use.map(|it| Box::new(self.passes.take_over(it, id)));
+                    }
                     len_so_far += raw_len.max(bytes.len());
                 }
                 Ok(None) => return,

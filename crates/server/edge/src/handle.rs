@@ -1,6 +1,7 @@
 //! Starts the edge threads, and gives the rest of the process a [`Handle`] by which to control
 //! them.
 
+use crate::pass_shares::NodeShares;
 use crate::worker::Worker;
 use crate::{Addresses, Config, datagrams, listeners, telemetry};
 use ironfield_core_edge::Stats;
@@ -65,7 +66,8 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     let share = config.share();
     let listeners = listeners::bind(&mut config.listen, config.threads)?;
     // The surplus is for connections that have yet to show a ticket, or are closing.
-    let connections_max = share.edge.clients_max + share.edge.unauthenticated_max;
+    let connections_max =
+        share.edge.clients_max + share.edge.unauthenticated_max + share.edge.lingering_max;
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,
@@ -74,10 +76,17 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
         threads: Mutex::default(),
         draining: AtomicBool::new(false),
     };
+    let passes = NodeShares::default();
     for (index, listeners) in listeners.into_iter().enumerate() {
         let shared = Arc::new(Shared::default());
-        let worker =
-            Worker::new(config.clone(), share.clone(), listeners, udp.next(), shared.clone())?;
+        let worker = Worker::new(
+            config.clone(),
+            share.clone(),
+            listeners,
+            udp.next(),
+            passes.clone(),
+            shared.clone(),
+        )?;
         let thread = std::thread::Builder::new().name(format!("edge-{index}"));
         lock(&handle.threads).push(thread.spawn(|| worker.run())?);
         handle.shared.push(shared);

@@ -13,6 +13,7 @@ mod datagrams;
 mod egress;
 mod handle;
 mod listeners;
+mod pass_shares;
 mod telemetry;
 mod transport;
 mod websocket;

@@ -75,7 +75,7 @@ impl Transport {
     pub fn close(self, registry: &Registry, udp: &mut Option<Datagrams>) {
         match self {
             Transport::Stream(stream) => stream.close(registry),
-            Transport::Datagram(handle) => server(udp).close(clock::now(), handle),
+            Transport::Datagram(handle) => server(udp).abort(clock::now(), handle),
         }
     }
 }

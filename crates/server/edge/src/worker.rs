@@ -11,6 +11,7 @@ use crate::datagrams::Datagrams;
 use crate::egress::Egress;
 use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
+use crate::pass_shares::NodeShares;
 use crate::{Config, Tuning};
 use ironfield_core_edge::{Edge, Job, SWEEP, Task, UpstreamEffect};
 use ironfield_protocol::Time;
@@ -56,6 +57,7 @@ impl Worker {
         share: Share,
         mut listeners: Vec<Listener>,
         udp: Option<Datagrams>,
+        passes: NodeShares,
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
         let (poll, upstream_poll) = (Poll::new()?, Poll::new()?);
@@ -76,7 +78,7 @@ impl Worker {
         Ok(Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
-            clients: Clients::new(poll.registry().try_clone()?, &share, udp),
+            clients: Clients::new(poll.registry().try_clone()?, &share, udp, passes),
             edge: Edge::new(share.edge, config.keys.tickets()),
             upstreams: PeerConnections::new(upstream_poll.registry(), upstreams)?,
             upstream_events: Events::with_capacity(EVENTS_MAX),
@@ -152,6 +154,7 @@ impl Worker {
             self.clients.retry_all(now, &mut self.edge);
         }
         let has_unread = self.clients.receive_datagrams(now, &mut self.edge);
+        self.clients.drop_displaced(now, &mut self.edge);
         self.read_upstreams(now);
         self.edge.tick(now);
         self.edge.request(Job::FlushUpstreams, now);

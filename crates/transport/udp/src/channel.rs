@@ -30,6 +30,11 @@ const KEEP_ALIVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// its answer, and no later turn would reveal their loss.
 const HURRIED_PACKETS: u32 = 2;
 
+/// The most bytes beyond those read that a server keeps from a client which it has not answered, or
+/// has closed. That is plenty for a hello. One byte at the far end of the whole window would make
+/// the server allocate all of it, for anybody who can finish a handshake.
+const STRANGER_BYTES_MAX: usize = 2048;
+
 /// Which end of a connection a channel is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -200,7 +205,13 @@ impl Channel {
 
     fn on_data(&mut self, now: Time, offset: u64, data: &[u8]) -> Result<(), Closed> {
         let had_gap = self.receiver.has_gap();
-        self.receiver.insert(offset, data)?;
+        let is_served = self.sender.has_written() && self.linger_until == Time::NEVER;
+        let is_stranger = self.side == Side::Server && !is_served;
+        self.receiver.insert(
+            offset,
+            data,
+            if is_stranger { STRANGER_BYTES_MAX } else { usize::MAX },
+        )?;
         if !data.is_empty() {
             let is_urgent = had_gap || self.receiver.has_gap();
             let due = if is_urgent { Time::ZERO } else { now + self.side.ack_delay() };
@@ -290,5 +301,29 @@ impl Channel {
         let ack = self.receiver.acknowledge(self.newest.0, delay_ms);
         (self.announced_flags, self.ack_at) = (lasting, Time::NEVER);
         (Body::Stream(StreamHeader { flags, ack, offset }), Form::Full)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_keeps_bytes_from_far_ahead_only_between_its_first_answer_and_its_close() {
+        let now = Time::ZERO;
+        let mut channel = Channel::new(now, Side::Server, Duration::from_millis(10));
+        let mut number = 0;
+        let mut keeps = |channel: &mut Channel, offset| {
+            let before = channel.receiver.range_count();
+            number += 1;
+            channel.receive(now, number, &Body::Data { offset }, &[0]);
+            channel.receiver.range_count() > before
+        };
+        assert!(keeps(&mut channel, 1000) && !keeps(&mut channel, 32_767));
+        channel.write(b"welcome");
+        assert!(keeps(&mut channel, 16_000));
+        channel.close(now);
+        assert!(!keeps(&mut channel, 32_767));
+        assert_eq!(channel.closed(), None);
     }
 }

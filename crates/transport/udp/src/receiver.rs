@@ -36,13 +36,14 @@ impl Receiver {
     }
 
     /// Stores `data`, which begins at `offset` of the stream. Fails if it goes beyond the window.
-    pub fn insert(&mut self, offset: u64, data: &[u8]) -> Result<(), Closed> {
+    /// Data that ends more than `kept_max` bytes after those read is dropped, and will be sent again.
+    pub fn insert(&mut self, offset: u64, data: &[u8], kept_max: usize) -> Result<(), Closed> {
         let end = offset.saturating_add(data.len() as u64);
         if end > self.read + self.window as u64 {
             return Err(Closed::Violation);
         }
         let from = offset.max(self.through);
-        if from >= end {
+        if from >= end || end - self.read > kept_max as u64 {
             return Ok(());
         }
         let first = self.ranges.partition_point(|range| range.1 < from);

@@ -28,6 +28,10 @@ const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// capacity is no longer known.
 const PROBES_TO_COLLAPSE: u32 = 3;
 
+/// The most packets in flight. Each acknowledgement is compared with them all, so this bounds the
+/// work that one can cause. The larger of the two windows is 85 full packets.
+const FLIGHTS_MAX: usize = 128;
+
 /// Bytes that were sent and are not yet acknowledged, with the packet that carried them. Redundant
 /// copies in other packets are not tracked.
 struct Flight {
@@ -116,6 +120,10 @@ impl Sender {
         self.capacity - self.buffer.len()
     }
 
+    pub fn has_written(&self) -> bool {
+        self.written() > 0
+    }
+
     pub fn is_drained(&self) -> bool {
         self.buffer.is_empty()
     }
@@ -163,11 +171,10 @@ impl Sender {
         self.limit = self.limit.max(ack.through - u64::from(ack.unread) + self.capacity as u64);
 
         let has_arrived = |bytes: &Range<u64>| {
-            let holds = |&(start, end): &(u32, u32)| {
-                ack.through + u64::from(start) <= bytes.start
-                    && bytes.end <= ack.through + u64::from(end)
-            };
-            bytes.end <= ack.through || ack.ranges.iter().any(holds)
+            // The ranges are in order, so only the last that starts in time can hold these bytes.
+            let offset = |relative: u32| ack.through + u64::from(relative);
+            let earlier = ack.ranges.partition_point(|&(start, _)| offset(start) <= bytes.start);
+            bytes.end <= offset(ack.ranges[..earlier].last().map_or(0, |&(_, end)| end))
         };
         self.lost.retain(|bytes| !has_arrived(bytes));
         let in_flight = self.in_flight;
@@ -299,7 +306,7 @@ impl Sender {
     /// Takes the next bytes that the congestion window allows, lost ones before new ones. The flag
     /// is true if they are a retransmission.
     fn next_bytes(&mut self, room: u64) -> Option<(Range<u64>, bool)> {
-        if self.in_flight >= self.window.bytes {
+        if self.in_flight >= self.window.bytes || self.flights.len() >= FLIGHTS_MAX {
             return None;
         }
         if let Some(mut bytes) = self.lost.pop_front() {
@@ -326,5 +333,30 @@ impl Sender {
         if !keep_window {
             self.window = Window::new();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn withholding_acknowledgements_leaves_few_packets_for_the_next_one_to_check() {
+        let (now, mut number) = (Time::ZERO, 0);
+        let mut sender = Sender::new(96 << 10, Duration::ZERO, Duration::from_millis(10));
+        let mut send = |sender: &mut Sender, len| {
+            sender.write(&vec![0; len]);
+            let redundancy = Redundancy { repeat: Repeat::Nothing, duplicate: false };
+            while sender.plan(now, number + 1, 1100, redundancy, false).is_some() {
+                number += 1;
+            }
+        };
+        // A download opens the congestion window first.
+        for _ in 0..20 {
+            send(&mut sender, 96 << 10);
+            sender.acknowledged(now, &Ack { through: sender.sent, ..Ack::default() }).unwrap();
+        }
+        (0..5000).for_each(|_| send(&mut sender, 3));
+        assert!(sender.flights.len() <= 128, "{} packets", sender.flights.len());
     }
 }

@@ -57,6 +57,44 @@ fn unauthenticated_connections_are_limited_in_number_and_time() {
 }
 
 #[test]
+fn forged_addresses_push_no_verified_caller_out_of_the_gate() {
+    let mut rig = Rig::with(Settings { unauthenticated_max: 8, ..Settings::default() });
+    let honest =
+        [[1, 0, 0, 1], [200, 0, 0, 1], [200, 0, 0, 1]].map(|ip| rig.connect_from(ip.into()));
+    for last in 0..100 {
+        rig.call_from(Source { ip: [100, 0, 0, last].into(), is_verified: false });
+    }
+    assert_eq!(honest.map(|it| rig.clients[it].is_closed), [false; 3]);
+}
+
+#[test]
+fn a_verified_flood_pushes_no_first_packet_out_of_the_gate() {
+    let mut rig = Rig::with(Settings { unauthenticated_max: 8, ..Settings::default() });
+    let honest = rig.call_from(Source { ip: [200, 0, 0, 1].into(), is_verified: false });
+    for last in 0..100 {
+        rig.connect_from([100, 0, 0, last].into());
+    }
+    assert!(!rig.clients[honest].is_closed);
+}
+
+#[test]
+fn rejected_connections_that_never_close_are_limited_in_number_and_go_before_a_players() {
+    let mut rig = Rig::new();
+    rig.carrier = SocketKind::Shared;
+    let displaced = rig.player(0, 0);
+    rig.player(0, 0);
+    for _ in 0..60 {
+        for _ in 0..100 {
+            let rude = rig.connect();
+            rig.acts(rude, input(1));
+        }
+        rig.wait_ms(5);
+    }
+    assert!(rig.clients.iter().filter(|it| !it.is_closed).count() < 1200);
+    assert!(!rig.clients[displaced].is_closed);
+}
+
+#[test]
 fn a_silent_player_is_timed_out_but_a_spectator_is_not() {
     let mut rig = Rig::new();
     let clients = [rig.player(0, 0), rig.player(1, 0), rig.spectator(Start::Turn(0))];

@@ -29,6 +29,8 @@ pub struct Host {
     pub out_of_numbers: bool,
     /// The room has all the feeds that it may.
     pub full: bool,
+    /// A seat whose first passes an official has revoked.
+    pub revoked: Option<Seat>,
     pub feed: Option<FeedId>,
     pub snapshot: Option<(TurnNumber, Vec<u8>)>,
     /// It falls silent after sending this many more parts of the snapshot.
@@ -165,9 +167,12 @@ impl Rig {
     }
 
     pub fn connect_from(&mut self, ip: IpAddr) -> usize {
+        self.call_from(Source { ip, is_verified: true })
+    }
+
+    pub fn call_from(&mut self, source: Source) -> usize {
         let client = self.clients.len();
         self.clients.push(Client::default());
-        let source = Source { ip, is_verified: true };
         if let Some(victim) = self.edge.accept(self.now, ConnId(client), source, self.carrier) {
             self.clients[victim.0].received.extend(refusal());
             self.clients[victim.0].is_closed = true;
@@ -321,6 +326,9 @@ impl Rig {
             ToHost::Forward { .. } | ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
         };
         self.host_says(host, &answer);
+        if let (ToEdge::Opened { feed, .. }, Some(seat)) = (answer, self.hosts[host].revoked) {
+            self.host_says(host, &ToEdge::Revoked { feed, seat, below: PassGeneration(1) });
+        }
     }
 }
 

@@ -1,8 +1,12 @@
 use crate::rig::*;
 
 fn standby(rig: &mut Rig, grant: Grant) -> usize {
+    standby_for(rig, match_id(), grant)
+}
+
+fn standby_for(rig: &mut Rig, match_id: MatchId, grant: Grant) -> usize {
     let ticket = keys().sign(&Ticket {
-        match_id: match_id(),
+        match_id,
         grant,
         expires_unix_s: 1000,
         generation: Default::default(),
@@ -168,4 +172,35 @@ fn udp_clients_are_not_limited_by_descriptors() {
         [None, None, Some(CloseReason::Overloaded)]
     );
     assert_eq!(over_udp.map(|it| rig.clients[it].bye()), [None; 5]);
+}
+
+#[test]
+fn a_players_standby_takes_the_place_of_a_spectators() {
+    let mut rig = Rig::with(Settings { clients_max: 4, ..Settings::default() });
+    let viewers = [0, 1, 2].map(|serial| standby(&mut rig, Grant::View { serial }));
+    let player = standby(&mut rig, seat(0));
+    assert_eq!(rig.clients[player].messages(), [ServerMessage::Alive]);
+    let full = Some(CloseReason::Overloaded);
+    assert_eq!(viewers.map(|it| rig.clients[it].bye()), [None, None, full]);
+}
+
+#[test]
+fn an_idle_standby_is_closed_within_a_minute_if_its_match_is_gone_or_its_pass_is_revoked() {
+    let mut rig = Rig::new();
+    rig.hosts[0].revoked = Some(Seat(1));
+    let archived = MatchId::new(CellId(0), GROUP, 2);
+    let clients = [
+        standby(&mut rig, seat(0)),
+        standby(&mut rig, seat(1)),
+        standby_for(&mut rig, archived, seat(0)),
+        standby_for(&mut rig, archived, Grant::View { serial: 1 }),
+    ];
+    for token in 0..13 {
+        clients.into_iter().for_each(|it| rig.says(it, &ClientMessage::Ping { token }));
+        rig.play(50);
+    }
+    use CloseReason::*;
+    let byes = [None, Some(BadTicket), Some(NoSuchMatch), Some(NoSuchMatch)];
+    assert_eq!(clients.map(|it| rig.clients[it].bye()), byes);
+    assert_eq!((rig.clients[clients[0]].turns(), rig.edge.stats().feeds), (vec![], 0));
 }

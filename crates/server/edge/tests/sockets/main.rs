@@ -144,6 +144,27 @@ fn unauthenticated_callers_that_fill_every_socket_make_way_for_a_player() {
 }
 
 #[test]
+fn a_pass_is_good_for_one_view_and_one_standby_however_many_threads_there_are() {
+    let site = site(|config| config.threads = 8);
+    let (match_id, grant) = (site.host.match_id(), Grant::View { serial: 1 });
+    let ticket = Ticket { match_id, grant, expires_unix_s: !0, generation: Default::default() };
+    let ticket = &site.config.keys.tickets().sign(&ticket);
+    let mut peers = Vec::new();
+    for _ in 0..30 {
+        let (mut standby, mut view) =
+            (site.tcp(), site.join(site.tcp(), match_id, grant, OLD_TURNS));
+        standby.say(&ClientMessage::Standby { version: VERSION, ticket });
+        assert_eq!(view.get(), Got::Welcome);
+        peers.extend([standby, view]);
+    }
+    assert_eq!(peers[1].get(), Got::Bye(CloseReason::Displaced));
+    until("one of each is left", || {
+        let stats = site.edge.stats();
+        (stats.spectators, stats.standbys, stats.unauthenticated) == (1, 1, 0)
+    });
+}
+
+#[test]
 fn a_match_of_another_cell_is_served_over_a_peer_made_for_it() {
     let site = site(|config| config.threads = 1);
     let far = FakeHost::start(CellId(3), None);

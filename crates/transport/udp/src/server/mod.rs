@@ -199,6 +199,13 @@ impl Server {
         self.finish(now, handle);
     }
 
+    /// Gives the handle back, and frees the connection as soon as what was written has been sent
+    /// once. A client that acknowledges nothing cannot make it stay.
+    pub fn abort(&mut self, now: Time, handle: Handle) {
+        self.connections[handle.0].channel.abort(now);
+        self.close(now, handle);
+    }
+
     /// Appends one packet to `out` and returns where it goes, if there is one to send.
     pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
         if let Some(to) = self.transmit_prompt(now, out) {
