@@ -91,7 +91,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         while client.transmit(now, &mut packet) {
             packets[1].push(std::mem::take(&mut packet));
         }
-        while let Some(to) = server.transmit(now, &mut packet) {
+        while let Some(to) = server.transmit(now, &mut packet).map(|ends| ends.client) {
             assert!(packet.len() <= PACKET_MAX);
             // The attacker hears nothing, so it can prove nothing.
             if to == attacker {

@@ -180,7 +180,7 @@ impl Clients {
     pub fn receive_datagrams(&mut self, now: Time, edge: &mut Edge) -> bool {
         let has_unread = self.udp().is_some_and(|udp| udp.receive(now));
         while let Some(caller) = self.udp().and_then(|udp| udp.server.next_caller()) {
-            let source = Source { ip: caller.address.ip(), is_verified: caller.is_verified };
+            let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
             let id = self.add(now, Slot::Calling(caller), source, edge);
             edge.readable(now, id);
         }

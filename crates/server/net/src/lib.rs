@@ -6,6 +6,8 @@ mod descriptors;
 pub mod faults;
 pub mod keys;
 mod lookup;
+#[cfg(target_os = "linux")]
+mod packet_info;
 mod peers;
 mod polling;
 mod shares;

@@ -1,9 +1,10 @@
 //! A server's UDP socket, which reads and writes many packets in each system call.
 
 use crate::{Faults, Traffic, wire_bytes};
+use ironfield_transport_udp::Ends;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// The most packets in one system call. With this many, the cost of the call itself no longer
 /// shows.
@@ -32,9 +33,18 @@ pub struct UdpSocket {
     faults: Faults,
     inbox: Box<[[u8; SLOT]]>,
     outbox: Vec<u8>,
-    /// Where each packet in `outbox` goes, and where in it that packet ends.
-    outgoing: Vec<(SockAddr, usize)>,
+    outgoing: Vec<Outgoing>,
     wire_bytes: u64,
+}
+
+/// One of the packets in the outbox.
+struct Outgoing {
+    to: SockAddr,
+    /// The address to send it from. Only Linux reports one, and so only Linux has one to use.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+    from: Option<IpAddr>,
+    /// Where in the outbox it ends.
+    end: usize,
 }
 
 impl UdpSocket {
@@ -55,7 +65,7 @@ impl UdpSocket {
         for _ in 0..if sys::STEERS { count } else { 1 } {
             let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
             socket.set_nonblocking(true)?;
-            sys::prepare(&socket, count > 1)?;
+            sys::prepare(&socket, address.ip(), count > 1)?;
             socket.bind(&address.into())?;
             if count > 1 && sockets.is_empty() {
                 sys::steer(&socket, steering)?;
@@ -88,7 +98,7 @@ impl UdpSocket {
     }
 
     /// Reads one batch of packets, and returns whether there may be more.
-    pub fn receive(&mut self, mut each: impl FnMut(SocketAddr, &[u8])) -> bool {
+    pub fn receive(&mut self, mut each: impl FnMut(Ends, &[u8])) -> bool {
         let heard = self.faults.can_receive(Traffic::Client);
         let received = sys::receive(&self.socket, &mut self.inbox, |from, packet| {
             if heard {
@@ -100,21 +110,21 @@ impl UdpSocket {
 
     /// Sends packets for as long as `next` appends one and says where it goes. Returns how many
     /// the kernel refused. Those are lost, like any that the network drops.
-    pub fn send(&mut self, mut next: impl FnMut(&mut Vec<u8>) -> Option<SocketAddr>) -> usize {
+    pub fn send(&mut self, mut next: impl FnMut(&mut Vec<u8>) -> Option<Ends>) -> usize {
         let mut refused = 0;
         loop {
             self.outbox.clear();
             self.outgoing.clear();
             while self.outgoing.len() < BATCH
-                && let Some(to) = next(&mut self.outbox)
+                && let Some(Ends { client: to, server: from }) = next(&mut self.outbox)
             {
-                let start = self.outgoing.last().map_or(0, |&(_, end)| end);
+                let start = self.outgoing.last().map_or(0, |last| last.end);
                 self.wire_bytes += wire_bytes::of_datagram(to, self.outbox.len() - start);
-                self.outgoing.push((to.into(), self.outbox.len()));
+                self.outgoing.push(Outgoing { to: to.into(), from, end: self.outbox.len() });
             }
             let mut done = 0;
             while done < self.outgoing.len() && self.faults.can_send(Traffic::Client) {
-                let start = done.checked_sub(1).map_or(0, |last| self.outgoing[last].1);
+                let start = done.checked_sub(1).map_or(0, |last| self.outgoing[last].end);
                 let left = &self.outgoing[done..];
                 let (sent, lost) = match sys::send(&self.socket, &self.outbox, start, left) {
                     Ok(sent) => (sent, 0),
@@ -134,6 +144,7 @@ impl UdpSocket {
 #[cfg(target_os = "linux")]
 mod sys {
     use super::*;
+    use crate::packet_info::{self, PacketInfo};
     use crate::socket_option;
     use socket2::SockAddrStorage;
     use std::os::fd::AsRawFd;
@@ -144,7 +155,10 @@ mod sys {
         result.try_into().map_err(|_| io::Error::last_os_error())
     }
 
-    pub fn prepare(socket: &Socket, shared: bool) -> io::Result<()> {
+    pub fn prepare(socket: &Socket, bound_to: IpAddr, shared: bool) -> io::Result<()> {
+        if bound_to.is_unspecified() {
+            packet_info::enable(socket, bound_to)?;
+        }
         socket.set_recv_buffer_size(KERNEL_BUFFER)?;
         socket.set_send_buffer_size(KERNEL_BUFFER)?;
         for forced in [libc::SO_RCVBUFFORCE, libc::SO_SNDBUFFORCE] {
@@ -186,7 +200,7 @@ mod sys {
     pub fn receive(
         socket: &mio::net::UdpSocket,
         inbox: &mut [[u8; SLOT]],
-        mut each: impl FnMut(SocketAddr, &[u8]),
+        mut each: impl FnMut(Ends, &[u8]),
     ) -> io::Result<usize> {
         let (mut headers, mut parts) = blank();
         let mut senders: [_; BATCH] = std::array::from_fn(|_| SockAddrStorage::zeroed());
@@ -199,15 +213,23 @@ mod sys {
             header.msg_namelen = sender.size_of();
             header.msg_name = std::ptr::from_mut(sender).cast();
         }
+        let mut infos = [PacketInfo::empty(); BATCH];
+        for (header, info) in headers.iter_mut().zip(&mut infos) {
+            info.attach_for_receiving(&mut header.msg_hdr);
+        }
         let (fd, no_timeout) = (socket.as_raw_fd(), std::ptr::null_mut());
         // SAFETY: every header points at buffers of the stated sizes that outlive the call.
         let received =
             count(unsafe { libc::recvmmsg(fd, headers.as_mut_ptr(), BATCH as _, 0, no_timeout) })?;
-        for ((header, sender), slot) in headers[..received].iter().zip(senders).zip(inbox) {
+        let slots = senders.into_iter().zip(&infos).zip(inbox);
+        for (header, ((sender, info), slot)) in headers[..received].iter().zip(slots) {
             // SAFETY: the kernel has written an address of that length.
             let sender = unsafe { SockAddr::new(sender, header.msg_hdr.msg_namelen) };
-            if let Some(from) = sender.as_socket() {
-                each(from, &slot[..header.msg_len as usize]);
+            if let Some(client) = sender.as_socket() {
+                each(
+                    Ends { client, server: info.local_address() },
+                    &slot[..header.msg_len as usize],
+                );
             }
         }
         Ok(received)
@@ -219,11 +241,12 @@ mod sys {
         socket: &mio::net::UdpSocket,
         outbox: &[u8],
         mut start: usize,
-        packets: &[(SockAddr, usize)],
+        packets: &[Outgoing],
     ) -> io::Result<usize> {
         let (mut headers, mut parts) = blank();
-        let slots = parts.iter_mut().zip(packets);
-        for (libc::mmsghdr { msg_hdr: header, .. }, (part, (to, end))) in
+        let mut infos = [PacketInfo::empty(); BATCH];
+        let slots = parts.iter_mut().zip(&mut infos).zip(packets);
+        for (libc::mmsghdr { msg_hdr: header, .. }, ((part, info), Outgoing { to, from, end })) in
             headers.iter_mut().zip(slots)
         {
             let packet = &outbox[std::mem::replace(&mut start, *end)..*end];
@@ -231,6 +254,9 @@ mod sys {
                 libc::iovec { iov_base: packet.as_ptr().cast_mut().cast(), iov_len: packet.len() };
             (header.msg_iov, header.msg_iovlen) = (part, 1);
             (header.msg_name, header.msg_namelen) = (to.as_ptr().cast_mut().cast(), to.len());
+            if let Some(from) = *from {
+                info.attach_for_sending(header, from);
+            }
         }
         let len = packets.len().min(BATCH) as _;
         // SAFETY: the first `len` headers point at buffers that outlive the call and are only read.
@@ -244,7 +270,7 @@ mod sys {
 
     pub const STEERS: bool = false;
 
-    pub fn prepare(socket: &Socket, _shared: bool) -> io::Result<()> {
+    pub fn prepare(socket: &Socket, _bound_to: IpAddr, _shared: bool) -> io::Result<()> {
         // These kernels refuse a size over their limit rather than lower it.
         socket.set_recv_buffer_size(KERNEL_BUFFER / 4).ok();
         Ok(())
@@ -257,11 +283,11 @@ mod sys {
     pub fn receive(
         socket: &mio::net::UdpSocket,
         inbox: &mut [[u8; SLOT]],
-        mut each: impl FnMut(SocketAddr, &[u8]),
+        mut each: impl FnMut(Ends, &[u8]),
     ) -> io::Result<usize> {
         for slot in inbox {
             match socket.recv_from(slot) {
-                Ok((len, from)) => each(from, &slot[..len]),
+                Ok((len, from)) => each(from.into(), &slot[..len]),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(error),
                 // Windows reports here that an earlier packet was refused.
                 Err(_) => {}
@@ -274,9 +300,9 @@ mod sys {
         socket: &mio::net::UdpSocket,
         outbox: &[u8],
         start: usize,
-        packets: &[(SockAddr, usize)],
+        packets: &[Outgoing],
     ) -> io::Result<usize> {
-        let (to, end) = &packets[0];
+        let Outgoing { to, end, .. } = &packets[0];
         socket
             .send_to(&outbox[start..*end], to.as_socket().ok_or(ErrorKind::InvalidInput)?)
             .map(|_| 1)
@@ -303,7 +329,7 @@ mod tests {
             assert!(began.elapsed().as_secs() < 30, "{} reached their shard", heard.len());
             shards[2].receive(|from, packet| heard.push((from, packet[2])));
         }
-        heard.insert(50, (([127, 0, 0, 1], 0).into(), 0));
+        heard.insert(50, (SocketAddr::from(([127, 0, 0, 1], 0)).into(), 0));
         let refused =
             shards[2].send(|out| heard.pop().inspect(|&(_, index)| out.push(index)).map(|h| h.0));
         assert_eq!(refused, 1);

@@ -22,7 +22,7 @@ mod wire;
 
 pub use cipher::public_key;
 pub use client::Client;
-pub use server::{Caller, Event, Handle, Server, ServerConfig};
+pub use server::{Caller, Ends, Event, Handle, Server, ServerConfig};
 pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 
 /// Why a connection is over. Bytes that had arrived in order can still be read.

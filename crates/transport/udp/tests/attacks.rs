@@ -27,7 +27,7 @@ fn ask(
     support::answer_callers(server, now);
     std::iter::from_fn(|| {
         let mut packet = Vec::new();
-        server.transmit(now, &mut packet).map(|to| (to, packet))
+        server.transmit(now, &mut packet).map(|to| (to.client, packet))
     })
     .collect()
 }

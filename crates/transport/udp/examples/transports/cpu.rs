@@ -45,7 +45,7 @@ fn serve(transport: &impl Transport, mut socket: UdpSocket, clients: usize) {
             (cpu_before, turns, sent, received) = (Some(thread_cpu()), 0, 0, 0);
         }
         while socket.receive(|from, packet| {
-            server.receive(now, from, packet);
+            server.receive(now, from.client, packet);
             received += 1;
         }) {}
         while let Some(connection) = server.next_ready() {
@@ -56,7 +56,7 @@ fn serve(transport: &impl Transport, mut socket: UdpSocket, clients: usize) {
         for connection in (tick % TICKS_PER_TURN..connections).step_by(TICKS_PER_TURN) {
             turns += u32::from(server.write(connection, &[0; TURN_LEN]) == TURN_LEN);
         }
-        socket.send(|out| server.transmit(now, out).inspect(|_| sent += 1));
+        socket.send(|out| server.transmit(now, out).inspect(|_| sent += 1).map(Into::into));
         let next_tick = start + PERIOD / TICKS_PER_TURN as u32 * (tick as u32 + 1);
         std::thread::sleep(clock::until(next_tick));
     }

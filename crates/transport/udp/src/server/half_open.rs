@@ -4,11 +4,11 @@
 //! Anybody can forge a first packet, so everything here is bounded. Beyond a low bound a client
 //! must first echo a cookie, which shows that it receives at its address.
 
+use super::Ends;
 use crate::cipher::Cipher;
 use crate::wire::{ConnectionId, HandshakeRequest, HandshakeResponse};
 use ironfield_protocol::Time;
 use std::collections::{HashMap, VecDeque};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 /// The most half-open connections for unverified addresses. Each is kept for `KEPT_FOR`, so a
@@ -22,14 +22,14 @@ const KEPT_MAX: usize = 4096;
 /// The keys of one half-open connection.
 pub struct HalfOpen {
     pub cipher: Cipher,
-    pub address: SocketAddr,
+    pub ends: Ends,
     pub made: Time,
     is_verified: bool,
 }
 
 struct Handshake {
     expires: Time,
-    call: (SocketAddr, HandshakeRequest),
+    call: (Ends, HandshakeRequest),
     is_verified: bool,
     /// `None` if the handshake failed.
     id: Option<ConnectionId>,
@@ -41,7 +41,7 @@ struct Handshake {
 pub struct HalfOpenConnections {
     /// The response to each request, to send again if the request is repeated. It is `None` if the
     /// handshake failed.
-    answers: HashMap<(SocketAddr, HandshakeRequest), Option<HandshakeResponse>>,
+    answers: HashMap<(Ends, HandshakeRequest), Option<HandshakeResponse>>,
     half_open: HashMap<ConnectionId, HalfOpen>,
     oldest_first: VecDeque<Handshake>,
     unverified: usize,
@@ -51,7 +51,7 @@ impl HalfOpenConnections {
     /// Returns `Some` for a request that has been handled already, with its response if it got one.
     pub fn earlier_response(
         &self,
-        call: &(SocketAddr, HandshakeRequest),
+        call: &(Ends, HandshakeRequest),
     ) -> Option<Option<HandshakeResponse>> {
         self.answers.get(call).copied()
     }
@@ -65,14 +65,14 @@ impl HalfOpenConnections {
     pub fn record(
         &mut self,
         now: Time,
-        call: (SocketAddr, HandshakeRequest),
+        call: (Ends, HandshakeRequest),
         is_verified: bool,
         outcome: Option<(ConnectionId, Cipher, HandshakeResponse)>,
     ) {
         self.unverified += usize::from(!is_verified);
         self.answers.insert(call, outcome.as_ref().map(|&(_, _, answer)| answer));
         let id = outcome.map(|(id, cipher, _)| {
-            self.half_open.insert(id, HalfOpen { cipher, address: call.0, made: now, is_verified });
+            self.half_open.insert(id, HalfOpen { cipher, ends: call.0, made: now, is_verified });
             id
         });
         self.oldest_first.push_back(Handshake { expires: now + KEPT_FOR, call, is_verified, id });

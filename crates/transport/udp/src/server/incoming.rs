@@ -2,13 +2,12 @@
 //! `unauthenticated`.
 
 use super::unauthenticated::Wanted;
-use super::{Connection, Server};
+use super::{Connection, Ends, Server};
 use crate::Closed;
 use crate::channel::{Channel, Side};
 use crate::cipher::Direction;
 use crate::wire::{Body, ConnectionId, Form, Packet};
 use ironfield_protocol::{Time, frame};
-use std::net::SocketAddr;
 
 /// The most handshake responses, resets and challenges that may wait to be sent. Any more are
 /// dropped, which is no worse than losing them in the network.
@@ -16,21 +15,23 @@ const REPLIES_MAX: usize = 4096;
 
 impl Server {
     /// Handles one datagram. Anything that is not a valid packet is ignored.
-    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+    pub fn receive(&mut self, now: Time, from: impl Into<Ends>, datagram: &[u8]) {
+        let from = from.into();
         match Packet::parse(datagram) {
             Some(Packet::Up { id, number, ciphertext }) => {
                 self.on_encrypted(now, from, id, number, ciphertext)
             }
             Some(Packet::Init { hint, cookie, request }) if self.hints.contains(&hint) => {
                 let has_cookie = cookie != [0; 16];
-                let is_verified = has_cookie && self.tokens.is_cookie(now, from, request, cookie);
+                let is_verified =
+                    has_cookie && self.tokens.is_cookie(now, from.client, request, cookie);
                 self.callers.note(from, Wanted::Handshake { hint, request: *request, is_verified });
             }
             _ => {}
         }
     }
 
-    pub(super) fn reply(&mut self, to: SocketAddr, packet: Packet) {
+    pub(super) fn reply(&mut self, to: Ends, packet: Packet) {
         if self.replies.len() < REPLIES_MAX {
             let mut bytes = Vec::new();
             packet.put(&mut bytes);
@@ -41,7 +42,7 @@ impl Server {
     fn on_encrypted(
         &mut self,
         now: Time,
-        from: SocketAddr,
+        from: Ends,
         id: ConnectionId,
         number: u32,
         ciphertext: &[u8],
@@ -75,12 +76,12 @@ impl Server {
     fn admit(&mut self, now: Time, id: ConnectionId) -> Option<usize> {
         let pending = self.half_open.take(id)?;
         if self.connections.len() >= self.config.connections_max {
-            self.reply(pending.address, Packet::Reset(self.tokens.reset(id)));
+            self.reply(pending.ends, Packet::Reset(self.tokens.reset(id)));
             return None;
         }
         let slot = self.connections.insert(Connection {
             id,
-            address: pending.address,
+            ends: pending.ends,
             moves: 0,
             cipher: pending.cipher,
             channel: Channel::new(now, Side::Server, now - pending.made),
@@ -96,26 +97,26 @@ impl Server {
 
     /// Acts on an authenticated packet, whose plaintext is the first `len` bytes of
     /// `self.plaintext`.
-    fn deliver(&mut self, now: Time, from: SocketAddr, slot: usize, number: u32, len: usize) {
+    fn deliver(&mut self, now: Time, from: Ends, slot: usize, number: u32, len: usize) {
         let connection = &mut self.connections[slot];
-        let Connection { id, address, moves, channel, cipher, .. } = connection;
+        let Connection { id, ends, moves, channel, cipher, .. } = connection;
         let unread = channel.readable().len();
         match Body::parse(&self.plaintext[..len]) {
             Some((Body::Response(response), _)) => {
                 channel.note_arrival(now, number);
-                if response == self.tokens.challenge(*id, from, *moves) {
-                    channel.moved(from.ip() == address.ip());
-                    (*address, *moves) = (from, *moves + 1);
+                if response == self.tokens.challenge(*id, from.client, *moves) {
+                    channel.moved(from.client.ip() == ends.client.ip());
+                    (*ends, *moves) = (from, *moves + 1);
                 }
             }
             Some((body, data)) => channel.receive(now, number, &body, data),
             None => channel.fail(Closed::Violation),
         }
-        if from != *address && number == cipher.newest() && self.replies.len() < REPLIES_MAX {
+        if from != *ends && number == cipher.newest() && self.replies.len() < REPLIES_MAX {
             let (mut plain, mut packet) = (Vec::new(), Vec::new());
             frame::put_value(
                 &mut plain,
-                &Body::Challenge(self.tokens.challenge(*id, from, *moves)),
+                &Body::Challenge(self.tokens.challenge(*id, from.client, *moves)),
             );
             if cipher.encrypt(Direction::Down(Form::Full), &plain, &mut packet) {
                 self.replies.push_back((from, packet));

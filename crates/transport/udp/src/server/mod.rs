@@ -16,7 +16,7 @@ use ironfield_protocol::Time;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use tokens::Tokens;
 use unauthenticated::Unauthenticated;
 
@@ -38,6 +38,22 @@ pub struct ServerConfig {
     pub connections_max: usize,
 }
 
+/// The two ends of a packet's path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ends {
+    /// The client's address and port.
+    pub client: SocketAddr,
+    /// The address that the client dialled, if the server's socket has several. Answers must leave
+    /// from it, since a client or its NAT drops a packet from any other.
+    pub server: Option<IpAddr>,
+}
+
+impl From<SocketAddr> for Ends {
+    fn from(client: SocketAddr) -> Ends {
+        Ends { client, server: None }
+    }
+}
+
 /// Names a connection from [`Event::Opened`] until it is given to [`Server::close`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Handle(pub usize);
@@ -54,7 +70,7 @@ pub enum Event {
 struct Connection {
     id: ConnectionId,
     /// The last address at which the client has proved that it receives. Data goes nowhere else.
-    address: SocketAddr,
+    ends: Ends,
     /// How often the address has changed. A challenge includes it, so that none can be replayed.
     moves: u64,
     cipher: Cipher,
@@ -88,7 +104,7 @@ pub struct Server {
     bulk: VecDeque<usize>,
     alarms: Alarms,
     /// Packets that belong to no stream: handshake responses, resets and challenges.
-    replies: VecDeque<(SocketAddr, Vec<u8>)>,
+    replies: VecDeque<(Ends, Vec<u8>)>,
     plaintext: Box<Scratch>,
     plain: Vec<u8>,
 }
@@ -183,7 +199,7 @@ impl Server {
 
     /// The current address of a connection's client.
     pub fn address(&self, handle: Handle) -> SocketAddr {
-        self.connections[handle.0].address
+        self.connections[handle.0].ends.client
     }
 
     /// Ends the connection once all that was written has arrived. `Ready` then follows.
@@ -207,7 +223,7 @@ impl Server {
     }
 
     /// Appends one packet to `out` and returns where it goes, if there is one to send.
-    pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
+    pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Ends> {
         if let Some(to) = self.transmit_prompt(now, out) {
             return Some(to);
         }
@@ -221,7 +237,7 @@ impl Server {
 
     /// Like [`transmit`](Self::transmit), but gives only the first packet of each connection, so
     /// that one client's snapshot does not delay another's turn.
-    pub fn transmit_prompt(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
+    pub fn transmit_prompt(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Ends> {
         self.alarms.take_due(now, |slot| {
             if !std::mem::replace(&mut self.connections[slot].in_senders, true) {
                 self.senders.push_back(slot);
@@ -244,12 +260,12 @@ impl Server {
         !self.bulk.is_empty()
     }
 
-    fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<SocketAddr> {
-        let Connection { channel, cipher, address, .. } = &mut self.connections[slot];
+    fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<Ends> {
+        let Connection { channel, cipher, ends, .. } = &mut self.connections[slot];
         let sent = channel
             .transmit(now, cipher.next_number(), &mut self.plain)
             .is_some_and(|form| cipher.encrypt(Direction::Down(form), &self.plain, out));
-        let to = sent.then_some(*address);
+        let to = sent.then_some(*ends);
         if sent && channel.has_more() {
             self.bulk.push_back(slot);
         } else {

@@ -5,20 +5,19 @@
 //! sender wants. The driver decides whom to answer, and when. Only one request is noted for each
 //! address and port, so a flood from one socket costs little more than receiving it.
 
-use super::Server;
+use super::{Ends, Server};
 use crate::cipher::{self, Cipher};
 use crate::wire::{self, ConnectionId, HandshakeRequest, HandshakeResponse, KeyHint, Packet};
 use ironfield_protocol::Time;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::net::SocketAddr;
 
 /// A sender that has no connection. It waits until it is given to [`Server::answer`] or
 /// [`Server::ignore`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {
-    /// The address that the handshake came from.
-    pub address: SocketAddr,
+    /// Where its packet came from, and the address that it was sent to.
+    pub ends: Ends,
     /// Whether it has echoed a cookie. If not, its address may be forged.
     pub is_verified: bool,
 }
@@ -41,18 +40,18 @@ impl Wanted {
 
 #[derive(Default)]
 pub struct Unauthenticated {
-    requests: HashMap<SocketAddr, Wanted>,
+    requests: HashMap<Ends, Wanted>,
     unreported: VecDeque<Caller>,
 }
 
 impl Unauthenticated {
     /// Notes a sender's newest request. A request that may be forged never replaces a verified one.
-    pub fn note(&mut self, address: SocketAddr, request: Wanted) {
-        match self.requests.entry(address) {
+    pub fn note(&mut self, ends: Ends, request: Wanted) {
+        match self.requests.entry(ends) {
             Entry::Occupied(noted) if noted.get().is_verified() && !request.is_verified() => {}
             Entry::Occupied(mut noted) => _ = noted.insert(request),
             Entry::Vacant(place) => {
-                self.unreported.push_back(Caller { address, is_verified: request.is_verified() });
+                self.unreported.push_back(Caller { ends, is_verified: request.is_verified() });
                 place.insert(request);
             }
         }
@@ -67,18 +66,18 @@ impl Server {
 
     /// Forgets a sender, as if the network had lost its packet.
     pub fn ignore(&mut self, caller: Caller) {
-        self.callers.requests.remove(&caller.address);
+        self.callers.requests.remove(&caller.ends);
     }
 
     /// Answers a sender, and returns whether that took a handshake.
     pub fn answer(&mut self, now: Time, caller: Caller) -> bool {
-        let from = caller.address;
+        let from = caller.ends;
         match self.callers.requests.remove(&from) {
             Some(Wanted::Handshake { hint, request, is_verified }) => {
                 if let Some(answer) = self.half_open.earlier_response(&(from, request)) {
                     answer.iter().for_each(|answer| self.reply(from, Packet::Accept(answer)));
                 } else if self.half_open.needs_cookie() && !is_verified {
-                    let cookie = self.tokens.cookie(now, from, &request);
+                    let cookie = self.tokens.cookie(now, from.client, &request);
                     self.reply(from, Packet::Retry { echo: wire::prefix(&request), cookie });
                 } else {
                     let outcome = self.handshake(hint, &request);

@@ -85,7 +85,9 @@ impl ServerEnd for Server {
     }
     fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> Option<SocketAddr> {
         let start = out.len();
-        self.transmit(now, out).inspect(|_| assert!(out.len() - start <= PACKET_MAX))
+        let to = self.transmit(now, out)?;
+        assert!(out.len() - start <= PACKET_MAX);
+        Some(to.client)
     }
     fn deadline(&mut self) -> Time {
         Server::deadline(self)
