@@ -144,7 +144,7 @@ namespace Ironfield
     /// <summary>How a client connects to an edge.</summary>
     public enum Transport
     {
-        /// <summary>TLS if the edge offers it, and otherwise plain TCP.</summary>
+        /// <summary>UDP with TLS as the fallback, or plain TCP at an edge that offers no TLS.</summary>
         Auto,
         /// <summary>Unencrypted TCP, for development.</summary>
         Tcp,

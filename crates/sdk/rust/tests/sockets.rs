@@ -107,3 +107,38 @@ fn a_client_that_cannot_get_in_says_so_and_says_why() {
     }
     assert_eq!(client.last_error().unwrap().to_string(), "edge 0 has no valid Tls address");
 }
+
+/// The edges never answer, and the clock is simulated.
+#[test]
+fn the_default_is_udp_and_a_join_waits_for_it_before_it_dials_tls() {
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let tls = TcpListener::bind("127.0.0.1:0").unwrap();
+    tls.set_nonblocking(true).unwrap();
+    let edge = |node| EdgeAddress {
+        node: ironfield_protocol::NodeId(node),
+        udp: Some(silent.local_addr().unwrap().to_string()),
+        tls: Some(tls.local_addr().unwrap().to_string()),
+        ..EdgeAddress::default()
+    };
+    let pass = Pass { edges: vec![edge(1), edge(2), edge(3)], ..pass(String::new()) };
+    let authority = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
+    let (tag, key) = ("IRONFIELD DATAGRAM KEY", "CQ".to_owned() + &"A".repeat(41) + "=");
+    let trust =
+        Trust::from_pem(format!("{authority}-----BEGIN {tag}-----\n{key}\n-----END {tag}-----"));
+    let poll = Poll::new().unwrap();
+    let mut dialer = Dialer::new(poll.registry(), Transport::Auto, trust.unwrap()).unwrap();
+    let mut session = Session::new(Time::ZERO, pass, Config::default());
+    let mut sockets = Sockets::new(Token(0));
+    let mut drive = |span_ms: std::ops::Range<u64>| {
+        for ms in span_ms {
+            sockets.drive(Time::ZERO + Duration::from_millis(ms), &mut session, &mut dialer);
+        }
+    };
+    drive(0..899);
+    assert!(tls.accept().is_err(), "TLS was dialled too soon");
+    silent.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    silent.recv(&mut [0; 96]).unwrap();
+    drive(899..1000);
+    tls.set_nonblocking(false).unwrap();
+    tls.accept().unwrap();
+}

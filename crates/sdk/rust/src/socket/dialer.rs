@@ -5,6 +5,7 @@ use super::resolver::Resolver;
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
 use super::udp::{Endpoint, Udp};
+use super::udp_record::{Plan, UdpRecord};
 use super::websocket::WebSocket;
 use ironfield_protocol::{EdgeAddress, Time};
 use ironfield_transport_tls::trust::Trust;
@@ -12,7 +13,6 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::{fmt, io};
 use tungstenite::http::Uri;
 
@@ -21,7 +21,8 @@ const READ_BYTES: usize = 64 << 10;
 /// How a client connects to an edge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Transport {
-    /// TLS where the edge offers it, and otherwise TCP.
+    /// The same as [`Udp`](Self::Udp), except that an edge which offers TCP and not TLS is reached
+    /// over TCP.
     #[default]
     Auto,
     /// Unencrypted TCP, for development.
@@ -31,7 +32,7 @@ pub enum Transport {
     /// WebSocket, which is encrypted if the edge's URL begins with `wss:`.
     WebSocket,
     /// Encrypted UDP, with TLS as the fallback where UDP is blocked. It needs the cluster's
-    /// `trust.pem`, which has the key for it.
+    /// `trust.pem`, which has the key for it, and uses only TLS without that.
     Udp,
 }
 
@@ -64,6 +65,7 @@ impl fmt::Display for Target {
 pub(super) struct DialContext {
     /// The session's own TLS state, which is created for its first TLS connection.
     trust: Option<Trust>,
+    pub udp: UdpRecord,
 }
 
 impl DialContext {
@@ -79,7 +81,6 @@ pub struct Dialer {
     trust: Trust,
     resolver: Resolver,
     loopback_source: Option<Ipv4Addr>,
-    fell_back: Arc<AtomicBool>,
     pub(super) buffer: Box<[u8]>,
 }
 
@@ -87,8 +88,8 @@ impl Dialer {
     /// Creates a dialer that registers its sockets with `registry`.
     pub fn new(registry: &Registry, transport: Transport, trust: Trust) -> io::Result<Dialer> {
         let (registry, buffer) = (Arc::new(registry.try_clone()?), vec![0; READ_BYTES].into());
-        let (resolver, loopback_source, fell_back) = Default::default();
-        Ok(Dialer { registry, transport, trust, resolver, loopback_source, fell_back, buffer })
+        let (resolver, loopback_source) = Default::default();
+        Ok(Dialer { registry, transport, trust, resolver, loopback_source, buffer })
     }
 
     /// Makes connections to this machine come from `source`, an address in 127/8. A load test needs
@@ -103,10 +104,10 @@ impl Dialer {
         let tls = edge.tls.as_deref().and_then(|address| socket_target(address, true));
         let tcp = || edge.tcp.as_deref().and_then(|address| socket_target(address, false));
         let target = match self.transport {
-            Transport::Auto => tls.or_else(tcp),
+            Transport::Auto if tls.is_none() && edge.tcp.is_some() => tcp(),
             Transport::Tcp => tcp(),
             Transport::Tls => tls,
-            Transport::Udp => {
+            Transport::Auto | Transport::Udp => {
                 let udp = edge.udp.as_deref().and_then(|address| socket_target(address, false));
                 match udp.zip(self.trust.datagram_key()) {
                     Some((udp, key)) => Some(Target {
@@ -173,9 +174,10 @@ impl Dialer {
             endpoint: endpoint(SocketAddr::new(tls_address, tls.port)),
             host: tls.host.clone(),
             trust: context.trust(&self.trust).clone(),
-            won_last: self.fell_back.clone(),
         };
-        Ok(Some(Box::new(Fallback::new(now, udp().ok(), tls_route))))
+        let plan = context.udp.plan(now);
+        let udp = if plan == Plan::Tls { None } else { udp().ok() };
+        Ok(Some(Box::new(Fallback::new(now, plan, udp, tls_route))))
     }
 
     /// Notes that a connection to `target` was abandoned before the other end accepted it.
@@ -187,7 +189,10 @@ impl Dialer {
 }
 
 #[cfg(all(feature = "test-hooks", target_os = "linux"))]
-fn tcp_connect(address: SocketAddr, loopback_source: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+pub(super) fn tcp_connect(
+    address: SocketAddr,
+    loopback_source: Option<Ipv4Addr>,
+) -> io::Result<TcpStream> {
     use socket2::{Domain, Socket, Type};
     use std::os::fd::AsRawFd;
     let is_local = address.is_ipv4() && address.ip().is_loopback();
@@ -209,7 +214,7 @@ fn tcp_connect(address: SocketAddr, loopback_source: Option<Ipv4Addr>) -> io::Re
 }
 
 #[cfg(not(all(feature = "test-hooks", target_os = "linux")))]
-fn tcp_connect(address: SocketAddr, _: Option<Ipv4Addr>) -> io::Result<TcpStream> {
+pub(super) fn tcp_connect(address: SocketAddr, _: Option<Ipv4Addr>) -> io::Result<TcpStream> {
     TcpStream::connect(address)
 }
 

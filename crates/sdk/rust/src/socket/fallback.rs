@@ -1,40 +1,26 @@
-//! Connects over UDP where that works, and over TLS where it does not. A firewall drops packets
-//! silently, so the two transports race, and UDP has a head start.
+//! One dial to an edge that offers both UDP and TLS. It keeps whichever finishes its handshake first.
 
+use super::dialer::tcp_connect;
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
 use super::udp::{Endpoint, Udp};
+use super::udp_record::{PATIENCE_AT_FIRST, Plan};
 use ironfield_protocol::Time;
 use ironfield_transport_tls::trust::Trust;
 use mio::Interest;
-use mio::net::TcpStream;
 use std::io::{self, ErrorKind, Read, Write};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
-
-/// The head start of UDP. It allows two tries on any path under 100 ms, so that one lost packet
-/// does not send a whole match over TLS.
-const HEAD_START: Duration = Duration::from_millis(300);
-
-/// The head start once the edge has answered with a cookie. It is then busy, and a second handshake
-/// would add to that. But its UDP port may be flooded, so TLS must still be tried in the end.
-const HEAD_START_IF_BUSY: Duration = Duration::from_millis(900);
 
 /// How to reach the same edge over TLS.
 pub(super) struct TlsRoute {
     pub endpoint: Endpoint,
     pub host: String,
     pub trust: Trust,
-    /// Whether TLS won this dialer's last race. If so UDP gets no head start, and a failover on a
-    /// network that blocks it loses no time. Needing a round trip less, it still wins if it works.
-    pub won_last: Arc<AtomicBool>,
 }
 
 impl TlsRoute {
     fn open(&self) -> io::Result<Box<Tls>> {
-        let Endpoint { registry, token, address, .. } = &self.endpoint;
-        let mut socket = TcpStream::connect(*address)?;
+        let Endpoint { registry, token, address, loopback_source } = &self.endpoint;
+        let mut socket = tcp_connect(*address, *loopback_source)?;
         registry.register(&mut socket, *token, Interest::READABLE | Interest::WRITABLE)?;
         Tls::new(Tcp::new(socket), &self.host, &self.trust).map(Box::new)
     }
@@ -45,16 +31,24 @@ pub(super) struct Fallback {
     tls: Option<Box<Tls>>,
     tls_route: TlsRoute,
     began: Time,
-    /// When to start TLS. It is `NEVER` once TLS has started, or UDP has won.
+    /// When to start TLS. It is `NEVER` while there is no reason to.
     tls_at: Time,
+    has_tried_tls: bool,
     decided: bool,
 }
 
 impl Fallback {
-    pub fn new(now: Time, udp: Option<Udp>, tls_route: TlsRoute) -> Fallback {
-        let doubted = udp.is_none() || tls_route.won_last.load(Relaxed);
-        let tls_at = if doubted { now } else { now + HEAD_START };
-        Fallback { udp, tls: None, tls_route, began: now, tls_at, decided: false }
+    pub fn new(now: Time, plan: Plan, udp: Option<Udp>, tls_route: TlsRoute) -> Fallback {
+        let tls_at = if plan == Plan::Udp && udp.is_some() { Time::NEVER } else { now };
+        Fallback {
+            udp,
+            tls: None,
+            tls_route,
+            began: now,
+            tls_at,
+            has_tried_tls: false,
+            decided: false,
+        }
     }
 
     /// The winner, once there is one.
@@ -72,13 +66,13 @@ impl Fallback {
                 self.decide(false);
                 return Ok(());
             }
-            Some(Err(error)) if self.tls.is_none() && self.tls_at == Time::NEVER => {
-                return Err(error);
-            }
-            Some(Err(_)) if self.tls.is_none() => (self.udp, self.tls_at) = (None, now),
+            Some(Err(error)) if self.has_tried_tls && self.tls.is_none() => return Err(error),
+            Some(Err(_)) if !self.has_tried_tls => (self.udp, self.tls_at) = (None, now),
             Some(Err(_)) => self.udp = None,
-            Some(Ok(false)) if self.udp.as_ref().is_some_and(Udp::is_answered) => {
-                self.tls_at = self.tls_at.max(self.began + HEAD_START_IF_BUSY);
+            // The edge has asked for a cookie, so the session will wait for this dial and make no
+            // other. But its UDP port may be flooded, so TLS must be tried here in the end.
+            Some(Ok(false)) if self.is_answered() && !self.has_tried_tls => {
+                self.tls_at = self.began + PATIENCE_AT_FIRST;
             }
             Some(Ok(false)) | None => {}
         }
@@ -94,14 +88,13 @@ impl Fallback {
     /// TLS has won only when its handshake is done: a frozen edge still accepts connections.
     fn advance_tls(&mut self, now: Time) -> io::Result<bool> {
         if now >= self.tls_at {
-            self.tls_at = Time::NEVER;
+            (self.tls_at, self.has_tried_tls) = (Time::NEVER, true);
             self.tls = Some(self.tls_route.open()?);
         }
         self.tls.as_mut().map_or(Ok(false), |tls| tls.shake_hands())
     }
 
     fn decide(&mut self, tls_won: bool) {
-        self.tls_route.won_last.store(tls_won, Relaxed);
         (self.decided, self.tls_at) = (true, Time::NEVER);
         if tls_won { self.udp = None } else { self.tls = None }
     }
@@ -115,6 +108,10 @@ impl Stream for Fallback {
 
     fn is_answered(&self) -> bool {
         self.udp.as_ref().is_some_and(Udp::is_answered)
+    }
+
+    fn is_udp(&self) -> bool {
+        self.decided && self.udp.is_some()
     }
 
     fn is_connected(&mut self) -> io::Result<bool> {

@@ -6,6 +6,7 @@ mod resolver;
 mod stream;
 mod tls;
 mod udp;
+mod udp_record;
 mod websocket;
 
 pub use dialer::{Dialer, Transport};
@@ -33,6 +34,8 @@ struct Socket {
     /// The stream, or `None` until the edge's name has been resolved.
     stream: Option<Box<dyn Stream>>,
     connected: bool,
+    /// When it connected, if that was over UDP and it has brought no byte since.
+    mute_since: Option<Time>,
     /// Whether there has been an event since the socket last had nothing to read.
     awake: bool,
     unsent: Vec<u8>,
@@ -81,7 +84,7 @@ impl Sockets {
         }
         self.each(now, session, dialer, |socket, session, dialer, context| {
             socket.connect(now, context, session, dialer)?;
-            socket.read(now, session, &mut dialer.buffer)
+            socket.read(now, context, session, &mut dialer.buffer)
         });
         session.tick(now);
         // A socket that fails makes the session dial another, so go round until none does.
@@ -129,7 +132,7 @@ impl Sockets {
             let Err(error) = work(socket, session, dialer, &mut self.context) else { return true };
             self.last_error =
                 Some(io::Error::new(error.kind(), format!("{}: {error}", socket.target)));
-            socket.give_up(dialer);
+            socket.give_up(now, true, &mut self.context, dialer);
             failed.push(socket.conn);
             false
         });
@@ -155,7 +158,7 @@ impl Sockets {
             Effect::Close { conn } => {
                 self.open
                     .extract_if(.., |socket| socket.conn == conn)
-                    .for_each(|socket| socket.give_up(dialer));
+                    .for_each(|socket| socket.give_up(now, false, &mut self.context, dialer));
             }
         }
     }
@@ -180,6 +183,7 @@ impl Sockets {
             target,
             stream,
             connected: false,
+            mute_since: None,
             awake: false,
             unsent: Vec::new(),
         });
@@ -214,19 +218,32 @@ impl Socket {
             self.connected = stream.is_connected()?;
             self.awake = self.connected;
             if self.connected {
+                self.mute_since = stream.is_udp().then_some(now);
                 session.connected(now, self.conn);
             }
         }
         Ok(())
     }
 
-    fn read(&mut self, now: Time, session: &mut Session, buffer: &mut [u8]) -> io::Result<()> {
+    fn read(
+        &mut self,
+        now: Time,
+        context: &mut DialContext,
+        session: &mut Session,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         let was_answered = stream.is_answered();
         while self.awake && self.connected && session.wants_bytes() {
             match stream.read(buffer) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the edge hung up")),
-                Ok(len) => session.received(now, self.conn, &buffer[..len]),
+                Ok(len) => {
+                    if stream.is_udp() {
+                        self.mute_since = None;
+                        context.udp.heard(now);
+                    }
+                    session.received(now, self.conn, &buffer[..len]);
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.awake = false,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
@@ -262,7 +279,10 @@ impl Socket {
         }
     }
 
-    fn give_up(&self, dialer: &mut Dialer) {
+    fn give_up(&self, now: Time, has_failed: bool, context: &mut DialContext, dialer: &mut Dialer) {
+        if let Some(since) = self.mute_since {
+            context.udp.ended_mute(now - since, has_failed);
+        }
         if !self.connected {
             dialer.unanswered(&self.target);
         }

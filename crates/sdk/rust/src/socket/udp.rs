@@ -123,6 +123,10 @@ impl Stream for Udp {
         self.client.is_answered()
     }
 
+    fn is_udp(&self) -> bool {
+        self.client.is_connected()
+    }
+
     fn advance(&mut self, now: Time) -> io::Result<()> {
         self.now = now;
         if std::mem::take(&mut self.awake) {

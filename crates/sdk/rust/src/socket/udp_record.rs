@@ -1,0 +1,68 @@
+//! Decides whether a session's next dial uses UDP, TLS or both, from how UDP has done so far.
+//!
+//! A silent edge may be dead, busy, or behind a firewall that drops UDP. Only in the last case does
+//! TLS help. In the others it doubles the dials of thousands of clients just when the servers are
+//! struggling. So TLS is tried only when UDP has brought nothing from any edge for a while.
+
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// How long a session that is joining tries UDP alone. That is one attempt at each of three edges.
+pub(super) const PATIENCE_AT_FIRST: Duration = Duration::from_millis(900);
+
+/// How long a session tries UDP alone after UDP last brought it bytes. A failover is over by then.
+const PATIENCE_ONCE_HEARD: Duration = Duration::from_secs(2);
+
+/// A connection that brings nothing for this long after its handshake has been cut short. An edge
+/// answers any first message at once.
+const CUT_SHORT_AFTER: Duration = Duration::from_secs(2);
+
+/// How to dial an edge that offers both transports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Plan {
+    /// UDP, and TLS only if the edge turns UDP away.
+    Udp,
+    /// Both at once. UDP needs a round trip less, so it wins if it works.
+    Race,
+    Tls,
+}
+
+#[derive(Default)]
+pub(super) struct UdpRecord {
+    /// From when dials race both transports. It is `None` until the first dial.
+    race_from: Option<Time>,
+    /// Whether a connection was cut short. UDP would win a race, so the next dial leaves it out.
+    was_cut_short: bool,
+}
+
+impl UdpRecord {
+    pub fn plan(&mut self, now: Time) -> Plan {
+        if std::mem::take(&mut self.was_cut_short) {
+            Plan::Tls
+        } else if now >= *self.race_from.get_or_insert(now + PATIENCE_AT_FIRST) {
+            Plan::Race
+        } else {
+            Plan::Udp
+        }
+    }
+
+    /// Notes that a UDP connection has brought bytes.
+    pub fn heard(&mut self, now: Time) {
+        (self.race_from, self.was_cut_short) = (Some(now + PATIENCE_ONCE_HEARD), false);
+    }
+
+    /// Notes that a UDP connection has ended without bringing a byte, `age` after its handshake.
+    pub fn ended_mute(&mut self, age: Duration, has_failed: bool) {
+        self.was_cut_short |= has_failed || age >= CUT_SHORT_AFTER;
+    }
+}
+
+#[test]
+fn dials_to_a_dead_edge_race_tls_only_once_no_edge_is_heard_over_udp() {
+    let (mut record, at) = (UdpRecord::default(), |s| Time::ZERO + Duration::from_secs(s));
+    for second in 0..60 {
+        assert_eq!(record.plan(at(second)), Plan::Udp);
+        record.heard(at(second));
+    }
+    assert_eq!([60, 61].map(|second| record.plan(at(second))), [Plan::Udp, Plan::Race]);
+}
