@@ -48,14 +48,18 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [second-path](second-path.md) | A follower relays turns when the path from the leader stalls. |
 | [one-client](one-client.md) | Three ways in which one client could harm others, and their cures. |
 | [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
+| [shares](shares.md) | Each API key and each pass has a share of a node, and an order waits for its audit line. |
 | [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
+| [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
+| [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
 | [standby](standby.md) | A player keeps a second connection, and asks there when a turn is late. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |
+| [hidden-tabs](hidden-tabs.md) | In a hidden tab, a worker keeps time for the client and the runner. |
 
 ## Matches and the API
 
