@@ -25,5 +25,5 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Edit>, Vec<Edit>, Option<u32>)| {
     let header = SnapshotHeader { claim, link: Link::default(), packed_len: packed.len() as u32 };
     let unpacked = lz4_flex::block::decompress(&packed, state.len());
     let honest = claim.len as usize == state.len() && unpacked.is_ok_and(|bytes| bytes == state);
-    assert_eq!(ironfield_core_room::check_snapshot(&header, &packed), honest);
+    assert_eq!(ironfield_core_room::check_snapshot(&header, &packed).is_some(), honest);
 });

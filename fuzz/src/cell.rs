@@ -342,7 +342,7 @@ impl Cell {
             Job::DeleteSegment(id) => return segments.remove(&id).and(None),
             Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
                 token,
-                ok: ironfield_core_room::check_snapshot(&header, &packed),
+                name: ironfield_core_room::check_snapshot(&header, &packed),
             },
             Job::AskArchive { room, term, .. } => {
                 Done::ArchiveAnswered { room, term, answer: InArchive::No }

@@ -114,6 +114,11 @@ bytes! {
     Digest(32)
 }
 bytes! {
+    /// The BLAKE3 of a snapshot's packed bytes, which is the name under which servers hold them.
+    /// One state can be packed in many ways, so its [`Digest`] would not do.
+    PackedDigest(32)
+}
+bytes! {
     /// A turn's link in the hash chain. It ties the turn to every turn before it, and to the
     /// match's seed.
     Link(8)
@@ -148,6 +153,13 @@ impl Digest {
     /// The BLAKE3 of `bytes`.
     pub fn of(bytes: &[u8]) -> Digest {
         Digest(blake3::hash(bytes).into())
+    }
+}
+
+impl PackedDigest {
+    /// The name of these packed bytes.
+    pub fn of(packed: &[u8]) -> PackedDigest {
+        PackedDigest(blake3::hash(packed).into())
     }
 }
 

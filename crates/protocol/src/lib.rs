@@ -46,8 +46,8 @@ pub use identity::{Identity, Mismatch};
 #[cfg(feature = "internal")]
 pub use ids::ClusterId;
 pub use ids::{
-    CellId, Digest, FoundingId, GroupId, Link, MatchId, NodeId, PassGeneration, Seat, SeatSet,
-    StateHash,
+    CellId, Digest, FoundingId, GroupId, Link, MatchId, NodeId, PackedDigest, PassGeneration, Seat,
+    SeatSet, StateHash,
 };
 pub use node::EdgeAddress;
 #[cfg(feature = "internal")]

@@ -10,7 +10,9 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
-use crate::{GroupId, InputSeq, MatchId, MatchSpec, NodeId, PassGeneration, Seat, TurnNumber};
+use crate::{
+    GroupId, InputSeq, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat, TurnNumber,
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -50,6 +52,15 @@ pub enum Urgency {
     Spectator,
 }
 
+/// A snapshot that has won its vote, and whose bytes the leader has checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredSnapshot {
+    /// What a client is told about it.
+    pub header: SnapshotHeader,
+    /// The name of its bytes, by which an edge fetches, checks and caches them.
+    pub name: PackedDigest,
+}
+
 /// A message from an edge to a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToHost<'a> {
@@ -80,7 +91,7 @@ pub enum ToHost<'a> {
     /// about a second.
     FindSnapshot { feed: FeedId, before: TurnNumber },
     /// Asks for some of a snapshot's bytes, and is answered by one `SnapshotPart`.
-    FetchSnapshot { feed: FeedId, turn: TurnNumber, offset: u32 },
+    FetchSnapshot { feed: FeedId, name: PackedDigest, offset: u32 },
     /// Checks that the host is alive, and is answered by `Pong`.
     Ping,
     /// Asks a follower for the turns of a feed that is open at another host. A replica that is not
@@ -152,12 +163,14 @@ pub enum ToEdge<'a> {
         #[serde(with = "serde_bytes")]
         turns: &'a [u8],
     },
-    /// The answer to `FindSnapshot`. With no header, the client starts from the seed.
-    Snapshot { feed: FeedId, before: TurnNumber, header: Option<SnapshotHeader> },
+    /// The answer to `FindSnapshot`. With no snapshot, the client starts from the seed.
+    Snapshot { feed: FeedId, before: TurnNumber, snapshot: Option<StoredSnapshot> },
+    /// A snapshot of this turn that an answer named is no longer the winner of its vote.
+    SnapshotWithdrawn { feed: FeedId, turn: TurnNumber },
     /// Some of a snapshot's bytes. It is empty if the host no longer has that snapshot.
     SnapshotPart {
         feed: FeedId,
-        turn: TurnNumber,
+        name: PackedDigest,
         offset: u32,
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],

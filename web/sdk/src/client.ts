@@ -104,7 +104,7 @@ export class Client {
     if (session.stage === "ended") return null;
     const { desync } = this.playback;
     this.playback.desync = null;
-    if (desync && !(desync.isOutvoted && session.distrustSnapshot())) {
+    if (desync && !(desync.discreditsSnapshot && session.distrustSnapshot())) {
       session.notify({ kind: "out_of_sync", turn: desync.turn });
     }
     const { playback } = this;

@@ -44,8 +44,11 @@ const REMEMBERED_TURNS = 128;
 /** A turn for which the players' hashes differ, and this game's hash has no majority. */
 interface Desync {
   turn: number;
-  /** Whether another hash has a majority. If none has, nobody can tell which game is wrong. */
-  isOutvoted: boolean;
+  /**
+   * Whether a snapshot that the game came from is the likely cause: another hash has a majority, or
+   * the dispute is about that very snapshot. Otherwise nobody can tell which game is wrong.
+   */
+  discreditsSnapshot: boolean;
 }
 
 export class Playback {
@@ -150,11 +153,13 @@ export class Playback {
 
   /** Compares the game's hash of `turn` with those that the players reported. */
   private compare(turn: number, votes: SeatHash[], seat: number | null): void {
+    const { origin } = this;
+    const restored = typeof origin !== "string" && origin.claim.turn === turn ? origin.claim : null;
     const remembered = this.hashes.findLast((kept) => kept.turn === turn);
     // A `diverged` event may arrive after the hash has been forgotten. The event includes this
     // seat's own report, which came from this game if it played that turn live.
     const reported = votes.find((vote) => vote.seat === seat && turn >= this.goal);
-    const own = (remembered ?? reported)?.hash;
+    const own = (restored ?? remembered ?? reported)?.hash;
     const hasMajority = (hash: bigint) => {
       const backers = votes.filter((vote) => vote.hash === hash).length;
       return backers >= 2 && 2 * backers > votes.length;
@@ -162,6 +167,7 @@ export class Playback {
     if (own === undefined || hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
     // If one turn has several `diverged` events, one with a majority is the most informative.
     const isOutvoted = votes.some(({ hash }) => hasMajority(hash));
-    if (isOutvoted || !this.desync) this.desync = { turn, isOutvoted };
+    const discreditsSnapshot = isOutvoted || restored !== null;
+    if (discreditsSnapshot || !this.desync) this.desync = { turn, discreditsSnapshot };
   }
 }

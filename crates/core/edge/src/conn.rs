@@ -9,7 +9,7 @@ use crate::unsaved::Unsaved;
 use crate::{ConnId, SocketKind};
 use ironfield_protocol::client::{ServerMessage, Start};
 use ironfield_protocol::upstream::{Epoch, Urgency};
-use ironfield_protocol::{Seat, Time, TurnNumber, frame};
+use ironfield_protocol::{PackedDigest, Seat, Time, TurnNumber, frame};
 
 pub struct Conn {
     pub state: ConnState,
@@ -93,7 +93,7 @@ pub struct Player {
 pub enum Cursor {
     Welcome(Start),
     SnapshotHeader { before: TurnNumber, since: Time },
-    Chunk { turn: TurnNumber, copy: u64, offset: usize },
+    Chunk { turn: TurnNumber, name: PackedDigest, offset: usize },
     Turn(TurnNumber),
 }
 

@@ -3,7 +3,7 @@
 
 use crate::upstream::ANSWER_TIMEOUT;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{Time, TurnNumber};
+use ironfield_protocol::{PackedDigest, Time, TurnNumber};
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 
@@ -19,7 +19,7 @@ const WAITING_MAX: usize = 32 * 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fetch {
     Page { feed: FeedId, from: TurnNumber },
-    Part { feed: FeedId, turn: TurnNumber, offset: u32 },
+    Part { feed: FeedId, name: PackedDigest, offset: u32 },
 }
 
 impl Fetch {
@@ -31,7 +31,7 @@ impl Fetch {
     fn message(self, urgency: Urgency) -> ToHost<'static> {
         match self {
             Fetch::Page { feed, from } => ToHost::Fetch { feed, from, urgency },
-            Fetch::Part { feed, turn, offset } => ToHost::FetchSnapshot { feed, turn, offset },
+            Fetch::Part { feed, name, offset } => ToHost::FetchSnapshot { feed, name, offset },
         }
     }
 }

@@ -4,12 +4,13 @@ use crate::conn::{Client, Cursor};
 use crate::feed::{FeedKey, FeedState, Route};
 use crate::fetch_queue::Fetch;
 use crate::scheduler::{Class, Work};
+use crate::snapshots::Added;
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge};
-use ironfield_protocol::{MatchSpec, NodeId, Seat, Time, TurnNumber};
+use ironfield_protocol::{MatchSpec, NodeId, PackedDigest, Seat, Time, TurnNumber};
 use std::time::Duration;
 
 /// How long a feed waits before it tries again at a host that closed it. A host that was handing
@@ -57,6 +58,7 @@ impl Edge {
             | ToEdge::Revoked { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::Snapshot { feed, .. }
+            | ToEdge::SnapshotWithdrawn { feed, .. }
             | ToEdge::SnapshotPart { feed, .. }
             | ToEdge::UploadWanted { feed, .. } => feed,
         };
@@ -113,12 +115,15 @@ impl Edge {
                     self.wake_waiters(now, key);
                 }
             }
-            ToEdge::Snapshot { before, header, .. } => {
-                self.feeds[key].snapshot_lookups.answer(now, before, header);
+            ToEdge::Snapshot { before, snapshot, .. } => {
+                self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
                 self.wake_waiters(now, key);
             }
-            ToEdge::SnapshotPart { turn, offset, bytes, .. } => {
-                self.on_snapshot_part(now, key, route, turn, offset, bytes);
+            ToEdge::SnapshotWithdrawn { turn, .. } => {
+                self.feeds[key].snapshot_lookups.withdraw(|it| it.header.claim.turn == turn);
+            }
+            ToEdge::SnapshotPart { name, offset, bytes, .. } => {
+                self.on_snapshot_part(now, key, route, name, offset, bytes);
             }
             ToEdge::Leads { .. }
             | ToEdge::Disbanded { .. }
@@ -219,22 +224,23 @@ impl Edge {
         now: Time,
         key: FeedKey,
         route: Route,
-        turn: TurnNumber,
+        name: PackedDigest,
         offset: u32,
         bytes: &[u8],
     ) {
         let feed = route.id;
-        let urgency = self.upstream(route).fetches.answered(Fetch::Part { feed, turn, offset });
-        if let Some(offset) =
-            self.snapshots.add_part((self.feeds[key].match_id, turn), feed, offset, bytes)
-        {
-            return self.upstream(route).fetches.add(Fetch::Part { feed, turn, offset }, urgency);
-        }
-        if bytes.is_empty() {
-            self.feeds[key].snapshot_lookups.withdraw(turn);
-        } else {
-            self.counts.snapshots_received += 1;
-            self.wake_waiters(now, key);
+        let urgency = self.upstream(route).fetches.answered(Fetch::Part { feed, name, offset });
+        match self.snapshots.add_part(name, offset, bytes) {
+            Added::NeedsMore(offset) => {
+                self.upstream(route).fetches.add(Fetch::Part { feed, name, offset }, urgency);
+            }
+            Added::Completed => {
+                self.counts.snapshots_received += 1;
+                self.wake_waiters(now, key);
+            }
+            // The joiners ask again at the next sweep.
+            Added::Failed => self.feeds[key].snapshot_lookups.withdraw(|it| it.name == name),
+            Added::Ignored => {}
         }
     }
 

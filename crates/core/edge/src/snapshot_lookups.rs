@@ -1,8 +1,11 @@
 //! Finds the snapshot from which a late joiner should start, by asking the leader and caching its
 //! answers. Each joiner needs a snapshot from before a slightly different turn, so the joiners of
 //! one feed share queries. Otherwise a crowd would send one query each.
+//!
+//! An answer names the present winner of a vote, and the leader withdraws it if that changes. An
+//! edge that is cut off from the leader does not hear of that, so answers also grow stale.
 
-use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{Time, TurnNumber};
 use std::time::Duration;
 
@@ -23,13 +26,13 @@ const ANSWERS_MAX: usize = 16;
 
 struct Answer {
     before: TurnNumber,
-    header: Option<SnapshotHeader>,
+    snapshot: Option<StoredSnapshot>,
     at: Time,
 }
 
 pub enum Lookup {
     /// The snapshot to start from, or `None` if the joiner must start from turn 0.
-    Found(Option<SnapshotHeader>),
+    Found(Option<StoredSnapshot>),
     /// The caller must send the leader a query.
     Query,
     /// The joiner must wait for the answer to a query that has been sent already.
@@ -49,10 +52,10 @@ impl SnapshotLookups {
         let serves = |answer: &&Answer| {
             since - answer.at < FRESH_FOR
                 && before <= answer.before.saturating_add(NEAR_TURNS)
-                && answer.header.is_none_or(|header| header.claim.turn < before)
+                && answer.snapshot.is_none_or(|it| it.header.claim.turn < before)
         };
         if let Some(answer) = self.answers.iter().find(serves) {
-            return Lookup::Found(answer.header);
+            return Lookup::Found(answer.snapshot);
         }
         self.asked.retain(|&(_, at)| now - at < ASK_AGAIN_AFTER);
         let near = |&(asked, _): &(TurnNumber, Time)| asked.abs_diff(before) <= NEAR_TURNS;
@@ -63,16 +66,16 @@ impl SnapshotLookups {
         Lookup::Query
     }
 
-    pub fn answer(&mut self, now: Time, before: TurnNumber, header: Option<SnapshotHeader>) {
+    pub fn answer(&mut self, now: Time, before: TurnNumber, snapshot: Option<StoredSnapshot>) {
         self.asked.retain(|&(asked, _)| asked != before);
         if self.answers.len() == ANSWERS_MAX {
             self.answers.remove(0);
         }
-        self.answers.push(Answer { before, header, at: now });
+        self.answers.push(Answer { before, snapshot, at: now });
     }
 
-    /// Forgets the answers that name the snapshot of `turn`, because the host no longer has it.
-    pub fn withdraw(&mut self, turn: TurnNumber) {
-        self.answers.retain(|answer| answer.header.is_none_or(|header| header.claim.turn != turn));
+    /// Forgets the answers that name such a snapshot, so that joiners ask again.
+    pub fn withdraw(&mut self, is_withdrawn: impl Fn(StoredSnapshot) -> bool) {
+        self.answers.retain(|answer| !answer.snapshot.is_some_and(&is_withdrawn));
     }
 }

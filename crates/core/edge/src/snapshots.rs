@@ -1,13 +1,12 @@
 //! The cache of snapshots. Each is fetched from a host once, and shared by every client that starts
 //! from it.
 //!
-//! No byte of a snapshot is sent to a client until the whole snapshot is here. Two players may
-//! compress the same state differently, so parts from two leaders must never be joined, and a
-//! client cannot be told to forget half a snapshot.
+//! The cache holds bytes under their digest, and knows nothing of matches, turns or votes. Which
+//! bytes a joiner should get is for the leader to say: see `snapshot_lookups`. No byte is sent until
+//! all are here and match their name, because a client cannot be told to forget half a snapshot.
 
-use ironfield_protocol::client::SnapshotHeader;
-use ironfield_protocol::upstream::FeedId;
-use ironfield_protocol::{MatchId, Time, TurnNumber};
+use ironfield_protocol::upstream::StoredSnapshot;
+use ironfield_protocol::{PackedDigest, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -18,43 +17,44 @@ const KEPT_FOR: Duration = Duration::from_secs(60);
 /// instead.
 const IN_USE_FOR: Duration = Duration::from_millis(500);
 
-pub type Key = (MatchId, TurnNumber);
-
 struct CachedSnapshot {
-    header: SnapshotHeader,
+    len: usize,
     bytes: Vec<u8>,
-    /// The feed that its parts come through, which changes whenever the leader does.
-    via: FeedId,
-    copy: u64,
+    /// The hash of the parts so far, until they are all here and have matched their name. Hashing
+    /// them as they come keeps a large snapshot from delaying a turn.
+    unchecked: Option<Box<blake3::Hasher>>,
     used_at: Time,
 }
 
-impl CachedSnapshot {
-    fn is_whole(&self) -> bool {
-        self.bytes.len() == self.header.packed_len as usize
-    }
-}
-
 pub enum CacheStatus {
-    /// The whole snapshot is here. `copy` tells these bytes apart from any that are fetched again
-    /// after an eviction.
-    Whole { header: SnapshotHeader, copy: u64 },
+    /// The whole snapshot is here, and has been checked.
+    Whole,
     /// The bytes from this offset on must be fetched.
     MissingFrom(u32),
     /// The cache is full of snapshots that are in use.
     NoRoom,
 }
 
+/// What came of adding a part.
+pub enum Added {
+    /// The next part starts at this offset.
+    NeedsMore(u32),
+    Completed,
+    /// The host no longer has these bytes, or sent others. What had come is forgotten.
+    Failed,
+    /// The part was not wanted, or no longer is.
+    Ignored,
+}
+
 pub struct Snapshots {
-    held: BTreeMap<Key, CachedSnapshot>,
+    held: BTreeMap<PackedDigest, CachedSnapshot>,
     bytes: usize,
     bytes_max: usize,
-    copies: u64,
 }
 
 impl Snapshots {
     pub fn new(bytes_max: usize) -> Snapshots {
-        Snapshots { held: BTreeMap::new(), bytes: 0, bytes_max, copies: 0 }
+        Snapshots { held: BTreeMap::new(), bytes: 0, bytes_max }
     }
 
     pub fn bytes(&self) -> usize {
@@ -62,26 +62,15 @@ impl Snapshots {
     }
 
     /// Says how much of a snapshot is here, and makes space for it if none is.
-    pub fn want(
-        &mut self,
-        now: Time,
-        match_id: MatchId,
-        header: SnapshotHeader,
-        via: FeedId,
-    ) -> CacheStatus {
-        let key = (match_id, header.claim.turn);
-        match self.held.get_mut(&key) {
-            Some(held) if held.is_whole() => {
-                held.used_at = now;
-                return CacheStatus::Whole { header: held.header, copy: held.copy };
-            }
-            Some(held) if held.via == via && held.header == header => {
-                held.used_at = now;
-                return CacheStatus::MissingFrom(held.bytes.len() as u32);
-            }
-            _ => self.forget(key),
+    pub fn want(&mut self, now: Time, snapshot: StoredSnapshot) -> CacheStatus {
+        if let Some(held) = self.held.get_mut(&snapshot.name) {
+            held.used_at = now;
+            return match held.unchecked {
+                Some(_) => CacheStatus::MissingFrom(held.bytes.len() as u32),
+                None => CacheStatus::Whole,
+            };
         }
-        let len = header.packed_len as usize;
+        let len = snapshot.header.packed_len as usize;
         while self.bytes + len > self.bytes_max {
             match self.held.iter().min_by_key(|(_, held)| held.used_at) {
                 Some((_, held)) if now - held.used_at < IN_USE_FOR => {
@@ -92,45 +81,47 @@ impl Snapshots {
             }
         }
         self.bytes += len;
-        self.copies += 1;
-        let copy = self.copies;
-        self.held
-            .insert(key, CachedSnapshot { header, bytes: Vec::new(), via, copy, used_at: now });
+        let unchecked = Some(Box::default());
+        let empty = CachedSnapshot { len, bytes: Vec::new(), unchecked, used_at: now };
+        self.held.insert(snapshot.name, empty);
         CacheStatus::MissingFrom(0)
     }
 
-    /// Adds a part, and returns where the next starts if one is needed. An empty part, or one too
-    /// long, means that the host no longer has this snapshot.
-    pub fn add_part(&mut self, key: Key, via: FeedId, offset: u32, part: &[u8]) -> Option<u32> {
-        let held = self.held.get_mut(&key)?;
-        if held.is_whole() || held.via != via || held.bytes.len() != offset as usize {
-            return None;
+    pub fn add_part(&mut self, name: PackedDigest, offset: u32, part: &[u8]) -> Added {
+        let held = self.held.get_mut(&name).filter(|held| held.bytes.len() == offset as usize);
+        let Some(CachedSnapshot { len, bytes, unchecked, .. }) = held else {
+            return Added::Ignored;
+        };
+        let Some(hasher) = unchecked else { return Added::Ignored };
+        bytes.reserve_exact(*len - bytes.len());
+        bytes.extend_from_slice(part);
+        hasher.update(part);
+        if !part.is_empty() && bytes.len() < *len {
+            return Added::NeedsMore(bytes.len() as u32);
         }
-        let missing = held.header.packed_len as usize - held.bytes.len();
-        if part.is_empty() || part.len() > missing {
-            self.forget(key);
-            return None;
+        if bytes.len() != *len || hasher.finalize() != name.0 {
+            self.forget(name);
+            return Added::Failed;
         }
-        held.bytes.reserve_exact(missing);
-        held.bytes.extend_from_slice(part);
-        (!held.is_whole()).then_some(held.bytes.len() as u32)
+        *unchecked = None;
+        Added::Completed
     }
 
-    /// Returns the snapshot's bytes, unless that copy has been evicted.
-    pub fn read(&mut self, now: Time, key: Key, copy: u64) -> Option<&[u8]> {
-        let held = self.held.get_mut(&key).filter(|held| held.copy == copy)?;
+    /// Returns the bytes of this name, if they are all here.
+    pub fn read(&mut self, now: Time, name: PackedDigest) -> Option<&[u8]> {
+        let held = self.held.get_mut(&name).filter(|held| held.unchecked.is_none())?;
         held.used_at = now;
         Some(&held.bytes)
     }
 
     pub fn expire(&mut self, now: Time) {
         self.held.retain(|_, held| now - held.used_at < KEPT_FOR);
-        self.bytes = self.held.values().map(|held| held.header.packed_len as usize).sum();
+        self.bytes = self.held.values().map(|held| held.len).sum();
     }
 
-    fn forget(&mut self, key: Key) {
-        if let Some(held) = self.held.remove(&key) {
-            self.bytes -= held.header.packed_len as usize;
+    fn forget(&mut self, name: PackedDigest) {
+        if let Some(held) = self.held.remove(&name) {
+            self.bytes -= held.len;
         }
     }
 }

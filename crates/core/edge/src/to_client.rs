@@ -14,8 +14,8 @@ use crate::{ConnId, Edge, Task};
 use ironfield_protocol::client::{CloseReason, ServerMessage, Start, Welcome};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::upstream::{FeedId, ToHost};
-use ironfield_protocol::{InputSeq, NodeId, Time, TurnNumber, frame};
+use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
+use ironfield_protocol::{InputSeq, NodeId, PackedDigest, Time, TurnNumber, frame};
 use std::collections::BTreeMap;
 
 /// The sizes at which a write of live turns and a bulk write stop growing. The bulk size is also
@@ -161,7 +161,7 @@ impl Writer<'_> {
                 Cursor::Welcome(_) => Err(Stop::CaughtUp),
                 _ if !self.is_bulk => Err(Stop::More),
                 Cursor::SnapshotHeader { before, since } => self.snapshot_header(before, since),
-                Cursor::Chunk { turn, copy, offset } => self.chunk(turn, copy, offset),
+                Cursor::Chunk { turn, name, offset } => self.chunk(turn, name, offset),
             };
             match step {
                 Ok(cursor) => self.client.cursor = cursor,
@@ -215,8 +215,8 @@ impl Writer<'_> {
 
     fn snapshot_header(&mut self, before: TurnNumber, since: Time) -> Result<Cursor, Stop> {
         let FeedState::Open(route) = self.feed.state else { return Err(Stop::Waiting) };
-        let header = match self.feed.snapshot_lookups.look_up(self.now, before, since) {
-            Lookup::Found(Some(header)) => header,
+        let snapshot = match self.feed.snapshot_lookups.look_up(self.now, before, since) {
+            Lookup::Found(Some(snapshot)) => snapshot,
             Lookup::Found(None) => return Ok(Cursor::Turn(0)),
             Lookup::Wait => return Err(Stop::Waiting),
             Lookup::Query => {
@@ -225,30 +225,35 @@ impl Writer<'_> {
                 return Err(Stop::Waiting);
             }
         };
-        let turn = header.claim.turn;
-        match self.snapshots.want(self.now, self.feed.match_id, header, route.id) {
-            CacheStatus::Whole { header, copy } => {
+        let StoredSnapshot { header, name } = snapshot;
+        match self.snapshots.want(self.now, snapshot) {
+            CacheStatus::Whole => {
                 frame::put(self.out, &ServerMessage::Snapshot(header));
-                Ok(Cursor::Chunk { turn, copy, offset: 0 })
+                Ok(Cursor::Chunk { turn: header.claim.turn, name, offset: 0 })
             }
             CacheStatus::MissingFrom(offset) => {
-                Err(self.fetch(|feed| Fetch::Part { feed, turn, offset }))
+                Err(self.fetch(|feed| Fetch::Part { feed, name, offset }))
             }
             CacheStatus::NoRoom => Err(Stop::Waiting),
         }
     }
 
-    fn chunk(&mut self, turn: TurnNumber, copy: u64, offset: usize) -> Result<Cursor, Stop> {
+    fn chunk(
+        &mut self,
+        turn: TurnNumber,
+        name: PackedDigest,
+        offset: usize,
+    ) -> Result<Cursor, Stop> {
         if self.out.len() >= self.out_max() {
             return Err(Stop::More);
         }
         let lost =
             Stop::Over(CloseReason::Overloaded, "the snapshot left the cache while it was sent");
-        let packed = self.snapshots.read(self.now, (self.feed.match_id, turn), copy).ok_or(lost)?;
+        let packed = self.snapshots.read(self.now, name).ok_or(lost)?;
         let end = packed.len().min(offset + CHUNK_BYTES_MAX);
         frame::put(self.out, &ServerMessage::Chunk(&packed[offset..end]));
         let is_done = end == packed.len();
-        Ok(if is_done { Cursor::Turn(turn + 1) } else { Cursor::Chunk { turn, copy, offset: end } })
+        Ok(if is_done { Cursor::Turn(turn + 1) } else { Cursor::Chunk { turn, name, offset: end } })
     }
 
     /// Queues a fetch from the leader if the feed is open. Either way, the client must wait.

@@ -18,8 +18,7 @@ use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
 use bytes::Bytes;
 use fastrand::Rng;
-use ironfield_protocol::client::SnapshotHeader;
-use ironfield_protocol::{MatchId, NodeId, Time, TurnNumber};
+use ironfield_protocol::{MatchId, NodeId, PackedDigest, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -58,7 +57,7 @@ pub struct Context {
     pub feeds: Feeds,
     pub pending: Pending,
     pub blocks: Cache<(MatchId, SegmentNumber), Block>,
-    pub snapshots: Cache<(MatchId, TurnNumber), (SnapshotHeader, Bytes)>,
+    pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
     pub cohorts: Cohorts,
     pub stats: Stats,
     /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.

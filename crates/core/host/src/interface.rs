@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
+use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, PackedDigest, TurnNumber};
 use std::time::Duration;
 
 /// The size limit of a frame between two hosts. The largest frames hold a whole log or segment.
@@ -251,9 +251,10 @@ pub enum Done {
         id: SegmentId,
         ok: bool,
     },
+    /// `name` is `None` if the bytes are not those that won the vote.
     SnapshotChecked {
         token: u64,
-        ok: bool,
+        name: Option<PackedDigest>,
     },
     /// An attempt to archive a match has ended. `ok` is set only if the archive holds it durably;
     /// otherwise the core asks again later.

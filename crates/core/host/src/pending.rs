@@ -6,7 +6,6 @@ use crate::interface::Job;
 use crate::outbox::Outbox;
 use crate::storage::late_reports_job::LateReportsJob;
 use bytes::Bytes;
-use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{MatchId, NodeId, Seat, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,7 +47,7 @@ pub enum Purpose {
         room: MatchId,
         term: u64,
         seat: Seat,
-        header: SnapshotHeader,
+        turn: TurnNumber,
         packed: Bytes,
     },
 }

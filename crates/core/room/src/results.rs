@@ -20,6 +20,15 @@ impl Results {
     pub fn seats_with_outcomes(&self) -> SeatSet {
         self.outcomes.keys().copied().collect()
     }
+
+    /// The seats whose player also holds a lower seat, other than one in `left`.
+    pub fn second_seats(&self, left: SeatSet) -> SeatSet {
+        let is_second = |seat: &Seat| {
+            let mut lower = self.players.range(..seat).filter(|(other, _)| !left.contains(**other));
+            lower.any(|(_, player)| *player == self.players[seat])
+        };
+        self.players.keys().copied().filter(is_second).collect()
+    }
 }
 
 impl MatchState {

@@ -25,7 +25,10 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{InputSeq, MatchSpec, Outcome, Seat, SeatSet, Time, TurnNumber};
+use ironfield_protocol::upstream::StoredSnapshot;
+use ironfield_protocol::{
+    InputSeq, MatchSpec, Outcome, PackedDigest, Seat, SeatSet, Time, TurnNumber,
+};
 use lifecycle::Lifecycle;
 use record_builder::RecordBuilder;
 use serde::{Deserialize, Serialize};
@@ -51,9 +54,10 @@ pub enum RoomEffect {
     /// Run [`check_snapshot`](crate::check_snapshot), keep the bytes if they pass, and answer with
     /// [`Sequencer::snapshot_checked`].
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
-    /// The answer to [`Sequencer::find_snapshot`]: the turn of a snapshot that passed its check, if
-    /// there is one.
-    Found { requester: u64, before: TurnNumber, turn: Option<TurnNumber> },
+    /// The answer to [`Sequencer::find_snapshot`].
+    Found { requester: u64, before: TurnNumber, snapshot: Option<StoredSnapshot> },
+    /// Tell every edge that a snapshot of this turn, which was found earlier, has lost its vote.
+    Withdraw { turn: TurnNumber },
     /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
     /// scan that is not answered is asked for again.
     ScanReports(Arc<ReportScan>),
@@ -68,7 +72,7 @@ pub struct Sequencer {
     lifecycle: Lifecycle,
     detector: DivergenceDetector,
     uploads: Box<Uploads>,
-    /// Whether nobody is waiting for a snapshot. Most polls then need not touch `uploads`.
+    /// Whether nobody has asked for a recent snapshot. Most polls then need not touch `uploads`.
     uploads_idle: bool,
     /// The first turn that this sequencer wrote. A snapshot vote that a failover cut short gets its
     /// full time again, counted from here.
@@ -279,13 +283,13 @@ impl Sequencer {
     }
 
     /// Takes the answer to a [`RoomEffect::Check`].
-    pub fn snapshot_checked(&mut self, _now: Time, turn: TurnNumber, seat: Seat, ok: bool) {
-        self.uploads.checked(turn, seat, ok);
+    pub fn snapshot_checked(&mut self, turn: TurnNumber, seat: Seat, name: Option<PackedDigest>) {
+        self.uploads.checked(turn, seat, name);
     }
 
-    /// Notes that the caller no longer holds the bytes of this snapshot.
-    pub fn snapshot_evicted(&mut self, turn: TurnNumber) {
-        self.uploads.evicted(turn);
+    /// Notes that the caller no longer holds the bytes of this name.
+    pub fn snapshot_evicted(&mut self, name: PackedDigest) {
+        self.uploads.evicted(name);
     }
 
     /// Takes the answer to a [`RoomEffect::ScanReports`].

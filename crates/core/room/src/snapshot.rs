@@ -3,23 +3,24 @@
 //! A vote settles only what a snapshot's digest should be. The player who uploads it could still
 //! send other bytes.
 
-use ironfield_protocol::Digest;
 use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::{Digest, PackedDigest};
 
 /// The most bytes that one byte of an LZ4 block can unpack to.
 const LZ4_RATIO_MAX: usize = 255;
 
-/// Whether `packed` is an LZ4 block of exactly the state that won the vote.
+/// Returns the name of `packed`, if it is an LZ4 block of exactly the state that won the vote.
 ///
 /// It unpacks no more than the length that was voted on, so a compression bomb does no harm.
-pub fn check_snapshot(header: &SnapshotHeader, packed: &[u8]) -> bool {
+pub fn check_snapshot(header: &SnapshotHeader, packed: &[u8]) -> Option<PackedDigest> {
     let len = header.claim.len as usize;
     if packed.len() != header.packed_len as usize || len > packed.len() * LZ4_RATIO_MAX {
-        return false;
+        return None;
     }
     let mut state = vec![0; len];
-    lz4_flex::block::decompress_into(packed, &mut state).is_ok_and(|written| written == len)
-        && Digest::of(&state) == header.claim.digest
+    let written = lz4_flex::block::decompress_into(packed, &mut state).ok()?;
+    let is_the_state = written == len && Digest::of(&state) == header.claim.digest;
+    is_the_state.then(|| PackedDigest::of(packed))
 }
 
 /// The most bytes that a state of `len` bytes may take as an LZ4 block, with a margin for a

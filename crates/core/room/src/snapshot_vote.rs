@@ -50,6 +50,9 @@ pub(crate) struct SnapshotVote {
     hashes: Vec<(StateHash, SeatSet)>,
     /// The seats that said two different things. They count against every claim.
     equivocating: SeatSet,
+    /// The seats that can back no claim, because no player of its own stands behind their word.
+    /// Their dissent still counts, so barring a seat never makes a claim win.
+    barred: SeatSet,
 }
 
 impl SnapshotVote {
@@ -66,11 +69,14 @@ impl SnapshotVote {
 
     /// The winning claim and the seats that back it. A claim wins once the vote is closed, if two
     /// or more seats back it and fewer dispute it.
+    ///
+    /// Every seat that has spoken of this turn without making the claim disputes it. An equal hash
+    /// is no support: it says nothing of the bytes, and it is all that an honest seat sends when its
+    /// state is too large.
     pub fn winner(&self) -> Option<(SnapshotClaim, SeatSet)> {
         self.claims.iter().filter(|_| self.closed).find_map(|&(claim, seats)| {
-            let backers = seats - self.equivocating;
-            let other_hash = everyone(&self.hashes) - holders(&self.hashes, claim.hash);
-            let against = (self.voters() - backers) | other_hash | self.equivocating;
+            let backers = seats - self.equivocating - self.barred;
+            let against = (everyone(&self.hashes) - seats) | self.equivocating;
             (backers.len() >= 2 && backers.len() > against.len()).then_some((claim, backers))
         })
     }
@@ -137,10 +143,11 @@ impl SnapshotVotes {
     }
 
     /// Opens the vote on the state after `turn`, and forgets the votes that are too old.
-    pub fn open(&mut self, turn: TurnNumber, link: Link, spec: &MatchSpec) {
+    pub fn open(&mut self, turn: TurnNumber, link: Link, barred: SeatSet, spec: &MatchSpec) {
         self.newest = turn;
         let (claims, hashes, equivocating) = Default::default();
-        self.all.push(SnapshotVote { turn, link, closed: false, claims, hashes, equivocating });
+        let vote = SnapshotVote { turn, link, closed: false, claims, hashes, equivocating, barred };
+        self.all.push(vote);
         let mut old =
             self.all.partition_point(|vote| turn.saturating_sub(vote.turn) > young_turns(spec));
         while old > OLD_VOTES_KEPT || self.all.len() > VOTES_MAX as usize {
@@ -162,6 +169,12 @@ impl SnapshotVotes {
             count(&mut vote.hashes, &mut vote.equivocating, seat, claim.hash);
             count(&mut vote.claims, &mut vote.equivocating, seat, claim);
         }
+    }
+
+    /// Takes the backing of `seat` out of every vote so far, because its passes are revoked. Its
+    /// next player has no part in those votes, and may have had one in another seat.
+    pub fn bar(&mut self, seat: Seat) {
+        self.all.iter_mut().for_each(|vote| vote.barred.insert(seat));
     }
 
     pub fn close(&mut self, turn: TurnNumber) {

@@ -122,7 +122,7 @@ impl MatchState {
     }
 
     fn league_note(&mut self, note: LeagueNote) {
-        let MatchState { officials, results, .. } = self;
+        let MatchState { officials, results, snapshot_votes, .. } = self;
         match note {
             LeagueNote::Started { unix_s } => results.started_unix_s = Some(unix_s),
             LeagueNote::Ended { unix_s } => results.ended_unix_s = Some(unix_s),
@@ -133,10 +133,12 @@ impl MatchState {
                 let next = PassGeneration(officials.pass_generation(seat).0.saturating_add(1));
                 officials.revoke_passes_below(seat, next);
                 officials.removed.insert(seat);
+                snapshot_votes.bar(seat);
                 results.outcomes.remove(&seat);
             }
             LeagueNote::Reissued { seat, generation, player } => {
                 officials.revoke_passes_below(seat, generation);
+                snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
                 results.outcomes.remove(&seat);
             }
@@ -199,7 +201,8 @@ impl MatchState {
     /// Completes the turn that is being added.
     pub fn advance(&mut self, link: Link, spec: &MatchSpec) {
         if std::mem::take(&mut self.snapshot_due) {
-            self.snapshot_votes.open(self.turns, link, spec);
+            let barred = self.left | self.results.second_seats(self.left);
+            self.snapshot_votes.open(self.turns, link, barred, spec);
         }
         self.link = link;
         self.turns += 1;

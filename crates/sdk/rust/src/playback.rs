@@ -33,8 +33,9 @@ struct Waiting {
 #[derive(Clone, Copy)]
 pub(crate) struct Desync {
     pub turn: TurnNumber,
-    /// Whether another hash has a majority. If none has, nobody can tell which game is wrong.
-    pub is_outvoted: bool,
+    /// Whether a snapshot that the game came from is the likely cause: another hash has a majority,
+    /// or the dispute is about that very snapshot. Otherwise nobody can tell which game is wrong.
+    pub discredits_snapshot: bool,
 }
 
 /// Where the game's world has come from, if it has one yet.
@@ -49,6 +50,7 @@ pub(crate) enum World {
     Seeded,
     Restored {
         turn: TurnNumber,
+        hash: StateHash,
     },
 }
 
@@ -174,11 +176,15 @@ impl Playback {
 
     /// Compares the game's hash of `turn` with those that the players reported.
     fn compare(&mut self, turn: TurnNumber, votes: &[(Seat, StateHash)], seat: Option<Seat>) {
+        let restored = match self.world {
+            World::Restored { turn: from, hash } if from == turn => Some(hash),
+            _ => None,
+        };
         let remembered = self.hashes.iter().find(|(kept, _)| *kept == turn).map(|kept| kept.1);
         // A `Diverged` event may arrive after the hash has been forgotten. The event includes this
         // seat's own report, which came from this game if it played that turn live.
         let reported = votes.iter().find(|vote| Some(vote.0) == seat && turn >= self.goal);
-        let Some(own) = remembered.or(reported.map(|vote| vote.1)) else { return };
+        let Some(own) = restored.or(remembered).or(reported.map(|vote| vote.1)) else { return };
         let has_majority = |hash| {
             let backers = votes.iter().filter(|vote| vote.1 == hash).count();
             backers >= 2 && 2 * backers > votes.len()
@@ -187,8 +193,9 @@ impl Playback {
             // If one turn has several `Diverged` events, one with a majority is the most
             // informative.
             let is_outvoted = votes.iter().any(|vote| has_majority(vote.1));
-            if is_outvoted || self.desync.is_none() {
-                self.desync = Some(Desync { turn, is_outvoted });
+            let discredits_snapshot = is_outvoted || restored.is_some();
+            if discredits_snapshot || self.desync.is_none() {
+                self.desync = Some(Desync { turn, discredits_snapshot });
             }
         }
     }

@@ -388,7 +388,7 @@ impl HostDriver {
             }
             Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
                 token,
-                ok: ironfield_core_room::check_snapshot(&header, &packed),
+                name: ironfield_core_room::check_snapshot(&header, &packed),
             },
             Job::AskArchive { room, term, .. } => {
                 let answer = match world.oracle.is_archived(room) {

@@ -33,6 +33,8 @@ pub struct Host {
     pub revoked: Option<Seat>,
     pub feed: Option<FeedId>,
     pub snapshot: Option<(TurnNumber, Vec<u8>)>,
+    /// After one more part it holds these bytes instead, and sends them under any name.
+    pub repacked: Option<Vec<u8>>,
     /// It falls silent after sending this many more parts of the snapshot.
     pub parts_left: Option<usize>,
     received: Vec<u8>,
@@ -310,16 +312,20 @@ impl Rig {
                 ToEdge::Page { feed, from, turns: &bytes }
             }
             ToHost::FindSnapshot { feed, before } => {
-                let header = snapshot.filter(|(turn, _)| *turn < before).map(header);
-                ToEdge::Snapshot { feed, before, header }
+                let snapshot = snapshot.filter(|(turn, _)| *turn < before).map(stored);
+                ToEdge::Snapshot { feed, before, snapshot }
             }
-            ToHost::FetchSnapshot { feed, turn, offset } => {
+            ToHost::FetchSnapshot { feed, name, offset } => {
                 let host = &mut self.hosts[host];
                 host.parts_left = host.parts_left.map(|left| left - 1);
                 host.silent = host.parts_left == Some(0);
+                if let (Some((_, packed)), Some(other)) = (&mut host.snapshot, host.repacked.take())
+                {
+                    *packed = other;
+                }
                 let packed = snapshot.map_or(Vec::new(), |(_, packed)| packed);
                 bytes.extend(packed.iter().skip(offset as usize).take(PART_BYTES));
-                ToEdge::SnapshotPart { feed, turn, offset, bytes: &bytes }
+                ToEdge::SnapshotPart { feed, name, offset, bytes: &bytes }
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
             ToHost::Outcome { .. } => return,
@@ -332,9 +338,10 @@ impl Rig {
     }
 }
 
-fn header((turn, packed): (TurnNumber, Vec<u8>)) -> SnapshotHeader {
+fn stored((turn, packed): (TurnNumber, Vec<u8>)) -> StoredSnapshot {
     let claim = SnapshotClaim { turn, hash: 0.into(), digest: Digest::default(), len: 1 };
-    SnapshotHeader { claim, link: Link::default(), packed_len: packed.len() as u32 }
+    let header = SnapshotHeader { claim, link: Link::default(), packed_len: packed.len() as u32 };
+    StoredSnapshot { header, name: PackedDigest::of(&packed) }
 }
 
 pub fn run(turns: std::ops::Range<TurnNumber>) -> Vec<TurnNumber> {

@@ -72,6 +72,41 @@ fn parts_of_a_snapshot_from_two_leaders_are_never_joined() {
 }
 
 #[test]
+fn bytes_that_are_not_those_which_the_leader_named_reach_nobody() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));
+    rig.hosts[0].repacked = Some(vec![2; 400_000]);
+    let viewer = rig.spectator(NEWEST);
+    rig.wait_ms(500);
+    assert!(rig.clients[viewer].snapshot() == [2; 400_000]);
+}
+
+#[test]
+fn a_cached_snapshot_is_not_served_once_another_has_won_its_vote() {
+    let mut rig = delayed(1000);
+    for winner in [vec![1; 1000], vec![2; 1000]] {
+        rig.hosts[0].snapshot = Some((600, winner.clone()));
+        rig.play(30);
+        let viewer = rig.spectator(NEWEST);
+        rig.wait_ms(100);
+        assert!(rig.clients[viewer].snapshot() == winner);
+    }
+}
+
+#[test]
+fn a_snapshot_that_the_leader_withdraws_is_not_served_to_the_very_next_joiner() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].snapshot = Some((600, vec![1; 1000]));
+    let before = rig.spectator(NEWEST);
+    rig.wait_ms(100);
+    rig.hosts[0].snapshot = None;
+    rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed: rig.hosts[0].feed.unwrap(), turn: 600 });
+    let after = rig.spectator(NEWEST);
+    rig.wait_ms(100);
+    assert_eq!([before, after].map(|viewer| rig.clients[viewer].snapshot().len()), [1000, 0]);
+}
+
+#[test]
 fn a_snapshot_that_the_host_has_lost_gives_way_to_the_seed() {
     let mut rig = delayed(1000);
     rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));

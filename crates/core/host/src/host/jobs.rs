@@ -7,7 +7,7 @@ use crate::interface::{Block, Done};
 use crate::leader::pages::page_read;
 use crate::pending::Purpose;
 use ironfield_core_room::Sequencer;
-use ironfield_protocol::{MatchId, Time};
+use ironfield_protocol::{MatchId, PackedDigest, Time};
 
 impl Host {
     pub(super) fn on_done(&mut self, done: Done) {
@@ -32,7 +32,7 @@ impl Host {
             }
             Done::Read { token, blocks } => self.on_read(token, blocks),
             Done::ReportsScanned { token, answer } => self.on_reports_scanned(token, answer),
-            Done::SnapshotChecked { token, ok } => self.on_snapshot_checked(token, ok),
+            Done::SnapshotChecked { token, name } => self.on_snapshot_checked(token, name),
             Done::Archived { room, ok } => {
                 cx.pending.finish_archiving(room);
                 if let Some(mut leading) = self.replicas.leading(room.group(), cx).filter(|_| ok) {
@@ -80,24 +80,22 @@ impl Host {
         }
     }
 
-    fn on_snapshot_checked(&mut self, token: u64, ok: bool) {
-        let Some(Purpose::Check { room, term, seat, header, packed }) =
-            self.cx.pending.finish(token)
+    fn on_snapshot_checked(&mut self, token: u64, name: Option<PackedDigest>) {
+        let Some(Purpose::Check { room, term, seat, turn, packed }) = self.cx.pending.finish(token)
         else {
             return;
         };
-        let turn = header.claim.turn;
-        if ok {
+        if let Some(name) = name {
             self.cx.stats.snapshots_accepted += 1;
-            let bytes = packed.len() + size_of_val(&header);
-            for (room, turn) in self.cx.snapshots.insert((room, turn), (header, packed), bytes) {
-                self.tell_sequencer(room, None, |sequencer, _| sequencer.snapshot_evicted(turn));
+            let bytes = packed.len() + size_of_val(&(room, name));
+            for (room, name) in self.cx.snapshots.insert((room, name), packed, bytes) {
+                self.tell_sequencer(room, None, |sequencer, _| sequencer.snapshot_evicted(name));
             }
         } else {
             self.cx.stats.snapshots_rejected += 1;
         }
-        self.tell_sequencer(room, Some(term), |sequencer, now| {
-            sequencer.snapshot_checked(now, turn, seat, ok)
+        self.tell_sequencer(room, Some(term), |sequencer, _| {
+            sequencer.snapshot_checked(turn, seat, name)
         });
     }
 

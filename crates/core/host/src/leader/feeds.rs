@@ -119,12 +119,12 @@ impl Leading<'_> {
                     sequencer.find_snapshot(now, &hosted.room, name, before);
                 }
             }
-            ToHost::FetchSnapshot { turn, offset, .. } => {
-                let packed = self.cx.snapshots.get((hosted.id, turn)).map(|(_, packed)| packed);
+            ToHost::FetchSnapshot { name, offset, .. } => {
+                let packed = self.cx.snapshots.get((hosted.id, name));
                 let rest =
                     packed.and_then(|packed| packed.get(offset as usize..)).unwrap_or_default();
                 let bytes = &rest[..rest.len().min(SNAPSHOT_PART_BYTES)];
-                self.cx.out.edge(edge, &ToEdge::SnapshotPart { feed: id, turn, offset, bytes });
+                self.cx.out.edge(edge, &ToEdge::SnapshotPart { feed: id, name, offset, bytes });
             }
             ToHost::Act { .. }
             | ToHost::Outcome { .. }

@@ -43,18 +43,25 @@ impl Leading<'_> {
                     self.cx.uploading = self.cx.uploading.saturating_add(len);
                 }
                 RoomEffect::Check { seat, header, packed } => {
-                    let packed = bytes::Bytes::from(packed);
-                    let purpose =
-                        Purpose::Check { room, term, seat, header, packed: packed.clone() };
+                    let (turn, packed) = (header.claim.turn, bytes::Bytes::from(packed));
+                    let purpose = Purpose::Check { room, term, seat, turn, packed: packed.clone() };
                     let token = self.cx.pending.begin(purpose);
                     self.cx.out.job(Job::CheckSnapshot { token, header, packed });
                 }
-                RoomEffect::Found { requester, before, turn } => {
-                    let header = turn.and_then(|turn| Some(self.cx.snapshots.get((room, turn))?.0));
+                RoomEffect::Found { requester, before, snapshot } => {
+                    if let Some(stored) = snapshot {
+                        // This counts as a use, so that the cache keeps the bytes for the fetch.
+                        self.cx.snapshots.get((room, stored.name));
+                    }
                     if let Some(feed) = subscribers.named(requester) {
-                        self.cx
-                            .out
-                            .edge(feed.edge, &ToEdge::Snapshot { feed: feed.id, before, header });
+                        let answer = ToEdge::Snapshot { feed: feed.id, before, snapshot };
+                        self.cx.out.edge(feed.edge, &answer);
+                    }
+                }
+                RoomEffect::Withdraw { turn } => {
+                    for feed in subscribers.feeds() {
+                        let notice = ToEdge::SnapshotWithdrawn { feed: feed.id, turn };
+                        self.cx.out.edge(feed.edge, &notice);
                     }
                 }
                 RoomEffect::ScanReports(request) => self.scan_reports(hosted, request),

@@ -11,7 +11,8 @@ use super::lifecycle::RECONNECT_GRACE;
 use crate::snapshot_vote::SnapshotVote;
 use crate::{Room, UploadPolicy, snapshot};
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
-use ironfield_protocol::{Seat, SeatSet, Time, TurnNumber};
+use ironfield_protocol::upstream::StoredSnapshot;
+use ironfield_protocol::{PackedDigest, Seat, SeatSet, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -62,7 +63,9 @@ pub(super) struct Uploads {
     /// For each snapshot, the seats that could not upload it.
     failed: BTreeMap<TurnNumber, SeatSet>,
     /// The snapshots whose bytes passed their check, and which the host still holds.
-    checked: BTreeMap<TurnNumber, SnapshotClaim>,
+    checked: BTreeMap<TurnNumber, StoredSnapshot>,
+    /// The claims that edges have been told are winners. They are told again if one ceases to be.
+    announced: Vec<SnapshotClaim>,
     /// The uploads in progress, in the order in which they were asked for.
     under_way: Vec<Upload>,
     requests: VecDeque<Request>,
@@ -106,6 +109,7 @@ impl Uploads {
             stallers: SeatSet::EMPTY,
             failed: BTreeMap::new(),
             checked: BTreeMap::new(),
+            announced: Vec::new(),
             under_way: Vec::new(),
             requests: VecDeque::new(),
             searches: Vec::new(),
@@ -175,19 +179,20 @@ impl Uploads {
         }
     }
 
-    pub fn checked(&mut self, turn: TurnNumber, seat: Seat, ok: bool) {
-        match self.take(|u| u.is(seat, turn) && matches!(u.stage, UploadStage::Checking)) {
-            Some(upload) if ok => self.accept(upload),
-            // The upload has timed out, so nobody knows which claim the host's bytes now match.
-            None if ok => self.evicted(turn),
-            _ => self.liars.insert(seat),
+    pub fn checked(&mut self, turn: TurnNumber, seat: Seat, name: Option<PackedDigest>) {
+        let upload = self.take(|u| u.is(seat, turn) && matches!(u.stage, UploadStage::Checking));
+        match (upload, name) {
+            (Some(upload), Some(name)) => self.accept(upload, name),
+            // The upload timed out while it was being checked.
+            (None, Some(_)) => {}
+            (_, None) => self.liars.insert(seat),
         }
     }
 
     /// Notes a snapshot that passed its check, and gives up the other uploads of it.
-    fn accept(&mut self, winner: Upload) {
+    fn accept(&mut self, winner: Upload, name: PackedDigest) {
         let claim = winner.header.claim;
-        self.checked.insert(claim.turn, claim);
+        self.checked.insert(claim.turn, StoredSnapshot { header: winner.header, name });
         self.stallers.remove(winner.seat);
         while let Some(loser) = self.take(|u| u.header.claim == claim && u.is_receiving()) {
             if loser.asked_at < winner.asked_at {
@@ -200,8 +205,8 @@ impl Uploads {
         self.under_way.iter().position(which).map(|at| self.under_way.remove(at))
     }
 
-    pub fn evicted(&mut self, turn: TurnNumber) {
-        self.checked.remove(&turn);
+    pub fn evicted(&mut self, name: PackedDigest) {
+        self.checked.retain(|_, stored| stored.name != name);
     }
 
     pub fn len_under_way(&self) -> u32 {
@@ -211,7 +216,8 @@ impl Uploads {
     /// Whether polls will find nothing to do until the next call to `find`.
     pub fn is_idle(&self) -> bool {
         let unwanted = self.requests.is_empty() && self.searches.is_empty();
-        unwanted && self.under_way.is_empty() && self.policy == UploadPolicy::OnDemand
+        let is_settled = self.under_way.is_empty() && self.announced.is_empty();
+        unwanted && is_settled && self.policy == UploadPolicy::OnDemand
     }
 
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
@@ -220,7 +226,16 @@ impl Uploads {
             self.failed.entry(upload.header.claim.turn).or_default().insert(upload.seat);
         }
         let check = self.under_way.iter_mut().find_map(Upload::check);
-        check.or_else(|| self.ask(now, room)).or_else(|| self.answer(now, room))
+        check
+            .or_else(|| self.withdraw(room))
+            .or_else(|| self.ask(now, room))
+            .or_else(|| self.answer(now, room))
+    }
+
+    fn withdraw(&mut self, room: &Room) -> Option<RoomEffect> {
+        let winner_of = |turn| Some(room.state.snapshot_votes.get(turn)?.winner()?.0);
+        let at = self.announced.iter().position(|&claim| winner_of(claim.turn) != Some(claim))?;
+        Some(RoomEffect::Withdraw { turn: self.announced.swap_remove(at).turn })
     }
 
     fn ask(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
@@ -277,8 +292,10 @@ impl Uploads {
                 || self.best(now, room, request.before).is_none_or(|best| self.is_checked(best))
         })?;
         let Request { requester, before, .. } = self.requests.remove(at)?;
-        let turn = winners(room, before).find(|b| self.is_checked(b)).map(|vote| vote.turn);
-        Some(RoomEffect::Found { requester, before, turn })
+        let snapshot = winners(room, before).find_map(|vote| self.stored(vote));
+        let claim = snapshot.map(|stored| stored.header.claim);
+        self.announced.extend(claim.filter(|claim| !self.announced.contains(claim)));
+        Some(RoomEffect::Found { requester, before, snapshot })
     }
 
     /// The vote of the newest snapshot that the host holds or may yet get.
@@ -292,8 +309,14 @@ impl Uploads {
         })
     }
 
+    /// The bytes that the host holds of the vote's present winner.
+    fn stored(&self, vote: &SnapshotVote) -> Option<StoredSnapshot> {
+        let (claim, _) = vote.winner()?;
+        self.checked.get(&vote.turn).copied().filter(|stored| stored.header.claim == claim)
+    }
+
     fn is_checked(&self, vote: &SnapshotVote) -> bool {
-        vote.winner().is_some_and(|(claim, _)| self.checked.get(&vote.turn) == Some(&claim))
+        self.stored(vote).is_some()
     }
 
     /// The backers of a vote's winner that may still be asked for it.

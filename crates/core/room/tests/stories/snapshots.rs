@@ -1,8 +1,9 @@
 use crate::table::{TRUE, Table, claim, spec};
-use ironfield_core_room::{Room, UploadPolicy, check_snapshot};
+use ironfield_core_room::{Order, Room, UploadPolicy, check_snapshot};
 use ironfield_protocol::client::{Action, SnapshotHeader};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
-use ironfield_protocol::{Link, MatchSpec, TurnNumber};
+use ironfield_protocol::registration::Policy;
+use ironfield_protocol::{Link, MatchSpec, PackedDigest, PassGeneration, Seat, TurnNumber};
 
 const STATE: &[u8] = &[1; 40_000];
 const FORGED: &[u8] = &[2; 40_000];
@@ -97,6 +98,65 @@ fn the_true_hash_does_not_carry_a_forged_digest() {
 }
 
 #[test]
+fn a_seat_that_reports_its_hash_but_does_not_vouch_counts_against_every_claim() {
+    let mut table = voting(8);
+    (2..8).for_each(|seat| table.report(seat, 600, TRUE));
+    vouch(&mut table, &[0, 1], TRUE, FORGED);
+    table.run(50);
+    assert_eq!(winners(&table), []);
+}
+
+fn reissue(seat: u8, player: &str) -> Order {
+    Order::Reissue { seat: Seat(seat), generation: PassGeneration(1), player: Some(player.into()) }
+}
+
+#[test]
+fn a_revoked_pass_backs_no_snapshot() {
+    for order in [Order::Remove(Seat(0)), reissue(0, "substitute")] {
+        let mut table = voting(3);
+        vouch(&mut table, &[0, 1], 666, FORGED);
+        vouch(&mut table, &[2], TRUE, STATE);
+        table.run(1);
+        assert_eq!(winners(&table), [600]);
+        table.order(order).unwrap();
+        table.fail_over();
+        assert_eq!(winners(&table), []);
+    }
+}
+
+#[test]
+fn revoking_an_honest_players_pass_does_not_let_a_forgery_win() {
+    let mut table = voting(4);
+    vouch(&mut table, &[0, 1], 666, FORGED);
+    vouch(&mut table, &[2, 3], TRUE, STATE);
+    table.order(reissue(3, "substitute")).unwrap();
+    table.run(50);
+    assert_eq!(winners(&table), []);
+}
+
+#[test]
+fn a_player_who_is_given_a_second_seat_still_counts_once() {
+    let mut table = Table::registered(spec(2), Policy::default());
+    table.seat_everyone();
+    table.run_through(600);
+    vouch(&mut table, &[0], 666, FORGED);
+    table.order(reissue(1, "player 0")).unwrap();
+    table.join(1);
+    for turn in [600, 1200] {
+        table.run_through(turn);
+        vouch(&mut table, &[0, 1], 666, FORGED);
+        table.run(50);
+        assert_eq!(winners(&table), []);
+    }
+    table.order(reissue(0, "substitute")).unwrap();
+    table.join(0);
+    table.run_through(1800);
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(1);
+    assert_eq!(winners(&table), [1800]);
+}
+
+#[test]
 fn a_silent_seat_gets_three_seconds_and_thirty_turns() {
     for (turn_hz, ample) in [(1, 30), (60, 180)] {
         let mut table = Table::playing(MatchSpec { turn_hz, ..spec(3) });
@@ -124,8 +184,11 @@ fn one_seat_counts_once_however_often_it_votes_or_reconnects() {
 fn a_seat_that_says_two_things_backs_neither_even_after_the_count() {
     let mut table = uploading(2);
     upload(&mut table, STATE);
+    table.run(10);
+    assert_eq!(table.withdrawn, []);
     table.report(1, 600, 666);
     table.run(1);
+    assert_eq!(table.withdrawn, [600]);
     table.find_snapshot(NEWEST);
     assert_eq!(table.found, [Some(600), None]);
 }
@@ -136,7 +199,7 @@ fn wrong_bytes_get_nowhere_and_their_sender_is_not_asked_again() {
     let liar = upload(&mut table, FORGED);
     assert_eq!(table.found, []);
     assert_ne!(upload(&mut table, STATE), liar);
-    table.sequencer.snapshot_evicted(600);
+    table.sequencer.snapshot_evicted(PackedDigest::of(&lz4_flex::block::compress(STATE)));
     table.find_snapshot(NEWEST);
     assert_ne!(upload(&mut table, STATE), liar);
     assert_eq!(table.found, [Some(600), Some(600)]);
@@ -210,6 +273,7 @@ fn only_the_exact_bytes_pass_the_check() {
     let passes = |packed: &[u8]| {
         let (claim, packed_len) = (claim(0, TRUE, STATE), packed.len() as u32);
         check_snapshot(&SnapshotHeader { claim, link: Link::default(), packed_len }, packed)
+            .is_some()
     };
     let (good, bomb) = (lz4_flex::block::compress(STATE), lz4_flex::block::compress(&[1; 1 << 20]));
     assert!(passes(&good));

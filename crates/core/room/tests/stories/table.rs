@@ -34,6 +34,7 @@ pub struct Table {
     pub upload_len_max: u32,
     pub asked: Vec<(u8, TurnNumber)>,
     pub found: Vec<Option<TurnNumber>>,
+    pub withdrawn: Vec<TurnNumber>,
     /// Seats that report the true hash of each hash turn as it is saved.
     pub reporting: SeatSet,
 }
@@ -69,6 +70,7 @@ impl Table {
             upload_len_max: u32::MAX,
             asked: Vec::new(),
             found: Vec::new(),
+            withdrawn: Vec::new(),
             reporting: SeatSet::EMPTY,
         }
     }
@@ -182,10 +184,13 @@ impl Table {
         {
             match effect {
                 RoomEffect::AskUpload { seat, turn, .. } => self.asked.push((seat.0, turn)),
-                RoomEffect::Found { turn, .. } => self.found.push(turn),
+                RoomEffect::Found { snapshot, .. } => {
+                    self.found.push(snapshot.map(|stored| stored.header.claim.turn));
+                }
+                RoomEffect::Withdraw { turn } => self.withdrawn.push(turn),
                 RoomEffect::Check { seat, header, packed } => {
-                    let ok = check_snapshot(&header, &packed);
-                    self.sequencer.snapshot_checked(self.now, header.claim.turn, seat, ok);
+                    let name = check_snapshot(&header, &packed);
+                    self.sequencer.snapshot_checked(header.claim.turn, seat, name);
                 }
                 RoomEffect::ScanReports(request) if self.disk_answers => self.answer(&request),
                 RoomEffect::ScanReports(request) => self.unanswered = Some(request),

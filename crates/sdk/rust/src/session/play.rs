@@ -27,8 +27,8 @@ const REJECTIONS_MAX: u8 = 3;
 impl Session {
     /// Returns the next thing that the game must do. Once a frame, call it until it returns `None`.
     pub fn next_request(&mut self, now: Time) -> Option<Request> {
-        if let Some(Desync { turn, is_outvoted }) = self.playback.desync.take()
-            && !(is_outvoted && self.distrust_snapshot(now))
+        if let Some(Desync { turn, discredits_snapshot }) = self.playback.desync.take()
+            && !(discredits_snapshot && self.distrust_snapshot(now))
         {
             self.out.notify(Notice::OutOfSync { turn });
         }
@@ -74,8 +74,7 @@ impl Session {
         let World::Loading { turn, hash } = self.playback.world else { return };
         self.out.loaded(loaded);
         if loaded == Some(hash) {
-            self.playback.world = World::Restored { turn };
-            self.playback.remember(turn, hash);
+            self.playback.world = World::Restored { turn, hash };
         } else {
             self.reject_snapshot(now, turn);
         }
@@ -83,7 +82,8 @@ impl Session {
 
     /// If the world came from a snapshot, starts again from before it. Returns whether it did.
     pub(super) fn distrust_snapshot(&mut self, now: Time) -> bool {
-        let (World::Loading { turn, .. } | World::Restored { turn }) = self.playback.world else {
+        let (World::Loading { turn, .. } | World::Restored { turn, .. }) = self.playback.world
+        else {
             return false;
         };
         self.reject_snapshot(now, turn);

@@ -71,6 +71,19 @@ fn each_kind_of_bad_snapshot_leads_to_an_older_one_and_then_to_the_log() {
 }
 
 #[test]
+fn a_snapshot_is_given_up_if_its_own_turn_is_disputed_however_late_and_even_in_a_tie() {
+    let mut rig = spectator();
+    let (true_hash, mut forged) = (rig.world_after(80).hash(), rig.world_after(80));
+    forged.corrupt();
+    serve(&mut rig, 80, forged.hash(), &forged.encode(), &forged.encode());
+    rig.live(0, 200);
+    let hashes =
+        (0..).map(Seat).zip([forged.hash(), forged.hash(), true_hash, true_hash]).collect();
+    rig.turn(0, &[], &[Event::Diverged(Divergence { turn: 80, minority: SeatSet::EMPTY, hashes })]);
+    assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
+}
+
+#[test]
 fn a_snapshot_larger_than_the_match_allows_is_not_downloaded() {
     let mut rig = spectator();
     rig.spec.snapshot_bytes_max = 1000;
