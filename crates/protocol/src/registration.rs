@@ -30,7 +30,8 @@ pub struct Policy {
     /// The total time for which the match pauses to wait for one seat that has lost its connection
     /// or fallen silent. With 0 it never does.
     pub disconnect_pause_s: u32,
-    /// How long the match goes on once half of its seats have finished with an outcome.
+    /// How long the match goes on, pauses apart, for seats that play on after others have given an
+    /// outcome. `docs/season.md` says how many must have.
     pub finish_timeout_s: u32,
 }
 

@@ -3,7 +3,7 @@
 //! The server never runs the game, so it cannot know who won. It records what the seats say, and
 //! whether they say the same. `docs/season.md` explains how a league settles a dispute.
 
-use crate::PassGeneration;
+use crate::{PassGeneration, TurnNumber};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// What a match's status, the results feed and a replay say about how the match went.
@@ -41,15 +41,18 @@ pub struct SeatResult {
     pub removed: bool,
     /// How many times an official has revoked the seat's passes, by reissuing or removing it.
     pub pass_generation: PassGeneration,
+    /// How many turns the match had when the seat gave its outcome. The outcome is true only if
+    /// those turns decide the game.
+    pub turns_at_outcome: Option<TurnNumber>,
 }
 
 /// Whether the seats of an ended match say the same. If several apply, the first one counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Agreement {
-    /// Two seats gave different outcomes, or different final hashes.
+    /// Two seats that played gave different outcomes, or different final hashes.
     Disagreed,
-    /// Some seat never came, and no official had removed it.
+    /// Some seat was never in play, and no official had removed it.
     NoShow,
     /// At least two seats gave an outcome, among them every seat that was in play at the end.
     Agreed,

@@ -197,7 +197,8 @@ export class Client {
    * `outcome`, which may be 1,024 bytes long, and whether the other players gave the same bytes. Only
    * the first one counts.
    *
-   * Once half of the players have called this, the match ends after its `finish_timeout_s`.
+   * Once enough players have called this, the match ends after its `finish_timeout_s`. If it goes
+   * on, a loser is holding it open, and `leave` ends that.
    */
   finishWith(outcome: Uint8Array): void {
     if (this.seat === null) throw new SendError("spectator");

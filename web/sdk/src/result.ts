@@ -36,6 +36,8 @@ export interface SeatResult {
   removed: boolean;
   /** How many times an official revoked the seat's passes. */
   passGeneration: number;
+  /** How many turns the match had when the seat gave its outcome. */
+  turnsAtOutcome: number | null;
 }
 
 /** What really happened in a match, and which seats said so. A silent seat is in neither list. */
@@ -46,6 +48,12 @@ export interface Ruling {
   honest: number[];
   /** The seats that gave a false outcome or a false hash, by a lie or by a bug in the game. */
   dishonest: number[];
+  /**
+   * The seats that lose whatever `outcome` says: the dishonest ones, the no-shows and, if the game
+   * was never decided, those that quit it. A seat that an official removed is neither a no-show nor
+   * a quitter.
+   */
+  forfeits: number[];
 }
 
 export function readResult(from: Reader): MatchResult {
@@ -62,6 +70,7 @@ export function readResult(from: Reader): MatchResult {
       outcome: from.option(() => from.bytes()),
       removed: from.bool(),
       passGeneration: from.u32(),
+      turnsAtOutcome: from.option(() => from.u32()),
     })),
   };
 }
@@ -70,7 +79,8 @@ export function readResult(from: Reader): MatchResult {
  * Plays `replay` from its seed, and compares what each seat said with what really happened.
  *
  * `outcomeOf` is the function that the game's players use for `finishWith`. It returns `null` while
- * the game is undecided, and its first other answer is the true outcome.
+ * the game is undecided, and its first other answer is the true outcome. A seat's outcome is
+ * judged at the turn at which it was given, so one that came true only later is false.
  *
  * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
  */
@@ -87,22 +97,51 @@ export function adjudicate<World>(
   const [world, reported] = [game.begin(spec), reportedHashes(turns)];
   const [spoke, lied] = [new Set<number>(), new Set<number>()];
   let outcome: Uint8Array | null = null;
+  let decidedAt = Infinity;
   for (const turn of turns) {
     game.step(world, turn);
     outcome ??= outcomeOf(world);
+    if (outcome !== null) decidedAt = Math.min(decidedAt, turn.number);
     for (const { seat, hash } of reported.get(turn.number) ?? []) {
       spoke.add(seat);
       if (hash !== game.hash(world)) lied.add(seat);
     }
   }
-  for (const [seat, { outcome: said }] of result.seats.entries()) {
+  for (const [seat, { outcome: said, turnsAtOutcome }] of result.seats.entries()) {
     if (said === null) continue;
     spoke.add(seat);
-    if (outcome === null || !equalBytes(said, outcome)) lied.add(seat);
+    const wasDecided = decidedAt < (turnsAtOutcome ?? 0);
+    if (outcome === null || !wasDecided || !equalBytes(said, outcome)) lied.add(seat);
   }
   const seats = [...spoke].sort();
   const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
-  return { outcome, honest, dishonest };
+  const quit = outcome === null ? quitters(turns) : [];
+  const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
+    lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
+  );
+  return { outcome, honest, dishonest, forfeits };
+}
+
+/**
+ * The seats that left, or were dropped and did not come back, while the match went on without them.
+ * The last to go had nobody left to play, and so is no quitter.
+ */
+function quitters(turns: Turn[]): number[] {
+  let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
+  for (const { number, items } of turns) {
+    for (const item of items) {
+      if (item.kind === "started") [playing, goneAt] = [new Set(item.present), new Map()];
+      else if (item.kind === "ending") ending = number;
+      else if (item.kind === "joined") {
+        playing.add(item.seat);
+        goneAt.delete(item.seat);
+      } else if (item.kind === "left" || item.kind === "dropped") {
+        if (playing.delete(item.seat)) goneAt.set(item.seat, number);
+      }
+    }
+  }
+  const last = playing.size === 0 ? Math.max(...goneAt.values()) : ending;
+  return [...goneAt].filter(([, turn]) => turn < last).map(([seat]) => seat);
 }
 
 /** The hashes that the turns show for each turn: those of divergences, and the final ones. */

@@ -12,6 +12,7 @@
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod endings;
 mod officials;
 mod record;
 mod report_log;
@@ -22,6 +23,7 @@ mod snapshot;
 mod snapshot_vote;
 mod state;
 
+pub use endings::{END_RULES, EndRule, EndWait};
 pub use officials::{Order, OrderError};
 pub use room::{PreloadError, Room};
 pub use sequencer::{ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};

@@ -2,7 +2,7 @@
 
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::{Agreement, MatchResult, Outcome, Seat, SeatResult, SeatSet};
+use ironfield_protocol::{Agreement, MatchResult, Outcome, Seat, SeatResult, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -13,14 +13,18 @@ pub(crate) struct Results {
     pub started_unix_s: Option<u64>,
     pub ended_unix_s: Option<u64>,
     pub players: BTreeMap<Seat, String>,
-    pub outcomes: BTreeMap<Seat, Outcome>,
+    pub outcomes: BTreeMap<Seat, GivenOutcome>,
+}
+
+/// What a seat said that the outcome was, and when it said so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct GivenOutcome {
+    pub outcome: Outcome,
+    /// How many turns the match had by then. No later turn can make the outcome true.
+    pub turns: TurnNumber,
 }
 
 impl Results {
-    pub fn seats_with_outcomes(&self) -> SeatSet {
-        self.outcomes.keys().copied().collect()
-    }
-
     /// The seats whose player also holds a lower seat, other than one in `left`.
     pub fn second_seats(&self, left: SeatSet) -> SeatSet {
         let is_second = |seat: &Seat| {
@@ -39,9 +43,10 @@ impl MatchState {
             player: self.results.players.get(&seat).cloned(),
             no_show: no_shows.contains(seat),
             finished: self.attendance.finished.contains(seat),
-            outcome: self.results.outcomes.get(&seat).cloned(),
+            outcome: self.results.outcomes.get(&seat).map(|given| given.outcome.clone()),
             removed: self.officials.removed.contains(seat),
             pass_generation: self.officials.pass_generation(seat),
+            turns_at_outcome: self.results.outcomes.get(&seat).map(|given| given.turns),
         };
         MatchResult {
             agreement: (self.phase == Phase::Ended).then(|| self.agreement(no_shows)),
@@ -52,20 +57,25 @@ impl MatchState {
         }
     }
 
-    /// The seats that have not come to a match which has started. A seat that connected only to
-    /// leave has come. One that was removed before it ever connected has not.
+    /// The seats that have never been in play, in a match that has started.
     pub fn no_shows(&self, seats: u8) -> SeatSet {
         if matches!(self.phase, Phase::Loading | Phase::Waiting) {
             return SeatSet::EMPTY;
         }
-        let removed_unseen = self.officials.removed - self.attendance.seen;
-        SeatSet::all(seats) - self.playing - self.dropped - (self.left - removed_unseen)
+        SeatSet::all(seats) - self.played
     }
 
+    /// The seats whose outcome counts, because they have been in play.
+    pub fn seats_with_outcomes(&self) -> SeatSet {
+        self.results.outcomes.keys().copied().collect::<SeatSet>() & self.played
+    }
+
+    /// What a no-show says has no part in this, or it could turn its forfeit into a dispute.
     fn agreement(&self, no_shows: SeatSet) -> Agreement {
-        let with_outcomes = self.results.seats_with_outcomes();
-        let hashes = self.final_hashes.iter().map(|(_, hash)| hash);
-        if differ(self.results.outcomes.values()) || differ(hashes) {
+        let with_outcomes = self.seats_with_outcomes();
+        let outcomes = with_outcomes.iter().map(|seat| &self.results.outcomes[&seat].outcome);
+        let hashes = self.final_hashes.iter().filter(|(seat, _)| self.played.contains(*seat));
+        if differ(outcomes) || differ(hashes.map(|(_, hash)| hash)) {
             Agreement::Disagreed
         } else if !self.officials.removed.covers(no_shows) {
             Agreement::NoShow

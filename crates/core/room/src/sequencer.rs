@@ -186,6 +186,7 @@ impl Sequencer {
             && !state.results.outcomes.contains_key(&seat)
         {
             self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
+            self.lifecycle.review_at_next_tick();
         }
     }
 

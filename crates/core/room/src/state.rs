@@ -5,7 +5,7 @@
 use crate::SEATS;
 use crate::officials::Officials;
 use crate::record::{LeagueNote, Note, ReportEntry};
-use crate::results::Results;
+use crate::results::{GivenOutcome, Results};
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::registration::Policy;
@@ -55,6 +55,8 @@ pub(crate) struct MatchState {
     pub attendance: Attendance,
     /// The seats that are in play, according to the turns so far.
     pub playing: SeatSet,
+    /// The seats that have been in play at some time.
+    pub played: SeatSet,
     pub dropped: SeatSet,
     pub left: SeatSet,
     pub lagging: SeatSet,
@@ -86,6 +88,7 @@ impl MatchState {
             reported: [None; SEATS],
             attendance: Attendance::default(),
             playing: SeatSet::EMPTY,
+            played: SeatSet::EMPTY,
             dropped: SeatSet::EMPTY,
             left: SeatSet::EMPTY,
             lagging: SeatSet::EMPTY,
@@ -126,7 +129,9 @@ impl MatchState {
         match note {
             LeagueNote::Started { unix_s } => results.started_unix_s = Some(unix_s),
             LeagueNote::Ended { unix_s } => results.ended_unix_s = Some(unix_s),
-            LeagueNote::Outcome(seat, outcome) => _ = results.outcomes.insert(seat, outcome),
+            LeagueNote::Outcome(seat, outcome) => {
+                results.outcomes.insert(seat, GivenOutcome { outcome, turns: self.turns });
+            }
             LeagueNote::Pause(pause) => officials.pause = pause,
             LeagueNote::NoLongerAwaited(seats) => officials.charge(seats, u32::MAX),
             LeagueNote::Removed(seat) => {
@@ -169,9 +174,12 @@ impl MatchState {
             Event::Started { present } => {
                 (self.phase, self.playing) = (Phase::Playing, present);
                 self.dropped = self.dropped - present;
+                // Play in a recorded log counts only for the seats that left it, which cannot come.
+                self.played = present | (self.played & self.left);
             }
             Event::Joined { seat } => {
                 self.playing.insert(seat);
+                self.played.insert(seat);
                 self.dropped.remove(seat);
             }
             Event::Left { seat } => {

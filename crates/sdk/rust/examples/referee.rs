@@ -69,19 +69,17 @@ impl Referee {
                     text(result.seats.iter().find_map(|it| it.outcome.as_ref()))
                 )
             }
-            Some(Agreement::NoShow) => {
-                let absent = (0..result.seats.len()).filter(|&seat| result.seats[seat].no_show);
-                format!("forfeited by {:?}", names(absent.collect()))
-            }
             _ if turns_lost => "void, since the replay is lost".into(),
             // The seats disagree, or too few have spoken. Only the game itself can say who won.
             _ => {
                 let file = self.get(&format!("/v1/matches/{id}/replay?version=2"))?.bytes()?;
                 let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
-                let [honest, dishonest] = [ruling.honest, ruling.dishonest]
-                    .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));
+                let [honest, dishonest, forfeits] =
+                    [ruling.honest, ruling.dishonest, ruling.forfeits]
+                        .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));
                 let outcome = text(ruling.outcome.as_ref());
-                format!("{outcome}, by replay; honest: {honest:?}, dishonest: {dishonest:?}")
+                let conduct = format!("honest: {honest:?}, dishonest: {dishonest:?}");
+                format!("{outcome}, by replay; {conduct}; forfeited by {forfeits:?}")
             }
         })
     }

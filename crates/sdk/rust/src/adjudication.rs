@@ -21,6 +21,10 @@ pub struct Ruling {
     /// The seats that gave a false outcome or a false hash. That may be a bug in the game, and no
     /// lie: [`check_determinism`](crate::check_determinism) finds some of those.
     pub dishonest: SeatSet,
+    /// The seats that lose whatever `outcome` says: the dishonest ones, the no-shows and, if the
+    /// game was never decided, those that quit it. A seat that an official removed is neither a
+    /// no-show nor a quitter.
+    pub forfeits: SeatSet,
 }
 
 /// Why a replay cannot settle its match.
@@ -37,7 +41,8 @@ pub enum AdjudicationError {
 /// Plays `replay` from its seed, and compares what each seat said with what really happened.
 ///
 /// `outcome_of` is the function that the game's players use for `finish_with`. It gives `None`
-/// while the game is undecided. Its first answer other than `None` is the true outcome.
+/// while the game is undecided. Its first answer other than `None` is the true outcome. A seat's
+/// outcome is judged at the turn at which it was given, so one that came true only later is false.
 ///
 /// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
 pub fn adjudicate<G: Game>(
@@ -50,10 +55,10 @@ pub fn adjudicate<G: Game>(
     }
     let reported = reported_hashes(replay);
     let mut world = G::begin(&replay.header().spec);
-    let (mut outcome, mut spoke, mut dishonest) = (None, SeatSet::EMPTY, SeatSet::EMPTY);
+    let (mut decided, mut spoke, mut dishonest) = (None, SeatSet::EMPTY, SeatSet::EMPTY);
     for turn in replay.turns() {
         world.step(&turn);
-        outcome = outcome.or_else(|| outcome_of(&world).map(Outcome));
+        decided = decided.or_else(|| Some((turn.number(), Outcome(outcome_of(&world)?))));
         if let Some(hashes) = reported.get(&turn.number()) {
             let truth = world.hash();
             for &(seat, hash) in hashes {
@@ -64,15 +69,49 @@ pub fn adjudicate<G: Game>(
             }
         }
     }
+    let quitters = if decided.is_none() { quitters(replay) } else { SeatSet::EMPTY };
+    let mut absent = SeatSet::EMPTY;
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
-        if said.outcome.is_some() {
+        if let Some(given) = &said.outcome {
             spoke.insert(seat);
-            if said.outcome != outcome {
+            let is_true = |(turn, outcome): &(TurnNumber, Outcome)| {
+                outcome == given && Some(*turn) < said.turns_at_outcome
+            };
+            if !decided.as_ref().is_some_and(is_true) {
                 dishonest.insert(seat);
             }
         }
+        if !said.removed && (said.no_show || quitters.contains(seat)) {
+            absent.insert(seat);
+        }
     }
-    Ok(Ruling { outcome, honest: spoke - dishonest, dishonest })
+    let outcome = decided.map(|(_, outcome)| outcome);
+    Ok(Ruling { outcome, honest: spoke - dishonest, dishonest, forfeits: dishonest | absent })
+}
+
+/// The seats that left, or were dropped and did not come back, while the match went on without
+/// them. The last to go had nobody left to play, and so is no quitter.
+fn quitters(replay: &Replay) -> SeatSet {
+    let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
+    for turn in replay.turns() {
+        for event in turn.events() {
+            match event {
+                Event::Started { present } => (playing, gone_at) = (present, BTreeMap::new()),
+                Event::Joined { seat } => {
+                    playing.insert(seat);
+                    gone_at.remove(&seat);
+                }
+                Event::Left { seat } | Event::Dropped { seat } if playing.contains(seat) => {
+                    playing.remove(seat);
+                    gone_at.insert(seat, turn.number());
+                }
+                Event::Ending { .. } => ending = turn.number(),
+                _ => {}
+            }
+        }
+    }
+    let last = gone_at.values().copied().max().filter(|_| playing.is_empty()).unwrap_or(ending);
+    gone_at.into_iter().filter(|&(_, turn)| turn < last).map(|(seat, _)| seat).collect()
 }
 
 /// The hashes that a replay shows for each turn: those of its divergences, and the final ones.

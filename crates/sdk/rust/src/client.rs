@@ -137,7 +137,8 @@ impl Client {
     /// be 1,024 bytes long, and whether the other players gave the same bytes. Only the first one
     /// counts.
     ///
-    /// Once half of the players have called this, the match ends after its `finish_timeout_s`.
+    /// Once enough players have called this, the match ends after its `finish_timeout_s`. If it goes
+    /// on, a loser is holding it open, and `leave` ends that.
     pub fn finish_with(&mut self, outcome: &[u8]) -> Result<(), SendError> {
         self.call(|session, now| session.finish_with(now, outcome))
     }

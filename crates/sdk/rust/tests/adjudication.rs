@@ -36,7 +36,7 @@ fn hashes(of_seats: &[u64]) -> Vec<(Seat, StateHash)> {
     (0..).map(Seat).zip(of_seats.iter().map(|&hash| hash.into())).collect()
 }
 
-/// A replay with one event in each turn, whose seats finished with these outcomes.
+/// A replay with one event in each turn, whose seats gave these outcomes after five turns.
 fn replay(events: impl IntoIterator<Item = Event>, outcomes: [Option<u8>; 2]) -> Replay {
     let mut replay = Replay::new(Header::default());
     for (number, event) in (0..).zip(events) {
@@ -48,6 +48,7 @@ fn replay(events: impl IntoIterator<Item = Event>, outcomes: [Option<u8>; 2]) ->
     }
     let seat = |outcome: Option<u8>| SeatResult {
         outcome: outcome.map(|byte| Outcome(vec![byte])),
+        turns_at_outcome: outcome.map(|_| 5),
         ..SeatResult::default()
     };
     replay.set_result(Some(MatchResult {
@@ -83,15 +84,26 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
     ];
     for (case, (events, outcomes, (honest, dishonest))) in cases.into_iter().enumerate() {
         let (honest, dishonest) = (SeatSet(honest), SeatSet(dishonest));
-        let expected = Ruling { outcome: Some(Outcome(vec![5])), honest, dishonest };
+        let outcome = Some(Outcome(vec![5]));
+        let expected = Ruling { outcome, honest, dishonest, forfeits: dishonest };
         assert_eq!(rule(&replay(events, outcomes)), Ok(expected), "case {case}");
     }
 }
 
 #[test]
 fn claiming_an_outcome_before_the_game_is_decided_is_dishonest() {
-    let expected = Ruling { outcome: None, honest: SeatSet(0b01), dishonest: SeatSet(0b10) };
+    let (honest, dishonest) = (SeatSet(0b01), SeatSet(0b10));
+    let expected = Ruling { outcome: None, honest, dishonest, forfeits: dishonest };
     assert_eq!(rule(&replay(played(3, &[], &[3, 3]), [None, Some(5)])), Ok(expected));
+}
+
+#[test]
+fn an_outcome_that_came_true_only_after_it_was_given_is_dishonest() {
+    let mut replay = replay(played(8, &[], &[8, 8]), [Some(5), Some(5)]);
+    let mut result = replay.result().unwrap().clone();
+    result.seats[1].turns_at_outcome = Some(4);
+    replay.set_result(Some(result));
+    assert_eq!(rule(&replay).unwrap().dishonest, SeatSet(0b10));
 }
 
 #[test]

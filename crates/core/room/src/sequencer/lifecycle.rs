@@ -1,10 +1,12 @@
-//! Decides when a match starts, who is in play, when it pauses and when it ends.
+//! Decides when a match starts, who is in play and when it pauses, and applies the rules for
+//! ending it, which are in `endings`.
 //!
 //! Only the present leader knows how long a seat has been away. The next leader starts counting
 //! again, so a failover can delay a drop or an abandonment but never cause one.
 
 use super::record_builder::RecordBuilder;
 use crate::SEATS;
+use crate::endings::{EndRule, EndWait, Standing};
 use crate::officials::ImposedPause;
 use crate::record::{LeagueNote, Note};
 use crate::state::{Attendance, MatchState};
@@ -60,8 +62,8 @@ pub(super) struct Lifecycle {
     lag_from: TurnNumber,
     next_review: Time,
     end_requested: bool,
-    /// When the match will end without the seats that have not finished.
-    finish_deadline: Time,
+    /// The turn at which the match will end without the seats that play on.
+    finish_turn: Option<TurnNumber>,
 }
 
 fn seconds(count: u32) -> Duration {
@@ -82,7 +84,7 @@ impl Lifecycle {
             lag_from: state.turns,
             next_review: now,
             end_requested: false,
-            finish_deadline: Time::NEVER,
+            finish_turn: None,
         }
     }
 
@@ -162,7 +164,7 @@ impl Lifecycle {
         self.next_review =
             if self.leaving_after_inputs.is_empty() { now + REVIEW_EVERY } else { now };
         self.attendance.connected = self.attendance.connected - self.away_for(now, RECONNECT_GRACE);
-        self.time_the_finish(now, &record.state);
+        self.time_the_finish(now, spec, &record.state);
         let has_turn = match record.state.phase {
             Phase::Waiting => self.start(now, spec, record),
             Phase::Paused => self.resume(now, spec, record),
@@ -183,31 +185,28 @@ impl Lifecycle {
         }
     }
 
-    /// Starts the wait for the other seats once half of them have finished with an outcome.
-    ///
-    /// So no single seat can hold a match open, and in a match of three or more no single seat can
-    /// end it. A plain `Finish` does not count, because a game may send that when only its own
-    /// player is out.
-    fn time_the_finish(&mut self, now: Time, state: &MatchState) {
-        let declared = self.attendance.finished & state.results.seats_with_outcomes();
-        let is_decided = !declared.is_empty()
-            && 2 * declared.len() >= (state.playing | declared).len()
-            && state.phase != Phase::Waiting
-            && !state.officials.has_paused();
-        self.finish_deadline = match is_decided {
-            true => self.finish_deadline.min(now + seconds(state.policy.finish_timeout_s)),
-            false => Time::NEVER,
-        };
+    /// Starts the count of turns to the finish when a rule calls for it, and stops it when none does.
+    fn time_the_finish(&mut self, now: Time, spec: &MatchSpec, state: &MatchState) {
+        let standing = self.standing(now, spec, state);
+        let is_counting = standing.rules().any(|rule| rule.wait == EndWait::FinishTimeout);
+        let turns = state.policy.finish_timeout_s * TurnNumber::from(spec.turn_hz);
+        let finish_turn = self.finish_turn.unwrap_or(state.turns.saturating_add(turns));
+        self.finish_turn = is_counting.then_some(finish_turn);
     }
 
-    /// The seats that the match should pause for: those that are away or far behind, and have some
-    /// of their `disconnect_pause_s` left. Nobody is waited for once the game is decided.
+    /// The seats that have been in play, and have said that the game is over.
+    fn done(&self, state: &MatchState) -> SeatSet {
+        (self.attendance.finished & state.played) | state.seats_with_outcomes()
+    }
+
+    /// The seats that the match should pause for: those that are away or far behind, are not done,
+    /// and have some of their `disconnect_pause_s` left. What other seats say changes nothing here.
     pub fn awaited(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let allowance_s = state.policy.disconnect_pause_s;
-        if allowance_s == 0 || self.finish_deadline != Time::NEVER {
+        if allowance_s == 0 {
             return SeatSet::EMPTY;
         }
-        let missing = (self.lagging(spec, state) & self.staying(state)) - self.attendance.finished;
+        let missing = (self.lagging(spec, state) & self.staying(state)) - self.done(state);
         missing.iter().filter(|&seat| state.officials.may_wait_for(seat, allowance_s)).collect()
     }
 
@@ -352,27 +351,29 @@ impl Lifecycle {
             | (state.playing - self.attendance.connected)
     }
 
-    fn end_reason(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Option<EndReason> {
-        let staying = SeatSet::all(spec.seats) - state.left;
+    fn standing(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Standing {
         let limit = seconds(spec.abandon_after_s);
-        let has_no_shows = || !state.officials.removed.covers(state.no_shows(spec.seats));
-        if self.end_requested {
-            Some(EndReason::Requested)
-        } else if state.policy.end_on_no_show && has_no_shows() {
-            Some(EndReason::Abandoned)
-        } else if staying.is_empty()
-            || now >= self.finish_deadline
-            || (!state.playing.is_empty() && self.attendance.finished.covers(state.playing))
-        {
-            Some(EndReason::Finished)
-        } else if !state.officials.has_paused()
-            && self.away_for(now, limit).covers(staying)
-            && now >= self.abandoned_from + limit
-        {
-            Some(EndReason::Abandoned)
-        } else {
-            None
+        Standing {
+            seats: spec.seats,
+            is_end_requested: self.end_requested,
+            is_forfeited: state.policy.end_on_no_show
+                && !state.officials.removed.covers(state.no_shows(spec.seats)),
+            is_deserted: state.officials.pause.is_none()
+                && now >= self.abandoned_from + limit
+                && self.away_for(now, limit).covers(SeatSet::all(spec.seats) - state.left),
+            playing: state.playing,
+            left: state.left,
+            with_outcomes: state.seats_with_outcomes(),
+            done: self.done(state),
         }
+    }
+
+    fn end_reason(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Option<EndReason> {
+        // A pause may begin with the very turn that completes the count.
+        let has_timed_out = state.officials.pause.is_none()
+            && self.finish_turn.is_some_and(|finish_turn| state.turns >= finish_turn);
+        let is_due = |rule: &&EndRule| rule.wait == EndWait::None || has_timed_out;
+        self.standing(now, spec, state).rules().find(is_due).map(|rule| rule.reason)
     }
 
     /// Writes the last turn once the final hashes are in, or are overdue.

@@ -1,6 +1,7 @@
 //! A match's rules as short stories, told through the public interface.
 
 mod divergence;
+mod endings;
 mod inputs;
 mod lifecycle;
 mod officials;

@@ -221,17 +221,45 @@ fn each_seat_has_its_own_limited_time_whatever_leaders_come_and_go() {
 }
 
 #[test]
-fn nobody_is_waited_for_once_an_official_resumes_or_the_game_is_decided() {
-    let resumed = |table: &mut Table| table.order(Order::Resume).unwrap();
-    let decided = |table: &mut Table| table.finish_with(0, b"0 won");
-    for give_up_waiting in [resumed, decided] {
-        let mut table = duel(60);
+fn nobody_is_waited_for_once_an_official_resumes() {
+    let mut table = duel(60);
+    table.vanish(1);
+    ticks_until(&mut table, true);
+    table.order(Order::Resume).unwrap();
+    assert_eq!(ticks_until(&mut table, false), 1);
+    table.run(90);
+    assert_eq!(table.when(|event| *event == Event::Paused).len(), 1);
+}
+
+#[test]
+fn an_opponent_cannot_cut_a_seats_time_short_by_giving_an_outcome_or_going_away() {
+    let claims: fn(&mut Table) = |table| table.finish_with(0, b"0 won");
+    let goes_away: fn(&mut Table) = |table| table.vanish(0);
+    for cheat in [claims, goes_away] {
+        let mut table = duel(600);
         table.vanish(1);
         ticks_until(&mut table, true);
-        give_up_waiting(&mut table);
-        assert_eq!(ticks_until(&mut table, false), 1);
-        table.run(90);
-        assert_eq!(table.when(|event| *event == Event::Paused).len(), 1);
+        cheat(&mut table);
+        table.run(5900);
+        assert_eq!(paused_by(&table), Some(PauseCause::Disconnection));
+    }
+}
+
+#[test]
+fn a_reissue_saves_a_seat_whose_thief_has_used_up_its_input_numbers() {
+    let mut table = duel(0);
+    for generation in 1..=3 {
+        // The thief tries ever higher numbers, and reconnects to push the next first number on.
+        for seq in (0..32).rev().map(|bits| u32::MAX - ((1 << bits) - 1)) {
+            table.act(1, input(seq));
+        }
+        table.run(1);
+        (0..100_000).for_each(|_| table.join(1));
+        table.order(reissue(1, generation, "substitute")).unwrap();
+        let first_seq = table.sequencer.attach(table.now, Seat(1));
+        table.act(1, input(first_seq));
+        table.run(1);
+        assert_eq!(table.inputs().pop(), Some((table.room.turns() - 1, 1, first_seq)));
     }
 }
 

@@ -116,6 +116,49 @@ fn neither_a_minority_nor_a_finish_without_an_outcome_ends_a_match() {
 }
 
 #[test]
+fn one_loser_holds_open_neither_a_duel_that_the_winner_left_nor_a_match_that_the_rest_finished() {
+    let mut duel = Table::playing(spec(2));
+    duel.say_outcome(0, b"0 won");
+    duel.act(0, Action::Leave);
+    let mut of_three = Table::playing(spec(3));
+    of_three.act(2, Action::Finish);
+    of_three.finish_with(0, b"0 won");
+    for mut table in [duel, of_three] {
+        table.run(130);
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+    }
+}
+
+#[test]
+fn the_word_of_one_seat_of_four_ends_the_match_only_once_its_last_opponent_is_alone() {
+    let mut table = Table::playing(spec(4));
+    [2, 3].into_iter().for_each(|seat| table.act(seat, Action::Leave));
+    table.finish_with(0, b"0 won");
+    table.run(3000);
+    assert_eq!(table.room.phase(), Phase::Playing);
+    table.act(0, Action::Leave);
+    table.run(130);
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+}
+
+#[test]
+fn nothing_that_a_no_show_sends_spares_it_the_forfeit() {
+    let leaves: fn(&mut Table) = |table| table.act(1, Action::Leave);
+    let reports_a_false_hash: fn(&mut Table) = |table| table.report(1, 0, TRUE + 1);
+    for escape in [leaves, reports_a_false_hash] {
+        let policy = Policy { end_on_no_show: true, ..Policy::default() };
+        let mut table = Table::registered(MatchSpec { start_timeout_s: 1, ..spec(2) }, policy);
+        table.join(0);
+        table.reporting = seats(&[0]);
+        table.sequencer.attach(table.now, Seat(1));
+        escape(&mut table);
+        table.run(50);
+        assert_eq!(no_shows(&table), [false, true]);
+        assert_eq!(table.room.result().agreement, Some(Agreement::NoShow));
+    }
+}
+
+#[test]
 fn a_seat_is_a_no_show_from_the_start_until_it_comes() {
     let mut table = Table::waiting(MatchSpec { start_timeout_s: 1, ..spec(3) });
     table.join(0);

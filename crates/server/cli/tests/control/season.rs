@@ -190,7 +190,11 @@ fn a_season_is_played_and_refereed_through_the_failure_of_every_host() {
         (&stalled, Agreement::Unconfirmed, r#"left wins, by replay; honest: ["eve""#),
         (&paused, Agreement::Agreed, "left wins, as agreed"),
         (&substituted, Agreement::Agreed, "left wins, as agreed"),
-        (&no_show, Agreement::NoShow, r#"forfeited by ["lee"]"#),
+        (
+            &no_show,
+            Agreement::NoShow,
+            r#"undecided, by replay; honest: ["kim"], dishonest: []; forfeited by ["lee"]"#,
+        ),
     ];
     for (Created { status: MatchStatus { id, .. }, .. }, agreement, ruling) in expected {
         assert!(referee.rulings[id].starts_with(ruling), "{}", referee.rulings[id]);

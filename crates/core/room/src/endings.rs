@@ -1,0 +1,108 @@
+//! The rules for ending a match, as one table.
+//!
+//! The server cannot tell a loser who will not finish from a player whose opponent claims too early.
+//! So a match may end over a seat's head, but only after a wait, and the result says at which turn
+//! each outcome was given. A referee who replays the match can then tell the two apart.
+//!
+//! `docs/season.md` prints this table, and a test keeps the two the same.
+
+use ironfield_protocol::SeatSet;
+use ironfield_protocol::turn::EndReason;
+
+/// What the rules know about a match.
+pub(crate) struct Standing {
+    pub seats: u8,
+    pub is_end_requested: bool,
+    /// Whether the policy ends the match on a no-show, and it has one.
+    pub is_forfeited: bool,
+    /// Whether everyone has been away for `abandon_after_s`, outside a pause that waits for them.
+    pub is_deserted: bool,
+    pub playing: SeatSet,
+    pub left: SeatSet,
+    /// The seats that have been in play, and have given an outcome. They may have gone since.
+    pub with_outcomes: SeatSet,
+    /// Those seats, and the ones that have been in play and have sent a plain `Finish`.
+    pub done: SeatSet,
+}
+
+/// How soon a match ends once a rule applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EndWait {
+    /// The match ends at once, even in a pause.
+    None,
+    /// The match ends after `finish_timeout_s` of turns, so no pause counts towards it.
+    FinishTimeout,
+}
+
+/// One way in which a match ends.
+#[derive(Clone, Copy, Debug)]
+pub struct EndRule {
+    /// The rule's condition, in the words of the documents.
+    pub when: &'static str,
+    /// How soon the match then ends.
+    pub wait: EndWait,
+    /// The reason that the `Ending` event gives.
+    pub reason: EndReason,
+    pub(crate) applies: fn(&Standing) -> bool,
+}
+
+/// Every way in which a match ends. If several are due, the first gives the reason.
+pub const END_RULES: [EndRule; 8] = [
+    EndRule {
+        when: "Your backend ends it",
+        wait: EndWait::None,
+        reason: EndReason::Requested,
+        applies: |it| it.is_end_requested,
+    },
+    EndRule {
+        when: "It starts with a no-show, and has `end_on_no_show`",
+        wait: EndWait::None,
+        reason: EndReason::Abandoned,
+        applies: |it| it.is_forfeited,
+    },
+    EndRule {
+        when: "Every seat has left",
+        wait: EndWait::None,
+        reason: EndReason::Finished,
+        applies: |it| it.left.covers(SeatSet::all(it.seats)),
+    },
+    EndRule {
+        when: "Some seat is in play, and every such seat is done",
+        wait: EndWait::None,
+        reason: EndReason::Finished,
+        applies: |it| !it.playing.is_empty() && it.done.covers(it.playing),
+    },
+    EndRule {
+        when: "It has two seats, and one has given an outcome",
+        wait: EndWait::FinishTimeout,
+        reason: EndReason::Finished,
+        applies: |it| it.seats == 2 && !it.with_outcomes.is_empty(),
+    },
+    EndRule {
+        when: "Two seats are done, and there is an outcome for each seat that plays on, and at least one",
+        wait: EndWait::FinishTimeout,
+        reason: EndReason::Finished,
+        applies: |it| {
+            it.done.len() >= 2 && it.with_outcomes.len() >= (it.playing - it.done).len().max(1)
+        },
+    },
+    EndRule {
+        when: "A seat has given an outcome, and at most one seat is in play",
+        wait: EndWait::FinishTimeout,
+        reason: EndReason::Finished,
+        applies: |it| !it.with_outcomes.is_empty() && it.playing.len() <= 1,
+    },
+    EndRule {
+        when: "Every seat that has not left has been away for `abandon_after_s`",
+        wait: EndWait::None,
+        reason: EndReason::Abandoned,
+        applies: |it| it.is_deserted,
+    },
+];
+
+impl Standing {
+    /// The rules that apply now, in the table's order.
+    pub fn rules(&self) -> impl Iterator<Item = &'static EndRule> {
+        END_RULES.iter().filter(|rule| (rule.applies)(self))
+    }
+}

@@ -1,0 +1,325 @@
+//! The table of endings, held against the documents, against one story for each rule, and against
+//! every short sequence of moves that a lone cheat can make.
+
+use crate::table::{Table, spec};
+use ironfield_client::{Game, adjudicate};
+use ironfield_core_room::{END_RULES, EndWait};
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::client::Action;
+use ironfield_protocol::registration::Policy;
+use ironfield_protocol::replay::{Header, Replay};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{Agreement, InputSeq, MatchSpec, Seat, SeatSet, StateHash};
+
+#[test]
+fn the_documents_print_the_table() {
+    let rows = END_RULES.map(|rule| {
+        let wait = match rule.wait {
+            EndWait::None => "At once",
+            EndWait::FinishTimeout => "After `finish_timeout_s` of turns",
+        };
+        let reason = format!("{:?}", rule.reason).to_lowercase();
+        format!("| {} | {wait} | `{reason}` |\n", rule.when)
+    });
+    let table = format!("|---|---|---|\n{}\n", rows.concat());
+    assert!(include_str!("../../../../../docs/season.md").contains(&table), "{table}");
+}
+
+#[test]
+fn each_rule_ends_a_match_when_and_why_the_table_says() {
+    // Each story has its seats, how many of them come, and what then makes the rule apply.
+    type Story = (u8, u8, fn(&mut Table));
+    let stories: [Story; END_RULES.len()] = [
+        (2, 2, |table| table.sequencer.request_end()),
+        (2, 1, |_| {}),
+        (2, 2, |table| (0..2).for_each(|seat| table.act(seat, Action::Leave))),
+        (2, 2, |table| (0..2).for_each(|seat| table.act(seat, Action::Finish))),
+        (2, 2, |table| table.say_outcome(0, b"0 won")),
+        (4, 4, |table| (0..2).for_each(|seat| table.say_outcome(seat, b"0 won"))),
+        (3, 3, |table| {
+            table.say_outcome(0, b"0 won");
+            (0..2).for_each(|seat| table.act(seat, Action::Leave));
+        }),
+        (2, 2, |table| {
+            (0..2).for_each(|seat| table.vanish(seat));
+            table.run(table.room.spec().abandon_after_s * 10 - 1);
+        }),
+    ];
+    for (rule, (seats, present, make_it_apply)) in END_RULES.iter().zip(stories) {
+        let policy = Policy { end_on_no_show: true, ..Policy::default() };
+        let mut table = Table::registered(MatchSpec { start_timeout_s: 1, ..spec(seats) }, policy);
+        (0..present).for_each(|seat| table.join(seat));
+        table.run(9);
+        make_it_apply(&mut table);
+        if rule.wait == EndWait::FinishTimeout {
+            table.run(policy.finish_timeout_s * 10 - 1);
+        }
+        assert_eq!(table.room.status().end_reason, None, "{}", rule.when);
+        table.run(12);
+        assert_eq!(table.room.status().end_reason, Some(rule.reason), "{}", rule.when);
+    }
+}
+
+const CHEAT: u8 = 0;
+const RIVAL: u8 = 1;
+const MOVES_MAX: u32 = 4;
+
+/// A game that the first seat to get `GOAL` points wins. The rival scores faster than the cheat, so
+/// the cheat can win only if the rival loses turns.
+#[derive(Default)]
+struct Race {
+    points: [u8; 2],
+    winner: Option<u8>,
+}
+
+const GOAL: u8 = 24;
+
+impl Game for Race {
+    fn begin(_: &MatchSpec) -> Race {
+        Race::default()
+    }
+
+    fn step(&mut self, turn: &Turn) {
+        for input in turn.inputs() {
+            let points = &mut self.points[input.seat.index()];
+            *points = points.saturating_add(if input.seat.0 == RIVAL { 3 } else { 2 });
+            self.winner = self.winner.or((*points >= GOAL).then_some(input.seat.0));
+        }
+    }
+
+    fn hash(&self) -> StateHash {
+        u64::from(u16::from_le_bytes(self.points)).into()
+    }
+
+    fn save(&self) -> Vec<u8> {
+        unreachable!("these matches have no snapshots")
+    }
+
+    fn load(_: &[u8]) -> Option<Race> {
+        None
+    }
+}
+
+/// One thing that the cheat may do. Between its moves it goes on playing, if it can.
+#[derive(Clone, Copy, Debug)]
+enum Move {
+    Wait,
+    Ready,
+    ClaimTheWin,
+    Concede,
+    Finish,
+    Leave,
+    ReportFalseHash,
+    AskForPause,
+    /// Cuts its connection, or restores it.
+    FlipConnection,
+}
+
+const MOVES: [Move; 9] = {
+    use Move::*;
+    [Wait, Ready, ClaimTheWin, Concede, Finish, Leave, ReportFalseHash, AskForPause, FlipConnection]
+};
+
+/// When the cheat makes its moves.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Moment {
+    BeforeItIsReady,
+    InPlay,
+    /// The rival has lost its connection, and comes back just within its allowance.
+    RivalIsAway,
+    /// The rival is one input from winning.
+    AboutToLose,
+}
+
+/// What the rival does when the cheat has gone from an undecided game.
+#[derive(Clone, Copy, Debug)]
+enum Reply {
+    PlayOn,
+    Send(Action<'static>),
+}
+
+/// How a seat comes out of a match, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Fate {
+    Forfeit,
+    Loss,
+    Undecided,
+    Win,
+}
+
+/// One match between the cheat and its rival. Any further seats are out of the game from its start.
+struct Trial {
+    table: Table,
+    /// How each further seat says that it is out.
+    others: &'static [Action<'static>],
+    race: Race,
+    /// Each seat's next input number, while it is connected.
+    next_seq: [Option<InputSeq>; 2],
+    is_cheat_ready: bool,
+    /// Whether the game has been told that the cheat has left or is dropped.
+    is_cheat_gone: bool,
+    reply: Reply,
+}
+
+impl Trial {
+    fn new(others: &'static [Action], reply: Reply) -> Trial {
+        let spec = MatchSpec {
+            turn_hz: 1,
+            hash_every_turns: 1,
+            start_timeout_s: 6,
+            drop_after_s: 5,
+            abandon_after_s: 8,
+            ..spec(2 + others.len() as u8)
+        };
+        let policy = Policy { end_on_no_show: true, disconnect_pause_s: 20, finish_timeout_s: 4 };
+        let mut table = Table::registered(spec, policy);
+        (1..table.room.spec().seats).for_each(|seat| table.join(seat));
+        table.sequencer.attach(table.now, Seat(CHEAT));
+        let (race, next_seq) = (Race::default(), [Some(1); 2]);
+        Trial { table, others, race, next_seq, is_cheat_ready: false, is_cheat_gone: false, reply }
+    }
+
+    fn flip_connection(&mut self, seat: u8) {
+        let Trial { table, next_seq, .. } = self;
+        if next_seq[usize::from(seat)].take().is_some() {
+            return table.vanish(seat);
+        }
+        next_seq[usize::from(seat)] = Some(table.sequencer.attach(table.now, Seat(seat)));
+        self.report(seat, self.race.hash());
+    }
+
+    fn report(&mut self, seat: u8, hash: StateHash) {
+        let Some(turn) = self.table.room.turns().checked_sub(1) else { return };
+        self.table.act(seat, Action::Report { turn, hash });
+    }
+
+    /// Runs one tick. If it has a turn, both players answer that as a game would.
+    fn tick(&mut self) {
+        let played = self.table.turns.len();
+        self.table.run(1);
+        let Some(bytes) = self.table.turns.get(played) else { return };
+        let turn = Turn::parse(bytes).unwrap();
+        self.race.step(&turn);
+        self.is_cheat_gone |= turn.events().any(|event| {
+            matches!(
+                event,
+                Event::Left { seat: Seat(CHEAT) } | Event::Dropped { seat: Seat(CHEAT) }
+            )
+        });
+        (2..).zip(self.others).for_each(|(seat, &action)| self.table.act(seat, action));
+        for seat in [CHEAT, RIVAL] {
+            let Some(seq) = self.next_seq[usize::from(seat)] else { continue };
+            self.report(seat, self.race.hash());
+            match (seat, self.race.winner, self.reply) {
+                (CHEAT, ..) if !self.is_cheat_ready => {}
+                (RIVAL, Some(winner), _) => self.table.finish_with(seat, &[winner]),
+                (RIVAL, _, Reply::Send(action)) if self.is_cheat_gone => {
+                    self.table.act(seat, action)
+                }
+                _ => self.table.act(seat, Action::Input { seq, payload: b"" }),
+            }
+            self.next_seq[usize::from(seat)] = Some(seq + 1);
+        }
+    }
+
+    fn make(&mut self, chosen: Move) {
+        match chosen {
+            Move::Wait => {}
+            Move::Ready => {
+                self.is_cheat_ready = true;
+                self.table.act(CHEAT, Action::Ready);
+            }
+            Move::ClaimTheWin => self.table.say_outcome(CHEAT, &[CHEAT]),
+            Move::Concede => self.table.say_outcome(CHEAT, &[RIVAL]),
+            Move::Finish => self.table.act(CHEAT, Action::Finish),
+            Move::Leave => self.table.act(CHEAT, Action::Leave),
+            Move::ReportFalseHash => self.report(CHEAT, u64::MAX.into()),
+            Move::AskForPause => self.table.act(CHEAT, Action::WantPause(true)),
+            Move::FlipConnection => self.flip_connection(CHEAT),
+        }
+    }
+
+    fn play(&mut self, moment: Moment, moves: &[Move]) {
+        if moment != Moment::BeforeItIsReady {
+            self.make(Move::Ready);
+            while self.race.points[1] < if moment == Moment::InPlay { 3 } else { GOAL - 6 } {
+                self.tick();
+            }
+        }
+        if moment == Moment::RivalIsAway {
+            self.flip_connection(RIVAL);
+            (0..3).for_each(|_| self.tick());
+            assert_eq!(self.table.room.phase(), Phase::Paused);
+        }
+        for tick in 0..90 {
+            moves.get(tick).into_iter().for_each(|&chosen| self.make(chosen));
+            if moment == Moment::RivalIsAway && tick == 17 {
+                self.flip_connection(RIVAL);
+            }
+            // A winner whose match goes on and on leaves it.
+            if tick == 60 && !self.others.is_empty() {
+                self.table.act(RIVAL, Action::Leave);
+            }
+            if !self.table.room.is_ended() {
+                self.tick();
+            }
+        }
+    }
+
+    /// What a referee who follows `docs/season.md` makes of the match, or `None` if it is not over.
+    fn fates(&self) -> Option<[Fate; 2]> {
+        let result = self.table.room.result();
+        let (outcome, forfeits) = if result.agreement? == Agreement::Agreed {
+            (result.seats.iter().find_map(|seat| seat.outcome.clone()), SeatSet::EMPTY)
+        } else {
+            let spec = self.table.room.spec().clone();
+            let mut replay = Replay::new(Header { spec, ..Header::default() });
+            self.table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
+            replay.set_result(Some(result));
+            let ruling = adjudicate(&replay, |race: &Race| Some(vec![race.winner?])).unwrap();
+            (ruling.outcome, ruling.forfeits)
+        };
+        Some([CHEAT, RIVAL].map(|seat| match &outcome {
+            _ if forfeits.contains(Seat(seat)) => Fate::Forfeit,
+            Some(winner) if winner.0 == [seat] => Fate::Win,
+            Some(_) => Fate::Loss,
+            None => Fate::Undecided,
+        }))
+    }
+}
+
+/// Tries every sequence of `MOVES_MAX` moves, which through `Wait` includes the shorter ones.
+fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
+    let fates = |moves: &[Move]| {
+        let mut trial = Trial::new(others, reply);
+        trial.play(moment, moves);
+        trial.fates()
+    };
+    assert_eq!(fates(&[Move::Ready]), Some([Fate::Loss, Fate::Win]), "honest play, {moment:?}");
+    for index in 0..MOVES.len().pow(MOVES_MAX) {
+        let digit = |place| index / MOVES.len().pow(place) % MOVES.len();
+        let moves: Vec<Move> = (0..MOVES_MAX).map(|place| MOVES[digit(place)]).collect();
+        let story = || format!("{moves:?} {moment:?}, with {others:?} and {reply:?}");
+        let [cheat, rival] = fates(&moves).unwrap_or_else(|| panic!("held open by {}", story()));
+        assert!(cheat <= Fate::Loss, "the cheat gets {cheat:?} by {}", story());
+        assert!(rival >= Fate::Undecided, "its rival gets {rival:?} by {}", story());
+    }
+}
+
+#[test]
+fn a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly() {
+    use Action::{Finish, Leave};
+    use Moment::*;
+    let tables: [&[Action]; 4] = [&[], &[Finish], &[Leave, Leave], &[Finish, Leave]];
+    std::thread::scope(|threads| {
+        for others in tables {
+            threads.spawn(move || {
+                for reply in [Reply::PlayOn, Reply::Send(Finish), Reply::Send(Leave)] {
+                    for moment in [BeforeItIsReady, InPlay, RivalIsAway, AboutToLose] {
+                        try_every_sequence(others, reply, moment);
+                    }
+                }
+            });
+        }
+    });
+}
