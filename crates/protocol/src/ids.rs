@@ -156,6 +156,18 @@ impl Digest {
     }
 }
 
+impl PassGeneration {
+    /// The highest input number that a pass of this generation may use.
+    ///
+    /// A seat's numbers only rise, so a thief could otherwise use them all up with one input. The
+    /// highest are therefore held back, and each of a seat's first reissues releases a share.
+    pub fn last_input(self) -> crate::InputSeq {
+        const SHARES: u32 = 64;
+        const SHARE: u32 = 1 << 22;
+        u32::MAX - SHARE * SHARES.saturating_sub(self.0).max(1)
+    }
+}
+
 impl PackedDigest {
     /// The name of these packed bytes.
     pub fn of(packed: &[u8]) -> PackedDigest {

@@ -143,16 +143,7 @@ pub enum ToEdge<'a> {
     /// The host has closed the feed, or refused to open it.
     Closed { feed: FeedId, why: FeedCloseReason },
     /// The connection now holds the seat.
-    Attached {
-        feed: FeedId,
-        seat: Seat,
-        conn: u64,
-        epoch: Epoch,
-        first_seq: InputSeq,
-        /// Whether the seat has used the highest input number, so that not even an input numbered
-        /// `first_seq` can go into a turn.
-        out_of_numbers: bool,
-    },
+    Attached { feed: FeedId, seat: Seat, conn: u64, epoch: Epoch, first_seq: InputSeq },
     /// The connection does not hold the seat, because a newer one does.
     Displaced { feed: FeedId, seat: Seat, conn: u64 },
     /// About 64 KiB of framed turns, from number `from`. If it is empty, the edge should ask again

@@ -215,7 +215,7 @@ impl Edge {
             Grant::Seat(seat) => {
                 feed.players[seat.index()] = Some(id);
                 feed.pass_generations[seat.index()] = ticket.generation;
-                let unsaved = Unsaved::default();
+                let unsaved = Unsaved::new(ticket.generation);
                 Role::Player(Box::new(Player {
                     seat,
                     epoch: None,

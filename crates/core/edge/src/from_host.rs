@@ -90,11 +90,10 @@ impl Edge {
                 return Err(Malformed::BadMessage);
             }
             ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
-            ToEdge::Attached { seat, conn, epoch, first_seq, out_of_numbers, .. } => {
+            ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
                 if let Some((id, client)) = self.seated(key, seat, conn) {
                     let player = client.role.player().expect("only players are seated");
                     player.epoch = Some(epoch);
-                    player.unsaved.out_of_numbers = out_of_numbers;
                     self.welcome(now, id, first_seq);
                 }
             }

@@ -4,7 +4,7 @@
 use crate::upstream::SILENT_AFTER;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
-use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, PassGeneration, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -40,8 +40,8 @@ pub struct Unsaved {
     payloads: Vec<u8>,
     newest_taken: Option<InputSeq>,
     newest_saved: Option<InputSeq>,
-    /// The seat had used the highest input number when this connection took it.
-    pub out_of_numbers: bool,
+    /// The generation of the player's pass, which limits its input numbers.
+    generation: PassGeneration,
 
     reports: VecDeque<(Time, TurnNumber, StateHash)>,
     vouch: Option<(Time, SnapshotClaim)>,
@@ -55,6 +55,10 @@ pub struct Unsaved {
 }
 
 impl Unsaved {
+    pub fn new(generation: PassGeneration) -> Unsaved {
+        Unsaved { generation, ..Unsaved::default() }
+    }
+
     /// Keeps `action`, and returns whether it should be forwarded to the leader. A refused input is
     /// not kept, so that copy of it can never reach a turn.
     pub fn take(&mut self, now: Time, seen: FeedProgress, action: Action) -> Result<bool, Refusal> {
@@ -82,9 +86,7 @@ impl Unsaved {
         if payload.len() > INPUT_BYTES_MAX {
             return Err(Refusal::TooLarge);
         }
-        // `Welcome` had no unused number to offer, so this may be a new input, which could never
-        // reach a turn. It must be refused, and not dropped as a repeat.
-        if self.out_of_numbers && seq == InputSeq::MAX {
+        if seq > self.generation.last_input() {
             return Err(Refusal::OutOfOrder);
         }
         if Some(seq) <= self.newest_taken {

@@ -138,7 +138,7 @@ impl Sequencer {
                     && self.lifecycle.admits_input(seat, state) =>
             {
                 cov_mark::hit!(hedged_input_taken);
-                self.inputs.offer(seat, seq, payload);
+                self.inputs.offer(seat, seq, payload, state);
             }
             Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
             _ => {}
@@ -155,7 +155,7 @@ impl Sequencer {
         match action {
             Action::Input { seq, payload } => {
                 if self.lifecycle.admits_input(seat, state) {
-                    self.inputs.offer(seat, seq, payload);
+                    self.inputs.offer(seat, seq, payload, state);
                 }
             }
             // A seat that has left may still watch, but it has no say about the turns after that.
@@ -188,11 +188,6 @@ impl Sequencer {
             self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
             self.lifecycle.review_at_next_tick();
         }
-    }
-
-    /// Whether `seat` has had an input with the highest number, and so can have no more.
-    pub fn is_out_of_input_numbers(&self, seat: Seat) -> bool {
-        self.record.state.last_seq.get(seat.index()) == Some(&Some(InputSeq::MAX))
     }
 
     fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {

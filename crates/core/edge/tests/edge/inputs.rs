@@ -84,16 +84,13 @@ fn an_upload_is_free_of_the_allowance_only_if_it_was_asked_for() {
 }
 
 #[test]
-fn the_last_number_is_refused_once_the_seat_has_used_it() {
-    for is_used in [false, true] {
-        let mut rig = Rig::new();
-        rig.hosts[0].out_of_numbers = is_used;
-        let player = rig.player(0, 0);
-        rig.wait_ms(20);
-        rig.acts(player, input(InputSeq::MAX));
-        rig.wait_ms(20);
-        let refusal = is_used.then_some((InputSeq::MAX, Refusal::OutOfOrder));
-        assert_eq!(rig.clients[player].refusals(), refusal.as_slice());
-        assert_eq!(rig.hosts[0].actions().len(), usize::from(!is_used));
-    }
+fn a_number_that_is_held_back_for_a_reissue_is_refused() {
+    let (mut rig, last) = (Rig::new(), PassGeneration(0).last_input());
+    let player = rig.player(0, 0);
+    rig.wait_ms(20);
+    [InputSeq::MAX, last + 1, last].into_iter().for_each(|seq| rig.acts(player, input(seq)));
+    rig.wait_ms(20);
+    let refusals = [InputSeq::MAX, last + 1].map(|seq| (seq, Refusal::OutOfOrder));
+    assert_eq!(rig.clients[player].refusals(), refusals);
+    assert_eq!(rig.hosts[0].actions(), [input(last)]);
 }

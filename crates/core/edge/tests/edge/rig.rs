@@ -26,7 +26,6 @@ pub fn keys() -> TicketKeys {
 pub struct Host {
     pub silent: bool,
     pub cut_off: bool,
-    pub out_of_numbers: bool,
     /// The room has all the feeds that it may.
     pub full: bool,
     /// A seat whose first passes an official has revoked.
@@ -297,14 +296,7 @@ impl Rig {
             }
             ToHost::Attach { feed, seat, conn, epoch, .. } => {
                 let epoch = epoch.unwrap_or(Epoch { term: self.term, count: conn });
-                ToEdge::Attached {
-                    feed,
-                    seat,
-                    conn,
-                    epoch,
-                    first_seq: 1,
-                    out_of_numbers: self.hosts[host].out_of_numbers,
-                }
+                ToEdge::Attached { feed, seat, conn, epoch, first_seq: 1 }
             }
             ToHost::Fetch { feed, from, .. } => {
                 let page = self.log.iter().skip(from as usize).take(PAGE_TURNS);

@@ -153,16 +153,8 @@ impl Leading<'_> {
             Some(holder)
         } else {
             let first_seq = sequencer.attach(self.cx.now, seat);
-            let out_of_numbers = sequencer.is_out_of_input_numbers(seat);
             let Holder { feed, conn } = holder;
-            welcome = Some(ToEdge::Attached {
-                feed: feed.id,
-                seat,
-                conn,
-                epoch,
-                first_seq,
-                out_of_numbers,
-            });
+            welcome = Some(ToEdge::Attached { feed: feed.id, seat, conn, epoch, first_seq });
             place.epoch = Some(epoch);
             place.holder.replace(holder).filter(|&old| old != holder)
         };

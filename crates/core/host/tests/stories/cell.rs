@@ -55,7 +55,7 @@ pub struct Cell {
     /// The feeds that hosts have closed or refused.
     pub closed: Vec<FeedId>,
     /// For each seat that was taken, whether it had input numbers left.
-    pub attached: Vec<bool>,
+    pub attached: Vec<FeedId>,
     /// The feeds that were told of a displaced connection, once for each time.
     pub displaced: Vec<FeedId>,
     /// The feeds that were told of a revoked pass, once for each time.
@@ -297,7 +297,7 @@ impl Cell {
                 assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
             }
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
-            ToEdge::Attached { out_of_numbers, .. } => self.attached.push(!out_of_numbers),
+            ToEdge::Attached { feed, .. } => self.attached.push(feed),
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),

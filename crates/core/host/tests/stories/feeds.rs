@@ -1,9 +1,8 @@
 //! What a leader tells edges about their feeds and seats.
 
 use crate::cell::Cell;
-use ironfield_protocol::client::Action;
+use ironfield_protocol::Seat;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
-use ironfield_protocol::{InputSeq, Seat};
 
 fn attach(feed: u64, seat: u8) -> ToHost<'static> {
     ToHost::Attach {
@@ -32,20 +31,6 @@ fn a_player_takes_the_newest_feed_that_only_spectators_use() {
     cell.run_ms(200);
     assert_eq!(cell.closed, [first_refused - 1, first_refused - 2].map(FeedId));
     assert_eq!(cell.attached.len(), 2);
-}
-
-#[test]
-fn an_edge_is_told_when_a_seat_has_used_its_last_input_number() {
-    let mut cell = Cell::new(3);
-    let (room, [leader, ..]) = cell.play();
-    let (feed, seat) = (FeedId(1000), Seat(0));
-    cell.tell(leader, &ToHost::Open { feed, match_id: room, from: None, urgency: Urgency::Player });
-    for seq in [InputSeq::MAX - 1, InputSeq::MAX, InputSeq::MAX] {
-        cell.tell(leader, &attach(1000, 0));
-        cell.tell(leader, &ToHost::Act { feed, seat, action: Action::Input { seq, payload: &[] } });
-        cell.run_ms(300);
-    }
-    assert_eq!(cell.attached, [true, true, false]);
 }
 
 /// An edge that gives up on its connection to the leader attaches its players again over a new

@@ -81,6 +81,8 @@ impl Inputs {
             None if !seen_before => 1,
             newest => newest.unwrap_or(0).max(queue.first_seq).saturating_add(SEQ_CLEARANCE),
         };
+        // Reconnecting must not eat into the numbers that the next reissue releases.
+        queue.first_seq = queue.first_seq.min(last_input(seat, state) + 1);
         queue.inputs.clear();
         queue.payloads.clear();
         queue.newest = state.last_seq[seat.index()];
@@ -98,11 +100,12 @@ impl Inputs {
             && queue.payloads.len() + payload.len() <= WINDOW_BYTES
     }
 
-    /// Queues an input, unless it is too large, a repeat, or does not fit.
-    pub fn offer(&mut self, seat: Seat, seq: InputSeq, payload: &[u8]) {
+    /// Queues an input, unless it is too large, a repeat, numbered too high, or does not fit.
+    pub fn offer(&mut self, seat: Seat, seq: InputSeq, payload: &[u8], state: &MatchState) {
         let queue = &mut self.queues[seat.index()];
         if payload.len() > INPUT_BYTES_MAX
             || Some(seq) <= queue.newest
+            || seq > last_input(seat, state)
             || queue.dropped.is_some_and(|dropped| seq > dropped)
         {
             return;
@@ -131,6 +134,10 @@ impl Inputs {
             }
         }
     }
+}
+
+fn last_input(seat: Seat, state: &MatchState) -> InputSeq {
+    state.officials.pass_generation(seat).last_input()
 }
 
 impl Queue {

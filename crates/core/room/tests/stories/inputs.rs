@@ -1,7 +1,7 @@
 use crate::table::{Table, spec};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX, WINDOW_INPUTS};
-use ironfield_protocol::{MatchSpec, Seat};
+use ironfield_protocol::{MatchSpec, PassGeneration, Seat};
 
 fn send(table: &mut Table, seat: u8, seq: u32, len: usize) {
     table.act(seat, Action::Input { seq, payload: &vec![seq as u8; len] });
@@ -83,7 +83,7 @@ fn an_input_that_did_not_fit_is_never_skipped() {
 fn eight_flooding_seats_fit_in_a_turn() {
     let mut table = Table::playing(MatchSpec { seat_bytes_per_s: 256 << 10, ..spec(8) });
     for (seat, seq) in (0..8).flat_map(|seat| (0..512).map(move |seq| (seat, seq))) {
-        send(&mut table, seat, u32::MAX - 512 + seq, 128);
+        send(&mut table, seat, PassGeneration(0).last_input() - 512 + seq, 128);
     }
     table.run(2);
     assert_eq!(table.inputs().len(), 8 * 512);

@@ -250,9 +250,10 @@ fn a_reissue_saves_a_seat_whose_thief_has_used_up_its_input_numbers() {
     let mut table = duel(0);
     for generation in 1..=3 {
         // The thief tries ever higher numbers, and reconnects to push the next first number on.
-        for seq in (0..32).rev().map(|bits| u32::MAX - ((1 << bits) - 1)) {
+        for seq in (0..32).rev().map(|bits| u32::MAX - (1 << bits)).chain([u32::MAX]) {
             table.act(1, input(seq));
         }
+        table.act(1, input(PassGeneration(generation - 1).last_input()));
         table.run(1);
         (0..100_000).for_each(|_| table.join(1));
         table.order(reissue(1, generation, "substitute")).unwrap();

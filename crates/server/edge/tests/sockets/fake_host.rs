@@ -97,17 +97,7 @@ impl Leader {
             }
             ToHost::Attach { feed, seat, conn, .. } => {
                 let epoch = Epoch { term: 1, count: conn };
-                self.say(
-                    connection,
-                    &ToEdge::Attached {
-                        feed,
-                        seat,
-                        conn,
-                        epoch,
-                        first_seq: 1,
-                        out_of_numbers: false,
-                    },
-                );
+                self.say(connection, &ToEdge::Attached { feed, seat, conn, epoch, first_seq: 1 });
             }
             ToHost::Fetch { feed, from, .. } => {
                 let mut turns = Vec::new();
