@@ -5,11 +5,12 @@ use crate::machine::machine_of;
 use crate::net::{Owner, Packet, Socket};
 use crate::oracle::ClientChecker;
 use crate::sim::World;
+use crate::snapshot_attacks::{Repacker, TARDY_BY};
 use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session, claim};
 use ironfield_demo_game::{Script, World as Game};
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::client::CloseReason;
-use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber};
+use ironfield_protocol::client::{ClientMessage, CloseReason, SnapshotClaim};
+use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
 
 const PAUSE: Duration = ms(2500);
@@ -25,6 +26,14 @@ pub enum Behaviour {
     Equivocating,
     /// The bot vouches for the true snapshot, but uploads other bytes.
     BadBytes,
+    /// The bot plays truly, but vouches for a false state under that state's hash.
+    Forging,
+    /// The bot vouches for a few false bytes under the true hash.
+    ForgingBytes,
+    /// The bot uploads the true state in a packing of its own, just as another such seat finishes.
+    Repacking,
+    /// The bot is honest, but vouches only after the vote has closed.
+    Tardy,
     Silent,
     /// The bot plays at half speed.
     Slow,
@@ -57,6 +66,9 @@ pub struct Bot {
     misbehaves_from: Time,
     /// A diverging bot's state goes wrong after this turn.
     wrong_from: TurnNumber,
+    /// When a tardy bot will vouch, and for what.
+    late_vouch: Option<(Time, SnapshotClaim, Vec<u8>)>,
+    repacker: Repacker,
 }
 
 fn join(pass: &Pass, world: &mut World) -> Session {
@@ -97,6 +109,8 @@ impl Bot {
             misbehaves_from: Time::ZERO + plan.misbehaves_from,
             wrong_from: plan.recorded_turns
                 + plan.misbehaves_from.as_secs() as u32 * u32::from(plan.spec.turn_hz) / 2,
+            late_vouch: None,
+            repacker: Repacker::default(),
             pass,
             generation,
         }
@@ -150,7 +164,7 @@ impl Bot {
         let mut due =
             self.session.deadline().min(self.session.next_request_at().max(self.next_play));
         if !self.session.is_over() {
-            due = due.min(self.next_input).min(self.next_misbehaviour);
+            due = due.min(self.next_input).min(self.next_misbehaviour).min(self.repacker.due());
         }
         if due < self.wake_at {
             self.wake_at = due.max(now + ms(1));
@@ -209,17 +223,36 @@ impl Bot {
                     self.session.report(now, turn, world.events.rng.u64(..).into());
                 }
             }
-            Request::Save { turn } => {
-                let mut state = game.encode();
-                let claim = claim(turn, game.hash(), &state);
-                if self.behaviour == Behaviour::BadBytes {
-                    state[10] ^= 1;
-                }
-                self.checker.vouched(claim, &mut world.oracle);
-                self.session.vouch(now, claim, state);
+            Request::Save { turn } => self.save(game, turn, world),
+            _ => {}
+        }
+    }
+
+    fn save(&mut self, game: &Game, turn: TurnNumber, world: &mut World) {
+        let (hash, mut state) = match self.behaviour {
+            Behaviour::Forging => {
+                let mut forged = game.clone();
+                forged.corrupt();
+                (forged.hash(), forged.encode())
+            }
+            Behaviour::ForgingBytes => (game.hash(), b"forged".to_vec()),
+            _ => (game.hash(), game.encode()),
+        };
+        let claim = claim(turn, hash, &state);
+        match (self.behaviour, self.pass.seat) {
+            (Behaviour::BadBytes, _) => state[10] ^= 1,
+            (Behaviour::Repacking, Some(seat)) => self.repacker.keep(seat, turn, &state),
+            (Behaviour::Tardy, _) => {
+                return self.late_vouch = Some((world.events.now + TARDY_BY, claim, state));
             }
             _ => {}
         }
+        self.vouch(claim, state, world);
+    }
+
+    fn vouch(&mut self, claim: SnapshotClaim, state: Vec<u8>, world: &mut World) {
+        self.checker.vouched(claim, &mut world.oracle);
+        self.session.vouch(world.events.now, claim, state);
     }
 
     fn act(&mut self, world: &mut World) {
@@ -233,6 +266,14 @@ impl Bot {
         }
         if let Some((_, wants_pause)) = self.pause_requests.pop_if(|(at, _)| now >= *at) {
             self.session.want_pause(now, wants_pause);
+        }
+        if let Some((_, claim, state)) = self.late_vouch.take_if(|(at, ..)| now >= *at) {
+            self.vouch(claim, state, world);
+        }
+        if now >= self.repacker.due() {
+            let mut ping = Vec::new();
+            frame::put(&mut ping, &ClientMessage::Ping { token: 0 });
+            self.session.send_raw(now, &ping);
         }
         self.finish_if_decided(world);
         if now < self.next_misbehaviour || self.session.is_over() {
@@ -321,7 +362,10 @@ impl Bot {
                     let (from, to) = (Owner::Bot(self.index), Owner::Edge(machine_of(edge.node)));
                     self.sockets.push((conn, net.dial(from, to, self.delay, events)));
                 }
-                Effect::Send { conn, bytes } => {
+                Effect::Send { conn, mut bytes } => {
+                    if self.behaviour == Behaviour::Repacking {
+                        bytes = self.repacker.rewrite(events.now, &bytes);
+                    }
                     if let Some(at) = at(conn) {
                         net.send(self.sockets[at].1, bytes, events);
                     }

@@ -32,6 +32,7 @@ mod progress;
 mod restart;
 mod scenario;
 mod sim;
+mod snapshot_attacks;
 mod tally;
 mod upgrade;
 

@@ -36,6 +36,9 @@ struct Args {
     /// In place of each seed's faults, move groups across a large cell, and bring old replicas back.
     #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage", "restarts", "officials"])]
     churn: bool,
+    /// Attack the snapshots of each seed's first match, while spectators join it.
+    #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage", "restarts", "officials", "churn"])]
+    snapshots: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -80,6 +83,7 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
             Args { restarts: true, .. } => (Scenario::with_restarts, " --restarts"),
             Args { officials: true, .. } => (Scenario::with_officials, " --officials"),
             Args { churn: true, .. } => (Scenario::with_churn, " --churn"),
+            Args { snapshots: true, .. } => (Scenario::with_snapshot_attacks, " --snapshots"),
             _ => (Scenario::from_seed, ""),
         };
         let scenario = draw(args.first.wrapping_add(offset));

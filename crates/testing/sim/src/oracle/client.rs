@@ -3,6 +3,7 @@
 
 use super::bystander::Bystander;
 use super::model::{Report, Sent};
+use super::snapshots::{Served, Vouch};
 use super::{Oracle, Verdict, require, snapshots};
 use crate::bot::Behaviour;
 use ironfield_client::{Failure, Notice, SavedTurn, Trace};
@@ -32,6 +33,8 @@ pub struct ClientChecker {
     /// When the client began to join. It is kept until the client has first caught up.
     joined: Time,
     level: bool,
+    /// When the client last began to ask where to start from.
+    asked_at: Time,
     /// Whether the client started from a forged snapshot. The check of P16 (colluders do not win)
     /// decides whether that snapshot should have been served.
     misled: bool,
@@ -73,6 +76,7 @@ impl ClientChecker {
             behind: Duration::ZERO,
             joined,
             level: false,
+            asked_at: joined,
             misled: false,
             bystander,
         }
@@ -143,8 +147,9 @@ impl ClientChecker {
                 });
             }
             (Trace::Snapshot { turn, digest, hash }, _) => {
-                snapshots::check_attested(model, turn, digest)?;
-                model.served.push((turn, digest));
+                let served = Served { turn, digest, asked_at: self.asked_at };
+                snapshots::check_attested(model, served)?;
+                model.served.push(served);
                 model.watched.extend(self.seat.is_none().then_some((at, turn)));
                 self.misled = model.hash(turn) != hash;
                 self.next_to_arrive = turn + 1;
@@ -153,7 +158,7 @@ impl ClientChecker {
                 self.bystander.take_if(|bystander| bystander.failing_gateway == node);
             }
             (Trace::Restarted, _) => {
-                (self.next_to_arrive, self.misled) = (0, false);
+                (self.next_to_arrive, self.misled, self.asked_at) = (0, false, at);
                 (self.level, self.last_arrival) = (false, None);
             }
             _ => {}
@@ -270,6 +275,7 @@ impl ClientChecker {
     }
 
     pub fn vouched(&self, claim: SnapshotClaim, oracle: &mut Oracle) {
-        oracle.models[self.room].vouches.extend(self.seat.map(|seat| (seat, claim)));
+        let vouch = self.seat.map(|seat| Vouch { seat, generation: self.generation, claim });
+        oracle.models[self.room].vouches.extend(vouch);
     }
 }

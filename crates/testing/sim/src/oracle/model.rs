@@ -3,13 +3,11 @@
 
 use super::disks::Disks;
 use super::orders::Orders;
+use super::snapshots::{Served, Vouch};
 use super::{Verdict, Violation, require};
 use ironfield_demo_game::World as Game;
-use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::turn::{Event, Turn};
-use ironfield_protocol::{
-    Digest, InputSeq, Link, MatchId, MatchSpec, Seat, StateHash, Time, TurnNumber,
-};
+use ironfield_protocol::{InputSeq, Link, MatchId, MatchSpec, Seat, StateHash, Time, TurnNumber};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -61,9 +59,9 @@ pub struct MatchModel {
     /// Each input that a session gave up on, and when.
     pub lost: Vec<(Time, Seat, InputSeq)>,
     pub reports: Vec<Report>,
-    pub vouches: Vec<(Seat, SnapshotClaim)>,
+    pub vouches: Vec<Vouch>,
     /// Each snapshot that a client received.
-    pub served: Vec<(TurnNumber, Digest)>,
+    pub served: Vec<Served>,
     /// Each turn that was flagged as divergent, and the turn that carried the flag.
     pub flags: Vec<(TurnNumber, TurnNumber)>,
     /// When a spectator got each turn or snapshot.

@@ -5,7 +5,7 @@ use super::{Oracle, Verdict, require};
 use crate::official::OfficialStep;
 use ironfield_core_host::Order;
 use ironfield_protocol::api::{MatchStatus, PauseCause};
-use ironfield_protocol::{MatchResult, PassGeneration, Seat, TurnNumber};
+use ironfield_protocol::{MatchResult, PassGeneration, Seat, Time, TurnNumber};
 use std::collections::BTreeMap;
 
 /// What one match's official has ordered and been told, and what its players have said.
@@ -15,6 +15,8 @@ pub struct Orders {
     answered: BTreeMap<Seat, PassGeneration>,
     /// The same according to the orders that have been sent, which may or may not be in force.
     sent: BTreeMap<Seat, PassGeneration>,
+    /// When the revocation of each seat's passes of each generation was answered.
+    revoked_at: BTreeMap<(Seat, PassGeneration), Time>,
     /// How many turns the match has, for as long as a pause must hold.
     held_at: Option<TurnNumber>,
     pub is_decided: bool,
@@ -29,6 +31,10 @@ impl Orders {
 
     pub fn is_revoked(&self, seat: Seat, generation: PassGeneration) -> bool {
         generation < self.generation(seat)
+    }
+
+    pub fn revoked_at(&self, seat: Seat, generation: PassGeneration) -> Time {
+        self.revoked_at.get(&(seat, generation)).copied().unwrap_or(Time::NEVER)
     }
 
     pub fn may_be_revoked(&self, seat: Seat, generation: PassGeneration) -> bool {
@@ -74,6 +80,7 @@ impl Oracle {
         match step {
             OfficialStep::Pause => orders.held_at = Some(status.room.turns),
             OfficialStep::Remove(seat) | OfficialStep::Reissue(seat) => {
+                orders.revoked_at.insert((seat, orders.generation(seat)), self.now);
                 orders.answered.insert(seat, orders.sent[&seat]);
             }
             OfficialStep::Resume | OfficialStep::Decide => {}

@@ -5,37 +5,75 @@ use super::flags::PROMPT_TURNS;
 use super::model::MatchModel;
 use super::{Verdict, require};
 use crate::tally::Tally;
-use ironfield_protocol::{Digest, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::{Digest, PassGeneration, Seat, SeatSet, Time, TurnNumber};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-/// Returns the seats that have vouched for these very bytes so far, and the hash that they gave.
-fn backing(model: &MatchModel, turn: TurnNumber, digest: Digest) -> (SeatSet, Option<StateHash>) {
-    let vouches = model.vouches.iter().filter(|(_, c)| (c.turn, c.digest) == (turn, digest));
-    (vouches.clone().map(|(seat, _)| *seat).collect(), vouches.map(|(_, c)| c.hash).next())
+/// How long an edge whose path to the leader has failed may go on serving a withdrawn snapshot.
+const WITHDRAWN_WITHIN: Duration = Duration::from_secs(3);
+
+/// A claim, and the pass of the player who made it.
+pub struct Vouch {
+    pub seat: Seat,
+    pub generation: PassGeneration,
+    pub claim: SnapshotClaim,
 }
 
-/// Checks a snapshot with this digest, at the moment when a client has received it.
-pub fn check_attested(model: &MatchModel, turn: TurnNumber, digest: Digest) -> Verdict {
-    let backers = backing(model, turn, digest).0.len();
-    require("P15", backers >= 2, || {
-        format!("{backers} seats vouched for the snapshot of turn {turn}")
+/// A snapshot that a client received.
+#[derive(Clone, Copy)]
+pub struct Served {
+    pub turn: TurnNumber,
+    pub digest: Digest,
+    /// When the client began to ask for a snapshot.
+    pub asked_at: Time,
+}
+
+impl Served {
+    /// Whether the servers must have known, when this was asked for, of what happened at `time`.
+    fn comes_well_after(self, time: Time) -> bool {
+        self.asked_at - time > WITHDRAWN_WITHIN
+    }
+}
+
+/// The vouches so far for these very bytes.
+fn vouches(model: &MatchModel, turn: TurnNumber, digest: Digest) -> impl Iterator<Item = &Vouch> {
+    model.vouches.iter().filter(move |it| (it.claim.turn, it.claim.digest) == (turn, digest))
+}
+
+/// Checks a snapshot at the moment when a client has received it.
+pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
+    let stands =
+        |it: &&Vouch| !served.comes_well_after(model.orders.revoked_at(it.seat, it.generation));
+    let standing: Vec<_> = vouches(model, served.turn, served.digest).filter(stands).collect();
+    let seats: SeatSet = standing.iter().map(|it| it.seat).collect();
+    // An official names a substitute by its generation, so two seats' substitutes may be one player.
+    let player = |it: &&Vouch| (it.generation, (it.generation.0 == 0).then_some(it.seat));
+    let players = standing.iter().map(player).collect::<BTreeSet<_>>().len();
+    require("P15", seats.len() >= 2 && players >= 2, || {
+        format!("{players} players in {seats:?} stand behind the snapshot of turn {}", served.turn)
     })
 }
 
 pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     tally.add("snapshots served", model.served.len() as u64);
-    for &(turn, digest) in &model.served {
-        let (backers, Some(hash)) = backing(model, turn, digest) else { continue };
-        let prompt =
-            |report: &&_| model.heard_by(report).is_some_and(|by| by <= turn + PROMPT_TURNS);
-        let against =
-            model.reports.iter().filter(|report| report.turn == turn && report.hash != hash);
-        let rivals: SeatSet = against.filter(prompt).map(|report| report.seat).collect();
-        let forged = model.hash(turn) != Some(hash);
-        let what = || format!("a forged snapshot of turn {turn} was served against {rivals:?}");
-        require("P16", !forged || rivals.len() < backers.len(), what)?;
+    for &served in &model.served {
+        let Served { turn, digest, .. } = served;
+        let backers: SeatSet = vouches(model, turn, digest).map(|it| it.seat).collect();
+        let in_time = |by| by <= turn + PROMPT_TURNS || served.comes_well_after(model.closed(by));
+        let reports = model.reports.iter().filter(|report| report.turn == turn);
+        let heard = reports.filter(|report| model.heard_by(report).is_some_and(in_time));
+        let rivals = heard.map(|report| report.seat).collect::<SeatSet>() - backers;
+        let what = || format!("the snapshot of turn {turn} was served against {rivals:?}");
+        require("P16", rivals.len() < backers.len(), what)?;
+        let is_forged =
+            vouches(model, turn, digest).any(|it| model.hash(turn) != Some(it.claim.hash));
+        tally.add("forgeries served before they were disputed", is_forged.into());
     }
-    for (seat, claim) in model.vouches.iter().filter(|(_, c)| model.hash(c.turn) != Some(c.hash)) {
-        let is_second = backing(model, claim.turn, claim.digest).0.iter().nth(1) == Some(*seat);
+    for it in model.vouches.iter().filter(|it| model.hash(it.claim.turn) != Some(it.claim.hash)) {
+        let backers: SeatSet =
+            vouches(model, it.claim.turn, it.claim.digest).map(|it| it.seat).collect();
+        let is_second = backers.iter().nth(1) == Some(it.seat);
         tally.add("snapshots that colluders vouched for", is_second.into());
     }
     Ok(())
