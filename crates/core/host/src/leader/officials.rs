@@ -50,6 +50,8 @@ impl Leading<'_> {
                     feed.tell_of_revocation(&hosted.room, seat, self.cx);
                 }
             }
+            // A snapshot that the seat backed is withdrawn now, before its substitute can join.
+            self.perform_room_effects(slot);
         }
     }
 }

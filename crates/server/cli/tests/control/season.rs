@@ -69,7 +69,7 @@ fn play(pass: &Pass, conduct: Conduct, play_on: &Arc<AtomicBool>) -> JoinHandle<
 }
 
 /// Gives an order as a backend should, again after a 503.
-fn order<T: serde::de::DeserializeOwned>(api: &Api, id: MatchId, what: &str, body: Value) -> T {
+pub fn order<T: serde::de::DeserializeOwned>(api: &Api, id: MatchId, what: &str, body: Value) -> T {
     let attempt = || api.post(&format!("/v1/matches/{id}/{what}"), body.clone());
     until("the order is answered", || Some(attempt()).filter(|it| it.status != 503)).json()
 }
