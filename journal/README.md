@@ -70,7 +70,9 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [control-plane](control-plane.md) | Any node answers any request, and waits out a failover. |
 | [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
+| [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |
 | [season](season.md) | Results and officials use only the events that shipped clients know. |
+| [endings](endings.md) | One table ends a match, and an outcome is judged at its own turn. |
 | [scopes](scopes.md) | API keys have three nested scopes, and every change is logged with its key. |
 
 ## Performance and deployment

@@ -58,7 +58,7 @@ end must therefore be allowed in a duel, and the replay shows which it was.
 |---|---|
 | Any `Finish` | One of eight could end the match, and shipped games would change. |
 | A majority of outcomes | It never starts in a duel. |
-| **Outcomes from half of the seats** | Chosen. No single seat holds a match open, or ends a larger one. |
+| **Outcomes from half of the seats** | Chosen, and since [replaced](endings.md): one seat could still do both. |
 
 ## What counts as a disconnection
 
