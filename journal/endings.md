@@ -46,7 +46,7 @@ quitting, and it forfeits. A game whose players send `Finish` when they are out 
 ## The player who quits
 
 A loser who left an undecided game used to get the ruling "undecided", which is better than a loss. The ruling now has
-`forfeits`. Our first rule was that whoever is gone at the end has quit, but a player whose opponent leaves will naturally
+`forfeits`. Our first thought was that whoever is gone at the end has quit, but a player whose opponent leaves will naturally
 leave too. So the last to go is no quitter.
 
 ## Input numbers

@@ -124,6 +124,16 @@ test("bad snapshots give way to older ones, and then to the seed", (t) => {
   assert.deepEqual(runner.world, { turns: 41n });
 });
 
+test("a snapshot is given up if its own turn is disputed, even in a tie", (t) => {
+  const { log, newest, play } = scripted(t, null);
+  const links = Array.from({ length: 40 }, () => (log.add(), log.link));
+  log.add(items.diverged(10, [99n, 99n, 11n, 11n]));
+  const forged = counting.save({ turns: 99n });
+  const edge = newest().open().welcome({ seat: null, head: 40 });
+  edge.snapshot(claimOf(10, 99n, forged), links[10]!, forged).turns(...log.turns.slice(11));
+  assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
+});
+
 test("a player vouches when it is due, and uploads only what it still has", (t) => {
   const { log, newest, play } = scripted(t);
   const edge = newest().open().welcome();
