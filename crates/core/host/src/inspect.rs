@@ -55,6 +55,14 @@ impl From<Restored> for DiskState {
     }
 }
 
+/// Whether a frame between hosts is a notice that nobody waits for: a broadcast of the register, or
+/// word that a replica has been removed.
+pub fn is_notice(frame: &[u8]) -> bool {
+    use PeerMessage::{Group, Register};
+    let message = wire::decode::<PeerFrame>(frame).map(|(_, message)| message);
+    matches!(message, Ok(Register(_) | Group(_, GroupMessage::NotAMember { .. })))
+}
+
 /// The Raft message in one frame between hosts, if that is what it holds.
 pub fn raft_message(frame: &[u8]) -> Option<(GroupId, RaftMessage)> {
     match wire::decode::<PeerFrame>(frame) {

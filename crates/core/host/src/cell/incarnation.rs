@@ -27,6 +27,12 @@ impl Incarnation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnations(BTreeMap<NodeId, Incarnation>);
 
+impl FromIterator<(NodeId, Incarnation)> for Incarnations {
+    fn from_iter<I: IntoIterator<Item = (NodeId, Incarnation)>>(all: I) -> Incarnations {
+        Incarnations(all.into_iter().collect())
+    }
+}
+
 impl Incarnations {
     pub fn of(&self, host: NodeId) -> Incarnation {
         self.0.get(&host).copied().unwrap_or_default()

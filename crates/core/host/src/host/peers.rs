@@ -117,7 +117,8 @@ impl Host {
                 GroupMessage::Holds { nonce, answer, register },
                 Some(Replica::Recovering(recovery)),
             ) => {
-                let invited = answer.holding.iter().flat_map(|held| held.members.incarnations());
+                let invited =
+                    answer.holding.iter().flat_map(|held| held.members.incarnations.iter());
                 cx.cell.register.incarnations.merge(invited);
                 recovery.on_answer(from, nonce, *answer);
                 self.on_register(*register);

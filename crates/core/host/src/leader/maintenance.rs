@@ -193,7 +193,7 @@ impl Leading<'_> {
             None if short || lost.is_some() => {
                 let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
                 let spare = placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())?;
-                Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))
+                Some(Change::AddLearner(spare, cx.cell.register.incarnations.clone()))
             }
             None => None,
             Some(learner) if given_up(&learner) || !short && lost.is_none() => {
@@ -202,8 +202,8 @@ impl Leading<'_> {
             Some(learner) if !self.consensus.keeps_up(learner, cx.now) => {
                 // A new incarnation cannot use the old one's invitation, and without one it would
                 // wait for the very voter that it is to replace.
-                let present = (learner, cx.cell.incarnation_of(learner));
-                let is_invited = members.incarnations().any(|invited| invited == present);
+                let invited = members.invitations.get(&learner).map(|it| it.incarnation);
+                let is_invited = invited == Some(cx.cell.incarnation_of(learner));
                 if !is_invited {
                     cov_mark::hit!(learner_lost_its_invitation);
                 }

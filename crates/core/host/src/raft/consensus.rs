@@ -93,7 +93,7 @@ impl Consensus {
             max_size_per_msg: 64 << 10,
             ..Default::default()
         };
-        cx.cell.register.incarnations.merge(log.possible_members().incarnations());
+        cx.cell.register.incarnations.merge(log.possible_members().incarnations.iter());
         cx.wal.take_part(group);
         let newest_batch = cx.wal.base(cx.now, group, &log);
         let members = log.checkpoint.members.clone();
@@ -433,8 +433,8 @@ impl Consensus {
 
     pub fn apply_change(&mut self, at: Position, change: Change, cx: &mut Context) {
         if self.node.apply_conf_change(&change.to_raft()).is_ok() {
-            self.members.apply(at, change);
-            cx.cell.register.incarnations.merge(self.members.incarnations());
+            self.members.apply(at, &change);
+            cx.cell.register.incarnations.merge(self.members.incarnations.iter());
             // The commit index is otherwise saved only with the next entry. An idle group has none,
             // and after a power cut would wait for the host that it had removed.
             cx.wal.append(self.group, self.log(), self.log().hard_state, &[]);

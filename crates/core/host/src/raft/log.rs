@@ -163,7 +163,7 @@ impl Log {
     pub fn possible_members(&self) -> Members {
         let mut members = self.checkpoint.members.clone();
         for entry in self.after(self.checkpoint.at.index) {
-            match entry.body {
+            match &entry.body {
                 Body::Members(Change::Remove(_)) if entry.at.index > self.hard_state.commit => {}
                 Body::Members(change) => members.apply(entry.at, change),
                 Body::Command(_) => {}

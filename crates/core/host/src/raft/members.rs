@@ -1,6 +1,6 @@
 //! Which hosts hold a group.
 
-use crate::cell::incarnation::Incarnation;
+use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::raft::position::Position;
 use ironfield_protocol::NodeId;
 use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
@@ -19,6 +19,10 @@ pub struct Members {
     pub learners: Vec<NodeId>,
     /// The invitation of each voter and learner.
     pub invitations: BTreeMap<NodeId, Invitation>,
+    /// The incarnations that the founder and the inviting leaders knew. Every replica adds them to
+    /// its host's register. So a new member shuts out the processes that were superseded before it
+    /// joined, even if it made no survey because its replica was still running.
+    pub incarnations: Incarnations,
 }
 
 /// The record, in a group's log, by which a host holds a replica.
@@ -32,9 +36,10 @@ pub struct Invitation {
 }
 
 /// One step in changing a group's members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    AddLearner(NodeId, Incarnation),
+    /// Invites a host. It carries all the incarnations that the leader knows, that host's among them.
+    AddLearner(NodeId, Incarnations),
     Promote(NodeId),
     Remove(NodeId),
 }
@@ -44,15 +49,11 @@ impl Members {
     pub fn founders(voters: impl IntoIterator<Item = (NodeId, Incarnation)>) -> Members {
         let mut members = Members::default();
         for (host, incarnation) in voters {
-            members.apply(Position::FOUNDING, Change::AddLearner(host, incarnation));
-            members.apply(Position::FOUNDING, Change::Promote(host));
+            let known = Incarnations::from_iter([(host, incarnation)]);
+            members.apply(Position::FOUNDING, &Change::AddLearner(host, known));
+            members.apply(Position::FOUNDING, &Change::Promote(host));
         }
         members
-    }
-
-    /// The incarnations that were invited. They shut earlier ones out, like those in the register.
-    pub fn incarnations(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {
-        self.invitations.iter().map(|(&host, invitation)| (host, invitation.incarnation))
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -73,12 +74,14 @@ impl Members {
     }
 
     /// Makes the change that the entry `at` holds.
-    pub fn apply(&mut self, at: Position, change: Change) {
-        let (Change::AddLearner(host, _) | Change::Promote(host) | Change::Remove(host)) = change;
+    pub fn apply(&mut self, at: Position, change: &Change) {
+        let (Change::AddLearner(host, _) | Change::Promote(host) | Change::Remove(host)) = *change;
         self.voters.retain(|&voter| voter != host);
         self.learners.retain(|&learner| learner != host);
         match change {
-            Change::AddLearner(_, incarnation) => {
+            Change::AddLearner(_, known) => {
+                let incarnation = known.of(host);
+                self.incarnations.merge(known.iter());
                 self.learners.push(host);
                 self.invitations.insert(host, Invitation { number: at, incarnation });
             }
@@ -94,8 +97,8 @@ impl Members {
 }
 
 impl Change {
-    pub fn to_raft(self) -> ConfChange {
-        let (change_type, host) = match self {
+    pub fn to_raft(&self) -> ConfChange {
+        let (change_type, host) = match *self {
             Change::AddLearner(host, _) => (ConfChangeType::AddLearnerNode, host),
             Change::Promote(host) => (ConfChangeType::AddNode, host),
             Change::Remove(host) => (ConfChangeType::RemoveNode, host),

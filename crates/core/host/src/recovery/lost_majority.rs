@@ -39,7 +39,7 @@ pub fn changes(log: &Log, cx: &mut Context) -> Option<Vec<Change>> {
     let mut changes = Vec::new();
     for host in voters.into_iter().filter(|voter| !members.voters.contains(voter)) {
         changes.extend([
-            Change::AddLearner(host, cx.cell.incarnation_of(host)),
+            Change::AddLearner(host, cx.cell.register.incarnations.clone()),
             Change::Promote(host),
         ]);
     }

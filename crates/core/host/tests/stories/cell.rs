@@ -44,6 +44,8 @@ pub struct Cell {
     pub full_disks: BTreeSet<NodeId>,
     /// No message passes between the two hosts of each pair.
     pub cut_links: Vec<[NodeId; 2]>,
+    /// Every frame for which [`inspect::is_notice`] holds is lost.
+    pub loses_notices: bool,
     pub archive_is_down: bool,
     pub archived: BTreeSet<MatchId>,
     /// Changes the settings of every host that starts from now on.
@@ -262,9 +264,11 @@ impl Cell {
                 self.held.push((from, effect))
             }
             Effect::ToPeer { to, frames, .. } => {
-                frame::each(&frames)
-                    .flatten()
-                    .for_each(|frame| self.give(to, Input::Peer { from, frame }));
+                for frame in frame::each(&frames).flatten() {
+                    if !(self.loses_notices && inspect::is_notice(frame)) {
+                        self.give(to, Input::Peer { from, frame });
+                    }
+                }
             }
             Effect::ToEdge { frames, .. } => {
                 frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));

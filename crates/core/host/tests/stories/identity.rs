@@ -92,6 +92,42 @@ fn two_processes_with_one_id_make_no_two_majorities() {
     assert_turns_flow(&mut cell);
 }
 
+/// The model checker found this. A replica that is still running makes no survey when it is invited
+/// again, so only the invitation can tell it of a process that was superseded meanwhile.
+#[test]
+fn a_host_that_is_invited_again_makes_no_majority_with_a_superseded_process() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    let d = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    let give_up = |cell: &mut Cell, host, given_up| {
+        cell.call(a, Call::GiveUp { host, given_up }).unwrap();
+        cell.run_ms(6000);
+    };
+    // D takes C's place and gives it back, but does not hear that it has been removed.
+    give_up(&mut cell, c, true);
+    give_up(&mut cell, c, false);
+    cell.loses_notices = true;
+    give_up(&mut cell, d, true);
+    give_up(&mut cell, d, false);
+
+    // B gets a second process, which D does not hear, and then D takes C's place again.
+    cell.cut_links = vec![[d, b]];
+    let old = cell.set_aside(b);
+    cell.start(b);
+    cell.run_ms(3000);
+    give_up(&mut cell, c, true);
+    let Ok(Reply::Status(status)) = cell.call(a, Call::Inspect(id)) else { panic!() };
+    assert_eq!(status.replicas, [a, b, d]);
+
+    cell.cut_off.extend([c, d]);
+    assert_turns_flow(&mut cell);
+    cell.wake(b, old);
+    cell.cut_off = [a, c].into();
+    cell.cut_links.clear();
+    cell.run_ms(5000);
+    assert_eq!([b, d].map(|host| cell.stats(host).rooms_led), [0, 0]);
+}
+
 #[test]
 fn a_host_that_cannot_save_a_new_incarnation_does_not_help_it_to_recover() {
     cov_mark::check!(answer_withheld_until_the_incarnation_is_saved);

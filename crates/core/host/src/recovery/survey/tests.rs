@@ -77,7 +77,8 @@ fn a_replica_that_may_have_forgotten_needs_the_learners_too() {
     let mut leader = current();
     let held = leader.holding.as_mut().unwrap();
     held.last = at(2, 11);
-    held.members.apply(held.last, Change::AddLearner(NodeId(4), invited()));
+    let known = [(NodeId(4), invited())].into_iter().collect();
+    held.members.apply(held.last, &Change::AddLearner(NodeId(4), known));
     assert_eq!(needed([wiped(), leader.clone(), current()]), [1, 2, 3, 4]);
     assert_eq!(needed([current(), leader]), NOBODY);
 }
