@@ -28,7 +28,7 @@ use crate::outbox::Outbox;
 use crate::raft::members::Members;
 use crate::wire::PeerMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How often a host sends its status to the others.
@@ -60,6 +60,11 @@ pub struct Peer {
 }
 
 impl Peer {
+    fn new(now: Time, member: Member) -> Peer {
+        let (status, contact) = Default::default();
+        Peer { member, status, contact, heard: now, ever_heard: false, last_unwell: now }
+    }
+
     /// A slow link also spaces messages unevenly, so it is given longer.
     fn silent_after(&self) -> Duration {
         SILENT_AFTER + self.contact.round_trip()
@@ -74,6 +79,9 @@ pub struct Cell {
     replace_after: Duration,
     /// Every host of the cell, including this one.
     hosts: BTreeMap<NodeId, Peer>,
+    /// The hosts of the last roster, and those that an operator has removed.
+    listed: BTreeSet<NodeId>,
+    removed: BTreeSet<NodeId>,
     /// The highest known term of each group, and its leader in that term.
     leaders: BTreeMap<GroupId, (u64, NodeId)>,
     pub register: Register,
@@ -87,30 +95,51 @@ impl Cell {
             run: config.seed,
             replace_after: config.replace_after,
             hosts: BTreeMap::new(),
+            listed: BTreeSet::new(),
+            removed: BTreeSet::new(),
             leaders: BTreeMap::new(),
             register: Register::default(),
             tombstones: Tombstones::default(),
         }
     }
 
+    /// Takes the hosts that the driver knows of. One that the register names stays in any case, unless
+    /// it has been removed.
     pub fn set_roster(&mut self, now: Time, roster: Vec<Member>) {
-        let mut known = std::mem::take(&mut self.hosts);
+        self.listed = roster.iter().map(|member| member.id).collect();
         for member in roster {
-            let peer = match known.remove(&member.id) {
+            let peer = match self.hosts.remove(&member.id) {
                 Some(peer) => Peer { member, ..peer },
-                None => {
-                    let (status, contact) = Default::default();
-                    Peer {
-                        member,
-                        status,
-                        contact,
-                        heard: now,
-                        ever_heard: false,
-                        last_unwell: now,
-                    }
-                }
+                None => Peer::new(now, member),
             };
             self.hosts.insert(peer.member.id, peer);
+        }
+        self.drop_former_hosts();
+        self.add_recorded_hosts(now);
+    }
+
+    /// Takes the hosts that an operator has removed.
+    pub fn set_removed(&mut self, hosts: BTreeSet<NodeId>) {
+        self.removed = hosts;
+        self.drop_former_hosts();
+    }
+
+    fn drop_former_hosts(&mut self) {
+        let Cell { hosts, listed, removed, register, .. } = self;
+        hosts.retain(|&host, _| {
+            listed.contains(&host) || register.incarnations.has(host) && !removed.contains(&host)
+        });
+    }
+
+    /// Counts every host that the register names as one of the cell, unless it has been removed.
+    ///
+    /// The roster comes from flags and a cache, and may be short. Yet some conclusions, such as that
+    /// a match does not exist, are safe only once *every* host has answered.
+    pub fn add_recorded_hosts(&mut self, now: Time) {
+        for (host, _) in self.register.incarnations.iter() {
+            if host != self.me && !self.removed.contains(&host) {
+                self.hosts.entry(host).or_insert_with(|| Peer::new(now, Member::unknown(host)));
+            }
         }
     }
 

@@ -231,6 +231,7 @@ impl Group {
                     outcome.map_err(|_| FormatError::Mismatch(format))?
                 }
             };
+            self.consensus.on_applied(at.index);
             if let Outcome::Closed { rates } = outcome {
                 self.closings.note(rates, arrived);
             }

@@ -121,6 +121,7 @@ impl Host {
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),
             Input::Call(id, call) => self.on_call(id, call),
+            Input::Removed(hosts) => self.cx.cell.set_removed(hosts),
             Input::Roster(roster) => self.cx.cell.set_roster(now, roster),
         }
     }
@@ -139,6 +140,7 @@ impl Host {
             self.cx.unsure_until = now + AFTER_STALL;
         }
         self.cx.check_disk();
+        self.cx.cell.add_recorded_hosts(now);
         self.start_over_if_superseded();
         self.run_periodic_tasks();
         self.suspect_silent_hosts();

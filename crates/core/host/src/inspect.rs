@@ -30,6 +30,7 @@ pub struct DiskState {
     /// The incarnation that a start would inherit, if the disk is proven.
     pub proven: Option<Incarnation>,
     pub register: Register,
+    pub has_proposal: bool,
     /// Each log, as far as it is intact.
     pub intact_logs: BTreeMap<GroupId, Log>,
     /// The groups whose replicas have taken part under the disk's last incarnation.
@@ -44,6 +45,7 @@ impl From<Restored> for DiskState {
         DiskState {
             proven: found.is_proven().then(|| notes.incarnation()),
             register: notes.register().clone(),
+            has_proposal: notes.proposal().is_some(),
             took_part: groups.keys().copied().filter(|&id| notes.has_taken_part(id)).collect(),
             intact_logs: groups
                 .into_iter()

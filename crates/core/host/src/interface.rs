@@ -13,6 +13,7 @@ use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, PackedDigest, TurnNumber};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// The size limit of a frame between two hosts. The largest frames hold a whole log or segment.
@@ -101,6 +102,13 @@ pub struct Member {
     pub zone: String,
 }
 
+impl Member {
+    /// A host that has never been heard from, and so has not said which machine it is on.
+    pub fn unknown(id: NodeId) -> Member {
+        Member { id, machine: format!("unknown-{id}"), zone: String::new() }
+    }
+}
+
 /// One of the two connections between a pair of hosts. Large transfers have their own, so that they
 /// never queue in front of a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -136,6 +144,9 @@ pub enum Input<'a> {
     Done(Done),
     /// A call from the HTTP API. Exactly one `Effect::Reply` answers it, within a few seconds.
     Call(CallId, Call),
+    /// The hosts that an operator has removed from the cell. Any other host that the register
+    /// names counts as a member, even if the roster lacks it.
+    Removed(BTreeSet<NodeId>),
     /// The list of all known hosts of the cell, alive or not, including this one.
     Roster(Vec<Member>),
 }

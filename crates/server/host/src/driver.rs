@@ -64,7 +64,6 @@ pub struct Driver {
     faults: Faults,
     membership: Membership,
     membership_generation: u64,
-    members: Vec<Member>,
     /// Whether the data directory and the membership have been told the cell's founding.
     knows_founding: bool,
     /// The newest live connection from each peer. Only its end suggests that the peer has died; an
@@ -100,7 +99,6 @@ impl Driver {
             faults,
             membership,
             membership_generation: 0,
-            members: Vec::new(),
             heard_on: FxHashMap::default(),
             helpers,
             last_batch: 0,
@@ -166,17 +164,15 @@ impl Driver {
         if std::mem::replace(&mut self.membership_generation, generation) == generation {
             return;
         }
-        let member = |NodeInfo { id, machine, zone, .. }| {
-            // A host that has never been heard from has not said which machine it is on.
-            let machine = if machine.is_empty() { format!("unknown-{id}") } else { machine };
-            Member { id, machine, zone }
+        let member = |NodeInfo { id, machine, zone, .. }| match machine.is_empty() {
+            true => Member::unknown(id),
+            false => Member { id, machine, zone },
         };
-        let hosts = self.membership.view().hosts_to_dial(self.membership.me().cell);
-        let members: Vec<_> = hosts.into_iter().map(member).collect();
-        if members != self.members {
-            self.members.clone_from(&members);
-            self.core.handle(now, Input::Roster(members));
-        }
+        let cell = self.membership.me().cell;
+        let view = self.membership.view();
+        self.core.handle(now, Input::Removed(view.removed().collect()));
+        let members = view.hosts_to_dial(cell).into_iter().map(member).collect();
+        self.core.handle(now, Input::Roster(members));
     }
 
     /// This comes before the core's effects, so that a directory names its cell before it holds

@@ -86,6 +86,11 @@ impl View {
         self.with_me(present.map(|peer| peer.entry.info.clone()))
     }
 
+    /// The nodes that an operator has removed from this cell.
+    pub fn removed(&self) -> impl Iterator<Item = NodeId> {
+        self.entries().filter(|entry| entry.removed).map(|entry| entry.info.id)
+    }
+
     /// The entries of this node and of those that it has a peer connection with.
     pub fn connected(&self) -> Vec<Entry> {
         let is_wanted = |it: &&Entry| *it == &self.me || self.is_connected(it.info.id);

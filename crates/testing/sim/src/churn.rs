@@ -65,6 +65,14 @@ impl Scenario {
             let (lasts, fault) = (ms(rng.u64(..5000)), RETURNS[rng.usize(..RETURNS.len())]);
             cell.faults.push(Planned { at, lasts, target, fault });
         }
+        if rng.u32(..4) == 0 {
+            // One replica saves the changes of members, but applies none until after a partition.
+            cell.config.compact_every = ms(700);
+            let (at, target) = (ms(2000), any_replica(rng));
+            cell.faults.push(Planned { at, lasts: heal_at, target, fault: Fault::StallSegments });
+            let (at, target) = (heal_at - ms(3000), any_replica(rng));
+            cell.faults.push(Planned { at, lasts: ms(3000), target, fault: Fault::Split });
+        }
         cell
     }
 }

@@ -103,6 +103,7 @@ pub struct Disk {
     left_behind: Option<(Files, Option<Marker>)>,
     /// How long a sync takes, if the disk is slow.
     pub slow: Option<Duration>,
+    pub stalls_segments: bool,
     pub full: bool,
 }
 

@@ -78,6 +78,8 @@ pub enum Fault {
     SlowDisk,
     /// Each sync of the machine's disk takes this long.
     SlowSync(Duration),
+    /// The log is written as usual, but no segment is. So the host soon stops applying entries.
+    StallSegments,
     DiskFull,
     ClockJump,
     /// The clocks of all servers jump ahead together, as if the cell had been suspended for this
@@ -204,6 +206,7 @@ impl Fault {
             Fault::Damage(Damage::Rollback | Damage::OldBackup) => "faults: rollback",
             Fault::Damage(Damage::Corruption) | Fault::BitRot => "faults: corruption",
             Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => "faults: slow or full disk",
+            Fault::StallSegments => "faults: stalled segments",
             Fault::SlowLink(_) => "faults: slow link",
             Fault::Undiallable => "faults: undiallable host",
             Fault::SkipTime(_) => "faults: skipped time",
@@ -410,7 +413,7 @@ impl Sim<'_> {
                 machine.freeze(world);
                 vec![Undo::Thaw(at)]
             }
-            Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => {
+            Fault::SlowDisk | Fault::SlowSync(_) | Fault::StallSegments | Fault::DiskFull => {
                 self.set_disk(at, Some(fault));
                 vec![Undo::Disk(at)]
             }
@@ -522,6 +525,7 @@ impl Sim<'_> {
             _ => None,
         };
         (machine.disk.slow, machine.disk.full) = (slow, full);
+        machine.disk.stalls_segments = fault == Some(Fault::StallSegments);
         self.world.a_disk_has_filled |= full;
         if let Some(host) = &machine.host {
             host.schedule(ms(10), HostEvent::DiskChanged, &mut self.world);

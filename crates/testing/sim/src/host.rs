@@ -192,6 +192,9 @@ impl HostDriver {
                 disk.marker = Some(Marker { run: self.run, batch });
                 self.core.handle(now, Input::Logged(batch));
             }
+            HostEvent::Wrote if disk.stalls_segments => {
+                self.schedule(ms(100), HostEvent::Wrote, world)
+            }
             HostEvent::Wrote => {
                 let job = self.writes.pop_front().expect("one event for each write");
                 if let Job::WriteSegment { id, .. } = job {

@@ -41,6 +41,11 @@ impl Decisions {
         }
     }
 
+    /// How many decisions have been made, as far as this copy knows.
+    pub fn count(&self) -> u64 {
+        self.hosts.values().fold(0, |count, &(version, _)| count.saturating_add(version))
+    }
+
     pub fn is_any_host_lost(&self) -> bool {
         self.hosts.values().any(|&(_, verdict)| verdict == Verdict::Lost)
     }

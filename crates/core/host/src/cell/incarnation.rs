@@ -34,6 +34,10 @@ impl FromIterator<(NodeId, Incarnation)> for Incarnations {
 }
 
 impl Incarnations {
+    pub fn has(&self, host: NodeId) -> bool {
+        self.0.contains_key(&host)
+    }
+
     pub fn of(&self, host: NodeId) -> Incarnation {
         self.0.get(&host).copied().unwrap_or_default()
     }

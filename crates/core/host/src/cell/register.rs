@@ -26,6 +26,9 @@ pub struct Register {
 pub struct KeyGroup {
     /// It is 1 for the cell's first key group, and rises when that is lost and another is founded.
     pub generation: u32,
+    /// How many decisions its founder knew. A second proposal of one generation can be made only
+    /// after an operator has accepted the loss of the first one's founder, so it knows more.
+    pub decisions_known: u64,
     pub id: GroupId,
     /// Its first members. The record invites them, so the group does not depend on its founder.
     pub founders: Members,
@@ -49,7 +52,8 @@ impl Register {
     /// Adds what another copy of this cell's register knows.
     pub fn merge(&mut self, other: Register) {
         self.founding = self.founding.or(other.founding);
-        if (other.generation(), other.key_group_id()) > (self.generation(), self.key_group_id()) {
+        let rank = |it: &KeyGroup| (it.generation, it.decisions_known, it.id);
+        if other.key_group.as_ref().map(rank) > self.key_group.as_ref().map(rank) {
             self.key_group = other.key_group;
         }
         self.incarnations.merge(other.incarnations.iter());

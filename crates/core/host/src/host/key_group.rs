@@ -39,7 +39,7 @@ impl Host {
     }
 
     /// This host's vote for founding a key group, or `None` if it holds one. The vote is a digest of
-    /// the hosts that it knows and of the key group that it misses, so that votes are equal only
+    /// the hosts and decisions that it knows and of the key group that it misses, so that votes are equal only
     /// among hosts that mean the same thing.
     pub(super) fn founding_vote(&self) -> Option<u64> {
         let cell = &self.cx.cell;
@@ -47,7 +47,7 @@ impl Host {
         let holds_it = missed.is_some_and(|id| self.replicas.get(id).is_some());
         let hosts: Vec<_> = cell.hosts_not_lost().collect();
         (!holds_it && self.cx.wal.notes.proposal().is_none())
-            .then(|| FxBuildHasher.hash_one((hosts, missed)))
+            .then(|| FxBuildHasher.hash_one((hosts, cell.register.decisions.count(), missed)))
     }
 
     /// Whether all these hosts are heard, and vote as this one does.
@@ -112,9 +112,10 @@ impl Host {
             cov_mark::hit!(key_group_was_lost);
             tracing::error!(%lost, "no host has the idempotency keys any more; starting afresh");
         }
+        let (generation, decisions_known) = (register.generation() + 1, register.decisions.count());
         let register = Register {
             founding: register.founding.or(Some(FoundingId(id.0))),
-            key_group: Some(KeyGroup { generation: register.generation() + 1, id, founders }),
+            key_group: Some(KeyGroup { generation, decisions_known, id, founders }),
             ..register.clone()
         };
         cx.wal.set_proposal(register);

@@ -57,6 +57,8 @@ pub struct Consensus {
     node: RawNode<Log>,
     /// The group's members, as of the last entry that was applied.
     pub members: Members,
+    /// The index of that entry. It may be far behind the commit index, when segments wait for the disk.
+    applied: u64,
     held: VecDeque<Held>,
     newest_batch: BatchNumber,
     timer: ElectionTimer,
@@ -100,6 +102,7 @@ impl Consensus {
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         Consensus {
             group,
+            applied: config.applied,
             node: RawNode::new(&config, log, &silent).expect("a checked log and a fixed config"),
             members,
             held: VecDeque::new(),
@@ -431,6 +434,15 @@ impl Consensus {
         }
     }
 
+    /// Records that the group has applied the entry at `index`.
+    ///
+    /// Raft is safe only while a replica's members are at most one change behind its log. The crate
+    /// keeps that rule, by neither standing for election nor proposing a change while one is
+    /// unapplied. So it must never be told of an entry earlier than this.
+    pub fn on_applied(&mut self, index: u64) {
+        self.applied = index;
+    }
+
     pub fn apply_change(&mut self, at: Position, change: Change, cx: &mut Context) {
         if self.node.apply_conf_change(&change.to_raft()).is_ok() {
             self.members.apply(at, &change);
@@ -500,6 +512,8 @@ impl Consensus {
                 self.node.on_persist_ready(held.ready);
                 self.send(&held.messages, cx);
             }
+            // The crate does not expect an entry to be applied before it is on this host's disk.
+            self.node.advance_apply_to(self.applied.min(self.node.raft.raft_log.persisted));
             if !self.node.has_ready() {
                 return;
             }
@@ -540,7 +554,6 @@ impl Consensus {
             }
         }
         self.node.advance_append_async(ready);
-        self.node.advance_apply();
     }
 
     fn send(&self, messages: &[Message], cx: &mut Context) {

@@ -5,7 +5,7 @@
 //! stored with the position of its predecessor is useful by itself, whichever disk it comes from:
 //! following those positions back to any checkpoint gives a log that some leader once had.
 
-use crate::raft::log::{Entry, HardState, Image, Log};
+use crate::raft::log::{Body, Entry, HardState, Image, Log};
 use crate::raft::position::{NUMBER_MAX, Position};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -92,7 +92,11 @@ impl Pieces {
             at = *previous;
         }
         entries.reverse();
-        let hard_state = HardState { commit: origin.checkpoint.at.index, ..origin.hard_state };
+        // A change of members is proposed only once the one before it is committed. A log that had
+        // forgotten this could stand for election among members that are several changes old.
+        let mut changes = entries.iter().filter(|entry| matches!(entry.body, Body::Members(_)));
+        let commit = changes.nth_back(1).map_or(origin.checkpoint.at, |entry| entry.at).index;
+        let hard_state = HardState { commit, ..origin.hard_state };
         Log::from_image(Image { hard_state, checkpoint: origin.checkpoint.clone(), entries })
     }
 }

@@ -156,6 +156,8 @@ mod tests {
             let index = rig.consensus.propose(&Command::Barrier, &rig.cx).unwrap();
             rig.settle();
             rig.hear(2, message(Kind::Appended, 2, at(0, index)));
+            rig.consensus.on_applied(index);
+            rig.settle();
             let (turns, reports) = Default::default();
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
             compaction.begin(

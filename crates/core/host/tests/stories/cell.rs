@@ -46,6 +46,9 @@ pub struct Cell {
     pub cut_links: Vec<[NodeId; 2]>,
     /// Every frame for which [`inspect::is_notice`] holds is lost.
     pub loses_notices: bool,
+    /// These hosts' logs work, but their segments wait in `unwritten` until `write_segments`.
+    pub slow_segments: BTreeSet<NodeId>,
+    unwritten: Vec<(NodeId, Job)>,
     pub archive_is_down: bool,
     pub archived: BTreeSet<MatchId>,
     /// Changes the settings of every host that starts from now on.
@@ -149,6 +152,31 @@ impl Cell {
         std::mem::take(&mut self.held)
             .into_iter()
             .for_each(|(from, sent)| self.perform(from, sent));
+    }
+
+    pub fn write_segments(&mut self) {
+        self.slow_segments.clear();
+        std::mem::take(&mut self.unwritten)
+            .into_iter()
+            .for_each(|(host, job)| self.work(host, job));
+    }
+
+    /// The running hosts whose Raft node takes itself for the group's leader.
+    pub fn raft_leaders(&self, id: MatchId) -> Vec<NodeId> {
+        let leads =
+            |host: &Host| host.active_replicas().any(|it| it.group == id.group() && it.leads);
+        self.hosts.iter().filter(|(_, host)| leads(host)).map(|(&id, _)| id).collect()
+    }
+
+    pub fn possible_members(&self, host: NodeId, id: MatchId) -> Vec<NodeId> {
+        let replica = self.hosts[&host].active_replicas().find(|it| it.group == id.group());
+        replica.unwrap().log.possible_members().all().collect()
+    }
+
+    pub fn has_proposal(&self, host: NodeId) -> bool {
+        let mut restored = Restored::default();
+        self.disks[&host].batches.iter().for_each(|(_, bytes)| restored.batch(bytes));
+        inspect::DiskState::from(restored).has_proposal
     }
 
     pub fn overview(&mut self, host: NodeId) -> Overview {
@@ -280,6 +308,9 @@ impl Cell {
                 self.give(from, Input::Logged(batch));
             }
             Effect::Trim { before } => disk.batches.retain(|batch| batch.0 >= before),
+            Effect::Job(job @ Job::WriteSegment { .. }) if self.slow_segments.contains(&from) => {
+                self.unwritten.push((from, job))
+            }
             Effect::Job(job) => self.work(from, job),
             Effect::Reply(_, reply) => self.replies.push_back(reply),
             Effect::Adopt(_) => {}

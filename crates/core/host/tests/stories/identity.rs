@@ -5,7 +5,7 @@
 //! by itself.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Call, Reply, Role};
+use ironfield_core_host::{Call, Input, Reply, Role};
 use ironfield_protocol::{MatchId, NodeId};
 
 fn assert_turns_flow(cell: &mut Cell) {
@@ -55,11 +55,15 @@ fn the_hosts_that_once_held_a_group_do_not_bring_it_back_by_booting_first() {
 
 /// Without the tombstones, the three would take themselves for the whole cell.
 #[test]
-fn a_group_that_has_moved_on_is_reported_lost_even_if_its_new_hosts_are_forgotten() {
+fn a_group_that_has_moved_on_is_reported_lost_even_if_its_new_hosts_are_removed() {
     let (mut cell, id, former @ [stale, ..]) = moved_match();
     (1..=6).for_each(|host| cell.stop(NodeId(host)));
     cell.disks.retain(|host, _| former.contains(host));
-    former.into_iter().for_each(|host| cell.start(host));
+    for host in former {
+        cell.start(host);
+        let others = (1..=6).map(NodeId).filter(|host| !former.contains(host));
+        cell.give(host, Input::Removed(others.collect()));
+    }
     cell.run_ms(15_000);
     let groups = cell.overview(stale).groups;
     assert!(groups.iter().any(|group| group.id == id.group() && group.log_lost), "{groups:?}");

@@ -13,6 +13,8 @@ mod officials;
 mod placement;
 mod relays;
 mod revival;
+mod slow_apply;
+mod unanimity;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};
