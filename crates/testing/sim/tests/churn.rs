@@ -1,6 +1,9 @@
 //! Groups that move across a large cell, while the hosts that once held them come back.
 
-use ironfield_sim::{Scenario, Tally, repeat_command, run};
+mod script;
+
+use ironfield_sim::{Fault, Scenario, Tally, Target, repeat_command, run};
+use script::*;
 
 const MUST_REACH: [&str; 6] = [
     "faults: foreign directory",
@@ -23,4 +26,20 @@ fn the_fixed_seeds_full_of_churn_keep_every_promise() {
         }
     }
     assert!(MUST_REACH.iter().all(|what| total.get(what) > 0), "{total}");
+}
+
+/// The drawn seeds hardly ever line a partition up with the moment at which the first process wakes.
+#[test]
+fn a_superseded_process_makes_no_majority_with_the_host_that_its_successor_left_behind() {
+    cov_mark::check!(message_from_a_superseded_incarnation_dropped);
+    sweep(3, 12, |cell, step| {
+        let [a, b, c] = [0, 1, 2].map(|it| Target::Machine((it + step as usize) % 3));
+        cell.edges = vec![3];
+        // C's second process goes on with B alone. The first wakes at 7 s, and finds only A.
+        cell.faults = vec![
+            fault(3000, Fault::Twin, c, 8000),
+            fault(5000, Fault::IsolateFromServers, a, 2000),
+            fault(7000, Fault::IsolateFromServers, b, 4000),
+        ];
+    });
 }

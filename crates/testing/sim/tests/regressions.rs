@@ -21,7 +21,7 @@ fn a_wiped_or_rolled_back_replica_does_not_outvote_the_one_that_is_away() {
 }
 
 #[test]
-fn a_key_group_that_vanishes_with_its_founder_is_founded_again() {
+fn a_proposal_that_vanishes_with_its_founder_leaves_the_cell_one_key_group() {
     let cut_off = |cut, from| {
         sweep(3, 8, |cell, step| {
             let wipe = fault(600, Fault::Damage(Damage::Wipe), FOUNDER, 100);
@@ -29,34 +29,37 @@ fn a_key_group_that_vanishes_with_its_founder_is_founded_again() {
         })
     };
     // The proposal of a deaf founder still arrives, so only a mute one takes its proposal along.
-    cut_off(Fault::Deafen, 100);
-    let tally = cut_off(Fault::Mute, 95);
-    assert_eq!(tally.get("key groups founded at most"), 1);
+    for tally in [cut_off(Fault::Deafen, 100), cut_off(Fault::Mute, 95)] {
+        assert_eq!(tally.get("key groups founded at most"), 1);
+    }
 }
 
 #[test]
 fn a_key_group_that_outlives_its_founder_is_not_founded_again() {
-    sweep(3, 40, |cell, step| {
+    let tally = sweep(3, 40, |cell, step| {
         cell.sync_time = ms(15);
         cell.matches = vec![duel(10); 4];
         let wipe = fault(200 + 5 * step, Fault::Damage(Damage::Wipe), FOUNDER, 10);
         cell.faults = vec![wipe];
         cell.heal_at = ms(2000);
     });
+    assert_eq!(tally.get("key groups founded at most"), 1);
 }
 
 #[test]
 fn a_key_group_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
+    cov_mark::check!(register_of_another_cell_ignored);
     // The others found a key group without their founder only once its loss is accepted. Otherwise
     // they must wait for it.
     for taken_for_lost in [None, Some(fault(1500, Fault::AcceptLoss, FOUNDER, 0))] {
-        sweep(4, 30, |cell, _| {
+        let tally = sweep(4, 30, |cell, _| {
             let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
             cell.matches = (0..20).map(created).collect();
             cell.faults = vec![fault(99, Fault::IsolateFromServers, FOUNDER, 5000)];
             cell.faults.extend(taken_for_lost);
             (cell.sync_time, cell.heal_at) = (ms(15), ms(5500));
         });
+        assert_eq!(tally.get("key groups founded at most"), 1);
     }
 }
 

@@ -72,3 +72,6 @@ impl Host {
         cx.segments.delete(id, &mut cx.out, |_| true);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -37,6 +37,7 @@ impl Host {
     pub(super) fn on_register(&mut self, other: Register) {
         let register = &mut self.cx.cell.register;
         if register.is_foreign_to(other.founding) {
+            cov_mark::hit!(register_of_another_cell_ignored);
             return;
         }
         let former = register.key_group_id();

@@ -207,3 +207,34 @@ fn a_replacement_that_reboots_is_invited_again_and_does_not_wait_for_the_dead_ho
     let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
     assert!(status.replicas.contains(&spare) && !status.replicas.contains(&dead), "{status:?}");
 }
+
+/// The marker of its first start matches the old disk, which must still not count as current.
+#[test]
+fn an_old_disk_does_not_become_current_by_a_restart_while_it_recovers() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    let old = cell.disks[&b].clone();
+    cell.cut_off.insert(c);
+    assert_turns_flow(&mut cell);
+    cell.stop(a);
+    cell.cut_off.clear();
+    cell.disks.insert(b, old);
+    cell.start(b);
+    cell.run_ms(1000);
+    cell.restart(b);
+    cell.run_ms(3000);
+    assert_eq!(role(&mut cell, b, id), Some(Role::Recovering));
+}
+
+#[test]
+fn a_marker_passes_no_more_once_its_disk_has_been_started_without_it() {
+    let mut cell = Cell::new(3);
+    let (_, [_, b, _]) = cell.play();
+    let marker = cell.disks[&b].marker;
+    cell.start(b);
+    // Soon the batch that the marker names would be trimmed.
+    cell.run_ms(1);
+    cell.disks.get_mut(&b).unwrap().marker = marker;
+    cov_mark::check_count!(disk_was_proven_current, 0);
+    cell.restart(b);
+}

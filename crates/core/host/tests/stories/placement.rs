@@ -195,3 +195,14 @@ fn a_host_that_is_getting_its_group_back_leaves_a_new_match_to_the_others() {
     cell.run_ms(200);
     assert_eq!(cell.call(home, Call::Allocate), Err(Refusal::Unavailable));
 }
+
+#[test]
+fn a_founding_that_nobody_joined_is_abandoned_though_its_founder_has_restarted() {
+    let (mut cell, founder) = (Cell::new(3), NodeId(1));
+    cell.cut_off.insert(founder);
+    assert!(cell.call(founder, Call::Allocate).is_err());
+    assert!(cell.overview(founder).groups.len() > 1);
+    cell.restart(founder);
+    cell.run_ms(30_000);
+    assert_eq!(cell.overview(founder).groups.len(), 1);
+}
