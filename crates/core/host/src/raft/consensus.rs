@@ -9,7 +9,7 @@ use crate::group::command::Command;
 use crate::ids::BatchNumber;
 use crate::raft::backoff::HandoverBackoff;
 use crate::raft::election::ElectionTimer;
-use crate::raft::log::{Entry, HardState, Log};
+use crate::raft::log::{Body, Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
 use crate::raft::position::{NUMBER_MAX, Position};
 use crate::schedule::pace::Arrivals;
@@ -360,6 +360,7 @@ impl Consensus {
             }
             return;
         }
+        debug_assert!(self.unapplied_changes() <= 1, "a leader's members are several changes old");
         let since = *self.leading_since.get_or_insert(cx.now);
         self.last_leader = Some(cx.me());
         if self.has_lost_its_majority(since, cx) {
@@ -441,6 +442,11 @@ impl Consensus {
     /// unapplied. So it must never be told of an entry earlier than this.
     pub fn on_applied(&mut self, index: u64) {
         self.applied = index;
+    }
+
+    fn unapplied_changes(&self) -> usize {
+        let unapplied = self.log().after(self.applied);
+        unapplied.filter(|entry| matches!(entry.body, Body::Members(_))).count()
     }
 
     pub fn apply_change(&mut self, at: Position, change: Change, cx: &mut Context) {
