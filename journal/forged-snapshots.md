@@ -79,6 +79,7 @@ says anything new about the snapshot's turn, they are saved only by `Ended`.
 
 Two of those six were splices. In the other four a spectator never got a snapshot or a turn, and we did not look into why.
 
-Of 21,000 seeds after the change, **one fails**: 15774. Two forgers and the first of three late honest seats were flagged
+Of 21,000 seeds after the change, **one failed**: 15774. Two forgers and the first of three late honest seats were flagged
 together, so the forgers were a majority of that flag, and a spectator with a true state started again, as the protocol says
 it should. The check that every client is up to date came 0.4 s later, while it was catching up. No wrong state was served.
+The check was wrong, and now gives a spectator that starts again the 10 s of any late joiner.

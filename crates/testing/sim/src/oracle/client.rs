@@ -2,7 +2,7 @@
 //! the oracle here.
 
 use super::bystander::Bystander;
-use super::model::{Report, Sent};
+use super::model::{MatchModel, Report, Sent};
 use super::snapshots::{Served, Vouch};
 use super::{Oracle, Verdict, require, snapshots};
 use crate::bot::Behaviour;
@@ -12,6 +12,9 @@ use ironfield_protocol::turn::Event;
 use ironfield_protocol::{InputSeq, PassGeneration, Seat, StateHash, Time, TurnNumber};
 use std::fmt;
 use std::time::Duration;
+
+/// The time that P13 (late joiners) gives a client to catch up.
+const REJOIN_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct ClientChecker {
     session: u32,
@@ -33,6 +36,9 @@ pub struct ClientChecker {
     /// When the client began to join. It is kept until the client has first caught up.
     joined: Time,
     level: bool,
+    /// When a client that was level last started again, because it had been told that its state
+    /// may be wrong.
+    restarted: Time,
     /// When the client last began to ask where to start from.
     asked_at: Time,
     /// Whether the client started from a forged snapshot. The check of P16 (colluders do not win)
@@ -76,6 +82,7 @@ impl ClientChecker {
             behind: Duration::ZERO,
             joined,
             level: false,
+            restarted: Time::ZERO,
             asked_at: joined,
             misled: false,
             bystander,
@@ -83,14 +90,18 @@ impl ClientChecker {
     }
 
     /// Whether a player has had an input saved since `time`, or a spectator has caught up with the
-    /// match.
+    /// match. A spectator that had done so and started again has [`REJOIN_WITHIN`] to do it anew.
     pub fn is_progressing(&self, time: Time, oracle: &Oracle) -> bool {
-        let model = &oracle.models[self.room];
-        let behind = model.spec.spectator_delay_turns + u32::from(model.spec.turn_hz);
+        let is_rejoining = self.restarted > time && oracle.now < self.restarted + REJOIN_WITHIN;
         match self.seat {
             Some(_) => self.acknowledged > time,
-            None => self.level && self.next_to_play + behind >= model.turns(),
+            None => self.level && self.is_up_to_date(&oracle.models[self.room]) || is_rejoining,
         }
+    }
+
+    fn is_up_to_date(&self, model: &MatchModel) -> bool {
+        let behind = model.spec.spectator_delay_turns + u32::from(model.spec.turn_hz);
+        self.next_to_play + behind >= model.turns()
     }
 
     pub(super) fn present_pass(&mut self, generation: PassGeneration, oracle: &Oracle) {
@@ -159,6 +170,9 @@ impl ClientChecker {
             }
             (Trace::Restarted, _) => {
                 (self.next_to_arrive, self.misled, self.asked_at) = (0, false, at);
+                if self.level && self.is_up_to_date(model) {
+                    self.restarted = at;
+                }
                 (self.level, self.last_arrival) = (false, None);
             }
             _ => {}
