@@ -37,13 +37,14 @@ impl Leading<'_> {
     pub(super) fn tick_maintenance(&mut self, uncompacted_bytes: usize) {
         self.compact_if_due(uncompacted_bytes);
         self.tick_handover();
+        let members = &self.consensus.members;
         if self.cx.now >= self.leader.maintenance.next_review {
             self.leader.maintenance.next_review = self.cx.now + REVIEW_EVERY;
             self.disband_if_unused();
             self.review_rooms();
-        } else if self.consensus.members.voters.len() <= REPLICAS {
-            // With four voters, one of them lost, every survivor is needed for each turn. So that
-            // case does not wait for the next review, and all others do.
+        } else if members.voters.len() <= REPLICAS && members.leaving.is_none() {
+            // With four voters, one of them lost, every survivor is needed for each turn, and while
+            // one is leaving, surveys wait for it. So those cases do not wait for the next review.
             return;
         }
         if let Some(change) = self.next_change() {
@@ -166,6 +167,9 @@ impl Leading<'_> {
         let (members, cx) = (&self.consensus.members, &mut *self.cx);
         if self.consensus.is_changing_members() {
             return None;
+        }
+        if let Some(host) = members.leaving {
+            return Some(Change::Remove(host));
         }
         let has_no_room = |host| {
             cx.cell.is_full(host)

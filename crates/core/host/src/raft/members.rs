@@ -17,6 +17,10 @@ pub struct Members {
     pub voters: Vec<NodeId>,
     /// The replacements that are still catching up, and have no vote yet.
     pub learners: Vec<NodeId>,
+    /// A voter that has just been removed. It may not know that, and could still be elected, so
+    /// surveys go on asking it. The leader removes it a second time, with an entry that it is not
+    /// sent. Once that is committed, its log is too short to win.
+    pub leaving: Option<NodeId>,
     /// The invitation of each voter and learner.
     pub invitations: BTreeMap<NodeId, Invitation>,
     /// The incarnations that the founder and the inviting leaders knew. Every replica adds them to
@@ -60,6 +64,11 @@ impl Members {
         self.voters.iter().chain(&self.learners).copied()
     }
 
+    /// The hosts that may count a member's vote or acknowledgement.
+    pub fn concerned(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.all().chain(self.leaving)
+    }
+
     pub fn contains(&self, host: NodeId) -> bool {
         self.all().any(|member| member == host)
     }
@@ -76,6 +85,8 @@ impl Members {
     /// Makes the change that the entry `at` holds.
     pub fn apply(&mut self, at: Position, change: &Change) {
         let (Change::AddLearner(host, _) | Change::Promote(host) | Change::Remove(host)) = *change;
+        let removes_a_voter = matches!(change, Change::Remove(_)) && self.voters.contains(&host);
+        self.leaving = removes_a_voter.then_some(host);
         self.voters.retain(|&voter| voter != host);
         self.learners.retain(|&learner| learner != host);
         match change {

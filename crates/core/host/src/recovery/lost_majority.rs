@@ -43,7 +43,8 @@ pub fn changes(log: &Log, cx: &mut Context) -> Option<Vec<Change>> {
             Change::Promote(host),
         ]);
     }
-    changes.extend(lost.into_iter().map(Change::Remove));
+    // The second removal ends the wait for a host that is leaving.
+    changes.extend(lost.into_iter().flat_map(|host| [Change::Remove(host), Change::Remove(host)]));
     Some(changes)
 }
 

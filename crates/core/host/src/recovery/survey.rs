@@ -37,7 +37,8 @@ impl Survey {
         // Equal logs may differ in how much is known to be committed. The one with the fewest
         // members knows the most, and among the rest this host's own needs no copying.
         let rank = |&(host, held): &(NodeId, &Holding)| {
-            (held.last, Reverse(held.members.all().count()), host == self.me)
+            let members = (held.members.all().count(), held.members.leaving.is_some());
+            (held.last, Reverse(members), host == self.me)
         };
         let (holder, held) = self.holdings().max_by_key(rank)?;
         Some(BestLog { holder, last: held.last, members: &held.members })
@@ -46,7 +47,7 @@ impl Survey {
     /// The hosts that must answer before this replica may go on, given the hosts of the `cell`.
     pub fn needed(&self, cell: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
         let Some(best) = self.best() else { return cell.collect() };
-        let members = best.members.all();
+        let members = best.members.concerned();
         if self.is_vouched_for(best) {
             // A replica that may have forgotten a promise asks everyone who may be relying on it.
             // They all save its new incarnation, which shuts the old one out.

@@ -132,6 +132,37 @@ fn a_host_that_is_invited_again_makes_no_majority_with_a_superseded_process() {
     assert_eq!([b, d].map(|host| cell.stats(host).rooms_led), [0, 0]);
 }
 
+/// The model checker found this. The removed voter could be elected by a superseded process that it
+/// had never been told of.
+#[test]
+fn a_new_incarnation_waits_for_a_removed_voter_that_could_still_be_elected() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    let d = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    let replicas = |cell: &mut Cell| match cell.call(a, Call::Inspect(id)) {
+        Ok(Reply::Status(status)) => status.replicas,
+        other => panic!("{other:?}"),
+    };
+    cell.call(a, Call::GiveUp { host: c, given_up: true }).unwrap();
+    while replicas(&mut cell) != [a, b, c, d] {
+        cell.run_ms(1);
+    }
+    // C's removal reaches C first, and is committed once C can hear no more.
+    cell.stalled.extend([b, d]);
+    cell.run_ms(20);
+    cell.cut_off.insert(c);
+    cell.release();
+    cell.cut_links = vec![[b, d]];
+    cell.start(a);
+    cell.run_ms(5000);
+    assert_eq!(role(&mut cell, a, id), Some(Role::Recovering));
+
+    // B and D can end the wait without C.
+    cell.cut_links.clear();
+    assert_turns_flow(&mut cell);
+    assert_ne!(role(&mut cell, a, id), Some(Role::Recovering));
+}
+
 #[test]
 fn a_host_that_cannot_save_a_new_incarnation_does_not_help_it_to_recover() {
     cov_mark::check!(answer_withheld_until_the_incarnation_is_saved);
