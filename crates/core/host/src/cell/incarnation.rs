@@ -27,12 +27,6 @@ impl Incarnation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnations(BTreeMap<NodeId, Incarnation>);
 
-impl FromIterator<(NodeId, Incarnation)> for Incarnations {
-    fn from_iter<I: IntoIterator<Item = (NodeId, Incarnation)>>(all: I) -> Incarnations {
-        Incarnations(all.into_iter().collect())
-    }
-}
-
 impl Incarnations {
     pub fn has(&self, host: NodeId) -> bool {
         self.0.contains_key(&host)

@@ -197,7 +197,7 @@ impl Leading<'_> {
             None if short || lost.is_some() => {
                 let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
                 let spare = placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())?;
-                Some(Change::AddLearner(spare, cx.cell.register.incarnations.clone()))
+                Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))
             }
             None => None,
             Some(learner) if given_up(&learner) || !short && lost.is_none() => {
@@ -215,7 +215,7 @@ impl Leading<'_> {
             }
             Some(learner) => {
                 cx.stats.replicas_replaced += 1;
-                Some(Change::Promote(learner))
+                Some(Change::Promote(learner, cx.cell.register.incarnations.clone()))
             }
         }
     }

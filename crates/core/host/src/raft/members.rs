@@ -23,9 +23,9 @@ pub struct Members {
     pub leaving: Option<NodeId>,
     /// The invitation of each voter and learner.
     pub invitations: BTreeMap<NodeId, Invitation>,
-    /// The incarnations that the founder and the inviting leaders knew. Every replica adds them to
-    /// its host's register. So a new member shuts out the processes that were superseded before it
-    /// joined, even if it made no survey because its replica was still running.
+    /// The incarnations that were invited, and those that the leader knew at each promotion. Every
+    /// replica adds them to its host's register. So a new voter shuts out the processes that were
+    /// superseded before it had a vote, although no survey asked it.
     pub incarnations: Incarnations,
 }
 
@@ -42,9 +42,9 @@ pub struct Invitation {
 /// One step in changing a group's members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Invites a host. It carries all the incarnations that the leader knows, that host's among them.
-    AddLearner(NodeId, Incarnations),
-    Promote(NodeId),
+    AddLearner(NodeId, Incarnation),
+    /// It carries all the incarnations that the leader knows.
+    Promote(NodeId, Incarnations),
     Remove(NodeId),
 }
 
@@ -53,9 +53,8 @@ impl Members {
     pub fn founders(voters: impl IntoIterator<Item = (NodeId, Incarnation)>) -> Members {
         let mut members = Members::default();
         for (host, incarnation) in voters {
-            let known = Incarnations::from_iter([(host, incarnation)]);
-            members.apply(Position::FOUNDING, &Change::AddLearner(host, known));
-            members.apply(Position::FOUNDING, &Change::Promote(host));
+            members.apply(Position::FOUNDING, &Change::AddLearner(host, incarnation));
+            members.apply(Position::FOUNDING, &Change::Promote(host, Incarnations::default()));
         }
         members
     }
@@ -64,9 +63,9 @@ impl Members {
         self.voters.iter().chain(&self.learners).copied()
     }
 
-    /// The hosts that may count a member's vote or acknowledgement.
-    pub fn concerned(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.all().chain(self.leaving)
+    /// The hosts that could be elected, and so may come to count a member's promises.
+    pub fn electable(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().copied().chain(self.leaving)
     }
 
     pub fn contains(&self, host: NodeId) -> bool {
@@ -84,19 +83,22 @@ impl Members {
 
     /// Makes the change that the entry `at` holds.
     pub fn apply(&mut self, at: Position, change: &Change) {
-        let (Change::AddLearner(host, _) | Change::Promote(host) | Change::Remove(host)) = *change;
+        let (Change::AddLearner(host, _) | Change::Promote(host, _) | Change::Remove(host)) =
+            *change;
         let removes_a_voter = matches!(change, Change::Remove(_)) && self.voters.contains(&host);
         self.leaving = removes_a_voter.then_some(host);
         self.voters.retain(|&voter| voter != host);
         self.learners.retain(|&learner| learner != host);
         match change {
-            Change::AddLearner(_, known) => {
-                let incarnation = known.of(host);
-                self.incarnations.merge(known.iter());
+            &Change::AddLearner(_, incarnation) => {
+                self.incarnations.merge([(host, incarnation)]);
                 self.learners.push(host);
                 self.invitations.insert(host, Invitation { number: at, incarnation });
             }
-            Change::Promote(_) => self.voters.push(host),
+            Change::Promote(_, known) => {
+                self.incarnations.merge(known.iter());
+                self.voters.push(host);
+            }
             Change::Remove(_) => _ = self.invitations.remove(&host),
         }
     }
@@ -111,7 +113,7 @@ impl Change {
     pub fn to_raft(&self) -> ConfChange {
         let (change_type, host) = match *self {
             Change::AddLearner(host, _) => (ConfChangeType::AddLearnerNode, host),
-            Change::Promote(host) => (ConfChangeType::AddNode, host),
+            Change::Promote(host, _) => (ConfChangeType::AddNode, host),
             Change::Remove(host) => (ConfChangeType::RemoveNode, host),
         };
         ConfChange { change_type, node_id: host.0.into(), ..Default::default() }

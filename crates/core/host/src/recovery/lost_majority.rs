@@ -39,8 +39,8 @@ pub fn changes(log: &Log, cx: &mut Context) -> Option<Vec<Change>> {
     let mut changes = Vec::new();
     for host in voters.into_iter().filter(|voter| !members.voters.contains(voter)) {
         changes.extend([
-            Change::AddLearner(host, cx.cell.register.incarnations.clone()),
-            Change::Promote(host),
+            Change::AddLearner(host, cx.cell.incarnation_of(host)),
+            Change::Promote(host, cx.cell.register.incarnations.clone()),
         ]);
     }
     // The second removal ends the wait for a host that is leaving.

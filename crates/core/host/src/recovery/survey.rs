@@ -47,7 +47,8 @@ impl Survey {
     /// The hosts that must answer before this replica may go on, given the hosts of the `cell`.
     pub fn needed(&self, cell: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
         let Some(best) = self.best() else { return cell.collect() };
-        let members = best.members.concerned();
+        // A learner is not needed. If it is promoted, that entry brings it the leader's register.
+        let members = best.members.electable();
         if self.is_vouched_for(best) {
             // A replica that may have forgotten a promise asks everyone who may be relying on it.
             // They all save its new incarnation, which shuts the old one out.

@@ -97,7 +97,7 @@ fn two_processes_with_one_id_make_no_two_majorities() {
 }
 
 /// The model checker found this. A replica that is still running makes no survey when it is invited
-/// again, so only the invitation can tell it of a process that was superseded meanwhile.
+/// again, so only its promotion can tell it of a process that was superseded meanwhile.
 #[test]
 fn a_host_that_is_invited_again_makes_no_majority_with_a_superseded_process() {
     let mut cell = Cell::new(4);

@@ -73,14 +73,16 @@ fn an_invitation_that_is_unused_makes_its_incarnation_current() {
 }
 
 #[test]
-fn a_replica_that_may_have_forgotten_needs_the_learners_too() {
+fn a_replica_that_may_have_forgotten_needs_a_learner_once_its_promotion_is_logged() {
     let mut leader = current();
     let held = leader.holding.as_mut().unwrap();
     held.last = at(2, 11);
-    let known = [(NodeId(4), invited())].into_iter().collect();
-    held.members.apply(held.last, &Change::AddLearner(NodeId(4), known));
-    assert_eq!(needed([wiped(), leader.clone(), current()]), [1, 2, 3, 4]);
-    assert_eq!(needed([current(), leader]), NOBODY);
+    held.members.apply(held.last, &Change::AddLearner(NodeId(4), invited()));
+    assert_eq!(needed([wiped(), leader.clone(), current()]), [1, 2, 3]);
+    assert_eq!(needed([current(), leader.clone()]), NOBODY);
+    let held = leader.holding.as_mut().unwrap();
+    held.members.apply(held.last, &Change::Promote(NodeId(4), Default::default()));
+    assert!(needed([wiped(), leader, current()]).contains(&4));
 }
 
 #[test]
