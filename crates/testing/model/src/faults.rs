@@ -1,0 +1,83 @@
+//! What may happen to hosts and disks, and how much of it the design claims to survive.
+
+use crate::state::{Disk, Id, Incarnation, Log, Loss, Role, State, TWIN, node};
+use crate::{Draw, Fault, Rule, Source, Spec, require};
+use std::sync::Arc;
+
+impl Spec {
+    /// At most one member has lost something and not yet recovered. Other hosts may be wiped at any
+    /// time, but only so many hosts, members or not, are on old disks at once.
+    pub(crate) fn is_within_the_assumption(&self, state: &State) -> bool {
+        let losers = || state.processes.iter().filter(|it| it.loss.is_some());
+        if losers().count() < 2 {
+            return true;
+        }
+        let entries: Vec<_> = state.committed.iter().map(|it| it.entry).collect();
+        let members = Log { commit: entries.len(), entries }.members();
+        let hosts = |set: u8, host: Id| set | 1 << host;
+        let lost = losers().map(|it| it.host).filter(|&host| members.contains(node(host)));
+        let old = losers().filter(|it| it.loss == Some(Loss::RolledBack)).map(|it| it.host);
+        lost.fold(0, hosts).count_ones() <= 1
+            && old.fold(0, hosts).count_ones() <= self.scenario.old_disks
+    }
+
+    pub(crate) fn backup(&self, state: &State, id: Id) -> Option<State> {
+        let (me, mut next) = (state.get(id)?, state.clone());
+        next.backups[me.slot()] = Some(Arc::new(me.disk.clone()));
+        Some(next)
+    }
+
+    pub(crate) fn power_cut(&self, state: &State) -> Option<State> {
+        let reboot = |state, id| self.fault(&state, id, Fault::Reboot);
+        (0..state.processes.len() as Id).try_fold(state.clone(), reboot)
+    }
+
+    pub(crate) fn fault(&self, state: &State, id: Id, fault: Fault) -> Option<State> {
+        let mut me = state.get(id)?.clone();
+        let mut next = State { has_committed_since_a_fault: false, ..state.clone() };
+        let (slot, own) = (me.slot(), me.disk.incarnation);
+        let mut successor = |last: Incarnation, draw| {
+            next.draws[slot] += 1;
+            let random = if draw == Draw::High { next.draws[slot] } else { -next.draws[slot] };
+            Incarnation { number: last.number + 1, random }
+        };
+        // Each of two twins lacks what the other has promised.
+        let has_twin = state.get(TWIN).is_some_and(|twin| twin.host == me.host);
+        let twins_loss = me.loss.or(has_twin.then_some(Loss::RolledBack));
+        match fault {
+            Fault::Restart => {}
+            Fault::Reboot => {
+                (me.disk.incarnation, me.loss) = (successor(own, Draw::High), twins_loss);
+            }
+            Fault::StartOver => {
+                let latest = state.processes.iter().map(|it| it.register[slot]).max()?;
+                require(latest > own)?;
+                (me.disk.incarnation, me.loss) = (successor(latest, Draw::High), twins_loss);
+            }
+            Fault::Swap(source, draw) | Fault::Twin(source, draw) => {
+                (me.disk, me.loss) = match source {
+                    Source::Empty => (Disk::default(), Some(Loss::Wiped)),
+                    Source::Old => {
+                        (state.backups[slot].as_deref()?.clone(), Some(Loss::RolledBack))
+                    }
+                };
+                me.disk.incarnation = successor(me.disk.incarnation, draw);
+                // An empty disk draws a first incarnation again.
+                me.disk.incarnation.number -= u8::from(source == Source::Empty);
+            }
+        }
+        (me.register, me.role) = (me.disk.register, Role::STARTED);
+        me.disk.has_taken_part &= fault == Fault::Restart;
+        if me.disk.log.exists() && !self.keeps(Rule::SurveyAfterAnUnprovenStart) {
+            let Disk { log, term, .. } = me.disk.clone();
+            self.take_part(&mut me, log, term);
+        }
+        if let Fault::Twin(..) = fault {
+            require(state.get(TWIN).is_none())?;
+            next.processes.push(Arc::new(me));
+        } else {
+            *next.edit(id) = me;
+        }
+        Some(next)
+    }
+}

@@ -1,0 +1,185 @@
+//! How a replica comes to take part, and how it leaves. The server's own [`Survey`] decides.
+//!
+//! A register learns only what the rules promise that it does. The server's also learns from every
+//! frame and from broadcasts, but those may be lost.
+
+use crate::state::{Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
+use crate::{Rule, Spec, require};
+use ironfield_core_host::inspect::{self, Answer, Holding, Position, Survey};
+use std::sync::Arc;
+
+impl Spec {
+    pub(crate) fn accept(&self, state: &State, id: Id) -> Option<State> {
+        let me = state.get(id)?;
+        require(!me.disk.log.exists() && me.disk.tombstone.is_none())?;
+        let log = Log { entries: vec![state.committed[0].entry], commit: 1 };
+        require(
+            log.members().contains(node(me.host)) && me.disk.incarnation == Default::default(),
+        )?;
+
+        let mut next = state.clone();
+        self.take_part(next.edit(id), log, 1);
+        Some(next)
+    }
+
+    pub(crate) fn abandon(&self, state: &State, id: Id) -> Option<State> {
+        require(state.get(id)?.disk.log.last() == Position::FOUNDING)?;
+        Some(bury(state, id, Position::default()))
+    }
+
+    /// Tells a host that it is no member, which it believes unless it was invited later.
+    pub(crate) fn dismiss(&self, state: &State, id: Id, peer: Id) -> Option<State> {
+        let (me, other) = (state.get(id)?, state.get(peer)?);
+        let (log, host) = (&me.disk.log, node(other.host));
+        require(me.is_active() && other.disk.log.exists() && self.admits(other, me))?;
+        require(!log.members().contains(host))?;
+        let at = log.position(log.commit);
+        let invitation = other.disk.log.possible_members().invitations.remove(&host);
+        require(invitation.is_none_or(|it| it.number < at))?;
+        Some(bury(state, peer, at))
+    }
+
+    /// Gets one host's answer. A host that holds nothing asks only if it is taken for a member.
+    pub(crate) fn ask(&self, state: &State, id: Id, peer: Id) -> Option<State> {
+        let (me, other) = (state.get(id)?, state.get(peer)?);
+        let Role::Surveying(mut answers) = me.role.clone() else { return None };
+        let counts_me =
+            |it: &Process| it.is_active() && it.disk.log.members().contains(node(me.host));
+        let has_begun = answers.iter().any(Option::is_some);
+        require(
+            has_begun || me.disk.log.exists() || state.processes.iter().any(|it| counts_me(it)),
+        )?;
+        require(self.admits(other, me) && self.admits(me, other))?;
+
+        let mut next = state.clone();
+        if !has_begun && !self.scenario.surveys_overlap {
+            let others = next.processes.iter_mut().filter(|it| !it.is_active());
+            others.for_each(|it| Arc::make_mut(it).role = Role::STARTED);
+        }
+        let other = next.edit(peer);
+        if self.scenario.surveys_fence {
+            other.register[me.slot()] = me.disk.incarnation.max(other.register[me.slot()]);
+        }
+        if self.keeps(Rule::AskerIsSavedBeforeTheAnswer) {
+            other.save_register();
+        }
+        if let Role::Leader { matched } = &mut other.role
+            && self.keeps(Rule::LeaderForgetsTheAskersProgress)
+        {
+            matched[me.slot()] = 0;
+        }
+        let answer = Disk { register: Default::default(), vote: None, ..other.disk.clone() };
+        let (slot, mut register) = (other.slot(), other.register);
+        if self.scenario.surveys_fence {
+            register[slot] = register[slot].max(answer.incarnation);
+        }
+
+        let me = next.edit(id);
+        if self.keeps(Rule::AnswerCarriesTheRegister) {
+            merge(&mut me.register, &register);
+        }
+        if self.keeps(Rule::InvitationsJoinTheRegister) {
+            merge(&mut me.register, &answer.log.incarnations(answer.log.entries.len()));
+        }
+        answers[slot] = Some(Arc::new(answer));
+        if self.keeps(Rule::SupersededAnswersAreDiscarded) {
+            for (answer, latest) in answers.iter_mut().zip(me.register) {
+                answer.take_if(|answer| answer.incarnation < latest);
+            }
+        }
+        me.role = Role::Surveying(answers);
+        Some(next)
+    }
+
+    /// Ends a survey that has the answers it needs, with the log that `source` holds by now.
+    pub(crate) fn recover(&self, state: &State, id: Id, source: Id) -> Option<State> {
+        let (me, source) = (state.get(id)?, state.get(source)?);
+        let Role::Surveying(answers) = &me.role else { return None };
+        require(source.disk.log.exists() && self.admits(me, source) && self.admits(source, me))?;
+        require(source.host == me.host || answers[source.slot()].is_some())?;
+        require(answers.iter().any(Option::is_some))?;
+        let survey = self.survey(me, answers);
+        let best = survey.best()?;
+        let asks_all = self.keeps(Rule::EmptyVoterMeansAskingEveryHost);
+        let mut needed = survey.needed((0..self.scenario.roster).filter(|_| asks_all).map(node));
+        if !self.keeps(Rule::LeavingVoterIsAsked) {
+            needed.retain(|&host| best.members.leaving != Some(host));
+        }
+        require(needed.iter().all(|host| survey.answers.contains_key(host)))?;
+        require(survey.known_commit() <= best.last || !self.keeps(Rule::TombstoneOutdatesALog))?;
+        require(best.members.contains(node(me.host)))?;
+        require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;
+
+        let keeps_its_own = me.disk.log.exists() && !self.keeps(Rule::BestLogIsCopied);
+        let log = if keeps_its_own { &me.disk.log } else { &source.disk.log };
+        let term = source.disk.term.max(survey.highest_term() as u8);
+        let mut next = state.clone();
+        let me = next.edit(id);
+        self.take_part(me, log.clone(), term);
+        me.disk.vote = Some(me.host).filter(|_| self.keeps(Rule::VoteIsSpent));
+        Some(next)
+    }
+
+    fn survey(&self, me: &Process, answers: &[Option<Arc<Disk>>]) -> Survey {
+        let theirs = (0..).zip(answers).filter_map(|(host, it)| Some((host, it.as_deref()?)));
+        let disks = theirs.chain([(me.host, &me.disk)]);
+        let answer = |(host, disk): (Id, &Disk)| {
+            let mut holding = disk.log.exists().then(|| Holding {
+                term: disk.term.into(),
+                last: disk.log.last(),
+                members: disk.log.possible_members(),
+                has_taken_part: disk.has_taken_part,
+            });
+            for (member, invitation) in
+                holding.iter_mut().flat_map(|it| &mut it.members.invitations)
+            {
+                if !self.keeps(Rule::TombstoneSpendsAnInvitation) {
+                    invitation.number.term = u64::MAX;
+                }
+                if !self.keeps(Rule::InvitationNamesTheIncarnation)
+                    && let Some((_, disk)) = disks.clone().find(|it| node(it.0) == *member)
+                {
+                    invitation.incarnation = disk.incarnation.real();
+                }
+            }
+            let tombstone = disk
+                .tombstone
+                .filter(|_| self.keeps(Rule::DroppedReplicaLeavesATombstone))
+                .map(|it| inspect::Tombstone {
+                    at: Position { term: it.at_term, index: it.at_index },
+                    term: it.term.into(),
+                });
+            let incarnation = disk.incarnation.real();
+            (node(host), Answer { incarnation, holding, tombstone, damage: None })
+        };
+        Survey { me: node(me.host), answers: disks.clone().map(answer).collect() }
+    }
+
+    /// Starts a Raft node on `log`.
+    pub(crate) fn take_part(&self, me: &mut Process, log: Log, term: u8) {
+        (me.disk.log, me.disk.term, me.disk.has_taken_part) = (log, term, true);
+        (me.role, me.loss) = (Role::Follower, None);
+        self.note_invitations(me, me.disk.log.entries.len());
+    }
+
+    /// Adds the incarnations in the first `end` entries to the register, and saves it with the log.
+    pub(crate) fn note_invitations(&self, me: &mut Process, end: usize) {
+        if self.keeps(Rule::InvitationsJoinTheRegister) {
+            merge(&mut me.register, &me.disk.log.incarnations(end));
+        }
+        me.save_register();
+    }
+}
+
+/// Drops a replica, and leaves a tombstone.
+fn bury(state: &State, id: Id, at: Position) -> State {
+    let mut next = state.clone();
+    let me = next.edit(id);
+    let Disk { incarnation, register, term, tombstone, .. } = me.disk;
+    let old = tombstone.unwrap_or_default();
+    let (at_term, at_index) = (at.term, at.index).max((old.at_term, old.at_index));
+    let tombstone = Some(Tombstone { at_term, at_index, term: term.max(old.term) });
+    me.disk = Disk { incarnation, register, tombstone, ..Disk::default() };
+    me.role = Role::STARTED;
+    next
+}

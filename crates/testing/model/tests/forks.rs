@@ -1,0 +1,48 @@
+//! The small scenarios have no fork, and each safety rule is what keeps one of them from forking.
+
+use clap::ValueEnum;
+use ironfield_model::{Rule, Spec, scenarios};
+
+#[test]
+fn no_small_scenario_forks_and_each_commits_after_its_faults() {
+    for scenario in scenarios::small() {
+        let name = scenario.name;
+        let outcome = Spec { scenario, without: None }.search(1);
+        assert!(outcome.fork.is_none() && outcome.commits_after_its_faults, "{name}: {outcome:?}");
+    }
+}
+
+/// The small scenario that forks without this rule.
+fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
+    use Rule::*;
+    Some(match rule {
+        SurveyAfterAnUnprovenStart | InvitationNamesTheIncarnation | BestLogIsCopied => "lost-disk",
+        VoteIsSpent => "lost-vote",
+        AskerIsSavedBeforeTheAnswer | SupersededFramesAreDropped => "twin",
+        AnswerCarriesTheRegister | SupersededAnswersAreDiscarded => "twin-then-wipe",
+        LeavingVoterIsAsked => "twin-beside-a-removed-voter",
+        PromotionCarriesTheRegister => "learner-invited-again",
+        InvitationsJoinTheRegister => "twin-invited",
+        EmptyVoterMeansAskingEveryHost => "moved-and-wiped",
+        DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",
+        // No fork is known without these two. `journal/model-checking.md` says why.
+        TombstoneSpendsAnInvitation | LeaderForgetsTheAskersProgress => return None,
+    })
+}
+
+#[test]
+fn a_fork_is_found_when_any_safety_rule_is_taken_out() {
+    for &rule in Rule::value_variants() {
+        let Some(name) = scenario_that_needs(rule) else { continue };
+        let scenario = scenarios::small().into_iter().find(|it| it.name == name).unwrap();
+        let outcome = Spec { scenario, without: Some(rule) }.search(1);
+        assert!(outcome.fork.is_some(), "{name} does not need {rule:?}");
+    }
+}
+
+/// This is why the design assumes that only one host at a time is on an old disk.
+#[test]
+fn two_former_members_on_old_disks_can_bring_a_group_back() {
+    let outcome = Spec { scenario: scenarios::two_old_disks(), without: None }.search(1);
+    assert!(outcome.fork.is_some());
+}
