@@ -58,7 +58,7 @@ visited every state within those bounds, found no fork, and found a state in whi
 | `power-cut` | 1 power cut, 1 loss, 1 turn, 1 election | 514,127 | 3.8 |
 | `twins-take-turns` | 1 twin, 1 start-over, 1 turn, 1 election | 776,641 | 6.4 |
 | `replacement` | An invitation, a promotion, 1 loss, 1 election | 1,282,407 | 9.2 |
-| `removal` | A removal, 1 dismissal, 1 loss, 1 election | REMOVAL |
+| `removal` | A removal, 1 dismissal, 1 loss, 1 election | 7,413,086 | 62.9 |
 | `replacement-beside-a-twin` | 1 twin, an invitation, a promotion, 1 election | 628,003 | 9.2 |
 | `promotion-beside-a-twin` | A twin's survey, a promotion, a removal, 1 election | 914,197 | 10.0 |
 | `removal-beside-a-twin` | 1 twin, a removal, 2 elections | 341,268 | 2.8 |
@@ -69,9 +69,9 @@ A whole replacement by any leader, beside a loss or a twin and an election, did 
 split into its parts.
 
 `everything` allows a twin, 2 losses, 3 restarts, 12 changes of members and 6 elections on six hosts. It is **not** exhaustive.
-WALKS It has its own walker, because Stateright 0.31's
-simulation panicked when it rebuilt a path. The walks are a weak net: with a rule taken out, four runs of five had found no fork after
-30 seconds.
+On the final rules, 212,000 random walks of 31 million steps in all found no fork: `everything --walks 12000` from the seeds 0 to 5
+million, and `--walks 20000` from 10 to 16 million, a million apart. It has its own walker, because Stateright 0.31's simulation
+panicked when it rebuilt a path. The walks are a weak net: with a rule taken out, four runs of five had found no fork after 30 seconds.
 
 ## Taking each rule out
 
@@ -87,7 +87,8 @@ simulation panicked when it rebuilt a path. The walks are a weak net: with a rul
 | An empty voter means asking every host | `moved-and-wiped` |
 | A dropped replica leaves a tombstone; a later tombstone outdates a log | `moved-and-forgotten` |
 
-Each of those is taken out alone, in `cargo test`. **Two rules prevent no fork that we could find or think of.**
+Each of those is taken out alone, in `cargo test`. **Two rules prevent no fork that we could find or think of.** Without either, the eleven
+small scenarios still pass. So does `removal` without the first, and so do `two-losses`, `replacement` and `removal-beside-a-twin` without the second.
 
 - **A tombstone spends an invitation.** A log that still names the host either ends before the tombstone, and is outdated by it, or
   holds the removal. Then a majority of its four voters, even with that host wrongly counted, meets every majority of the other three.
@@ -103,5 +104,5 @@ Each of those is taken out alone, in `cargo test`. **Two rules prevent no fork t
 - A request and its reply are one step, and acting on the replies is another. So faults fall between a vote and the victory, an
   acknowledgement and the commit, and any two answers, but no frame stays in the network.
 - A register learns only from surveys and logs, and always knows a host's first incarnation. The server's learns more.
-- Most large scenarios let one survey run at a time. Those with a power cut keep no register, which only allows more behaviours.
+- Most large scenarios let one survey run at a time. Those with a power cut, and `replacement`, note no asker's incarnation, which only allows more behaviours.
 - Progress is shown to be possible, and not to be certain. There is no symmetry reduction: a scenario names one host where any would do.
