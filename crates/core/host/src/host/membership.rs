@@ -36,13 +36,13 @@ impl Host {
         }
     }
 
-    /// Drops this host's replica, unless it was invited after `at`, or the sender is of an earlier
-    /// era.
+    /// Drops this host's replica, unless it was invited after `at`, or has entries of a later era than
+    /// the sender's.
     pub(super) fn on_dismissed(&mut self, id: GroupId, at: Position) {
         let Some(replica) = self.replicas.get(id) else { return };
         let is_out_by_its_log = replica.log().map(|log| {
             let invitation = log.possible_members().invitations.remove(&self.cx.me());
-            invitation.is_none_or(|it| it.number < at) && era(log.hard_state.term) <= era(at.term)
+            invitation.is_none_or(|it| it.number < at) && era(log.last().term) <= era(at.term)
         });
         // The part of a log that is lost may have held a later invitation.
         let is_out_by_its_damage = replica.damage().map(|damage| damage.extent.last <= at);
