@@ -211,11 +211,21 @@ impl Recovery {
             return Progress::Unwanted;
         }
         self.request_log(cx);
-        if matches!(self.step, Step::Fetching) && !cx.segments.is_fetching(self.group, &cx.cell) {
+        if matches!(self.step, Step::Fetching) && !self.waits_for_segments(cx) {
             return self.log.take().map(Box::new).map_or(Progress::Unwanted, Progress::Recovered);
         }
         self.nudge(cx);
         Progress::Waiting
+    }
+
+    /// A voter goes on once no peer has a whole copy of what it lacks, since matches wait for its
+    /// vote. A learner also waits for repairs, because the voter that it replaces will throw its
+    /// own pieces away.
+    fn waits_for_segments(&self, cx: &Context) -> bool {
+        let is_learner = |log: &Log| log.possible_members().learners.contains(&cx.me());
+        cx.segments.is_fetching(self.group, &cx.cell)
+            || cx.segments.may_be_mended(cx.now, self.group, &cx.cell)
+                && self.log.as_ref().is_some_and(is_learner)
     }
 
     /// The survey so far, if that is the present step. An answer counts only for as long as the

@@ -137,10 +137,16 @@ impl Leading<'_> {
         {
             waiters.by_index.extend(waiters.unconfirmed.drain(..).map(|waiter| (index, waiter)));
         }
-        while let Some((_, waiter)) =
-            waiters.by_index.pop_front_if(|(_, waiter)| waiter.until <= now)
-        {
-            waiter.refuse(None, self.cx);
+        if waiters.by_index.front().is_some_and(|(_, waiter)| waiter.until <= now) {
+            // An edge that is owed a message asks for it only once, so that waits as long as this
+            // replica leads. A player would otherwise never learn that its seat had moved.
+            for (index, waiter) in std::mem::take(&mut waiters.by_index) {
+                if waiter.until > now || matches!(waiter.asker, Asker::Owed(..)) {
+                    waiters.by_index.push_back((index, waiter));
+                } else {
+                    waiter.refuse(None, self.cx);
+                }
+            }
         }
         waiters
             .ending

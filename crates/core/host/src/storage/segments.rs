@@ -155,6 +155,13 @@ impl Segments {
         hosts.any(|&host| host != cell.me && !cell.is_lost(host))
     }
 
+    /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.
+    pub fn may_be_mended(&self, now: Time, group: GroupId, cell: &Cell) -> bool {
+        let is_absent = |&host: &NodeId| cell.is_silent(now, host) && !cell.is_lost(host);
+        let mut missing = self.missing.range(all_of(group)).map(|(_, missing)| missing);
+        missing.any(|missing| !missing.is_lost() || missing.holders.iter().any(is_absent))
+    }
+
     /// Notes whether a room's block could be read from a segment that is not whole.
     pub fn on_read(&mut self, room: MatchId, number: SegmentNumber, is_readable: bool) {
         let Some(missing) = self.missing.get_mut(&SegmentId { group: room.group(), number }) else {
