@@ -211,6 +211,10 @@ impl Sequencer {
         if matches!(self.record.state.phase, Phase::Loading | Phase::Ended) {
             return false;
         }
+        if self.detector.scans.holds_turns_back(now) {
+            cov_mark::hit!(turns_wait_for_old_reports_to_be_repaired);
+            return false;
+        }
         self.detector.record_reports(&mut self.record);
         self.close_snapshot_votes();
         let phase = self.record.state.phase;

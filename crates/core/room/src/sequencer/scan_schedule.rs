@@ -17,12 +17,20 @@ const BURST: u32 = 4;
 /// lets the detector forget what has piled up meanwhile.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A scan that has failed this often, two turns apart, was not rescued by a follower either.
+const FAILURES_BEFORE_HOLDING: u32 = 4;
+
+/// The longest that turns are held back for a scan. By then its segments are repaired or lost.
+const HOLD_MAX: Duration = Duration::from_secs(10);
+
 #[derive(Debug)]
 pub(super) struct ScanSchedule {
     state: ScanState,
     spacing: Duration,
     /// When the next scan would be due, had all the scans so far been evenly spaced.
     next_due: Time,
+    /// When turns were first held back, since the last scan that succeeded.
+    held_since: Option<Time>,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +50,7 @@ impl ScanSchedule {
             state: ScanState::Idle,
             spacing: period * SPACING_TURNS,
             next_due: Time::ZERO,
+            held_since: None,
         }
     }
 
@@ -105,7 +114,16 @@ impl ScanSchedule {
         let ScanState::Asked { again, failures, .. } = &mut self.state else { return 0 };
         *again = now + self.spacing / 10;
         *failures += 1;
+        if *failures >= FAILURES_BEFORE_HOLDING {
+            self.held_since.get_or_insert(now);
+        }
         *failures
+    }
+
+    /// Whether the match must wait for a repair. A flag's deadline is counted in turns, so waiting
+    /// keeps P17 (divergence flagged) when no replica can read the old reports just now.
+    pub fn holds_turns_back(&self, now: Time) -> bool {
+        self.held_since.is_some_and(|since| now - since < HOLD_MAX)
     }
 
     /// Gives up on a request whose answer is overdue, and returns it.
@@ -115,7 +133,9 @@ impl ScanSchedule {
 
     /// If the request with this serial number is awaited, ends it and returns it.
     pub fn finish(&mut self, serial: u64) -> Option<Arc<ReportScan>> {
-        self.end_if(|request, _| request.serial == serial)
+        let request = self.end_if(|request, _| request.serial == serial)?;
+        self.held_since = None;
+        Some(request)
     }
 
     fn end_if(&mut self, is_over: impl Fn(&ReportScan, Time) -> bool) -> Option<Arc<ReportScan>> {
