@@ -58,8 +58,8 @@ impl Host {
         cx.resume_identity(std::mem::take(&mut restored.notes));
         restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
         restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
-        cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
         cx.wal.set_may_lack_groups(restored.may_lack_groups);
+        cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
         let (mut replicas, mut founding) = (Replicas::default(), Founding::default());
         for (group, found) in restored.groups {
             let (log, damage) = found.into_parts();

@@ -222,10 +222,9 @@ impl Recovery {
     /// vote. A learner also waits for repairs, because the voter that it replaces will throw its
     /// own pieces away.
     fn waits_for_segments(&self, cx: &Context) -> bool {
-        let is_learner = |log: &Log| log.possible_members().learners.contains(&cx.me());
         cx.segments.is_fetching(self.group, &cx.cell)
             || cx.segments.may_be_mended(cx.now, self.group, &cx.cell)
-                && self.log.as_ref().is_some_and(is_learner)
+                && self.log.as_ref().is_some_and(|log| is_learner(log, cx))
     }
 
     /// The survey so far, if that is the present step. An answer counts only for as long as the
@@ -414,10 +413,18 @@ impl Recovery {
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();
         tracing::debug!(group = %self.group, last = ?log.last(), log.hard_state.commit, ?holders, "taking up a log");
+        if !self.only_fell_behind && is_learner(&log, cx) {
+            // Files left from an earlier stay may have rotted unseen, and are about to be relied on.
+            cx.segments.distrust(self.group);
+        }
         cx.segments.require(self.group, &log.checkpoint.segments, &holders);
         self.log = Some(log);
         self.step = Step::Fetching;
     }
+}
+
+fn is_learner(log: &Log, cx: &Context) -> bool {
+    log.possible_members().learners.contains(&cx.me())
 }
 
 #[cfg(test)]

@@ -226,7 +226,7 @@ impl Consensus {
     /// Gives way to a pre-candidate that has a longer log, or an equal one and an earlier place.
     fn on_rival(&mut self, rival: NodeId, has_longer_log: bool, cx: &Context) {
         let goes_first = has_longer_log || self.ahead_in_line(cx.me()).any(|voter| voter == rival);
-        let yields = goes_first && self.timer.yield_to_rival(cx.now);
+        let yields = goes_first && self.timer.yield_to_rival(rival, cx.now);
         if yields && self.node.raft.state == StateRole::PreCandidate {
             cov_mark::hit!(pre_candidate_gave_way);
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);

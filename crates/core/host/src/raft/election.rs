@@ -42,8 +42,8 @@ pub struct ElectionTimer {
     due: Time,
     /// Those ahead in the line are known to be unable to win.
     goes_first: bool,
-    /// It has given way to a rival since the last election or leader.
-    has_yielded: bool,
+    /// The rivals to which it has given way since the last election or leader.
+    yielded_to: Vec<NodeId>,
     /// How many real elections in a row have brought no leader.
     failures: u32,
     /// While an election is under way, the response times that it is given, in percent.
@@ -59,7 +59,7 @@ impl ElectionTimer {
             supports: None,
             due: now + ELECTION_TIMEOUT,
             goes_first: false,
-            has_yielded: false,
+            yielded_to: Vec::new(),
             failures: 0,
             responses_percent: None,
         }
@@ -118,10 +118,12 @@ impl ElectionTimer {
     /// way.
     ///
     /// Where a round trip is longer than a step, two replicas would otherwise grant each other's
-    /// pre-votes and then split the vote. It gives way only once, since that rival may never win.
-    pub fn yield_to_rival(&mut self, now: Time) -> bool {
-        let yields = !std::mem::replace(&mut self.has_yielded, true);
+    /// pre-votes and then split the vote. It gives way to each rival only once, since that one
+    /// may never win.
+    pub fn yield_to_rival(&mut self, rival: NodeId, now: Time) -> bool {
+        let yields = !self.yielded_to.contains(&rival);
         if yields {
+            self.yielded_to.push(rival);
             self.due = self.due.max(now + self.step);
             (self.goes_first, self.responses_percent) = (false, Some(YIELD_RESPONSES_PERCENT));
         }
@@ -142,7 +144,8 @@ impl ElectionTimer {
     pub fn on_election(&mut self, now: Time, rng: &mut Rng) {
         let wait = (ELECTION_TIMEOUT * (1 << self.failures.min(4))).min(BACKOFF_MAX);
         self.due = now + wait + self.step * rng.u32(..100) / 100;
-        (self.goes_first, self.has_yielded) = (false, false);
+        self.goes_first = false;
+        self.yielded_to.clear();
         self.responses_percent = Some(rng.u32(ELECTION_RESPONSES_PERCENT));
         self.failures += 1;
     }

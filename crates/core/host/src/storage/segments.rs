@@ -135,6 +135,11 @@ impl Segments {
         }
     }
 
+    /// Takes all of a group's files for damaged, so that they are fetched again or mended.
+    pub fn distrust(&mut self, group: GroupId) {
+        self.damaged.extend(self.present.extract_if(all_of(group), |_| true));
+    }
+
     /// Makes sure that these segments of a group are here, by fetching any that are not from
     /// `holders`.
     pub fn require(&mut self, group: GroupId, numbers: &[SegmentNumber], holders: &[NodeId]) {

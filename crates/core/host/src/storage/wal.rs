@@ -195,10 +195,14 @@ impl Wal {
     pub fn take_inventory(&mut self) {
         if std::mem::take(&mut self.changed_since_inventory) {
             self.put(&Record::Inventory(self.extents.clone()));
-            if self.may_lack_groups {
-                self.put(&Record::MayLackGroups);
-                put_record(self.format, &mut self.open_summary, &Record::MayLackGroups);
-            }
+            self.repeat_doubt();
+        }
+    }
+
+    fn repeat_doubt(&mut self) {
+        if self.may_lack_groups {
+            self.put(&Record::MayLackGroups);
+            put_record(self.format, &mut self.open_summary, &Record::MayLackGroups);
         }
     }
 
@@ -275,9 +279,10 @@ impl Wal {
     }
 
     /// Writes all the tombstones again, given the `disbanded` groups, so that the older batches which
-    /// hold them can be trimmed.
+    /// hold them can be trimmed. Any doubt about lost groups must outlive those batches too.
     pub fn renew_tombstones(&mut self, now: Time, disbanded: Vec<GroupId>) {
         self.tombstones = None;
+        self.repeat_doubt();
         self.add_tombstones(now, disbanded);
         for (group, tombstone) in self.notes.tombstones.clone() {
             self.note(Note::Tombstone(group, tombstone));
