@@ -138,6 +138,7 @@ impl Leading<'_> {
 
     fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
         self.leader.serial += 1;
+        let is_new = epoch.is_none();
         let epoch = epoch.unwrap_or(Epoch { term: self.leader.term, count: self.leader.serial });
         let mut welcome = None;
         let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
@@ -145,10 +146,13 @@ impl Leading<'_> {
             return;
         };
         let place = &mut subscribers.places[seat.index()];
-        // One epoch means one connection, whose edge has attached it through two feeds. The edge
-        // has given up the feed with the lower id, even if that one's `Attach` arrives last.
-        let is_overtaken = Some(epoch) == place.epoch
-            && place.holder.is_some_and(|current| holder.feed.id < current.feed.id);
+        // A connection may be attached through two feeds, both before and after it has an epoch.
+        // Its edge has given up the feed with the lower id, even if that one's `Attach` arrives last.
+        let is_overtaken = place.holder.is_some_and(|current| {
+            let is_same =
+                if is_new { holder.conn == current.conn } else { place.epoch == Some(epoch) };
+            is_same && holder.feed.id < current.feed.id
+        });
         let loser = if Some(epoch) < place.epoch || is_overtaken {
             Some(holder)
         } else {
