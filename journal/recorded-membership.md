@@ -40,7 +40,7 @@ The one exception is an invitation. It names an incarnation, and an incarnation 
 the log nor a tombstone, it has never held the replica, and counts as the empty, honest follower that Raft expects. That is how
 the third host of a two-copy group joins without its founder, and it replaced both the stamp and the list of abandoned terms.
 
-A new incarnation needs an answer from every member, and each answers only after saving it. From then on the old process can find
+A new incarnation needs an answer from every host that could be elected, and each answers only after saving it. From then on the old process can find
 no member that listens to it. Whether it also *stops* is a matter of addresses and not of safety, and is left to
 [the layer that has the connections](identity.md).
 
@@ -80,6 +80,21 @@ hoped. Repair is unchanged and is 400 of those lines. The part that has to be be
   it had replaced. The old code had this bug too, and the simulator had always called an operator there.
 - **`init` went to every host, like other orders.** Two hosts with a cut link between them would each have founded a cell.
 
+## What an independent review then found
+
+A reviewer who had written none of this tried to fork a match, and did. The [model](model-checking.md) found two more forks.
+
+| Finding | Cause | Cure |
+|---|---|---|
+| A follower whose segment writes hung was elected by a replica that had been replaced. 41 of 241 turns differed, with no disk harmed. | We told the `raft` crate that every committed entry was applied, which switched off its guards on changes of members. The bug was as old as the project. | The crate is told the truth, a leader asserts that its members are at most one change old, and the simulator stalls segment writes. With the bug planted, 65 of 1,000 `--churn` seeds fail. |
+| Three hosts with a flipped bit in their list of peers gave a 404 for a live match, and replaced the key group. | "Every host of the cell" was still read from a cache. | Every host that the register names counts, until it is removed. |
+| A proposal that came late replaced the key group that was in use. | Two proposals of one generation were ranked by chance. | The one whose founder knew more of the operator's decisions wins, which is always the later. |
+| A dead learner held up three intact voters. | Surveys asked learners. | They no longer do. |
+| While a lost host is still a voter, every reboot begins another era, and so waits for the archive. | A log does not record which losses its era covers. | None. It costs time in a cell that has no spare host, and is a stated limit. |
+
+Our first simulated stall caught nothing in 1,000 seeds, because the fork also needs a partition at the right place. Only the assertion
+made it a test. The sweep's profile had assertions switched off, and now has them on.
+
 ## What the simulator does now
 
 - One seed in eleven has 6 to 16 hosts. `--churn` always does: it drives a group from host to host, and then brings on staggered outages,
@@ -92,4 +107,6 @@ hoped. Repair is unchanged and is 400 of those lines. The part that has to be be
 - **What is still spared.** No group has two members out for good. An operator mends a cut link if a host at one end of it is not current.
   A foreign directory is not put into a cell that has a blank host, which would join it. For a host that has had a second process, only
   the outcomes of elections are checked, and not each vote. While a replica is being replaced, damage leaves two copies of a segment
-  and not one.
+  and not one. An operator switches off a founder whose disk is full, and a machine has only one lasting fault.
+- **The drawn seeds say nothing about twins.** With the check of incarnations taken out, none of 1,000 `--churn` seeds fails. A scripted
+  partition, a story and the model do catch that.

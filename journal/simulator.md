@@ -1,7 +1,7 @@
 # The simulator, and what its seeds found
 
 `crates/testing/sim` runs the real host, edge, SDK and game in one thread, on simulated connections, disks and
-clocks. A seed picks 3 to 5 hosts, 2 or 3 edges, 1 to 3 matches at 1 to 60 turns a second (ten more in one
+clocks. A seed picks 3 to 16 hosts, 2 or 3 edges, 1 to 3 matches at 1 to 60 turns a second (ten more in one
 seed of 50), their cheats, and a mix of faults. After 11 to 27 simulated seconds everything is mended, but
 for [a fault that lasts](#faults-that-never-heal). Then turns must flow and the cell must be whole within 30 s, and every match must end and reach the archive.
 
@@ -164,7 +164,8 @@ What the new seeds found:
 | A host that had been cut off said that a match had no replay | It had given its damaged segments up for lost while alone, and led before it next asked. | A segment stops counting as lost as soon as a possible holder is heard. |
 | A founder killed before its first sync, beside a dead host | An empty group waited for the dead host. | See [safe-restart.md](safe-restart.md). |
 
-Other failures were the new scenarios' own, and these are their limits now:
+Other failures were the new scenarios' own, and were excused as follows. Most of those excuses are
+[gone now](recorded-membership.md#what-the-simulator-does-now).
 
 - **Only one host is lastingly out**, or slower than 200 ms. With a second, every majority is slow, and no time is promised.
   Three seeds in 9,000 failed that way. In one, a group of four voters, one dead and one 1.85 s away, had no leader for the run's last 13 s. That was not traced.
@@ -200,7 +201,7 @@ The first two found four bugs.
 
 In the other four, the simulator asked for more than the guarantees promise (a8b223f, tightened by an independent review in a1f10c1).
 
-**These five still fail at c8ae412.** The causes are read from their logs, and were not confirmed by a fix.
+**These five still failed at c8ae412.** The causes are read from their logs, and were not confirmed by a fix.
 
 | Seed | What happened |
 |---|---|
@@ -213,3 +214,20 @@ In the other four, the simulator asked for more than the guarantees promise (a8b
 The first three are limits that the guarantees state. The simulator reached them because `Operator::problem` called the cell whole
 when it was not: it cannot see a replica that is missing altogether, or a group newer than its last overview. That judgement decides
 when a second disk may be harmed and when an operator acts, so it should be mended first. The last two may be bugs.
+
+## Sweeps after membership was recorded
+
+With [cells of up to 16 hosts and fewer excuses](recorded-membership.md#what-the-simulator-does-now), about 130,000 trial seeds found nine
+bugs. Three of them could lose saved turns, each only after damage to every disk of a group.
+
+| Seed | What happened | Cure |
+|---|---|---|
+| 4789, 6417 `--damage` | A segment was damaged in different places on all three voters. One was replaced before they had exchanged their pieces, and threw its own away. | A learner waits until the segment is mended or lost. |
+| 27652 `--damage` | A learner trusted a file from its earlier stay, which had rotted unseen. The voter with the only sound pieces was then removed. | A learner fetches every segment. |
+| 25634 `--churn` | A learner counted a segment as present whose deletion was still queued. | The same. |
+| 26715 `--damage` | A host that had lost all trace of its groups knew that it might have. A trim of its log removed that note, and after the next start a committed entry was given up without a word. | The note is written again with the tombstones. |
+| 1699 `--churn` | A leader that applied nothing for seconds timed out the notice that a seat had moved. That player's inputs were ignored for ever. | What an edge is owed has no timeout. |
+| 26299 `--churn` | A thawed leader read a connection's first `Attach` after its second, and the player was displaced by itself. | The one from the older feed loses. |
+| 18051 `--damage` | An old lie was flagged late, because no replica could read the old reports until they were repaired. | The match waits for the repair. |
+| 810 `--snapshots` | A learner had jumped to a later era's term, and ignored its removal for ever. | Only entries of a later era protect a replica. |
+| 6883 `--officials` | Two hosts both gave way to a third with a slow disk, and so not to each other. They split the vote for 27 s. | A host gives way once to each rival. |
