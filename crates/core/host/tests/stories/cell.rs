@@ -21,10 +21,17 @@ pub struct Disk {
     /// Each batch with its number in the current run, or 0 if it is from an earlier one.
     pub batches: Vec<(BatchNumber, Vec<u8>)>,
     pub segments: BTreeMap<SegmentId, Vec<Block>>,
+    /// The parts of each segment that cannot be read, one bit for each.
+    pub unreadable: BTreeMap<SegmentId, u8>,
     /// Whether the next start finds that batches before these were lost without a trace.
     pub has_gap: bool,
     /// The restart marker that the last run left.
     pub marker: Option<Marker>,
+}
+
+struct Exported {
+    blocks: Vec<Block>,
+    unreadable: u8,
 }
 
 /// A host's process and its disk, while another process has its id.
@@ -49,6 +56,8 @@ pub struct Cell {
     /// These hosts' logs work, but their segments wait in `unwritten` until `write_segments`.
     pub slow_segments: BTreeSet<NodeId>,
     unwritten: Vec<(NodeId, Job)>,
+    /// While this is set, no host can store a peer's copy of a damaged segment.
+    pub repairs_fail: bool,
     pub archive_is_down: bool,
     pub archived: BTreeSet<MatchId>,
     /// Changes the settings of every host that starts from now on.
@@ -59,7 +68,7 @@ pub struct Cell {
     pub relayed: Vec<(Time, Vec<u8>)>,
     /// The feeds that hosts have closed or refused.
     pub closed: Vec<FeedId>,
-    /// For each seat that was taken, whether it had input numbers left.
+    /// The feeds that were told of a seat taken, once for each time.
     pub attached: Vec<FeedId>,
     /// The feeds that were told of a displaced connection, once for each time.
     pub displaced: Vec<FeedId>,
@@ -69,7 +78,7 @@ pub struct Cell {
     runs: BTreeMap<NodeId, u64>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
     /// only the storage crate understands.
-    exported: Vec<Vec<Block>>,
+    exported: Vec<Exported>,
     replies: VecDeque<Result<Reply, Refusal>>,
     watched: Option<MatchId>,
     feeds: u64,
@@ -341,29 +350,29 @@ impl Cell {
     }
 
     fn work(&mut self, host: NodeId, job: Job) {
-        let segments = &mut self.disks.get_mut(&host).unwrap().segments;
+        let Disk { segments, unreadable, .. } = self.disks.get_mut(&host).unwrap();
         let done = match job {
             Job::WriteSegment { id, blocks } => {
                 segments.insert(id, blocks);
                 Done::SegmentWritten(id)
             }
             Job::ExportSegment { id, to } => {
-                self.exported.push(segments[&id].clone());
-                Done::SegmentExported {
-                    id,
-                    to,
-                    file: Some(SegmentFile {
-                        bytes: self.exported.len().to_le_bytes().into(),
-                        is_damaged: false,
-                    }),
-                }
+                let unreadable = unreadable.get(&id).copied().unwrap_or(0);
+                self.exported.push(Exported { blocks: segments[&id].clone(), unreadable });
+                let bytes = self.exported.len().to_le_bytes().into();
+                let file = Some(SegmentFile { bytes, is_damaged: unreadable != 0 });
+                Done::SegmentExported { id, to, file }
             }
             Job::InstallSegment { id, file } => {
-                segments.insert(
-                    id,
-                    self.exported[usize::from_le_bytes(file.try_into().unwrap()) - 1].clone(),
-                );
-                Done::SegmentInstalled { id, ok: true }
+                let theirs = &self.exported[usize::from_le_bytes(file.try_into().unwrap()) - 1];
+                if let Some(ours) = unreadable.get_mut(&id).filter(|_| !self.repairs_fail) {
+                    *ours &= theirs.unreadable;
+                }
+                let ok = *unreadable.get(&id).unwrap_or(&theirs.unreadable) == 0;
+                if ok {
+                    segments.insert(id, theirs.blocks.clone());
+                }
+                Done::SegmentInstalled { id, ok }
             }
             Job::DeleteSegment(id) => return drop(segments.remove(&id)),
             Job::Archive(recording) => {

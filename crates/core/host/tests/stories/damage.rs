@@ -115,3 +115,28 @@ fn two_hosts_that_lost_their_whole_logs_do_not_follow_a_lagging_third_in_any_era
         assert!(hosts.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok()));
     }
 }
+
+/// Each voter can read only a third of the segment, and the first attempts to mend it fail.
+#[test]
+fn a_voter_is_not_replaced_while_a_damaged_segment_needs_its_pieces() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [leader, stays, leaves]) = cell.play();
+    let spare = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    cell.run_ms(10_000);
+    let segment = *cell.disks[&leader].segments.keys().find(|it| it.group == id.group()).unwrap();
+    for (host, parts) in hosts.into_iter().zip([0b011, 0b101, 0b110]) {
+        cell.disks.get_mut(&host).unwrap().unreadable.insert(segment, parts);
+    }
+    cell.repairs_fail = true;
+    cell.call(leader, Call::GiveUp { host: leaves, given_up: true }).unwrap();
+    while cell.stats(spare).groups_recovering == 0 {
+        cell.run_ms(1);
+    }
+    cell.run_ms(900);
+    assert!(cell.disks[&leaves].segments.contains_key(&segment), "its pieces are gone");
+
+    cell.repairs_fail = false;
+    cell.run_ms(5000);
+    assert_eq!(cell.possible_members(leader, id), [leader, stays, spare]);
+    assert_eq!(cell.disks[&spare].segments[&segment], cell.disks[&leader].segments[&segment]);
+}

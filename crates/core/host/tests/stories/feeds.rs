@@ -51,3 +51,25 @@ fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given
         assert_eq!(cell.displaced, [old]);
     }
 }
+
+/// An edge asks only once, and ignores a player's inputs until it has the answer.
+#[test]
+fn a_seat_that_moves_while_its_leader_applies_nothing_is_confirmed_however_late() {
+    let mut cell = Cell::new(3);
+    let (match_id, [leader, ..]) = cell.play();
+    cell.slow_segments.insert(leader);
+    cell.run_ms(20_000);
+    for feed in [1000, 1001] {
+        let urgency = Urgency::Player;
+        cell.tell(leader, &ToHost::Open { feed: FeedId(feed), match_id, from: None, urgency });
+        cell.tell(leader, &attach(feed, 0));
+    }
+    // This is longer than a call may wait.
+    cell.run_ms(10_000);
+    assert_eq!(cell.attached, []);
+
+    cell.write_segments();
+    cell.run_ms(1000);
+    assert_eq!(cell.attached, [1000, 1001].map(FeedId));
+    assert_eq!(cell.displaced, [FeedId(1000)]);
+}

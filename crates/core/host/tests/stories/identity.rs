@@ -239,6 +239,26 @@ fn a_replacement_that_reboots_is_invited_again_and_does_not_wait_for_the_dead_ho
     assert!(status.replicas.contains(&spare) && !status.replicas.contains(&dead), "{status:?}");
 }
 
+#[test]
+fn a_learner_that_dies_just_after_its_invitation_does_not_hold_up_voters_that_reboot() {
+    let mut cell = Cell::new(4);
+    let (id, voters @ [leader, _, leaves]) = cell.play();
+    let learner = (1..=4).map(NodeId).find(|host| !voters.contains(host)).unwrap();
+    cell.call(leader, Call::GiveUp { host: leaves, given_up: true }).unwrap();
+    while !cell.possible_members(leader, id).contains(&learner) {
+        cell.run_ms(1);
+    }
+    cell.stop(learner);
+    cell.run_ms(100);
+    assert!(voters.iter().all(|&voter| cell.possible_members(voter, id).contains(&learner)));
+    // The newest turns have just gone into a segment, from which this cell's edge cannot fetch.
+    cell.stop_watching();
+    voters.into_iter().for_each(|voter| cell.start(voter));
+    cell.run_ms(5000);
+    let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
+    assert!(status.room.turns as usize > cell.turns.len() + 10);
+}
+
 /// The marker of its first start matches the old disk, which must still not count as current.
 #[test]
 fn an_old_disk_does_not_become_current_by_a_restart_while_it_recovers() {

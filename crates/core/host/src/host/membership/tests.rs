@@ -48,6 +48,14 @@ fn a_dismissal_counts_only_if_it_is_later_than_the_invitation_and_of_no_earlier_
     assert!(!is_dropped(in_term(TERMS_PER_ERA), None, at(2, 5)));
 }
 
+/// A learner takes such a term when it recovers after a loss, and can never bring the group to it.
+#[test]
+fn a_later_eras_term_does_not_outweigh_a_dismissal_without_an_entry_of_that_era() {
+    let mut log = log(Position::FOUNDING, &[2]);
+    log.hard_state.term = TERMS_PER_ERA;
+    assert!(is_dropped(log, None, at(2, 5)));
+}
+
 #[test]
 fn a_damaged_replica_stays_if_its_lost_entries_may_have_invited_it_again() {
     for (last, is_out) in [(at(2, 5), true), (at(2, 6), false)] {

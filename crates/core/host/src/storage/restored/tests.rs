@@ -4,7 +4,7 @@ use super::*;
 use crate::interface::Effect;
 use crate::outbox::Outbox;
 use crate::raft::log::{Body, Checkpoint, Image};
-use crate::raft::members::Members;
+use crate::raft::members::{Change, Members};
 use crate::recovery::damage::Pieces;
 use crate::storage::wal::{Stored, Wal, contents};
 use ironfield_protocol::{NodeId, Time};
@@ -204,6 +204,23 @@ fn a_later_checkpoint_bridges_a_hole_and_an_earlier_one_is_preferred() {
     let whole = assemble([disk.read(GROUP, &[]), later()]).unwrap();
     assert_eq!((whole.checkpoint.at, whole.last()), (Position::FOUNDING, at(2, 8)));
     assert_eq!(whole.hard_state.commit, 1, "a commit index may belong to another branch");
+}
+
+#[test]
+fn an_assembled_log_counts_all_but_its_last_change_of_members_as_committed() {
+    for (changes_at, commit) in [(&[][..], 1), (&[3], 1), (&[3, 5], 3), (&[3, 5, 7], 5)] {
+        let mut disk = Disk::with_entries_to(2);
+        for index in 3..=8 {
+            let mut entry = entry(at(2, index));
+            if changes_at.contains(&index) {
+                let change = Change::AddLearner(NodeId(index as u32), Default::default());
+                entry.body = Body::Members(change);
+            }
+            disk.append(2, &[entry]);
+        }
+        let log = assemble([disk.read(GROUP, &[2]), disk.read(GROUP, &[3])]).unwrap();
+        assert_eq!((log.last(), log.hard_state.commit), (at(2, 8), commit));
+    }
 }
 
 #[test]
