@@ -124,7 +124,7 @@ impl Sim<'_> {
         let is_overdue = self.is_later_than(RESUME_WITHIN);
         let mut resumed = Vec::new();
         for (room, matchmaker) in self.matchmakers.iter().enumerate() {
-            let mut bots = self.bots.iter().filter(|bot| bot.checker.room == room);
+            let bots = self.bots.iter().filter(|bot| bot.checker.room == room);
             let oracle = &self.world.oracle;
             let is_stuck = |bot: &&Bot| match bot.checker.is_revoked(oracle) {
                 // It must have been told so, and not merely be ignored.
@@ -134,7 +134,10 @@ impl Sim<'_> {
                         && !bot.checker.is_progressing(self.heal_at, oracle)
                 }
             };
-            let stuck = bots.find(is_stuck);
+            let is_rejoining = |bot: &&Bot| bot.checker.is_rejoining(self.heal_at, oracle);
+            let stuck = bots.filter(is_stuck).min_by_key(is_rejoining);
+            // The verdict waits for a spectator that is catching up, and so does the match's end.
+            let is_overdue = is_overdue && !stuck.as_ref().is_some_and(is_rejoining);
             // Players who have given their outcomes may have ended the match themselves.
             let model = &oracle.models[room];
             let is_playing = stuck.is_none() || (model.orders.is_decided && model.is_complete());

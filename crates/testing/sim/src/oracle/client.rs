@@ -90,13 +90,18 @@ impl ClientChecker {
     }
 
     /// Whether a player has had an input saved since `time`, or a spectator has caught up with the
-    /// match. A spectator that had done so and started again has [`REJOIN_WITHIN`] to do it anew.
+    /// match.
     pub fn is_progressing(&self, time: Time, oracle: &Oracle) -> bool {
-        let is_rejoining = self.restarted > time && oracle.now < self.restarted + REJOIN_WITHIN;
         match self.seat {
             Some(_) => self.acknowledged > time,
-            None => self.level && self.is_up_to_date(&oracle.models[self.room]) || is_rejoining,
+            None => self.level && self.is_up_to_date(&oracle.models[self.room]),
         }
+    }
+
+    /// Whether a spectator had caught up, started again after `time`, and still has some of
+    /// [`REJOIN_WITHIN`] left to catch up anew.
+    pub fn is_rejoining(&self, time: Time, oracle: &Oracle) -> bool {
+        self.seat.is_none() && self.restarted > time && oracle.now < self.restarted + REJOIN_WITHIN
     }
 
     fn is_up_to_date(&self, model: &MatchModel) -> bool {

@@ -63,12 +63,16 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
         let in_time = |by| by <= turn + PROMPT_TURNS || served.comes_well_after(model.closed(by));
         let reports = model.reports.iter().filter(|report| report.turn == turn);
         let heard = reports.filter(|report| model.heard_by(report).is_some_and(in_time));
-        let rivals = heard.map(|report| report.seat).collect::<SeatSet>() - backers;
+        let mut hashes = vouches(model, turn, digest).map(|it| it.claim.hash);
+        let forged_hash = hashes.find(|&hash| model.hash(turn) != Some(hash));
+        // A seat that vouches for a forgery and reports another hash also speaks against it.
+        let against = heard.filter(|report| {
+            !backers.contains(report.seat) || forged_hash.is_some_and(|hash| hash != report.hash)
+        });
+        let rivals: SeatSet = against.map(|report| report.seat).collect();
         let what = || format!("the snapshot of turn {turn} was served against {rivals:?}");
         require("P16", rivals.len() < backers.len(), what)?;
-        let is_forged =
-            vouches(model, turn, digest).any(|it| model.hash(turn) != Some(it.claim.hash));
-        tally.add("forgeries served before they were disputed", is_forged.into());
+        tally.add("forgeries served before they were disputed", forged_hash.is_some().into());
     }
     for it in model.vouches.iter().filter(|it| model.hash(it.claim.turn) != Some(it.claim.hash)) {
         let backers: SeatSet =
