@@ -30,7 +30,7 @@ fn name_of(api: &Api) -> Value {
 }
 
 /// The audit lines of a node that logs in JSON, which say how a request ended. It checks that each
-/// request that was not refused had a line before that one.
+/// request that was not refused had a line of its own before that one, and that no read had one.
 fn audit_lines(lab: &Lab, node: u32) -> Vec<Value> {
     let log = fs::read_to_string(lab.path(&format!("node-{node}.log"))).unwrap();
     let lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
@@ -38,9 +38,14 @@ fn audit_lines(lab: &Lab, node: u32) -> Vec<Value> {
     for line in lines.filter(|line| line["target"] == "audit") {
         let request = json!([line["key"], line["method"], line["path"]]);
         if line["message"] == "a request was received" {
+            assert_ne!(line["method"], "GET", "{line}");
             received.push(request);
         } else {
-            assert!(line["status"] == 403 || received.contains(&request), "{line}");
+            let announced = received.iter().position(|it| *it == request);
+            assert!(line["status"] == 403 || announced.is_some(), "{line}");
+            if let Some(at) = announced {
+                received.remove(at);
+            }
             ended.push(line);
         }
     }

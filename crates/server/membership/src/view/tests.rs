@@ -71,6 +71,17 @@ fn the_members_of_another_cluster_cell_or_founding_are_not_merged() {
 }
 
 #[test]
+fn a_node_counts_as_connected_until_its_last_connection_ends() {
+    let (mut a, b) = (view(1, "a"), view(2, "b"));
+    a.merge(b.me().clone());
+    assert_eq!([(); 2].map(|()| a.on_connected(NodeId(2))), [true, false]);
+    assert!(!a.on_disconnected(NodeId(2)));
+    assert_eq!(a.connected(), [a.me().clone(), b.me().clone()]);
+    assert!(a.on_disconnected(NodeId(2)));
+    assert_eq!(a.connected(), [a.me().clone()]);
+}
+
+#[test]
 fn a_seed_is_dialed_at_its_configured_address_and_only_by_the_node_that_names_it() {
     let (mut a, mut b) = (view(1, "a"), view(2, "b"));
     a.add_seed(seed(3, "proxy"));
