@@ -176,4 +176,14 @@ mod tests {
         timer.on_pre_vote_sent(due, &mut rng);
         assert_eq!(timer.supported(due), None);
     }
+
+    #[test]
+    fn a_replica_gives_way_to_each_rival_once_between_two_elections() {
+        let mut timer = ElectionTimer::new(Time::ZERO, Duration::from_millis(100));
+        for _election in 0..2 {
+            let yields = [2, 2, 3, 2, 3].map(|id| timer.yield_to_rival(NodeId(id), Time::ZERO));
+            assert_eq!(yields, [true, false, true, false, false]);
+            timer.on_election(Time::ZERO, &mut Rng::with_seed(1));
+        }
+    }
 }

@@ -123,3 +123,15 @@ fn a_learners_doubt_does_not_stop_a_group_whose_majority_has_intact_logs() {
 fn a_learners_doubt_counts_if_it_may_have_been_promoted_in_the_lost_part_of_the_log() {
     assert!(is_log_lost(false, Extent::UNKNOWN));
 }
+
+#[test]
+fn a_learner_fetches_again_the_segments_that_are_left_from_an_earlier_stay() {
+    for (me, is_learner) in [(1, false), (4, true)] {
+        let (cx, mut held) = (&mut context(me), log(Position::FOUNDING, &[2]));
+        held.checkpoint.members.learners.push(NodeId(4));
+        held.checkpoint.segments.push(0);
+        cx.segments.on_stored(crate::SegmentId { group: GROUP, number: 0 });
+        Recovery::new(GROUP, None, None, cx).adopt(held, cx);
+        assert_eq!(cx.segments.is_fetching(GROUP, &cx.cell), is_learner);
+    }
+}

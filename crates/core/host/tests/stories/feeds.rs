@@ -38,11 +38,12 @@ fn a_player_takes_the_newest_feed_that_only_spectators_use() {
 #[test]
 fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given_up() {
     let (old, new) = (FeedId(1000), FeedId(1001));
-    for arrivals in [[old, new], [new, old]] {
+    let epochs = [Some(Epoch { term: 1, count: 1 }), None];
+    for (arrivals, epoch) in epochs.into_iter().flat_map(|it| [([old, new], it), ([new, old], it)])
+    {
         let mut cell = Cell::new(3);
         let (match_id, [leader, ..]) = cell.play();
-        let (seat, epoch) = (Seat(0), Some(Epoch { term: 1, count: 1 }));
-        let (urgency, generation) = (Urgency::Player, Default::default());
+        let (seat, urgency, generation) = (Seat(0), Urgency::Player, Default::default());
         for feed in arrivals {
             cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
             cell.tell(leader, &ToHost::Attach { feed, seat, conn: 7, epoch, generation });

@@ -97,6 +97,31 @@ fn a_late_report_is_compared_even_if_the_disk_and_then_the_leader_fail() {
 }
 
 #[test]
+fn turns_wait_for_a_scan_that_keeps_failing_but_not_for_ever() {
+    for is_repaired in [true, false] {
+        let mut table = all_but_the_last_report(2);
+        table.run_through(1000);
+        table.disk_answers = false;
+        table.report(1, 10, WRONG);
+        for _ in 0..4 {
+            table.run(2);
+            table.sequencer.scan_failed(table.now);
+        }
+        table.run(90);
+        assert_eq!(table.room.turns(), 1009, "only the fourth failure holds turns back");
+        if is_repaired {
+            let request = table.unanswered.take().unwrap();
+            table.answer(&request);
+            table.run(2);
+            assert_eq!(table.flagged(), [10]);
+        } else {
+            table.run(20);
+            assert!(table.room.turns() > 1009);
+        }
+    }
+}
+
+#[test]
 fn a_half_speed_player_is_flagged_once_and_rarely_touches_the_disk() {
     let mut table = all_but_the_last_report(3);
     for turn in (10..=5000).step_by(10) {

@@ -147,6 +147,18 @@ fn a_host_that_may_have_lost_a_whole_group_remembers_that_until_told_otherwise()
 }
 
 #[test]
+fn the_doubt_about_lost_groups_outlives_the_trim_that_renewed_tombstones_allow() {
+    let mut disk = Disk::with_entries_to(2);
+    disk.wal.set_may_lack_groups(true);
+    disk.wal.take_inventory();
+    disk.flush();
+    disk.batches.clear();
+    disk.wal.renew_tombstones(Time::ZERO, Vec::new());
+    disk.flush();
+    assert!(disk.without(&[]).may_lack_groups);
+}
+
+#[test]
 fn a_group_stays_forgotten_if_the_record_of_that_is_lost() {
     let mut disk = Disk::with_entries_to(2);
     assert!(disk.wal.holds(IDLE));
