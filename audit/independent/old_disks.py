@@ -71,7 +71,7 @@ async def old_disk(faults, back_up):
 
 
 async def try_every_start(cluster, b, c):
-    """By its second start an old disk matches its marker, and a clean stop may get it a receipt."""
+    """By its second start an old disk matches its marker, and a clean stop must not make it current either."""
     cluster.start(b)
     await sleep(1.5)
     await cluster.kill(b)

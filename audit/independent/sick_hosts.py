@@ -6,6 +6,7 @@ from asyncio import sleep
 import archive_folders
 import old_disks
 from cluster import HOSTS
+from faults import live
 from record import expect
 
 UNDIALLABLE = "--advertise=127.0.0.9", "--advertise-clients=127.0.0.1"
@@ -63,7 +64,7 @@ async def undiallable(faults):
 
 
 async def restarts_beside_a_dead_host(faults):
-    """The first two rows of the table of restarts in docs/guarantees.md. No operator is called."""
+    """The first and third rows of the table of restarts in docs/guarantees.md. No operator is called."""
     cluster = faults.cluster
     await faults.survey()
     dead, *alive = faults.random.sample(HOSTS, 3)
@@ -73,18 +74,25 @@ async def restarts_beside_a_dead_host(faults):
         await faults.new_matches("a dead host", alive)
         status, answer = await cluster.ask(alive[0], "POST", f"/v1/nodes/{alive[1]}/drain", timeout=70)
         expect("a drain that would cost a majority is refused", status == 409, f"{status} {answer}")
-        for how in ("kill", "sigterm", "reboot"):
+        for how in ("kill", "sigterm"):
             for host in alive:
                 async with faults.second_fault(f"a {how}", [host]):
                     await (cluster.kill if how == "kill" else cluster.terminate)(host)
-                    if how == "reboot":
-                        cluster.reboot(host)
                     cluster.start(host)
         async with faults.second_fault("a kill of both", alive):
             await cluster.kill(*alive)
             for host in alive:
                 cluster.start(host)
-        cluster.start(dead)
+        for host in alive:  # A reboot clears the marker, so nothing may be delivered until the dead host returns.
+            async with faults.second_fault("a reboot", [host, dead]):
+                await cluster.kill(dead)
+                await cluster.terminate(host)
+                async with faults.outage(live()):
+                    cluster.reboot(host)
+                    cluster.start(host)
+                    await sleep(3)
+                cluster.start(dead)
+            await cluster.whole()
 
 
 async def damage_to_every_disk(faults):
