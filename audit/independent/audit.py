@@ -18,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, NamedTuple
 
+import churn
 import large_cell
 import officials
 import probes
@@ -117,6 +118,7 @@ SCRIPTS = {
     # With three hosts, every fault touches every room, which leaves none for P12 (no missed deadlines elsewhere).
     "sick-hosts": Script(3, sick_hosts.run, 3, unreached=(12,)),
     "large-cell": Script(7, large_cell.run, 1),
+    "churn": Script(7, churn.run, 1),
 }
 
 
@@ -218,12 +220,13 @@ def main():
     parser.add_argument("--matches", type=int, default=300, help="of background load")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--stale-s", type=int, default=3, help="how long P19's experiments keep A away")
+    parser.add_argument("--tls", action="store_true", help="the recorded clients use TLS, and not plain TCP")
     options = parser.parse_args()
     gc.disable()  # A collection of the whole record would look like a late turn.
     sys.setswitchinterval(0.001)
     folder = Path(tempfile.mkdtemp(prefix="ironfield-audit-"))
     say(f"working in {folder}")
-    cluster = Cluster(options.binary, folder)
+    cluster = Cluster(options.binary, folder, options.tls)
     with open(folder / "stalls", "w") as seen:
         cluster.processes["witness"] = subprocess.Popen(
             [sys.executable, HERE / "machine.py", folder / "synced"], stdout=seen)

@@ -132,6 +132,13 @@ class Colluder(Client):
             self.upload(n)
 
 
+class Abstainer(Client):
+    """Honest, but its state is too large to upload, so it reports its hash and never vouches."""
+
+    def attest(self, n, state, vouch):
+        super().attest(n, state, False)
+
+
 class BadUploader(Client):
     """Vouches for the truth and uploads something else, first unasked and then when asked."""
     traits = CHEAT

@@ -25,11 +25,13 @@ class Link(asyncio.BufferedProtocol):
         self.client, self.node, self.start, self.turn = client, edge["node"], start, turn
         self.heard, self.open, self.transport = now(), True, None
         self.buffer, self.rest = bytearray(2048), b""
-        self.dialing = asyncio.create_task(self.dial(*edge["tcp"].rsplit(":", 1)))
+        self.dialing = asyncio.create_task(self.dial(edge, client.room.cluster.tls))
 
-    async def dial(self, host, port):
+    async def dial(self, edge, tls):
+        host, port = edge["tls" if tls else "tcp"].rsplit(":", 1)
+        security = {"ssl": tls, "server_hostname": "node.ironfield.invalid"} if tls else {}
         try:
-            await asyncio.get_running_loop().create_connection(lambda: self, host, int(port))
+            await asyncio.get_running_loop().create_connection(lambda: self, host, int(port), **security)
         except OSError:
             self.open = False
 
@@ -42,7 +44,7 @@ class Link(asyncio.BufferedProtocol):
             transport.abort()
 
     def get_buffer(self, _):
-        return self.buffer
+        return memoryview(self.buffer)  # The TLS layer fills slices of this, and a slice of a bytearray is a copy.
 
     def buffer_updated(self, count):
         self.heard = now()
@@ -56,8 +58,8 @@ class Link(asyncio.BufferedProtocol):
 
     def close(self):
         self.open = False
-        if self.transport:
-            self.transport.abort()
+        if self.transport:  # Python's TLS layer cannot be aborted from inside its own call to buffer_updated.
+            asyncio.get_running_loop().call_soon(self.transport.abort)
 
 
 class Client:

@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import socket
+import ssl
 import subprocess
 import tempfile
 from itertools import count
@@ -31,17 +32,18 @@ def free_ports(how_many):
 
 
 class Cluster:
-    def __init__(self, binary, folder):
+    def __init__(self, binary, folder, tls):
         self.binary, self.folder, self.processes = binary, folder, {}
-        self.keys, self.ports = folder / "keys", free_ports(3 * GATEWAY + 3)
+        self.keys, self.ports = folder / "keys", free_ports(4 * GATEWAY + 4)
         subprocess.run([binary, "keys", "new", self.keys], check=True, capture_output=True)
         self.key = subprocess.check_output([binary, "keys", "show", self.keys], text=True).strip()
+        self.tls = ssl.create_default_context(cafile=self.keys / "trust.pem") if tls else None
         self.rota = (HOSTS[turn % len(HOSTS)] for turn in count())
         self.key_holders = []  # the hosts that held the idempotency keys when the cell was new
         self.memory = Path(tempfile.mkdtemp(prefix="ironfield-audit-", dir="/dev/shm"))
 
     def address(self, host, service):
-        return f"127.0.0.1:{self.ports + 3 * host + ('peer', 'api', 'tcp').index(service)}"
+        return f"127.0.0.1:{self.ports + 4 * host + ('peer', 'api', 'tcp', 'tls').index(service)}"
 
     def data(self, host):
         return self.folder / f"disk{host}" / "data"  # Its archive is beside it, on the same "disk".
@@ -63,6 +65,8 @@ class Cluster:
         self.data(host).parent.mkdir(exist_ok=True)
         flags = [f"--peer={p}@{self.address(p, 'peer')}@{self.address(p, 'api')}" for p in HOSTS]
         flags += [f"--{service}={self.address(host, service)}" for service in ("api", "tcp")]
+        if self.tls:
+            flags.append(f"--tls={self.address(host, 'tls')}")
         if host != GATEWAY:  # Small groups, so that a few hundred matches have many sets of replicas.
             flags += [f"--peer-address={self.address(host, 'peer')}", "--rooms-per-group=20",
                       f"--archive={self.archive(host)}"]

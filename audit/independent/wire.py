@@ -84,7 +84,7 @@ class Reader:
     def edge(self):
         node = self.varint()
         addresses = [self.sized().decode() if self.u8() else None for _ in range(4)]
-        return {"node": node, "tcp": addresses[0]}
+        return {"node": node, "tcp": addresses[0], "tls": addresses[1]}
 
     def hashes(self):
         return [(self.u8(), self.take(8)) for _ in range(self.varint())]
