@@ -284,3 +284,39 @@ It now forbids only the turns that were saved after the order. With that change,
 - 42055c4 moved the fault in the script for a silent edge 5 s later, with the same bounds. A player that has just joined
   may now go 10 s without a standby, and not 5.
 - The other changes are as strict as what they replaced.
+
+## After recorded membership and snapshots named by digest
+
+An independent review made 14 runs of a release build of "Never drop a message that an edge is owed, and let a learner wait
+for damaged segments to be mended". **No run found a wrong answer or lost data.** The checker compared 6.7 million copies of
+turns, 1.1 million acknowledgements, 1,391 served snapshots and 448 replays. **Five runs broke promises about time.**
+
+| Run | Transport | Result |
+|---|---|---|
+| `faults` | TLS | P1 to P19 held twice. The first run **failed** on an error in the recorder's own use of TLS, which was then mended. |
+| `churn`, which is new | TLS | P1 to P18 held twice. The first run **failed** on the same error. |
+| `large-cell` | TCP | Passed |
+| `sick-hosts` | TCP | **Failed** on reboots beside a dead host, and passed with the changed check below. P1 to P18 held in both, P12 apart. |
+| `faults.toml` | UDP | **Broke** P8 21 times, P10 555 times and P12 184 times. The worst turn was 721 ms behind. |
+| `faults.toml` | TLS | **Broke** P10 215 times and P12 95 times. The worst turn was 379 ms behind. |
+| `cheaters.toml` | UDP | **Broke** P10 270 times, P11 7 times and P12 11 times, with a bystanders' p99 of 154 ms against 130. A second run **broke** P10 5 times. |
+| `cheaters.toml` | TLS | The history held. It **missed** the bystanders' p99, with 188 ms. |
+| Seven hosts, with replacement, staggered boots and cheats | UDP | **Broke** P10 12 times, by up to 9 ms. |
+| The same | TLS | The history held. |
+
+The last two runs also **missed** their own bound of 2 s on the failover gap, with 13.7 and 13.8 s. Their workload cuts all
+power as seven faults at one moment, and the report counts the first of those as a lone failure. That workload was not kept.
+Two more runs were stopped in their first minute, because the recorder lost bytes that it had read over TLS.
+
+**The late turns** are probably the machine's. Up to eight clusters shared its 32 cores with builds and a simulator sweep. In the
+worst seconds, 50 to 90 threads were runnable and under 5% of the time was idle. Unrelated clusters that had been started together
+were late in the same seconds: at 51, 58, 59 and 90 s. The second run of `cheaters.toml` had the build from before these changes beside
+it, and each broke P10 at 22.9 s and at no other time. A process that only sleeps and wakes saw no stall of over 80 ms in the first
+of those spans, however, and no run was made on a quiet machine. P8's breaches were late turns after a failover; the longest
+failover gap in that run was 807 ms.
+
+**A changed check.** `sick-hosts` required matches to resume after a clean reboot beside a dead host. That promise
+[was withdrawn](recorded-membership.md), and the matches waited for the whole 30 s. The script now requires that nothing is
+delivered until the dead host returns, and that matches then resume. Nobody else has reviewed this change.
+
+No run tried WebSocket, two processes with one id, more than one cell, the rules for ending a match, the keys' shares or P20.
