@@ -6,7 +6,7 @@
 
 use crate::machine::{Machine, machine_of, node};
 use ironfield_core_host::SegmentId;
-use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members};
+use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members, Position};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::BTreeMap;
 
@@ -22,7 +22,13 @@ impl<'a> Census<'a> {
     pub fn take(hosts: &'a [Machine]) -> Census<'a> {
         let disks: Vec<_> =
             hosts.iter().map(|host| DiskState::from(host.disk.read_log())).collect();
-        let mut logs: Vec<_> = disks.iter().flat_map(|disk| &disk.intact_logs).collect();
+        // A group that never got further than a host which is now lost cannot be missed.
+        let logs = disks.iter().zip(hosts).flat_map(|(disk, host)| {
+            disk.intact_logs
+                .iter()
+                .filter(|(_, log)| !host.is_lost() || log.last() > Position::FOUNDING)
+        });
+        let mut logs: Vec<_> = logs.collect();
         logs.sort_by_key(|(_, log)| (log.last(), log.hard_state.commit));
         // The key group exists from the moment that a register names it.
         let key_groups = disks.iter().filter_map(|disk| disk.register.key_group.clone());
@@ -36,6 +42,11 @@ impl<'a> Census<'a> {
     pub fn is_founded(&self) -> bool {
         let mut disks = self.disks.iter().zip(self.hosts).filter(|(_, host)| !host.is_lost());
         disks.any(|(disk, _)| disk.register.key_group.is_some())
+    }
+
+    /// Whether a host has saved a proposal for a key group, which any host may have taken up.
+    pub fn has_a_proposal(&self) -> bool {
+        self.disks.iter().any(|disk| disk.has_proposal)
     }
 
     pub fn has_a_blank_host(&self) -> bool {

@@ -76,6 +76,7 @@ pub struct Matchmaker {
     trying: Option<CreateAttempt>,
     recorded: Vec<Vec<u8>>,
     attempt: u32,
+    called_at: Time,
     host: usize,
     pub end_at: Time,
 }
@@ -97,6 +98,7 @@ impl Matchmaker {
             trying: None,
             recorded,
             attempt: 0,
+            called_at: Time::ZERO,
             host: 0,
             end_at,
         }
@@ -142,6 +144,7 @@ impl Matchmaker {
         match machines[self.host].host.as_ref().filter(|_| world.net.reaches(OUTSIDE, self.host)) {
             Some(host) => {
                 self.attempt += 1;
+                self.called_at = world.events.now;
                 let timeout = MatchmakerEvent::Timeout { attempt: self.attempt };
                 world.events.after(CALL_TIMEOUT, Event::Matchmaker(self.room, timeout));
                 let caller = Caller::Matchmaker { room: self.room, attempt: self.attempt };
@@ -271,7 +274,7 @@ impl Matchmaker {
     fn on_reply(&mut self, reply: Reply, machines: &[Machine], world: &mut World) -> Duration {
         let recorded = self.recorded.len();
         if let Reply::Status(status) = &reply {
-            world.oracle.on_status(self.room, status);
+            world.oracle.on_status(self.room, status, self.called_at);
         }
         self.state = match (self.state, reply) {
             (MatchmakerState::Preload(id, from), Reply::Status(_))

@@ -93,6 +93,7 @@ impl Sim<'_> {
             let census = Census::take(hosts);
             need.for_accept_loss |= now < need.last_reboot_at
                 || census.counts_on_a_lost_host()
+                || census.has_a_proposal()
                 || census.missing_copy(|_| true).is_some();
         }
         need.was_met |= fault == AcceptLoss;
@@ -122,9 +123,15 @@ impl Sim<'_> {
             }
         }
         // A host that is not current must hear from every other member, so a link to one is mended.
+        // So is one that keeps the last edge from a host.
         for (from, to) in std::mem::take(&mut self.world.operator.cut_links) {
             let census = Census::take(&self.machines[..hosts]);
-            if to >= hosts || from >= hosts || census.is_current(from) && census.is_current(to) {
+            let mut edges = self.world.scenario.edges.iter().filter(|&&it| !self.machines[it].gone);
+            let is_of_last_edge =
+                edges.clone().count() == 1 && edges.all(|edge| [from, to].contains(edge));
+            let are_current =
+                to >= hosts || from >= hosts || census.is_current(from) && census.is_current(to);
+            if are_current && !is_of_last_edge {
                 self.world.operator.cut_links.push((from, to));
             } else {
                 self.world.oracle.tally.add("links mended by an operator", 1);

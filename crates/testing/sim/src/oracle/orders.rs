@@ -56,11 +56,11 @@ impl Orders {
         require("pause", holds, || format!("turn {number} closed in an official's pause"))
     }
 
-    fn check_result(&self, result: &MatchResult) -> Verdict {
+    fn check_result(&self, result: &MatchResult, asked_at: Time) -> Verdict {
         (0..).map(Seat).zip(&result.seats).try_for_each(|(seat, shown)| {
             let generation = shown.pass_generation;
             let forgotten = || format!("the revocation of seat {seat} was forgotten");
-            require("revocation", generation >= self.generation(seat), forgotten)?;
+            require("revocation", self.revoked_at(seat, generation) > asked_at, forgotten)?;
             // A player's outcome goes ahead of its `Finish`, so one is never saved without the
             // other.
             let said = self.outcomes.get(&(seat, generation));
@@ -88,13 +88,14 @@ impl Oracle {
         let is_right = is_held == orders.held_at.is_some();
         self.expect("pause", is_right, || format!("after {step:?} it is paused by {paused_by:?}"));
         self.tally.add("orders obeyed", 1);
-        self.on_status(room, status);
+        self.on_status(room, status, self.now);
     }
 
-    /// Checks any status that a leader has given.
-    pub fn on_status(&mut self, room: usize, status: &MatchStatus) {
+    /// Checks any status that a leader has given. It must show every order that had been answered
+    /// when it was asked for.
+    pub fn on_status(&mut self, room: usize, status: &MatchStatus, asked_at: Time) {
         let Some(result) = &status.result else { return };
-        let verdict = self.models[room].orders.check_result(result);
+        let verdict = self.models[room].orders.check_result(result, asked_at);
         self.judge(verdict);
         let outcomes = result.seats.iter().filter(|seat| seat.outcome.is_some()).count();
         self.tally.peak("outcomes in one result at most", outcomes as u64);
