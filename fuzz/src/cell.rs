@@ -52,7 +52,7 @@ pub fn play(hop: Hop, input: &[u8]) {
         now: Time::ZERO,
         tamperer: Tamperer::new(hop, input),
         machines: HOSTS.map(|id| (id, Machine::default())).into(),
-        edge: Edge::new(Default::default(), keys()),
+        edge: Edge::new(Default::default(), keys(), 0),
         players: Vec::new(),
         conns: Vec::new(),
         room: MatchId::default(),
@@ -134,7 +134,7 @@ impl Cell {
 
     fn restart_edge(&mut self) {
         HOSTS.into_iter().for_each(|id| self.cut_upstream(id));
-        self.edge = Edge::new(Default::default(), keys());
+        self.edge = Edge::new(Default::default(), keys(), 0);
         for (index, conn) in self.conns.drain(..).flatten() {
             self.players[index].session.closed(self.now, conn);
         }

@@ -94,7 +94,9 @@ pub struct Edge {
 }
 
 impl Edge {
-    pub fn new(settings: Settings, keys: TicketKeys) -> Edge {
+    /// `seed` must differ between edges and between runs. Connections are numbered from it, so that
+    /// a leader never takes those of two edges for one.
+    pub fn new(settings: Settings, keys: TicketKeys, seed: u32) -> Edge {
         Edge {
             keys,
             unix_s: 0,
@@ -105,7 +107,7 @@ impl Edge {
             lingering: BTreeSet::new(),
             capacity: capacity::Capacity::new(&settings),
             standbys: BTreeMap::new(),
-            next_serial: 0,
+            next_serial: u64::from(seed) << 16,
             feeds: feed::Feeds::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),

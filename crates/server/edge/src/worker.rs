@@ -79,7 +79,11 @@ impl Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
             clients: Clients::new(poll.registry().try_clone()?, &share, udp, passes),
-            edge: Edge::new(share.edge, config.keys.tickets()),
+            edge: Edge::new(
+                share.edge,
+                config.keys.tickets(),
+                getrandom::u32().map_err(|it| io::Error::other(it.to_string()))?,
+            ),
             upstreams: PeerConnections::new(upstream_poll.registry(), upstreams)?,
             upstream_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),

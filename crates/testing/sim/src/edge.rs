@@ -59,7 +59,7 @@ pub struct EdgeDriver {
 
 impl EdgeDriver {
     pub fn start(process: Process, world: &mut World) -> EdgeDriver {
-        let mut core = Edge::new(Settings::default(), ticket_keys());
+        let mut core = Edge::new(Settings::default(), ticket_keys(), world.events.rng.u32(..));
         core.set_unix_s(UNIX_S);
         process.schedule(Duration::ZERO, ProcessEvent::TickEdge, world);
         EdgeDriver {

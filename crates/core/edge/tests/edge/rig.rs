@@ -135,7 +135,7 @@ impl Rig {
 
     pub fn with(settings: Settings) -> Rig {
         let mut rig = Rig {
-            edge: Edge::new(settings, keys()),
+            edge: Edge::new(settings, keys(), 0),
             now: Time::ZERO + Duration::from_secs(100),
             spec: MatchSpec { seats: 8, ..MatchSpec::default() },
             hosts: Default::default(),

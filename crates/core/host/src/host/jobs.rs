@@ -14,6 +14,9 @@ impl Host {
         let cx = &mut self.cx;
         match done {
             Done::SegmentWritten(id) => {
+                if !cx.segments.finish_store(id) {
+                    return cov_mark::hit!(written_segment_was_already_deleted);
+                }
                 cx.segments.on_stored(id);
                 if let Some(Replica::Active(group)) = self.replicas.wake(id.group) {
                     group.compaction.on_written(id.number);

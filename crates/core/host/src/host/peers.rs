@@ -77,8 +77,7 @@ impl Host {
                 cx.segments.on_wanted(id, from, lack, &mut cx.out);
             }
             PeerMessage::DamagedSegment(id, file) => {
-                cx.segments.on_received(id, file, &mut cx.out);
-                cx.segments.on_lacking(id, from, Lack::Missing);
+                cx.segments.on_pieces(id, from, file, &mut cx.out)
             }
             PeerMessage::NoSegment(id, lack) => cx.segments.on_lacking(id, from, lack),
             PeerMessage::Segment(id, file) => cx.segments.on_received(id, file, &mut cx.out),

@@ -10,7 +10,7 @@ use crate::leader::state::Leading;
 use crate::leader::waiters::{Asker, Operation, Waiter, close};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost};
+use ironfield_protocol::upstream::{FeedCloseReason, GROUP_HEARTBEAT_INTERVAL, ToEdge, ToHost};
 use std::time::Duration;
 
 /// How long a call may wait for its answer. Ending a match takes a few turns, which at one turn a
@@ -141,7 +141,10 @@ impl Leading<'_> {
             // An edge that is owed a message asks for it only once, so that waits as long as this
             // replica leads. A player would otherwise never learn that its seat had moved.
             for (index, waiter) in std::mem::take(&mut waiters.by_index) {
-                if waiter.until > now || matches!(waiter.asker, Asker::Owed(..)) {
+                if matches!(waiter.asker, Asker::Owed(..)) {
+                    let until = waiter.until.max(now + GROUP_HEARTBEAT_INTERVAL);
+                    waiters.by_index.push_back((index, Waiter { until, ..waiter }));
+                } else if waiter.until > now {
                     waiters.by_index.push_back((index, waiter));
                 } else {
                     waiter.refuse(None, self.cx);

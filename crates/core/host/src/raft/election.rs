@@ -7,7 +7,7 @@
 //! A follower usually learns that its leader is gone from the host's
 //! [failure detector](crate::cell::failure_detector), or because a connection is reset. The group's
 //! own timeout is the fallback. It covers a leader that has stopped leading on a host that is still
-//! alive, and a cell that is too old to send heartbeats between hosts.
+//! alive.
 //!
 //! The fixed times suit healthy hosts on a local network. Wherever a replica waits for others to
 //! answer, it also allows a multiple of their measured *response time*, which is a round trip and a

@@ -78,10 +78,9 @@ impl Compaction {
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
         self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
         if !blocks.is_empty() {
-            cx.out.job(Job::WriteSegment {
-                id: SegmentId { group: consensus.group, number },
-                blocks,
-            });
+            let id = SegmentId { group: consensus.group, number };
+            cx.segments.begin_store(id);
+            cx.out.job(Job::WriteSegment { id, blocks });
         }
     }
 

@@ -51,6 +51,8 @@ struct Missing {
     probed: BTreeSet<MatchId>,
     unreadable: BTreeSet<MatchId>,
     loss_accepted: bool,
+    /// Whether some holder has sent a damaged copy.
+    has_pieces: bool,
 }
 
 impl Missing {
@@ -88,6 +90,14 @@ enum Fetch {
     Installing,
 }
 
+/// The jobs that are to store one segment and have not finished. The disk does them in order.
+#[derive(Default)]
+struct Stores {
+    unfinished: u32,
+    /// How many of those have a deletion queued behind them, and so will leave no file.
+    void: u32,
+}
+
 /// The segment files of this host, and the search for those that it lacks.
 pub struct Segments {
     present: BTreeSet<SegmentId>,
@@ -96,6 +106,7 @@ pub struct Segments {
     damaged: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
     fetches: BTreeMap<SegmentId, Fetch>,
+    stores: BTreeMap<SegmentId, Stores>,
     exports: usize,
 }
 
@@ -105,8 +116,8 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, missing, fetches) = Default::default();
-        Segments { present, damaged, missing, fetches, exports: 0 }
+        let (damaged, missing, fetches, stores) = Default::default();
+        Segments { present, damaged, missing, fetches, stores, exports: 0 }
     }
 
     pub fn missing(&self) -> usize {
@@ -120,6 +131,22 @@ impl Segments {
 
     pub fn groups(&self) -> BTreeSet<GroupId> {
         self.present.union(&self.damaged).map(|id| id.group).collect()
+    }
+
+    /// Notes that a job has been queued to write or install this segment.
+    pub fn begin_store(&mut self, id: SegmentId) {
+        self.stores.entry(id).or_default().unfinished += 1;
+    }
+
+    /// Notes that the oldest such job has finished, and returns whether its file will stay.
+    pub fn finish_store(&mut self, id: SegmentId) -> bool {
+        let Some(stores) = self.stores.get_mut(&id) else { return true };
+        let stays = stores.void == 0;
+        (stores.unfinished, stores.void) = (stores.unfinished - 1, stores.void.saturating_sub(1));
+        if stores.unfinished == 0 {
+            self.stores.remove(&id);
+        }
+        stays
     }
 
     pub fn on_stored(&mut self, id: SegmentId) {
@@ -161,10 +188,13 @@ impl Segments {
     }
 
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.
+    /// They are given one round more than it takes to call it lost, which is ten seconds more.
     pub fn may_be_mended(&self, now: Time, group: GroupId, cell: &Cell) -> bool {
         let is_absent = |&host: &NodeId| cell.is_silent(now, host) && !cell.is_lost(host);
-        let mut missing = self.missing.range(all_of(group)).map(|(_, missing)| missing);
-        missing.any(|missing| !missing.is_lost() || missing.holders.iter().any(is_absent))
+        let missing = self.missing.range(all_of(group)).map(|(_, missing)| missing);
+        missing.filter(|it| it.has_pieces && !it.loss_accepted).any(|missing| {
+            missing.rounds_in_vain <= ROUNDS_UNTIL_LOST || missing.holders.iter().any(is_absent)
+        })
     }
 
     /// Notes whether a room's block could be read from a segment that is not whole.
@@ -214,15 +244,21 @@ impl Segments {
         out: &mut Outbox,
         unneeded: impl Fn(SegmentNumber) -> bool,
     ) {
+        let mut doomed = BTreeSet::new();
         for files in [&mut self.present, &mut self.damaged] {
-            let unneeded = files.extract_if(all_of(group), |id| unneeded(id.number));
-            unneeded.for_each(|id| out.job(Job::DeleteSegment(id)));
+            doomed.extend(files.extract_if(all_of(group), |id| unneeded(id.number)));
         }
         for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
             self.fetches.remove(&id);
-            // A peer's copy of it may be on its way to the disk, so it is deleted too.
-            out.job(Job::DeleteSegment(id));
         }
+        // A file that is on its way to the disk is deleted too.
+        for (&id, stores) in self.stores.range_mut(all_of(group)) {
+            if unneeded(id.number) && stores.void < stores.unfinished {
+                stores.void = stores.unfinished;
+                doomed.insert(id);
+            }
+        }
+        doomed.into_iter().for_each(|id| out.job(Job::DeleteSegment(id)));
     }
 
     /// Times out old fetches, and asks the next holder for each segment that is still missing.
@@ -314,6 +350,13 @@ impl Segments {
         }
     }
 
+    /// Uses a peer's damaged copy of a missing segment to mend this host's own, if it has one.
+    pub fn on_pieces(&mut self, id: SegmentId, from: NodeId, file: &[u8], out: &mut Outbox) {
+        self.missing.entry(id).and_modify(|missing| missing.has_pieces = true);
+        self.on_received(id, file, out);
+        self.on_lacking(id, from, Lack::Missing);
+    }
+
     /// Has a peer's copy of a missing segment installed.
     pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
         if !self.missing.contains_key(&id)
@@ -322,13 +365,12 @@ impl Segments {
             return;
         }
         self.fetches.insert(id, Fetch::Installing);
+        self.begin_store(id);
         out.job(Job::InstallSegment { id, file: file.to_vec() });
     }
 
     pub fn on_installed(&mut self, id: SegmentId, ok: bool) {
-        // A segment that is no longer wanted does not count as stored, because its deletion was
-        // queued behind this job.
-        if self.fetches.remove(&id).is_some() && ok {
+        if self.finish_store(id) && self.fetches.remove(&id).is_some() && ok {
             self.on_stored(id);
         }
     }

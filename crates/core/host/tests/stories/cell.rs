@@ -388,6 +388,9 @@ impl Cell {
                 };
                 Done::ArchiveAnswered { room, term, answer }
             }
+            Job::Read { token, ref segments, .. } if self.repairs_fail => {
+                Done::Read { token, blocks: Err(segments[0]) }
+            }
             Job::Read { .. } | Job::ScanReports { .. } | Job::CheckSnapshot { .. } => {
                 panic!("no story needs {job:?}")
             }

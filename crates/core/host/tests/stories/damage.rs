@@ -132,11 +132,11 @@ fn a_voter_is_not_replaced_while_a_damaged_segment_needs_its_pieces() {
     while cell.stats(spare).groups_recovering == 0 {
         cell.run_ms(1);
     }
-    cell.run_ms(900);
+    cell.run_ms(2500);
     assert!(cell.disks[&leaves].segments.contains_key(&segment), "its pieces are gone");
 
     cell.repairs_fail = false;
-    cell.run_ms(5000);
+    cell.run_ms(25_000);
     assert_eq!(cell.possible_members(leader, id), [leader, stays, spare]);
     assert_eq!(cell.disks[&spare].segments[&segment], cell.disks[&leader].segments[&segment]);
 }
