@@ -567,6 +567,8 @@ impl Sim<'_> {
             }
             Undo::TakeBack(at) => world.operator.to_take_back.push(at),
             Undo::Stop { at, reboot } if self.machines[at].is_up() => {
+                // Either of two processes with this id may be the one that is draining.
+                self.machines[at].stop_twin();
                 self.machines[at].stop(MachineState::NoProcess, world);
                 self.machines[at].disk.marker.take_if(|_| reboot);
             }

@@ -197,7 +197,7 @@ impl Machine {
     /// Freezes whichever of the two processes runs, and lets the other go on. Only the host's part of
     /// a process is kept, so its edge starts afresh.
     pub fn swap_twins(&mut self, world: &mut World) {
-        if self.is_running_host(world) {
+        if self.is_running_host(world) && self.twin.is_some() {
             let sockets = world.net.sockets_of(self.index);
             world.net.close_sockets(self.index, MachineState::Off, &mut world.events);
             let (Some(host), Some(twin)) = (&mut self.host, &mut self.twin) else { return };
