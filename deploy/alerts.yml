@@ -66,6 +66,7 @@ groups:
         expr: >
           ironfield_cell_clients > 0.8 * ironfield_cell_clients_max
             or ironfield_cell_rooms > 0.8 * ironfield_cell_rooms_max
+            or ironfield_cell_busy_ratio > 0.65
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "The cell of {{ $labels.instance }} is near what it could carry with a machine down" }

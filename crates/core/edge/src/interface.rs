@@ -159,6 +159,10 @@ pub struct Stats {
     pub standby_fetches: u64,
     /// Turns that standbys sent in answer to those requests.
     pub standby_turns: u64,
+    /// The thread's processor time in microseconds, which the driver fills in.
+    pub processor_us: u64,
+    /// The time that went to tasks other than players' inputs and turns.
+    pub sheddable_us: u64,
     pub inputs_taken: u64,
     pub inputs_refused: u64,
     pub pages_received: u64,

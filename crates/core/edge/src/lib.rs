@@ -49,6 +49,7 @@ pub use sweep::SWEEP;
 use ironfield_protocol::ticket::{Grant, TicketKeys};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, PassGeneration, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The whole state of one edge thread. Each module of this crate adds the methods for one subject.
 pub struct Edge {
@@ -67,6 +68,9 @@ pub struct Edge {
     /// The standby that is using each ticket. A ticket is good for one standby at a time.
     standbys: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
     next_serial: u64,
+    /// The time spent on tasks other than players' inputs and turns, and when the present one began.
+    sheddable: Duration,
+    sheddable_since: Option<Time>,
 
     feeds: feed::Feeds,
     pages: pages::Pages,
@@ -107,6 +111,8 @@ impl Edge {
             lingering: BTreeSet::new(),
             capacity: capacity::Capacity::new(&settings),
             standbys: BTreeMap::new(),
+            sheddable: Duration::ZERO,
+            sheddable_since: None,
             next_serial: u64::from(seed) << 16,
             feeds: feed::Feeds::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
@@ -157,6 +163,7 @@ impl Edge {
             feeds: self.feeds.len(),
             upstreams: self.upstreams.len(),
             cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
+            sheddable_us: self.sheddable.as_micros() as u64,
             turns_overdue: self.scheduler.turns_overdue,
             is_cell_reachable: self.is_cell_reachable,
             ..self.counts

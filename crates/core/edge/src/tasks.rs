@@ -112,14 +112,20 @@ impl Edge {
         {
             conn.meter.charge_time(now, now - began);
         }
+        if let Some(began) = self.sheddable_since.take() {
+            self.sheddable += now - began;
+        }
         loop {
-            let task = match self.scheduler.pop(now)? {
+            let (class, work) = self.scheduler.pop(now)?;
+            let task = match (class, work) {
                 (_, Work::Job(job)) => Some(Task::Job(job)),
                 (_, Work::Read(conn)) => self.begin_read(now, conn),
                 (class, Work::Write(conn)) => self.write(now, conn, class, out),
                 (_, Work::Close(conn)) => self.end_lingering(now, conn),
             };
             if task.is_some() {
+                let is_live = matches!(class, Class::Input | Class::Turn);
+                self.sheddable_since = (!is_live).then_some(now);
                 return task;
             }
         }

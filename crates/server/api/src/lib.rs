@@ -92,6 +92,7 @@ pub struct Node {
     preloading: Pacer,
     audiences: passes::Audiences,
     reservations: Mutex<admission::Reservations>,
+    effort: Mutex<admission::EffortMeter>,
     limits: http::Limits,
     audit: http::Audit,
 }
@@ -142,6 +143,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         preloading: Default::default(),
         audiences: Default::default(),
         reservations: Default::default(),
+        effort: Default::default(),
         limits: Default::default(),
         audit: http::Audit::start()?,
     });

@@ -13,7 +13,7 @@ use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
 use crate::pass_shares::NodeShares;
 use crate::{Config, Tuning};
-use ironfield_core_edge::{Edge, Job, SWEEP, Task, UpstreamEffect};
+use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
 use ironfield_protocol::Time;
 use ironfield_server_net::{
     PeerConfig, PeerConnections, PeerEvent, Purpose, UDP_BATCH, clock, wait_for_events,
@@ -261,7 +261,9 @@ impl Worker {
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
         self.upstreams.dial_cells(self.edge.cells().skip(1));
-        self.shared.report(self.edge.stats(), self.edge.cells().skip(1).collect());
+        let processor_us = clock::thread_processor_time().as_micros() as u64;
+        let stats = Stats { processor_us, ..self.edge.stats() };
+        self.shared.report(stats, self.edge.cells().skip(1).collect());
         match self.shared.take_command() {
             Some(Command::Drain(edges)) => self.edge.drain(now, edges),
             Some(Command::Stop) => return ControlFlow::Break(()),

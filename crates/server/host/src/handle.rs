@@ -87,6 +87,11 @@ impl Handle {
         self.board.group_sizes()
     }
 
+    /// The processor time that the replica thread has used.
+    pub fn processor_time(&self) -> std::time::Duration {
+        self.board.processor_time()
+    }
+
     /// Whether every segment on the disk has been read and checked since the host started. The core
     /// hears of the damaged ones before it answers any call made after this returned true.
     pub fn has_scrubbed(&self) -> bool {

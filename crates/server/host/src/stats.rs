@@ -1,7 +1,9 @@
 //! Publishing the core's statistics, as metrics and for the [`Handle`](crate::Handle).
 
 use ironfield_core_host::{GroupSize, Stats};
+use ironfield_server_net::clock;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 type Read = fn(&Stats) -> u64;
 
@@ -27,6 +29,8 @@ const COUNTS: &[(&str, Read)] = named!("_total":
 pub struct Board {
     latest: Arc<Mutex<Stats>>,
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
+    /// What the replica thread had used when it last published.
+    processor_time: Arc<Mutex<Duration>>,
     levels: Arc<[(metrics::Gauge, Read)]>,
     counts: Arc<[(metrics::Counter, Read)]>,
 }
@@ -36,6 +40,7 @@ impl Board {
         Board {
             latest: Arc::default(),
             group_sizes: Arc::default(),
+            processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
             counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
         }
@@ -45,6 +50,11 @@ impl Board {
         self.levels.iter().for_each(|(gauge, read)| gauge.set(read(&stats) as f64));
         self.counts.iter().for_each(|(counter, read)| counter.absolute(read(&stats)));
         *self.latest.lock().expect("no holder panics") = stats;
+        *self.processor_time.lock().expect("no holder panics") = clock::thread_processor_time();
+    }
+
+    pub fn processor_time(&self) -> Duration {
+        *self.processor_time.lock().expect("no holder panics")
     }
 
     pub fn publish_group_sizes(&self, sizes: Vec<GroupSize>) {

@@ -39,7 +39,7 @@ pub use cells::CellRecord;
 pub use entry::{Entry, RunId};
 pub use etcd::Etcd;
 pub use liveness::{Liveness, Member, Status};
-pub use load::{GroupLoad, Load, NodeLimits, NodeLoad};
+pub use load::{Effort, GroupLoad, Load, NodeLimits, NodeLoad};
 pub use registry::Registry;
 pub use tenure::Ousted;
 pub use versions::Versions;

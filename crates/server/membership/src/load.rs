@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub struct NodeLoad {
     pub info: NodeInfo,
     pub serving: bool,
-    /// This is `None` if the member has not been heard yet, or runs a build that reports no load.
+    /// This is `None` if the member has not been heard yet.
     /// Of a member that has stopped answering, only the limits are kept.
     pub load: Option<Arc<Load>>,
 }
@@ -20,6 +20,7 @@ pub struct NodeLoad {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub limits: NodeLimits,
+    pub effort: Effort,
     pub players: u64,
     pub spectators: u64,
     /// How many of those players and spectators have a socket of their own, as all but UDP's do.
@@ -38,6 +39,18 @@ pub struct NodeLimits {
     pub socket_clients: u64,
     /// Replicas of rooms. It is 0 on a gateway.
     pub rooms: u64,
+    pub edge_threads: u64,
+    /// The cores that it may use, which it shares with the other nodes of its machine.
+    pub cores: u64,
+}
+
+/// The processor time that a node spends on live matches, in thousandths of a core.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effort {
+    /// On all its edge threads together.
+    pub edge: u64,
+    /// On its one replica thread.
+    pub host: u64,
 }
 
 /// What one group holds.

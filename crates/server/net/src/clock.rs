@@ -28,6 +28,14 @@ pub fn until(deadline: Time) -> Duration {
     (deadline - now()).min(Duration::from_secs(60))
 }
 
+/// The processor time that the calling thread has used.
+pub fn thread_processor_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for the one write that the call makes.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// The time since the Unix epoch, by this process's clock.
 pub fn unix() -> Duration {
     ANCHOR.unix + ANCHOR.instant.elapsed()

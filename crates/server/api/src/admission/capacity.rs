@@ -1,6 +1,7 @@
 //! Adds up the loads of a cell's nodes, and works out how much the cell may take.
 
 use super::Demand;
+use super::headroom::Headroom;
 use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
 use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
 use std::collections::BTreeMap;
@@ -36,10 +37,11 @@ pub struct Capacity {
     pub clients_max: Option<u64>,
     /// This is `None` if no host has reported its limit.
     pub rooms_max: Option<u64>,
+    pub headroom: Headroom,
 }
 
 impl Capacity {
-    /// Returns `None` if a serving node reports no load, because it runs an older build.
+    /// Returns `None` if a serving node has yet to report its load.
     pub fn of(nodes: &[NodeLoad]) -> Option<Capacity> {
         if nodes.iter().any(|node| node.serving && node.load.is_none()) {
             return None;
@@ -72,7 +74,8 @@ impl Capacity {
         // When one of three machines is gone, its replicas cannot be made again on the other two.
         let replicas = Supply::of(nodes, |limits| limits.rooms);
         let copies = REPLICAS.min(replicas.machines.saturating_sub(1)).max(1);
-        Some(Capacity { used, clients_max, rooms_max: replicas.usable().map(|max| max / copies) })
+        let rooms_max = replicas.usable().map(|max| max / copies);
+        Some(Capacity { used, clients_max, rooms_max, headroom: Headroom::of(nodes, used.seats) })
     }
 
     /// Says in words why `demand` does not fit, if it does not fit beside what is `promised`.
@@ -98,12 +101,15 @@ impl Capacity {
             _ => Ok(()),
         };
         fits(in_the_way, more.clients(), clients_max, "connections")?;
+        if let Some((seats_max, resource)) = self.headroom.seats_max {
+            fits(promised.seats, more.seats, Some(seats_max), &format!("seats on its {resource}"))?;
+        }
         fits(promised.rooms, more.rooms, self.rooms_max, "rooms")
     }
 }
 
 /// How much of one resource the machines of a cell provide.
-struct Supply {
+pub struct Supply {
     /// On the nodes that are serving now.
     serving: u64,
     /// On all members, if they were all serving.
@@ -114,19 +120,38 @@ struct Supply {
 }
 
 impl Supply {
-    fn of(nodes: &[NodeLoad], limit: fn(&NodeLimits) -> u64) -> Supply {
+    /// The supply of something that each node has for itself.
+    pub fn of(nodes: &[NodeLoad], limit: fn(&NodeLimits) -> u64) -> Supply {
+        Supply::by_machine(nodes, limit, u64::saturating_add)
+    }
+
+    /// The supply of something that the nodes of one machine share.
+    pub fn shared(nodes: &[NodeLoad], limit: fn(&NodeLimits) -> u64) -> Supply {
+        Supply::by_machine(nodes, limit, u64::max)
+    }
+
+    fn by_machine(
+        nodes: &[NodeLoad],
+        limit: fn(&NodeLimits) -> u64,
+        combine: fn(u64, u64) -> u64,
+    ) -> Supply {
         let reported = |node: &NodeLoad| node.load.as_ref().map(|load| limit(&load.limits));
-        let mut machines = BTreeMap::<_, u64>::new();
+        let (mut machines, mut serving) = (BTreeMap::new(), BTreeMap::new());
         for node in nodes {
             // A member that has been down since this host started is taken to be like the largest
             // other node of its kind.
             let is_gateway = |node: &NodeLoad| node.info.peer_address.is_none();
             let alike = nodes.iter().filter(|other| is_gateway(other) == is_gateway(node));
-            let amount = reported(node).or_else(|| alike.filter_map(reported).max());
-            *machines.entry(&node.info.machine).or_default() += amount.unwrap_or(0);
+            let amount = reported(node).or_else(|| alike.filter_map(reported).max()).unwrap_or(0);
+            for tally in
+                [Some(&mut machines), node.serving.then_some(&mut serving)].into_iter().flatten()
+            {
+                let so_far = tally.entry(&node.info.machine).or_default();
+                *so_far = combine(*so_far, amount);
+            }
         }
         Supply {
-            serving: nodes.iter().filter(|node| node.serving).filter_map(reported).sum(),
+            serving: serving.values().sum(),
             total: machines.values().sum(),
             on_largest_machine: machines.values().copied().max().unwrap_or(0),
             machines: machines.values().filter(|&&amount| amount > 0).count() as u64,
@@ -136,7 +161,7 @@ impl Supply {
     /// What is left without the largest machine, or what is serving now if that is less. A machine
     /// that is down still counts in the total, so the room that was kept for it is then used. If
     /// one machine provides everything, no room can be kept.
-    fn usable(&self) -> Option<u64> {
+    pub fn usable(&self) -> Option<u64> {
         let kept_back = if self.machines > 1 { self.on_largest_machine } else { 0 };
         // If no node seems to serve, it is this host that is starting or has been cut off.
         let serving = if self.serving > 0 { self.serving } else { self.total };

@@ -1,17 +1,19 @@
 //! Admission control: a cell takes only as many matches and spectators as it could carry with one
 //! machine gone.
 //!
-//! Every host knows the load of every node from gossip (see `capacity`). A load is up to two
+//! Every host knows the load of every node from gossip. From that follow the limits on connections and
+//! rooms (see `capacity`), and the limit that processor time sets (see `headroom`). A load is up to two
 //! seconds old, and a spectator takes a while to use a pass, so what has just been admitted is
 //! remembered until it shows in the loads (see `reservations`). One host, the *coordinator*, does
 //! that for the whole cell, so that requests at different nodes cannot all take the same room. It
 //! is the serving host with the lowest id.
 //!
 //! This is a safety margin, and nothing that is saved depends on it. So it fails open: if the
-//! coordinator does not answer, a host decides alone, and a cell with an older build in it admits
-//! everything. `journal/admission.md` has the reasoning.
+//! coordinator does not answer, a host decides alone. `journal/admission.md` has the reasoning.
 
 mod capacity;
+mod effort;
+mod headroom;
 mod reservations;
 #[cfg(test)]
 mod tests;
@@ -19,6 +21,8 @@ mod tests;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use capacity::{Amount, Capacity};
+pub use effort::EffortMeter;
+use effort::Reading;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_server_membership::gossip::LocalNode;
@@ -26,11 +30,16 @@ use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
 use metrics::gauge;
 pub use reservations::Reservations;
 use serde::{Deserialize, Serialize};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 /// How long a host waits for the coordinator before it decides alone. It is short, because
 /// spectators must still get their passes promptly just after the coordinator has died.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// The cores that this process may use, given its affinity and its container's quota.
+static CORES: LazyLock<u64> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64));
 
 /// What a request would add to a cell.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -110,8 +119,16 @@ impl Node {
         let (edge, (clients, socket_clients)) = (self.edge.stats(), self.edge.client_limits());
         let core = self.host.as_ref().map(|host| &host.core);
         let groups = core.into_iter().flat_map(|core| core.group_sizes());
+        let reading = Reading {
+            at: Instant::now(),
+            edge: Duration::from_micros(edge.processor_us.saturating_sub(edge.sheddable_us)),
+            host: core.map_or(Duration::ZERO, |core| core.processor_time()),
+        };
         Load {
+            effort: self.effort.lock().unwrap().measure(reading),
             limits: NodeLimits {
+                edge_threads: if clients > 0 { self.edge.threads() as u64 } else { 0 },
+                cores: *CORES,
                 clients: clients as u64,
                 socket_clients: socket_clients as u64,
                 rooms: self.host.as_ref().map_or(0, |host| host.rooms_max as u64),
@@ -139,5 +156,6 @@ impl Node {
         let as_gauge = |limit: Option<u64>| limit.map_or(f64::INFINITY, |limit| limit as f64);
         gauge!("ironfield_cell_clients_max").set(as_gauge(capacity.clients_max));
         gauge!("ironfield_cell_rooms_max").set(as_gauge(capacity.rooms_max));
+        gauge!("ironfield_cell_busy_ratio").set(capacity.headroom.used_percent as f64 / 100.0);
     }
 }

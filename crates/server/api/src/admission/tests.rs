@@ -1,6 +1,7 @@
 use super::reservations::{MATCH_SHOWS_WITHIN, SPECTATOR_SHOWS_WITHIN};
 use super::*;
 use ironfield_protocol::{GroupId, NodeInfo};
+use ironfield_server_membership::Effort;
 use std::sync::Arc;
 
 /// What a process with 20,000 descriptors and the default flags takes.
@@ -9,7 +10,13 @@ const ROOMS: u64 = 30_000;
 
 fn node(machine: usize, clients: u64, rooms: u64) -> NodeLoad {
     let (machine, peer_address) = (machine.to_string(), (rooms > 0).then(String::new));
-    let limits = NodeLimits { clients, socket_clients: clients.min(SOCKETS), rooms };
+    let limits = NodeLimits {
+        clients,
+        socket_clients: clients.min(SOCKETS),
+        rooms,
+        edge_threads: 2,
+        cores: 4,
+    };
     let load = Some(Arc::new(Load { limits, ..Load::default() }));
     NodeLoad {
         info: NodeInfo { machine, peer_address, ..NodeInfo::default() },
@@ -55,7 +62,7 @@ fn the_reserve_is_used_while_one_machine_is_down_and_a_second_lowers_the_limit()
 }
 
 #[test]
-fn a_lone_gateway_is_used_in_full_and_an_older_build_switches_admission_off() {
+fn a_lone_gateway_is_used_in_full_and_an_unknown_load_switches_admission_off() {
     let mut nodes = [node(0, 0, ROOMS), node(1, 0, ROOMS), node(2, 0, ROOMS), node(3, 500, 0)];
     assert_eq!(limits(&nodes), (500, ROOMS));
     nodes[1].load = None;
@@ -70,6 +77,50 @@ fn descriptors_limit_a_cell_as_far_as_its_clients_use_sockets() {
         load(&mut nodes[0]).socket_clients = socket_clients;
         assert_eq!(limits(&nodes).0, most);
     }
+}
+
+/// A cell of three machines with 3,000 players, each of whose nodes makes this effort.
+fn busy_cell(gateways_each: usize, effort: Effort) -> Capacity {
+    let mut nodes = cell(3, gateways_each);
+    let players = 3000 / nodes.len() as u64;
+    for node in &mut nodes {
+        let host = effort.host * load(node).limits.rooms.min(1);
+        (load(node).effort, load(node).players) = (Effort { host, ..effort }, players);
+    }
+    load(&mut nodes[0]).groups.insert(GroupId([1; 6]), GroupLoad { rooms: 500, seats: 3000 });
+    Capacity::of(&nodes).unwrap()
+}
+
+#[test]
+fn seats_stop_where_the_scarcest_resource_would_be_four_fifths_used_with_a_machine_gone() {
+    let seats_max =
+        |gateways, edge, host| busy_cell(gateways, Effort { edge, host }).headroom.seats_max;
+    assert_eq!(seats_max(0, 300, 100), None);
+    assert_eq!(seats_max(0, 800, 100), Some((4000, "edge threads")));
+    assert_eq!(seats_max(0, 300, 400), Some((4000, "replica threads")));
+    assert_eq!(seats_max(3, 400, 0), Some((4000, "processors")));
+}
+
+#[test]
+fn a_cell_without_headroom_refuses_matches_and_still_takes_spectators() {
+    let capacity = busy_cell(0, Effort { edge: 1200, host: 100 });
+    let refusal = capacity.check(capacity.used, Demand::Match { seats: 2 }).unwrap_err();
+    assert!(refusal.contains("edge threads"), "{refusal}");
+    assert_eq!(capacity.check(capacity.used, Demand::Spectators(100)), Ok(()));
+}
+
+#[test]
+fn effort_counts_only_once_it_has_lasted_for_five_seconds() {
+    let (mut meter, start, mut edge) = (EffortMeter::default(), Instant::now(), Duration::ZERO);
+    let reported = [0, 100, 100, 100, 100, 900, 900, 900, 900, 900, 100].into_iter().zip(0..).map(
+        |(ms, s)| {
+            edge += Duration::from_millis(ms);
+            meter
+                .measure(Reading { at: start + Duration::from_secs(s), edge, host: Duration::ZERO })
+                .edge
+        },
+    );
+    assert_eq!(reported.collect::<Vec<_>>(), [0, 0, 0, 0, 0, 100, 100, 100, 100, 900, 100]);
 }
 
 #[test]

@@ -31,6 +31,14 @@ const COUNTERS: &[Description] = &[
     ),
     ("ironfield_api_requests_total", "Requests under /v1, by status"),
     (
+        "ironfield_edge_processor_us_total",
+        "Processor time that the edge threads have used, in microseconds",
+    ),
+    (
+        "ironfield_edge_sheddable_us_total",
+        "The part of that time which went to anything but players' inputs and turns",
+    ),
+    (
         "ironfield_edge_turns_overdue_total",
         "Writes of turns that began after their deadline; if it keeps rising, add cores or gateways",
     ),
@@ -163,6 +171,10 @@ const GAUGES: &[Description] = &[
         "Clients that the cell could carry without one machine; matches stop at 95%, spectators at 85%",
     ),
     ("ironfield_cell_rooms", "Rooms in the cell"),
+    (
+        "ironfield_cell_busy_ratio",
+        "The share of its scarcest resource that the cell would use with one machine gone. New matches stop at 0.8",
+    ),
     ("ironfield_cell_rooms_max", "Rooms that the cell could hold with one machine gone"),
     ("ironfield_edge_standbys", "Players' idle second connections here"),
     ("ironfield_edge_unauthenticated", "Connections that have not shown a ticket yet"),

@@ -1,0 +1,52 @@
+//! Measures how much of its processor time a node spends on live matches.
+//!
+//! Work that an edge would shed under load, such as spectators and handshakes, is left out. So
+//! neither a crowd nor an attacker can make a cell refuse matches by keeping it busy.
+
+use ironfield_server_membership::Effort;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+
+/// A node reports the least of this many samples, so a short peak, such as a failover, refuses
+/// nothing.
+const SAMPLES_KEPT: usize = 5;
+
+/// The processor time that a node's threads have spent on live matches since it started.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub at: Instant,
+    pub edge: Duration,
+    pub host: Duration,
+}
+
+/// Turns readings into rates.
+#[derive(Default)]
+pub struct EffortMeter {
+    last: Option<Reading>,
+    samples: VecDeque<Effort>,
+}
+
+impl EffortMeter {
+    /// Takes a reading, and returns the effort that the node has kept up for the last few seconds.
+    pub fn measure(&mut self, reading: Reading) -> Effort {
+        let last = *self.last.get_or_insert(reading);
+        let elapsed = reading.at - last.at;
+        if elapsed >= SAMPLE_EVERY {
+            let millicores = |now: Duration, before: Duration| {
+                (1000 * now.saturating_sub(before).as_micros() / elapsed.as_micros()) as u64
+            };
+            let (edge, host) =
+                (millicores(reading.edge, last.edge), millicores(reading.host, last.host));
+            if self.samples.len() == SAMPLES_KEPT {
+                self.samples.pop_front();
+            }
+            self.samples.push_back(Effort { edge, host });
+            self.last = Some(reading);
+        }
+        let samples = Some(&self.samples).filter(|samples| samples.len() == SAMPLES_KEPT);
+        let least = |part: fn(&Effort) -> u64| samples.and_then(|all| all.iter().map(part).min());
+        Effort { edge: least(|it| it.edge).unwrap_or(0), host: least(|it| it.host).unwrap_or(0) }
+    }
+}
