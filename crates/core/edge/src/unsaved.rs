@@ -65,13 +65,13 @@ impl Unsaved {
         self.forget(seen);
         match action {
             Action::Input { seq, payload } => return self.take_input(seq, payload),
-            Action::Report { turn, hash } => {
-                if self.reports.len() == REPORTS_MAX {
-                    self.reports.pop_front();
+            Action::Report { turn, hash } => self.keep_report(now, turn, hash),
+            Action::Vouch(claim) => {
+                // Only the newest snapshot is worth a vote, but a vouch is also a report.
+                if let Some((_, older)) = self.vouch.replace((now, claim)) {
+                    self.keep_report(now, older.turn, older.hash);
                 }
-                self.reports.push_back((now, turn, hash));
             }
-            Action::Vouch(claim) => self.vouch = Some((now, claim)),
             Action::Ready => self.ready = true,
             Action::WantPause(wants_pause) => self.pause = Some((wants_pause, seen.pause_changes)),
             Action::Finish => self.finish = true,
@@ -80,6 +80,13 @@ impl Unsaved {
             Action::Upload { .. } | Action::CannotUpload { .. } => {}
         }
         Ok(true)
+    }
+
+    fn keep_report(&mut self, now: Time, turn: TurnNumber, hash: StateHash) {
+        if self.reports.len() == REPORTS_MAX {
+            self.reports.pop_front();
+        }
+        self.reports.push_back((now, turn, hash));
     }
 
     fn take_input(&mut self, seq: InputSeq, payload: &[u8]) -> Result<bool, Refusal> {
@@ -158,5 +165,24 @@ impl Unsaved {
         let last =
             [pause, self.finish.then_some(Action::Finish), self.leave.then_some(Action::Leave)];
         last.into_iter().flatten().for_each(send);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vouch_that_a_newer_one_replaces_is_still_resent_as_a_report() {
+        let (mut unsaved, seen, mut resent) = (Unsaved::default(), FeedProgress::default(), vec![]);
+        for turn in [20, 40] {
+            let claim = SnapshotClaim { turn, hash: 7.into(), digest: Default::default(), len: 1 };
+            unsaved.take(Time::ZERO, seen, Action::Vouch(claim)).unwrap();
+        }
+        unsaved.resend(Time::ZERO, seen, |action| match action {
+            Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. }) => resent.push(turn),
+            _ => {}
+        });
+        assert_eq!(resent, [20, 40]);
     }
 }
