@@ -15,6 +15,8 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
     Wipe,
+    /// The log's files are gone, and the segments are still there.
+    LostLog,
     /// The disk is as it was at some earlier time, and looks healthy.
     Rollback,
     /// Like `Rollback`, but to any time since the run began.
@@ -201,6 +203,7 @@ impl Disk {
     pub fn apply_damage(&mut self, damage: Damage, rng: &mut Rng) {
         match damage {
             Damage::Wipe => self.files = Files::default(),
+            Damage::LostLog => self.files.log.clear(),
             Damage::Rollback => {
                 let recent = &self.backups[self.backups.len().saturating_sub(5)..];
                 self.files = rng.choice(recent).cloned().unwrap_or_default();

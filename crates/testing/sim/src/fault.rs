@@ -202,7 +202,7 @@ impl Fault {
             Fault::Isolate | Fault::IsolateFromServers | Fault::Split => "faults: partition",
             Fault::Mute | Fault::Deafen | Fault::CutOneLink => "faults: one-way partition",
             Fault::StallPathTo(_) => "faults: stalled path",
-            Fault::Damage(Damage::Wipe) => "faults: wipe",
+            Fault::Damage(Damage::Wipe | Damage::LostLog) => "faults: wipe",
             Fault::Damage(Damage::Rollback | Damage::OldBackup) => "faults: rollback",
             Fault::Damage(Damage::Corruption) | Fault::BitRot => "faults: corruption",
             Fault::SlowDisk | Fault::SlowSync(_) | Fault::DiskFull => "faults: slow or full disk",

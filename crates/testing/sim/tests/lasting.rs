@@ -34,11 +34,13 @@ fn a_cell_gets_well_around_a_leader_whose_network_turns_slow_at_once() {
 #[test]
 fn segments_of_a_group_that_a_host_has_lost_track_of_are_swept_up_in_time() {
     cov_mark::check!(orphaned_segments_swept);
-    sweep(4, 12, |cell, _| {
-        (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(2000));
-        cell.faults = vec![fault(5000, Fault::Damage(Damage::Corruption), FOLLOWER, 7000)];
-        cell.skip = Duration::from_secs(11 * 60);
-    });
+    for damage in [Damage::Corruption, Damage::LostLog] {
+        sweep(4, 12, |cell, _| {
+            (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(2000));
+            cell.faults = vec![fault(5000, Fault::Damage(damage), FOLLOWER, 7000)];
+            cell.skip = Duration::from_secs(11 * 60);
+        });
+    }
 }
 
 /// A `Hello` that the player has given up on takes its seat when it at last reaches the leader.
