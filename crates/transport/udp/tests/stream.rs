@@ -204,3 +204,17 @@ fn the_stream_survives_changes_of_the_clients_address() {
         assert!(wire.player.received == down && wire.edge.received == up);
     }
 }
+
+/// A full edge thread gets round to `transmit` seldom. A client that heard nothing meanwhile would
+/// dial again, and so keep the thread full.
+#[test]
+fn a_client_that_is_owed_many_packets_gets_one_in_each_period_from_a_server_with_no_time_to_spare()
+{
+    let mut wire = connected(Path::internet(0.0), 1);
+    wire.server.write(Handle(0), &[0; 8000]);
+    for period in 0..5 {
+        let now = wire.now + ms(100) * period;
+        let prompt = std::iter::from_fn(|| wire.server.transmit_prompt(now, &mut Vec::new()));
+        assert_eq!(prompt.count(), 1, "in period {period}");
+    }
+}

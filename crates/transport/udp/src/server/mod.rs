@@ -17,10 +17,16 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 use tokens::Tokens;
 use unauthenticated::Unauthenticated;
 
 pub use unauthenticated::Caller;
+
+/// The longest that a connection waits in the bulk queue before its next packet counts as prompt.
+/// It then costs as much as a client that is sent every turn. Its client hears nothing while it
+/// waits, and would soon dial again, which would keep a full server full.
+const BULK_WAIT_MAX: Duration = Duration::from_millis(100);
 
 /// The keys and limits of a [`Server`].
 pub struct ServerConfig {
@@ -84,6 +90,12 @@ struct Connection {
     released: bool,
 }
 
+/// A connection that has sent one packet and has more to send.
+struct Bulk {
+    slot: usize,
+    prompt_at: Time,
+}
+
 /// The server's end of every connection on one socket.
 ///
 /// After giving it a packet or bytes, drain [`next_event`](Server::next_event),
@@ -100,8 +112,7 @@ pub struct Server {
     events: VecDeque<usize>,
     /// Connections that may have something to send.
     senders: VecDeque<usize>,
-    /// Connections that have sent one packet and have more to send.
-    bulk: VecDeque<usize>,
+    bulk: VecDeque<Bulk>,
     alarms: Alarms,
     /// Packets that belong to no stream: handshake responses, resets and challenges.
     replies: VecDeque<(Ends, Vec<u8>)>,
@@ -228,21 +239,25 @@ impl Server {
             return Some(to);
         }
         loop {
-            let slot = self.bulk.pop_front()?;
+            let Bulk { slot, .. } = self.bulk.pop_front()?;
             if let Some(to) = self.transmit_for(now, slot, out) {
                 return Some(to);
             }
         }
     }
 
-    /// Like [`transmit`](Self::transmit), but gives only the first packet of each connection, so
-    /// that one client's snapshot does not delay another's turn.
+    /// Like [`transmit`](Self::transmit), but gives only the first packet of each connection, and
+    /// one more for each 100 ms that it waits. So one client's snapshot does not delay another's
+    /// turn, and no client is left in silence.
     pub fn transmit_prompt(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Ends> {
         self.alarms.take_due(now, |slot| {
             if !std::mem::replace(&mut self.connections[slot].in_senders, true) {
                 self.senders.push_back(slot);
             }
         });
+        while let Some(waited) = self.bulk.pop_front_if(|bulk| bulk.prompt_at <= now) {
+            self.senders.push_back(waited.slot);
+        }
         while let Some(slot) = self.senders.pop_front() {
             if let Some(to) = self.transmit_for(now, slot, out) {
                 return Some(to);
@@ -267,7 +282,7 @@ impl Server {
             .is_some_and(|form| cipher.encrypt(Direction::Down(form), &self.plain, out));
         let to = sent.then_some(*ends);
         if sent && channel.has_more() {
-            self.bulk.push_back(slot);
+            self.bulk.push_back(Bulk { slot, prompt_at: now + BULK_WAIT_MAX });
         } else {
             self.go_idle(slot);
         }
