@@ -2,8 +2,8 @@
 //!
 //! Every piece of work has a [`Class`] and a deadline. The thread works in short time slices,
 //! between which its driver polls the sockets. The first half of a slice goes strictly by class.
-//! The second half goes first to any class that has work past its deadline, so that no class
-//! starves.
+//! The second half goes first to work that is past its deadline: usually to the class with the
+//! tightest promise, and now and then to each overdue class in turn, so that none starves.
 //!
 //! An overloaded thread needs no separate mechanism to coalesce writes. A queued write names only a
 //! connection, and carries all that the client is owed when its time comes. A turn may wait a
@@ -17,6 +17,10 @@ use std::time::Duration;
 
 /// The longest that a thread works before it polls again. A turn that arrives meanwhile waits.
 const TIME_SLICE: Duration = Duration::from_millis(6);
+
+/// The overdue classes take turns in the second half of one slice in this many. On a full thread
+/// turns are always overdue, so this eighth of it is all that late joiners can take from them.
+const SHARED_SLICE_EVERY: u64 = 4;
 
 /// How long a turn may wait at an edge, counted from when it should have arrived there. Everything
 /// that delays a turn draws on this one allowance: a slow leader, a relay, batching and queueing.
@@ -110,6 +114,10 @@ pub struct Scheduler {
     queued_by_conn: Vec<u16>,
     queued_jobs: u16,
     slice_began: Option<Time>,
+    /// The number of the current slice.
+    slice: u64,
+    /// When each class was last served.
+    served_at: [Time; Class::ALL.len()],
     /// How many writes of live turns have begun after their deadline.
     pub turns_overdue: u64,
 }
@@ -136,9 +144,10 @@ impl Scheduler {
         let chosen = self.choose(now, now - began);
         let Some((class, work, deadline)) = chosen.and_then(|it| self.queues[it as usize].pop())
         else {
-            self.slice_began = None;
+            (self.slice_began, self.slice) = (None, self.slice + 1);
             return None;
         };
+        self.served_at[class as usize] = now;
         let (queued, bit) = self.flag(class, work);
         *queued &= !bit;
         self.turns_overdue += u64::from(class == Class::Turn && now > deadline);
@@ -156,9 +165,14 @@ impl Scheduler {
         let deadline = |class: Class| self.queues[class as usize].earliest.front().copied();
         let mut waiting = Class::ALL.into_iter().filter_map(|it| Some((it, deadline(it)?)));
         if into_slice >= TIME_SLICE / 2 {
-            // Among the overdue, the class with the tightest promise has the most to lose.
             let overdue = waiting.clone().filter(|&(_, deadline)| deadline <= now);
-            if let Some((class, _)) = overdue.min_by_key(|&(it, due)| (it.wait_max(), due)) {
+            let first = if self.slice % SHARED_SLICE_EVERY == SHARED_SLICE_EVERY - 1 {
+                overdue.min_by_key(|&(it, _)| self.served_at[it as usize])
+            } else {
+                // The class with the tightest promise has the most to lose.
+                overdue.min_by_key(|&(it, due)| (it.wait_max(), due))
+            };
+            if let Some((class, _)) = first {
                 return Some(class);
             }
         }
@@ -215,6 +229,22 @@ mod tests {
         let mut scheduler = with_backlog(&[(Snapshot, 0), (Resume, 0), (Spectator, 5000)]);
         let expected = [Resume, Resume, Resume, Spectator, Spectator, Spectator];
         assert_eq!(time_slice(&mut scheduler, 5110), expected);
+    }
+
+    /// The thread is full of overdue turns, and a crowd of spectators is waiting to catch up.
+    #[test]
+    fn every_overdue_class_is_served_and_overdue_turns_keep_seven_eighths() {
+        let mut scheduler = Scheduler::new(true);
+        let mut served = Vec::new();
+        for ms in (2000..2240).step_by(6) {
+            for class in &Class::ALL[1..] {
+                (0..2000).for_each(|conn| scheduler.push(*class, Work::Write(ConnId(conn)), at(0)));
+            }
+            served.extend(time_slice(&mut scheduler, ms));
+        }
+        let share = |class| served.iter().filter(|&&it| it == class).count();
+        assert!(Class::ALL[1..].iter().all(|&class| share(class) >= 5), "{served:?}");
+        assert!(share(Class::Turn) >= served.len() * 7 / 8, "{served:?}");
     }
 
     #[test]

@@ -64,3 +64,20 @@ fn a_flood_of_handshakes_delays_no_turn_and_no_join() {
     assert!(tally.get("callers evicted") > 100_000, "the flood never met its limit");
     assert!(tally.get("ms for a spectator to join at most") < 400);
 }
+
+/// The players alone are more than the edges can serve one turn at a time, so turns are always
+/// overdue. P13 (late joiners) still gives a spectator only 10 s.
+#[test]
+fn a_spectator_catches_up_at_an_edge_whose_turns_are_always_overdue() {
+    let mut scenario = busy_cell(0);
+    scenario.fault_mode = FaultMode::Overlapping;
+    scenario.load.failing_gateway = None;
+    scenario.load.costs.write = ms(2);
+    for (index, plan) in scenario.matches.iter_mut().enumerate() {
+        plan.spectators_at = if index == 0 { vec![ms(8000)] } else { Vec::new() };
+    }
+    scenario.heal_at = ms(20_000);
+    let tally = run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(tally.get("turns overdue at an edge") > 0, "the edges were never overloaded");
+    assert!((1..10_000).contains(&tally.get("ms for a spectator to join at most")), "{tally}");
+}
