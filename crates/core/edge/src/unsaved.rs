@@ -180,7 +180,9 @@ mod tests {
             unsaved.take(Time::ZERO, seen, Action::Vouch(claim)).unwrap();
         }
         unsaved.resend(Time::ZERO, seen, |action| match action {
-            Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. }) => resent.push(turn),
+            Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. }) => {
+                resent.push(turn)
+            }
             _ => {}
         });
         assert_eq!(resent, [20, 40]);

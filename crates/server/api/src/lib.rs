@@ -93,6 +93,7 @@ pub struct Node {
     audiences: passes::Audiences,
     reservations: Mutex<admission::Reservations>,
     effort: Mutex<admission::EffortMeter>,
+    ratchet: Mutex<admission::Ratchet>,
     limits: http::Limits,
     audit: http::Audit,
 }
@@ -144,6 +145,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         audiences: Default::default(),
         reservations: Default::default(),
         effort: Default::default(),
+        ratchet: Default::default(),
         limits: Default::default(),
         audit: http::Audit::start()?,
     });

@@ -51,6 +51,8 @@ pub struct Effort {
     pub edge: u64,
     /// On its one replica thread.
     pub host: u64,
+    /// The players that it had at the time, who may be fewer than it has now.
+    pub players: u64,
 }
 
 /// What one group holds.

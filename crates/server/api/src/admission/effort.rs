@@ -19,6 +19,8 @@ pub struct Reading {
     pub at: Instant,
     pub edge: Duration,
     pub host: Duration,
+    /// The players that it has at present.
+    pub players: u64,
 }
 
 /// Turns readings into rates.
@@ -42,11 +44,17 @@ impl EffortMeter {
             if self.samples.len() == SAMPLES_KEPT {
                 self.samples.pop_front();
             }
-            self.samples.push_back(Effort { edge, host });
+            self.samples.push_back(Effort { edge, host, players: reading.players });
             self.last = Some(reading);
         }
         let samples = Some(&self.samples).filter(|samples| samples.len() == SAMPLES_KEPT);
-        let least = |part: fn(&Effort) -> u64| samples.and_then(|all| all.iter().map(part).min());
-        Effort { edge: least(|it| it.edge).unwrap_or(0), host: least(|it| it.host).unwrap_or(0) }
+        let least = |part: fn(&Effort) -> u64| {
+            samples.and_then(|all| all.iter().map(part).min()).unwrap_or(0)
+        };
+        Effort {
+            edge: least(|it| it.edge),
+            host: least(|it| it.host),
+            players: least(|it| it.players),
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use super::capacity::Supply;
 use ironfield_server_membership::{Load, NodeLoad};
+use std::time::{Duration, Instant};
 
 /// Matches stop when this share of a resource would be in use with one machine gone. The rest is
 /// for the failover itself.
@@ -9,6 +10,9 @@ const STOP_AT_PERCENT: u64 = 80;
 
 /// Below this share, fixed costs hide what one more seat would cost, so no limit is drawn.
 const MEASURABLE_FROM_PERCENT: u64 = 25;
+
+/// How long after a node's return the clients and groups have moved back to it.
+const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 
 /// One thing that a cell can run short of, whose use grows with its seats.
 struct Resource {
@@ -40,7 +44,7 @@ impl Headroom {
                 name: "edge threads",
                 used: edge,
                 usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads).usable(),
-                seats: sum(|it| it.players),
+                seats: sum(|it| it.effort.players),
             },
             Resource {
                 name: "replica threads",
@@ -71,5 +75,27 @@ impl Resource {
         let used = self.used_percent().filter(|&used| used >= MEASURABLE_FROM_PERCENT)?;
         // Effort that is spent on no seat says nothing about seats.
         (self.seats > 0).then(|| self.seats * STOP_AT_PERCENT / used)
+    }
+}
+
+/// Keeps the limit from rising during a fault. Threads that are full put several turns in each
+/// packet, so seats look cheapest just when the cell has nothing to spare.
+#[derive(Default)]
+pub struct Ratchet {
+    /// The limit as it last was while the cell was whole.
+    when_whole: Option<(u64, &'static str)>,
+    last_fault: Option<Instant>,
+}
+
+impl Ratchet {
+    pub fn apply(&mut self, now: Instant, nodes: &[NodeLoad], headroom: &mut Headroom) {
+        if nodes.iter().any(|node| !node.serving) {
+            self.last_fault = Some(now);
+        }
+        if self.last_fault.is_some_and(|at| now - at < SETTLES_WITHIN) {
+            headroom.seats_max = headroom.seats_max.into_iter().chain(self.when_whole).min();
+        } else {
+            self.when_whole = headroom.seats_max;
+        }
     }
 }

@@ -23,6 +23,7 @@ use crate::{Error, Node, Result};
 use capacity::{Amount, Capacity};
 pub use effort::EffortMeter;
 use effort::Reading;
+pub use headroom::Ratchet;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_server_membership::gossip::LocalNode;
@@ -78,7 +79,8 @@ impl Rpc for Reserve {
 
     async fn handle(self, node: &Node) -> Result<()> {
         let nodes = node.cell_loads();
-        let Some(capacity) = Capacity::of(&nodes) else { return Ok(()) };
+        let Some(mut capacity) = Capacity::of(&nodes) else { return Ok(()) };
+        node.ratchet.lock().unwrap().apply(Instant::now(), &nodes, &mut capacity.headroom);
         let is_serving_host = |it: &&NodeLoad| it.serving && it.info.peer_address.is_some();
         if let Some(coordinator) = nodes.iter().find(is_serving_host)
             && coordinator.info.id != node.info.id
@@ -121,6 +123,7 @@ impl Node {
         let groups = core.into_iter().flat_map(|core| core.group_sizes());
         let reading = Reading {
             at: Instant::now(),
+            players: edge.players as u64,
             edge: Duration::from_micros(edge.processor_us.saturating_sub(edge.sheddable_us)),
             host: core.map_or(Duration::ZERO, |core| core.processor_time()),
         };

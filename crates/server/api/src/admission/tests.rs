@@ -80,12 +80,12 @@ fn descriptors_limit_a_cell_as_far_as_its_clients_use_sockets() {
 }
 
 /// A cell of three machines with 3,000 players, each of whose nodes makes this effort.
-fn busy_cell(gateways_each: usize, effort: Effort) -> Capacity {
+fn busy_cell(gateways_each: usize, edge: u64, host: u64) -> Capacity {
     let mut nodes = cell(3, gateways_each);
     let players = 3000 / nodes.len() as u64;
     for node in &mut nodes {
-        let host = effort.host * load(node).limits.rooms.min(1);
-        (load(node).effort, load(node).players) = (Effort { host, ..effort }, players);
+        let host = host * load(node).limits.rooms.min(1);
+        load(node).effort = Effort { edge, host, players };
     }
     load(&mut nodes[0]).groups.insert(GroupId([1; 6]), GroupLoad { rooms: 500, seats: 3000 });
     Capacity::of(&nodes).unwrap()
@@ -93,8 +93,7 @@ fn busy_cell(gateways_each: usize, effort: Effort) -> Capacity {
 
 #[test]
 fn seats_stop_where_the_scarcest_resource_would_be_four_fifths_used_with_a_machine_gone() {
-    let seats_max =
-        |gateways, edge, host| busy_cell(gateways, Effort { edge, host }).headroom.seats_max;
+    let seats_max = |gateways, edge, host| busy_cell(gateways, edge, host).headroom.seats_max;
     assert_eq!(seats_max(0, 300, 100), None);
     assert_eq!(seats_max(0, 800, 100), Some((4000, "edge threads")));
     assert_eq!(seats_max(0, 300, 400), Some((4000, "replica threads")));
@@ -103,10 +102,23 @@ fn seats_stop_where_the_scarcest_resource_would_be_four_fifths_used_with_a_machi
 
 #[test]
 fn a_cell_without_headroom_refuses_matches_and_still_takes_spectators() {
-    let capacity = busy_cell(0, Effort { edge: 1200, host: 100 });
+    let capacity = busy_cell(0, 1200, 100);
     let refusal = capacity.check(capacity.used, Demand::Match { seats: 2 }).unwrap_err();
     assert!(refusal.contains("edge threads"), "{refusal}");
     assert_eq!(capacity.check(capacity.used, Demand::Spectators(100)), Ok(()));
+}
+
+#[test]
+fn the_limit_does_not_rise_until_a_fault_has_been_over_for_a_while() {
+    let (mut ratchet, mut nodes, start) = (Ratchet::default(), cell(3, 0), Instant::now());
+    let steps = [(0, true, 800), (1, false, 400), (20, true, 400), (40, true, 400)];
+    let limits = steps.map(|(s, is_whole, edge)| {
+        nodes[1].serving = is_whole;
+        let mut headroom = busy_cell(0, edge, 0).headroom;
+        ratchet.apply(start + Duration::from_secs(s), &nodes, &mut headroom);
+        headroom.seats_max.unwrap().0
+    });
+    assert_eq!(limits, [4000, 4000, 4000, 8000]);
 }
 
 #[test]
@@ -116,7 +128,12 @@ fn effort_counts_only_once_it_has_lasted_for_five_seconds() {
         |(ms, s)| {
             edge += Duration::from_millis(ms);
             meter
-                .measure(Reading { at: start + Duration::from_secs(s), edge, host: Duration::ZERO })
+                .measure(Reading {
+                    at: start + Duration::from_secs(s),
+                    edge,
+                    host: Duration::ZERO,
+                    players: 0,
+                })
                 .edge
         },
     );
