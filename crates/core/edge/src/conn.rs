@@ -65,6 +65,8 @@ pub struct Client {
     /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts
     /// from this time.
     pub catching_up_since: Option<Time>,
+    /// Since when the edge has owed it something without moving its cursor, if it has.
+    pub waiting_since: Option<Time>,
 }
 
 pub enum Role {
@@ -88,12 +90,21 @@ pub struct Player {
     pub outcome: Option<Box<[u8]>>,
 }
 
-/// What a client is to be sent next.
+/// What a client is to be sent next. A client makes progress when its cursor changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cursor {
     Welcome(Start),
-    SnapshotHeader { before: TurnNumber, since: Time },
-    Chunk { turn: TurnNumber, name: PackedDigest, offset: usize },
+    /// `fetched` is the most bytes of the snapshot that the edge has had so far.
+    SnapshotHeader {
+        before: TurnNumber,
+        since: Time,
+        fetched: u32,
+    },
+    Chunk {
+        turn: TurnNumber,
+        name: PackedDigest,
+        offset: usize,
+    },
     Turn(TurnNumber),
 }
 

@@ -230,9 +230,15 @@ impl Edge {
             }
         };
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        let (cursor, catching_up_since) = (Cursor::Welcome(start), Some(arrived));
-        let client = Client { claim, feed: key, since: now, role, cursor, catching_up_since };
-        conn.state = ConnState::Admitted(client);
+        conn.state = ConnState::Admitted(Client {
+            claim,
+            feed: key,
+            since: now,
+            role,
+            cursor: Cursor::Welcome(start),
+            catching_up_since: Some(arrived),
+            waiting_since: None,
+        });
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);
         match (ticket.grant, feed.state) {

@@ -17,8 +17,8 @@ const FRESH_FOR: Duration = Duration::from_secs(2);
 const NEAR_TURNS: TurnNumber = 30;
 
 /// How long a query may go unanswered before it is repeated. A host normally answers within about a
-/// second.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// second, which leaves time for the second answer before the joiner is sent to another edge.
+const ASK_AGAIN_AFTER: Duration = crate::upstream::ANSWER_TIMEOUT;
 
 /// The most unanswered queries, and the most cached answers, of one feed.
 const ASKED_MAX: usize = 4;

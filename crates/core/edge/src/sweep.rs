@@ -7,6 +7,7 @@
 
 use crate::conn::{ConnState, Cursor, Role};
 use crate::feed::{FeedKey, FeedState};
+use crate::from_client::Disconnect;
 use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
@@ -29,6 +30,11 @@ const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 
 /// How long a client's socket may stay full before the client is disconnected.
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
+
+/// How long the edge may keep a client waiting without any progress, whatever the cause, before it
+/// sends the client to another edge. Clients time only silence, and `Alive` hides such a wait from
+/// them. With a sweep on either side it is under 5 s, and it allows a lost request to be repeated.
+const WAITING_FOR_MAX: Duration = Duration::from_millis(4500);
 
 /// How long a client is kept while its match has no leader that this edge hears. It outlasts the
 /// slowest failover that is not stuck, and leaves the client time to move within P8 (failover
@@ -132,7 +138,7 @@ impl Edge {
         self.seek_overdue_turn(now, key);
     }
 
-    fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), (CloseReason, &'static str)> {
+    fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         if self.conns.get(id).is_some_and(|conn| conn.is_readable) {
             self.readable(now, id);
         }
@@ -179,6 +185,21 @@ impl Edge {
             }
             Some(_) => {}
             None => self.schedule(now, id),
+        }
+        self.check_progress(now, id)
+    }
+
+    /// Fails if a client has waited too long for something that the edge owes it. A client whose
+    /// socket is full, or that has every turn which it may see, is not waiting for the edge.
+    fn check_progress(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
+        let Some(conn) = self.conns.get_mut(id) else { return Ok(()) };
+        let ConnState::Admitted(client) = &mut conn.state else { return Ok(()) };
+        let visible = self.feeds[client.feed].visible(client.role.urgency());
+        let has_all = matches!(client.cursor, Cursor::Turn(next) if next >= visible);
+        if has_all || conn.blocked_since.is_some() {
+            client.waiting_since = None;
+        } else if now - *client.waiting_since.get_or_insert(now) >= WAITING_FOR_MAX {
+            return Err((CloseReason::Overloaded, "this edge has made no progress for the client"));
         }
         Ok(())
     }

@@ -64,9 +64,10 @@ impl Edge {
             Start::Turn(turn) => Cursor::Turn(turn),
             Start::Snapshot { before } if before.min(head) == 0 => Cursor::Turn(0),
             Start::Snapshot { before } => {
-                Cursor::SnapshotHeader { before: before.min(head), since: now }
+                Cursor::SnapshotHeader { before: before.min(head), since: now, fetched: 0 }
             }
         };
+        client.waiting_since = None;
         match client.role {
             Role::Player(_) => client.queue_catch_up(now, id, &mut self.scheduler),
             // Its `Welcome` does not wait behind other spectators' snapshots.
@@ -117,6 +118,9 @@ impl Edge {
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
         let (is_bulk, before) = (class.is_bulk(), client.cursor);
         let stop = Writer { now, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
+        if client.cursor != before {
+            client.waiting_since = None;
+        }
         if let (Role::Player(_), Cursor::Turn(from), Cursor::Turn(until)) =
             (&client.role, before, client.cursor)
         {
@@ -160,7 +164,7 @@ impl Writer<'_> {
                 Cursor::Turn(next) => self.turns(next),
                 Cursor::Welcome(_) => Err(Stop::CaughtUp),
                 _ if !self.is_bulk => Err(Stop::More),
-                Cursor::SnapshotHeader { before, since } => self.snapshot_header(before, since),
+                Cursor::SnapshotHeader { before, since, .. } => self.snapshot_header(before, since),
                 Cursor::Chunk { turn, name, offset } => self.chunk(turn, name, offset),
             };
             match step {
@@ -232,6 +236,9 @@ impl Writer<'_> {
                 Ok(Cursor::Chunk { turn: header.claim.turn, name, offset: 0 })
             }
             CacheStatus::MissingFrom(offset) => {
+                if let Cursor::SnapshotHeader { fetched, .. } = &mut self.client.cursor {
+                    *fetched = offset.max(*fetched);
+                }
                 Err(self.fetch(|feed| Fetch::Part { feed, name, offset }))
             }
             CacheStatus::NoRoom => Err(Stop::Waiting),

@@ -11,3 +11,4 @@ mod second_path;
 mod spectators;
 mod standby;
 mod streams;
+mod waits;

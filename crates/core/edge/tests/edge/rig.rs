@@ -36,6 +36,8 @@ pub struct Host {
     pub repacked: Option<Vec<u8>>,
     /// It falls silent after sending this many more parts of the snapshot.
     pub parts_left: Option<usize>,
+    /// It takes these requests and never answers them.
+    pub ignores: Option<fn(&ToHost) -> bool>,
     received: Vec<u8>,
 }
 
@@ -277,6 +279,9 @@ impl Rig {
     }
 
     fn answer(&mut self, host: usize, message: ToHost) {
+        if self.hosts[host].ignores.is_some_and(|ignores| ignores(&message)) {
+            return;
+        }
         let snapshot = self.hosts[host].snapshot.clone();
         let mut bytes = Vec::new();
         let answer = match message {
@@ -330,7 +335,7 @@ impl Rig {
     }
 }
 
-fn stored((turn, packed): (TurnNumber, Vec<u8>)) -> StoredSnapshot {
+pub fn stored((turn, packed): (TurnNumber, Vec<u8>)) -> StoredSnapshot {
     let claim = SnapshotClaim { turn, hash: 0.into(), digest: Digest::default(), len: 1 };
     let header = SnapshotHeader { claim, link: Link::default(), packed_len: packed.len() as u32 };
     StoredSnapshot { header, name: PackedDigest::of(&packed) }
