@@ -34,6 +34,7 @@ mod second_path;
 mod snapshot_lookups;
 mod snapshots;
 mod standby;
+mod strain;
 mod sweep;
 mod tasks;
 mod to_client;
@@ -91,6 +92,7 @@ pub struct Edge {
     sweep: sweep::Sweep,
     /// Whether some host of this edge's own cell answers, and hears from the other hosts.
     is_cell_reachable: bool,
+    strain: strain::Strain,
     draining: bool,
     short_of_memory: bool,
     /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
@@ -124,6 +126,7 @@ impl Edge {
             foreign_cells: BTreeMap::new(),
             sweep: sweep::Sweep::default(),
             is_cell_reachable: false,
+            strain: strain::Strain::default(),
             draining: false,
             short_of_memory: false,
             counts: Stats::default(),

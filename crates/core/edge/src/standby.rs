@@ -30,6 +30,10 @@ const ACTIVE_FOR: Duration = Duration::from_secs(1);
 /// question is put by opening the match's feed for a moment.
 const CHECK_EVERY: Duration = Duration::from_secs(60);
 
+/// For this long after it was opened, a standby may be a client's way back to its home edge. The
+/// SDKs move within 20 s, or within 30 s of their last return.
+const MAY_BE_RETURNING_FOR: Duration = Duration::from_secs(30);
+
 pub struct Standby {
     pub claim: Claim,
     match_id: MatchId,
@@ -37,6 +41,7 @@ pub struct Standby {
     generation: PassGeneration,
     /// The first turn that has not been sent. It never falls, so asking twice costs nothing.
     next: TurnNumber,
+    since: Time,
     check_at: Time,
     active: Option<Box<Active>>,
 }
@@ -73,6 +78,7 @@ impl Edge {
         ticket: &str,
     ) -> Result<(), Disconnect> {
         let Ticket { match_id, grant, generation, .. } = self.authenticate(now, id, ticket)?;
+        self.check_keeps_up()?;
         if let Some(&older) = self.standbys.get(&(match_id, grant, generation)) {
             self.disconnect(now, older, CloseReason::Displaced, "");
         }
@@ -89,11 +95,20 @@ impl Edge {
             grant,
             generation,
             next: 0,
+            since: now,
             check_at: now + CHECK_EVERY,
             active: None,
         });
         conn.notify(&ServerMessage::Alive);
         self.scheduler.push(Class::Spectator, Work::Write(id), now);
+        Ok(())
+    }
+
+    /// Fails while this edge is not keeping up, so that no client returns to it.
+    fn check_keeps_up(&self) -> Result<(), Disconnect> {
+        if self.strain.is_behind() {
+            return Err((CloseReason::Overloaded, "this edge is not keeping up"));
+        }
         Ok(())
     }
 
@@ -201,6 +216,9 @@ impl Edge {
     pub(crate) fn visit_standby(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let Some(standby) = self.conns.standby(id) else { return Ok(()) };
         let (match_id, is_check_due) = (standby.match_id, now >= standby.check_at);
+        // Older standbys and those in use stay, because dialling again would only add to the load.
+        let may_be_returning =
+            standby.active.is_none() && now - standby.since < MAY_BE_RETURNING_FOR;
         if let Some(active) = &standby.active {
             let is_refused = matches!(self.feeds[active.feed].state, FeedState::Refused(_));
             if is_refused || now - active.asked_at >= ACTIVE_FOR {
@@ -209,6 +227,9 @@ impl Edge {
         }
         // A standby that would be of no use is closed, so that its player finds a better one.
         self.check_can_serve(now, match_id)?;
+        if may_be_returning {
+            self.check_keeps_up()?;
+        }
         if is_check_due { self.check_standbys_pass(now, id) } else { Ok(()) }
     }
 

@@ -204,3 +204,50 @@ fn an_idle_standby_is_closed_within_a_minute_if_its_match_is_gone_or_its_pass_is
     assert_eq!(clients.map(|it| rig.clients[it].bye()), byes);
     assert_eq!((rig.clients[clients[0]].turns(), rig.edge.stats().feeds), (vec![], 0));
 }
+
+/// Plays turns on a thread that gets to each of its writes 200 ms late.
+fn fall_behind(rig: &mut Rig, turns: usize) {
+    for _ in 0..turns {
+        rig.save_empty(1);
+        rig.now += std::time::Duration::from_millis(200);
+        rig.wait_ms(5);
+    }
+}
+
+#[test]
+fn an_edge_whose_turns_stay_overdue_turns_new_standbys_away_until_it_has_recovered() {
+    let mut rig = Rig::new();
+    let old = standby(&mut rig, seat(1));
+    for _ in 0..11 {
+        rig.says(old, &ClientMessage::Ping { token: 0 });
+        rig.wait_ms(5000);
+    }
+    rig.player(0, 0);
+    let recent = standby(&mut rig, seat(2));
+    fall_behind(&mut rig, 4);
+    assert_eq!(rig.clients[recent].bye(), None, "a failover is a short overload");
+
+    fall_behind(&mut rig, 12);
+    let new = standby(&mut rig, seat(3));
+    let overloaded = Some(CloseReason::Overloaded);
+    assert_eq!([old, recent, new].map(|it| rig.clients[it].bye()), [None, overloaded, overloaded]);
+
+    rig.play(40);
+    let later = standby(&mut rig, seat(3));
+    assert_eq!(rig.clients[later].messages(), [ServerMessage::Alive]);
+}
+
+#[test]
+fn an_edge_that_has_just_found_its_cell_again_takes_players_but_no_standbys() {
+    let mut rig = Rig::new();
+    rig.wait_ms(100);
+    rig.hosts.iter_mut().for_each(|host| host.cut_off = true);
+    rig.wait_ms(10_000);
+    rig.hosts.iter_mut().for_each(|host| host.cut_off = false);
+    rig.wait_ms(1000);
+    let (player, early) = (rig.player(0, 0), standby(&mut rig, seat(1)));
+    rig.wait_ms(3000);
+    let later = standby(&mut rig, seat(1));
+    let byes = [player, early, later].map(|it| rig.clients[it].bye());
+    assert_eq!(byes, [None, Some(CloseReason::Overloaded), None]);
+}
