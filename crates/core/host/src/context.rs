@@ -11,6 +11,7 @@ use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Config, Job, Stats};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
+use crate::raft::catch_up::CatchUpBudget;
 use crate::schedule::cohorts::Cohorts;
 use crate::storage::cache::Cache;
 use crate::storage::notes::FoundNotes;
@@ -19,7 +20,7 @@ use crate::storage::wal::Wal;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_protocol::{MatchId, NodeId, PackedDigest, Time};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The size of the cache of blocks read from segments. A client fetches a block in many pages, and
@@ -64,6 +65,7 @@ pub struct Context {
     pub uploading: u32,
     /// The groups whose logs are being copied from a peer right now.
     pub transfers: BTreeSet<ironfield_protocol::GroupId>,
+    pub catch_up: BTreeMap<NodeId, CatchUpBudget>,
     /// The earliest time at which this host may begin another handover.
     pub next_handover: Time,
     /// Until this time, the silence of other hosts proves nothing, because this process has just
@@ -94,6 +96,7 @@ impl Context {
             stats: Stats::default(),
             uploading: 0,
             transfers: BTreeSet::new(),
+            catch_up: BTreeMap::new(),
             next_handover: now,
             unsure_until: now,
             draining: false,

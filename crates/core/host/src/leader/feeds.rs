@@ -13,6 +13,13 @@ use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 
+/// How many seconds of missed turns are sent with a feed's opening, which covers a failover. An edge
+/// that was away for longer opens all its feeds together, so it must fetch pages, a few at a time.
+const BACKLOG_SECONDS_MAX: TurnNumber = 3;
+
+/// Edges ask for a few turns more than their first client has missed.
+const BACKLOG_MARGIN_TURNS: TurnNumber = 10;
+
 impl Leading<'_> {
     /// Opens a feed, and sends it the turns from `from` on if they are few and still in memory.
     pub fn open_feed(
@@ -47,7 +54,11 @@ impl Leading<'_> {
         self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));
 
         let head = hosted.history.len();
+        let hz = TurnNumber::from(hosted.room.spec().turn_hz);
         let missed = from
+            .filter(|&from| {
+                head.saturating_sub(from) <= BACKLOG_SECONDS_MAX * hz + BACKLOG_MARGIN_TURNS
+            })
             .and_then(|from| turns_in_memory(&hosted.history, from, PAGE_BYTES))
             .unwrap_or_default();
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());

@@ -96,7 +96,8 @@ impl Leading<'_> {
                 return None;
             }
             let has_stalled = detector.was_suspected_within(home, SETTLED_AFTER, now);
-            return (cell.is_settled(now, home) && !has_stalled).then_some(home);
+            let is_catching_up = self.cx.catch_up.get(&home).is_some_and(|it| it.is_in_use(now));
+            return (cell.is_settled(now, home) && !has_stalled && !is_catching_up).then_some(home);
         }
         // Hosts whose disks are all about as slow would otherwise pass the group round and round.
         let is_any_help = |&host: &NodeId| {

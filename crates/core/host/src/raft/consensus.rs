@@ -4,10 +4,13 @@
 //! holding each message back until what it promises is on disk. It also drops the messages that the
 //! crate would trust but that no correct peer sends.
 
+mod pacing;
+
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::ids::BatchNumber;
 use crate::raft::backoff::HandoverBackoff;
+use crate::raft::catch_up::LIVE_WINDOW;
 use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Body, Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
@@ -89,9 +92,7 @@ impl Consensus {
             pre_vote: true,
             // Followers learn of a commit from the next append, since no player waits for them.
             skip_bcast_commit: true,
-            // This allows a second of turns at the highest rate, or 4 MB for a follower that is
-            // catching up.
-            max_inflight_msgs: 64,
+            max_inflight_msgs: LIVE_WINDOW,
             max_size_per_msg: 64 << 10,
             ..Default::default()
         };
@@ -171,6 +172,9 @@ impl Consensus {
         }
         if message.kind == Kind::TakeOver {
             self.commit_if_held(message.commit);
+        }
+        if matches!(message.kind, Kind::Appended | Kind::HeartbeatHeard) && self.is_leader() {
+            self.set_window(from, cx);
         }
         let (term, vote, last) = (self.term(), self.node.raft.vote, self.log().last());
         // The only errors are for senders that are no longer members, which need no answer.
@@ -569,7 +573,11 @@ impl Consensus {
                     // With this the successor can apply the whole log before it is elected.
                     ours.commit = self.log().before(self.node.raft.raft_log.committed + 1);
                 }
-                cx.out.group(NodeId(message.to as u32), self.group, GroupMessage::Raft(ours));
+                let to = NodeId(message.to as u32);
+                if ours.kind == Kind::Append {
+                    self.pace(to, &mut ours, cx);
+                }
+                cx.out.group(to, self.group, GroupMessage::Raft(ours));
             }
         }
     }

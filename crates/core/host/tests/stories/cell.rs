@@ -66,6 +66,8 @@ pub struct Cell {
     pub turns: Vec<(Time, Vec<u8>)>,
     /// Each relayed turn, and when it came.
     pub relayed: Vec<(Time, Vec<u8>)>,
+    /// For each feed that was opened, how many old turns came with it.
+    pub backlogs: Vec<u32>,
     /// The feeds that hosts have closed or refused.
     pub closed: Vec<FeedId>,
     /// The feeds that were told of a seat taken, once for each time.
@@ -340,6 +342,7 @@ impl Cell {
                 }
                 assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
             }
+            ToEdge::Opened { head, from, .. } => self.backlogs.push(head - from),
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
             ToEdge::Attached { feed, .. } => self.attached.push(feed),
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),

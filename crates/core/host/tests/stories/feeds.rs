@@ -74,3 +74,16 @@ fn a_seat_that_moves_while_its_leader_applies_nothing_is_confirmed_however_late(
     assert_eq!(cell.attached, [1000, 1001].map(FeedId));
     assert_eq!(cell.displaced, [FeedId(1000)]);
 }
+
+#[test]
+fn a_feed_is_sent_the_turns_of_a_failover_at_once_and_must_fetch_those_of_a_long_absence() {
+    let mut cell = Cell::configured(3, |config| config.compact_every *= 100);
+    let (match_id, [leader, ..]) = cell.play();
+    cell.run_ms(20_000);
+    for (missed, sent) in [(28, 28), (200, 0)] {
+        let (from, urgency) = (Some(cell.turns.len() as u32 - missed), Urgency::Player);
+        cell.tell(leader, &ToHost::Open { feed: FeedId(missed.into()), match_id, from, urgency });
+        cell.run_ms(1);
+        assert_eq!(cell.backlogs.pop(), Some(sent));
+    }
+}

@@ -369,3 +369,60 @@ fn a_copied_log_is_grafted_only_onto_entries_that_lead_to_its_checkpoint() {
         assert_eq!(copied.clone().grafted_onto(&log(at(1, 1), own)).image(), copied.image());
     }
 }
+
+/// A leader whose follower 3 has missed 200 entries of 10 KB, which follower 2 has saved.
+fn leader_with_a_straggler() -> Rig {
+    let mut rig = Rig::leader();
+    for _ in 0..200 {
+        let index = rig.consensus.propose(&Command::Records(&[0; 10_000]), &rig.cx).unwrap();
+        rig.settle();
+        rig.hear(2, saved_up_to(index));
+    }
+    rig.take(Kind::Append);
+    rig
+}
+
+/// Plays follower 3, and follower 2 if it is alive, until follower 3 has the whole log. Returns how
+/// many entries it was sent in each millisecond.
+fn catch_up(rig: &mut Rig, is_other_alive: bool) -> Vec<usize> {
+    let (mut last, mut sent) = (2, Vec::new());
+    while last < rig.consensus.committed() {
+        assert!(sent.len() < 10_000, "it is still at entry {last}");
+        rig.wait_ms(1);
+        let appends = rig.take(Kind::Append);
+        sent.push(appends.iter().map(|(_, append)| append.entries.len()).sum());
+        for (to, _) in
+            rig.take(Kind::Heartbeat).into_iter().filter(|it| it.0 == 3 || is_other_alive)
+        {
+            rig.hear(to, message(Kind::HeartbeatHeard, 2, at(0, 0)));
+        }
+        for (_, append) in appends {
+            if append.at.index > last {
+                rig.hear(3, RaftMessage { reject: Some(last), ..saved_up_to(append.at.index) });
+            } else {
+                last = last.max(append.at.index + append.entries.len() as u64);
+                rig.hear(3, saved_up_to(last));
+            }
+        }
+    }
+    sent
+}
+
+#[test]
+fn a_follower_that_is_far_behind_is_sent_old_entries_a_few_at_a_time() {
+    let sent = catch_up(&mut leader_with_a_straggler(), true);
+    let most_in_100_ms = sent.windows(100).map(|span| span.iter().sum()).max();
+    assert!(most_in_100_ms.unwrap_or(200) <= 60, "{most_in_100_ms:?}");
+    assert!(sent.len() < 2000, "{}", sent.len());
+}
+
+#[test]
+fn old_entries_wait_for_another_groups_unless_the_follower_is_needed_for_a_majority() {
+    for is_other_alive in [true, false] {
+        let mut rig = leader_with_a_straggler();
+        let budget = rig.cx.catch_up.entry(NodeId(3)).or_default();
+        budget.charge(rig.cx.now, 8 << 20);
+        let ms = catch_up(&mut rig, is_other_alive).len();
+        assert!(if is_other_alive { ms > 2000 } else { ms < 600 }, "{ms}");
+    }
+}
