@@ -1,7 +1,8 @@
 //! A blocking client of the cluster's HTTP API.
 //!
 //! Each call makes one attempt at one host. A host that does not answer is avoided for a while, so
-//! that the caller's next attempt goes to another.
+//! that the caller's next attempt goes to another. The calls that a spectator waits for are hedged:
+//! they ask a second host after a short wait, as a real matchmaker would.
 
 use crate::clock;
 use ironfield_protocol::api::{
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 /// The timeout of an ordinary call. It is longer than a failover, which the host may be waiting out
@@ -23,6 +24,8 @@ use std::time::Duration;
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout of a call that uploads or downloads a whole replay.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a hedged call waits for the first host before it asks a second one too.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// How long a host is avoided after it failed to answer.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
@@ -60,6 +63,12 @@ struct Host {
     url: String,
     cell: OnceLock<CellId>,
     avoid_until_ns: AtomicU64,
+}
+
+impl Host {
+    fn avoid(&self) {
+        self.avoid_until_ns.store((clock::now() + AVOID_FOR).as_nanos(), Ordering::Relaxed);
+    }
 }
 
 impl ApiError {
@@ -123,9 +132,11 @@ impl Api {
     /// Returns the matches of this cell whose labels contain `text`. The text is put into the URL
     /// without escaping.
     pub fn search(&self, text: &str) -> Result<Vec<MatchStatus>, ApiError> {
-        let page: MatchPage =
-            self.get(&format!("/v1/matches?cell={}&search={text}", self.cell()?))?;
-        Ok(page.matches)
+        let text = text.to_owned();
+        self.hedged(move |host| {
+            let path = format!("/v1/matches?cell={}&search={text}", host.cell()?);
+            Ok(host.get::<MatchPage>(&path)?.matches)
+        })
     }
 
     pub fn inspect(&self, id: MatchId) -> Result<MatchStatus, ApiError> {
@@ -133,8 +144,10 @@ impl Api {
     }
 
     pub fn passes(&self, id: MatchId, request: &PassRequest) -> Result<Vec<Pass>, ApiError> {
-        let path = format!("/v1/matches/{id}/passes");
-        Ok(self.json::<Passes>(Method::POST, &path, |it| it.json(request))?.passes)
+        let (path, request) = (format!("/v1/matches/{id}/passes"), request.clone());
+        self.hedged(move |host| {
+            Ok(host.json::<Passes>(Method::POST, &path, |it| it.json(&request))?.passes)
+        })
     }
 
     pub fn end(&self, id: MatchId) -> Result<MatchStatus, ApiError> {
@@ -175,6 +188,32 @@ impl Api {
         }
     }
 
+    /// Makes `call` at one host, and also at a second if the first is slow. The first success wins.
+    /// The slow call is left to run, because cancelling it would cost a busy host a new handshake.
+    fn hedged<T: Send + 'static>(
+        &self,
+        call: impl Fn(&Api) -> Result<T, ApiError> + Clone + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (answer, answers) = mpsc::channel();
+        let ask = |host: usize| {
+            let (api, call, answer) = (self.only(host), call.clone(), answer.clone());
+            std::thread::spawn(move || drop(answer.send(call(&api))));
+        };
+        let first = self.choose(clock::now());
+        ask(first);
+        if let Ok(outcome) = answers.recv_timeout(HEDGE_AFTER) {
+            return outcome;
+        }
+        self.hosts[first].avoid();
+        let second = self.choose(clock::now());
+        if second != first {
+            ask(second);
+        }
+        drop(answer);
+        let outcome = answers.recv().expect("a panic has been reported already");
+        outcome.or_else(|error| answers.recv().unwrap_or(Err(error)))
+    }
+
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
         self.json(Method::GET, path, |it| it)
     }
@@ -194,12 +233,12 @@ impl Api {
         path: &str,
         fill: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Vec<u8>, ApiError> {
-        let host = self.choose(clock::now());
+        let host = &self.hosts[self.choose(clock::now())];
         let request = self.http.request(method, format!("{}{path}", host.url));
         let answer = fill(request.bearer_auth(&self.key).timeout(CALL_TIMEOUT)).send();
         let answer = answer.and_then(|answer| Ok((answer.status(), answer.bytes()?)));
         if !answer.as_ref().is_ok_and(|(status, _)| !status.is_server_error()) {
-            host.avoid_until_ns.store((clock::now() + AVOID_FOR).as_nanos(), Ordering::Relaxed);
+            host.avoid();
         }
         match answer? {
             (status, body) if status.is_success() => Ok(body.into()),
@@ -207,13 +246,14 @@ impl Api {
         }
     }
 
-    /// Returns the first host that is not being avoided or, if all are, the one that failed longest
-    /// ago.
-    fn choose(&self, now: Time) -> &Host {
-        let (before, from_first) = self.hosts[self.among.clone()].split_at(self.first);
-        let free_at =
-            |host: &&Host| host.avoid_until_ns.load(Ordering::Relaxed).max(now.as_nanos());
-        from_first.iter().chain(before).min_by_key(free_at).expect("`among` is never empty")
+    /// Returns the index of the first host that is not being avoided or, if all are, of the one that
+    /// failed longest ago.
+    fn choose(&self, now: Time) -> usize {
+        let in_order = self.among.clone().cycle().skip(self.first).take(self.among.len());
+        let free_at = |&host: &usize| {
+            self.hosts[host].avoid_until_ns.load(Ordering::Relaxed).max(now.as_nanos())
+        };
+        in_order.min_by_key(free_at).expect("`among` is never empty")
     }
 }
 

@@ -37,6 +37,10 @@ impl Histogram {
         self.0.values().sum()
     }
 
+    pub fn count_below(&self, value: u32) -> u64 {
+        self.0.range(..value).map(|(_, count)| count).sum()
+    }
+
     /// Returns the least value that at least `share` of the samples do not exceed.
     pub fn quantile(&self, share: f64) -> Option<f64> {
         let (wanted, mut seen) = ((self.count() as f64 * share).ceil() as u64, 0);

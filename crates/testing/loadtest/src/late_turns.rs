@@ -21,6 +21,10 @@ impl LateTurns {
         }
     }
 
+    pub fn forget_before(&mut self, from_ms: RunMs) {
+        self.0.retain(|&(began_ms, _)| began_ms >= from_ms);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (RunMs, u32)> {
         self.0.iter().copied()
     }

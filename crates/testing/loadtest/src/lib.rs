@@ -20,6 +20,7 @@ mod context;
 mod histogram;
 mod history;
 mod inputs;
+mod lag;
 mod late_turns;
 mod local;
 mod merge;

@@ -5,7 +5,7 @@ use crate::history::Clock;
 use crate::placement::{Layout, Placement};
 use crate::plan::{MatchKey, Plan};
 use crate::remote::{HISTORY_FILE, ShardFile, TALLY_FILE};
-use crate::report::{self, InjectedFault, Machines, RunResults, Shard};
+use crate::report::{self, InjectedFault, Machines, RunResults, Shard, returned};
 use crate::tally::{self, Violations};
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
@@ -76,16 +76,16 @@ pub fn run(options: &Options) -> Result<bool> {
             violations.note(format!("shard {index} left no tally, and no fault explains that"));
         }
     }
-    let (machines, excluded) = losses(&workload, &layout, &failed)?;
+    let (mut machines, excluded) = losses(&workload, &layout, &failed)?;
     report::clear(&options.out)?;
     let (mut shards, mut history_files) = (Vec::new(), 1);
     for (index, (folder, ShardFile { mut tally, .. })) in found {
         let copy = options.out.join(format!("history/shard-{index}.jsonl"));
         history_files += u32::from(unpack_history(&folder.join(HISTORY_FILE), &copy, &excluded)?);
         tally.rooms.retain(|(key, _)| !excluded.contains(&key.to_string()));
-        shards.push(Shard { index, tally, failed: failed.contains(&index) });
+        shards.push(Shard { index, tally, is_lost: failed.contains(&index) });
     }
-    let results = RunResults {
+    let mut results = RunResults {
         injected_faults: faults
             .fault
             .iter()
@@ -93,18 +93,35 @@ pub fn run(options: &Options) -> Result<bool> {
             .collect(),
         clock: Clock { name: "faults".into(), err_ms: faults.err_ms, origin_ns: 0 },
         start_t: 0.0,
-        machines: Some(machines),
+        machines: None,
         workload,
         shards,
         violations,
         history_files,
     };
+    for position in 0..results.shards.len() {
+        let index = results.shards[position].index;
+        if let Some(back_unix_s) = faults.last_return_of(index) {
+            returned::count_from(&mut results, position, (back_unix_s - start_unix_s) * 1e3);
+            machines.returned.push(index);
+        }
+    }
+    results.machines = Some(machines);
     report::publish(&results, &options.out)
 }
 
 fn read_faults(file: &Path) -> Result<Faults> {
     let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(file)?)?);
     read().with_context(|| format!("cannot use the faults in {}", file.display()))
+}
+
+impl Faults {
+    /// Returns when a machine came back for good, or `None` if it never failed or never came back.
+    fn last_return_of(&self, machine: u32) -> Option<f64> {
+        let its = self.fault.iter().filter(|fault| fault.machines.contains(&machine));
+        let returns: Option<Vec<_>> = its.map(|fault| fault.until_unix_s).collect();
+        returns?.into_iter().reduce(f64::max)
+    }
 }
 
 impl Fault {
@@ -175,6 +192,7 @@ fn losses(
     let machines = Machines {
         count: layout.shards,
         failed: failed.iter().copied().collect(),
+        returned: Vec::new(),
         bots_left_out: ((0..plan.slot_count()).map(players_lost).sum::<usize>()
             + spectators_lost.len()) as u64,
         samples_left_out: excluded.len() as u64,

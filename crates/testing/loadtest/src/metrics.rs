@@ -37,6 +37,7 @@ metrics! {
     reconnects_max: Option<f64>,
     bystander_gap_max_ms: Option<f64>,
     bystander_command_p99_ms: Option<f64>,
+    return_gap_max_ms: Option<f64>,
     unplanned_elections: u64,
     join_p99_ms: Option<f64>,
     joins_failed: u64,
@@ -54,6 +55,10 @@ metrics! {
     server_disk_mb: Option<f64>,
     fsync_p99_ms: Option<f64>,
     bot_cores: Option<f64>,
+    bot_lag_p99_ms: Option<f64>,
+    bot_lag_max_ms: Option<f64>,
+    bot_reconnect_lag_max_ms: Option<f64>,
+    bot_replay_lag_max_ms: Option<f64>,
 }
 
 impl Metrics {

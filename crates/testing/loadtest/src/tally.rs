@@ -5,6 +5,7 @@
 
 use crate::clock::RunMs;
 use crate::histogram::Histogram;
+use crate::lag::Lag;
 use crate::late_turns::LateTurns;
 use crate::plan::MatchKey;
 use anyhow::Context;
@@ -24,6 +25,7 @@ pub struct Tally {
     /// The sampled matches that this shard created.
     pub rooms: Vec<(MatchKey, GroupId)>,
     pub bot_cpu_s: f64,
+    pub lag: Lag,
     /// The measurements of the servers that this shard monitored, if any.
     pub servers: ServerLog,
 }
@@ -34,13 +36,11 @@ pub struct Counts {
     pub violations: Violations,
     /// The latency of every command. The histograms of waits are all in tenths of a millisecond.
     pub commands: Histogram,
-    /// What honest players saw in each second, outside their disruptions.
+    /// What spectators saw in each second, and what honest players saw outside their disruptions.
     pub seconds: Vec<Second>,
     pub inputs_offered: u64,
     pub inputs_delivered: u64,
     pub inputs_refused: u64,
-    pub joins: Histogram,
-    pub joins_failed: u64,
     pub snapshot_ages: Histogram,
     /// For each planted divergence: its match, its first wrong turn, and how many turns later it
     /// was flagged.
@@ -61,6 +61,9 @@ pub struct Second {
     pub commands: Histogram,
     /// The longest wait for a turn that began in this second and was not a stall.
     pub gap_max_ms: u32,
+    /// How long the spectators that asked in this second took to catch up, and how many never did.
+    pub joins: Histogram,
+    pub joins_failed: u64,
 }
 
 /// What one bot experienced, from joining to leaving.
@@ -160,12 +163,12 @@ impl Counts {
             let ours = self.second(index * 1000);
             ours.commands.add(&theirs.commands);
             ours.gap_max_ms = ours.gap_max_ms.max(theirs.gap_max_ms);
+            ours.joins.add(&theirs.joins);
+            ours.joins_failed += theirs.joins_failed;
         }
         self.inputs_offered += other.inputs_offered;
         self.inputs_delivered += other.inputs_delivered;
         self.inputs_refused += other.inputs_refused;
-        self.joins.add(&other.joins);
-        self.joins_failed += other.joins_failed;
         self.snapshot_ages.add(&other.snapshot_ages);
         self.divergences.extend_from_slice(&other.divergences);
         self.replays_checked += other.replays_checked;
@@ -192,6 +195,7 @@ impl Tally {
         self.populations.iter_mut().zip(&other.populations).for_each(|(ours, it)| ours.add(it));
         self.clients.extend(other.clients);
         self.rooms.extend(other.rooms);
+        self.lag.add(&other.lag);
     }
 }
 

@@ -85,6 +85,20 @@ fn a_missed_bound_is_exit_1_and_a_wrong_key_is_exit_2() {
 }
 
 #[test]
+fn faults_at_one_moment_are_judged_together() {
+    let out = tempdir().unwrap();
+    let fault = "{at_s=1,for_s=1,target='random',kind='pause'}";
+    let arguments = format!(
+        "workloads/smoke.toml --set duration_s=4 --set expect={{}} --set cluster.hosts=3 \
+         --set fault=[{fault},{fault}]"
+    );
+    expect_exit(0, league(&arguments, out.path()).output());
+    let report = report(out.path());
+    assert_eq!([0, 1].map(|index| &report["faults"][index]["majority"]), [false, false]);
+    assert!(report["bot_lag_max_ms"].as_f64() > Some(0.0));
+}
+
+#[test]
 fn shards_meet_through_the_api_and_go_on_when_one_dies() {
     let dir = tempdir().unwrap();
     let path = |name: &str| dir.path().join(name);

@@ -11,7 +11,7 @@ mod play;
 mod record;
 mod sender;
 mod step;
-mod timings;
+pub mod timings;
 
 pub use env::{BotEnv, Next};
 

@@ -161,7 +161,9 @@ impl Bot {
         }
         match self.visit.filter(|_| !self.timings.has_joined()) {
             Some(visit) if exit == Exit::Ended => self.timings.joined(now, visit.asked_at, env),
-            Some(_) => env.counts.joins_failed += 1,
+            Some(visit) => {
+                env.counts.second(context.window.run_ms(visit.asked_at)).joins_failed += 1
+            }
             None => {}
         }
         if self.seat.is_some() && self.match_plan.key.generation == 0 && self.incarnation == 0 {

@@ -22,7 +22,7 @@ const DISRUPTION_FROM_STALL: Duration = Duration::from_secs(6);
 const DISRUPTION_FROM_RECOVERY: Duration = Duration::from_secs(2);
 /// The latency recorded for a command that never arrives. It is worse than that of any command that
 /// does.
-const NEVER_ARRIVED: Duration = Duration::from_secs(3600);
+pub const NEVER_ARRIVED: Duration = Duration::from_secs(3600);
 /// The bucket width of the per-second latency histograms, in tenths of a millisecond.
 const SECOND_STEP: u32 = 20;
 
@@ -114,7 +114,8 @@ impl Timings {
     pub fn joined(&mut self, now: Time, asked_at: Time, env: &mut BotEnv) {
         self.phase = Phase::Untimed;
         self.log.from_ms = env.context.window.run_ms(now);
-        env.counts.joins.record(tenths_of_ms(now - asked_at));
+        let asked = env.counts.second(env.context.window.run_ms(asked_at));
+        asked.joins.record(tenths_of_ms(now - asked_at));
         self.snapshot_age.into_iter().for_each(|age| env.counts.snapshot_ages.record(age));
     }
 

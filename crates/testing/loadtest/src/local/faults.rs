@@ -15,6 +15,7 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{NodeId, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const OLD_DISK_AGE_S: f64 = 10.0;
@@ -216,25 +217,31 @@ impl<'a> Injector<'a> {
             .for_each(|it| self.violations.note(it));
     }
 
+    fn servers_of(&self, action: &FaultAction) -> impl Iterator<Item = &Node> {
+        let nodes = action.nodes.iter().map(|&id| self.cluster.node(id));
+        nodes.filter(|node| node.role != Role::Registry)
+    }
+
     fn inject(&mut self, index: usize) -> Result<()> {
         let (fault, action) =
             (self.fault(index), self.actions[index].clone().expect("its target was chosen first"));
         self.note_crashes(&action.nodes);
         self.monitor.sample_usage();
-        let from_ms = self.run_ms(clock::now());
+        // Faults with the same time are injected one after another, but they are one event. They
+        // share its start and its count of machines, or the first would be judged as a lone failure.
+        let together: Vec<_> =
+            (0..self.actions.len()).filter(|&it| self.fault(it).at_s == fault.at_s).collect();
+        let first = self.injected_faults[together[0]].as_ref();
+        let from_ms = first.map_or(self.run_ms(clock::now()), |first| first.from_ms);
         action.apply(self.cluster, &self.others(index))?;
         let sure_from_ms = self.run_ms(clock::now()) + SIGNAL_TIME_MS;
-        let servers = action
-            .nodes
-            .iter()
-            .map(|&id| self.cluster.node(id))
-            .filter(|it| it.role != Role::Registry);
-        let mut machines: Vec<_> = servers.clone().map(|node| node.machine).collect();
-        machines.dedup();
+        let actions = together.iter().filter_map(|&it| self.actions[it].as_ref());
+        let machines: BTreeSet<_> =
+            actions.flat_map(|it| self.servers_of(it)).map(|node| node.machine).collect();
         let injected = InjectedFault {
             kind: word(fault.kind),
             target: word(fault.target),
-            nodes: servers.map(|node| node.id).collect(),
+            nodes: self.servers_of(&action).map(|node| node.id).collect(),
             machines: machines.len().max(1),
             from_ms,
             until_ms: None,

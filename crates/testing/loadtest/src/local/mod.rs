@@ -94,7 +94,7 @@ fn play(
     window.begin_at(clock::now() + SETTLE);
     workers.begin_at(window.start())?;
     let (servers, injected_faults, violations) = measure(plan, cluster, &workers, &window)?;
-    let shard = |(tally, index)| Shard { index, tally, failed: false };
+    let shard = |(tally, index)| Shard { index, tally, is_lost: false };
     let mut shards: Vec<_> = workers.tallies()?.into_iter().zip(0..).map(shard).collect();
     shards[0].tally.servers = servers;
     Ok(RunResults {

@@ -8,6 +8,9 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::path::Path;
 
+/// A lag of the bots above this can decide a bound, so the printed report points it out.
+const BOT_LAG_NOTED_MS: f64 = 50.0;
+
 /// The contents of `report.json`.
 #[derive(Serialize)]
 pub struct Report {
@@ -39,7 +42,7 @@ pub struct BoundCheck {
 pub struct MachineReport {
     #[serde(flatten)]
     pub summary: Machines,
-    /// The least, median and greatest value of each metric, over the machines that did not fail.
+    /// The least, median and greatest value of each metric, over the machines whose bots count.
     pub spread: BTreeMap<&'static str, [f64; 3]>,
     /// The machine with the highest p99 of command latency.
     pub worst: Option<u32>,
@@ -73,6 +76,9 @@ impl Report {
         }
         println!("{}", audit::summary(&self.history_check));
         self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));
+        if let Some(lag) = self.metrics.bot_lag_max_ms.filter(|&lag| lag > BOT_LAG_NOTED_MS) {
+            println!("The bots themselves ran up to {lag} ms late, which the times above include.");
+        }
         let verdict = if self.ok { "Every promise and bound held" } else { "FAILED" };
         println!("{verdict}: see {}", out.join("report.html").display());
     }

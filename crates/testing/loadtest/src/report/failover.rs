@@ -22,6 +22,8 @@ const FAILOVER_MS: f64 = 2000.0;
 const ELECTIONS_EXPLAINED_MS: f64 = 5000.0;
 /// The same, for a fault that cost a group its majority.
 const RECOVERY_MS: f64 = 30_000.0;
+/// How long everybody is measured after a fault is undone. Leaders and clients go home in that time.
+const RETURN_MS: f64 = 30_000.0;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FaultMetrics {
@@ -37,6 +39,9 @@ pub struct FaultMetrics {
     pub reconnects: u64,
     pub bystander_gap_max_ms: Option<f64>,
     pub bystander_command_p99_ms: Option<f64>,
+    pub return_gap_max_ms: Option<f64>,
+    /// How late the bots themselves were, while bystanders were measured.
+    pub bot_lag_max_ms: Option<f64>,
 }
 
 /// A fault, and the spans of time whose waits are attributed to it.
@@ -75,6 +80,23 @@ impl<'a> FaultImpact<'a> {
         let edge = client.edge_at(self.span.start.max(0.0) as u32);
         leader.into_iter().chain(edge).any(|node| self.injected.nodes.contains(&node))
     }
+}
+
+/// Returns the longest wait that any player began after `injected` was undone, and before the next
+/// fault. A wait that a player began earlier belongs to the failover.
+fn return_gap(
+    injected: &InjectedFault,
+    results: &RunResults,
+    clients: &[&ClientLog],
+    counts: &Counts,
+) -> Option<u32> {
+    let from = injected.until_ms?;
+    let later = results.injected_faults.iter().map(|it| it.from_ms).filter(|&at| at > from);
+    let span = from..later.map(|at| at - STALL_LEAD_MS).fold(from + RETURN_MS, f64::min);
+    let waits = clients.iter().flat_map(|it| it.stalls().chain(it.late_turns.iter()));
+    let late = waits.filter(|&(at, _)| span.contains(&at.into())).map(|(_, gap)| gap);
+    let seconds = counts.seconds.iter().take(span.end as usize / 1000);
+    late.chain(seconds.skip(from as usize / 1000 + 1).map(|second| second.gap_max_ms)).max()
 }
 
 fn overlaps(span: &Range<f64>, from: f64, until: f64) -> bool {
@@ -173,6 +195,8 @@ fn judge_one(
         },
         bystander_gap_max_ms: bystander_gap.map(f64::from),
         bystander_command_p99_ms: bystander_gap.and(commands.quantile_ms(0.99)),
+        return_gap_max_ms: return_gap(injected, results, clients, counts).map(f64::from),
+        bot_lag_max_ms: results.lag().playing_max(watched).map(|tenths| f64::from(tenths) / 10.0),
         ..metrics
     }
 }

@@ -200,7 +200,7 @@ fn machines(report: &Report) -> String {
     });
     let Machines { count, failed, bots_left_out, .. } = &machines.summary;
     let title = format!(
-        "{count} machines; {} failed, and their {bots_left_out} bots are left out",
+        "{count} machines; {} failed, and their {bots_left_out} bots are left out until they are back",
         failed.len()
     );
     let worst = format!("Worst machine ({})", cell(machines.worst.map(f64::from)));

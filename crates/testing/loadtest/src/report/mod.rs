@@ -8,6 +8,7 @@ mod failover;
 mod html;
 mod injected_faults;
 mod results;
+pub mod returned;
 mod scope;
 #[cfg(test)]
 mod tests;
@@ -76,7 +77,7 @@ pub fn publish(results: &RunResults, out: &Path) -> Result<bool> {
 }
 
 fn machine_report(results: &RunResults, summary: Machines) -> MachineReport {
-    let working = results.shards.iter().filter(|shard| !shard.failed);
+    let working = results.shards.iter().filter(|shard| !shard.is_lost);
     let each: BTreeMap<_, _> =
         working.map(|it| (it.index, scope::of_machine(results, it))).collect();
     let mut values: BTreeMap<_, Vec<f64>> = BTreeMap::new();

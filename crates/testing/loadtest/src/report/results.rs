@@ -1,6 +1,7 @@
 //! The input of a report: every shard's tally, and the faults that were injected.
 
 use crate::history::Clock;
+use crate::lag::Lag;
 use crate::plan::MatchKey;
 use crate::tally::{Tally, Violations};
 use crate::workload::Workload;
@@ -26,16 +27,18 @@ pub struct RunResults {
 pub struct Shard {
     pub index: u32,
     pub tally: Tally,
-    /// Whether the shard's own machine was made to fail, in which case its times say nothing about
-    /// the servers.
-    pub failed: bool,
+    /// Whether the shard's own machine was made to fail and never came back, in which case its times
+    /// say nothing about the servers.
+    pub is_lost: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Machines {
     pub count: u32,
     pub failed: Vec<u32>,
-    /// The number of bots on failed machines. No timing metric includes them.
+    /// The failed machines that came back, and whose bots count from then on.
+    pub returned: Vec<u32>,
+    /// The number of bots on failed machines. No timing metric includes them until they are back.
     pub bots_left_out: u64,
     /// The number of sampled matches that had a client on a failed machine, and so have no complete
     /// history.
@@ -49,6 +52,7 @@ pub struct InjectedFault {
     pub target: String,
     /// The hosts and gateways that it hit. The list is empty for a fault of etcd or of the archive.
     pub nodes: Vec<NodeId>,
+    /// How many machines failed at that moment, through this fault or another.
     pub machines: usize,
     pub from_ms: f64,
     /// When it was undone, or `None` if it never was.
@@ -67,6 +71,12 @@ impl RunResults {
             key.slot < end
         };
         self.workload.matches.iter().position(holds).unwrap_or(0)
+    }
+
+    pub fn lag(&self) -> Lag {
+        let mut lag = Lag::default();
+        self.shards.iter().filter(|it| !it.is_lost).for_each(|it| lag.add(&it.tally.lag));
+        lag
     }
 
     pub fn period_ms(&self, key: MatchKey) -> f64 {

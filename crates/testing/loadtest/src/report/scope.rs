@@ -4,6 +4,7 @@ use super::failover::{self, FaultMetrics};
 use super::injected_faults::Groups;
 use super::results::{RunResults, Shard};
 use crate::clock::RunMs;
+use crate::histogram::Histogram;
 use crate::metrics::Metrics;
 use crate::plan::MatchKey;
 use crate::tally::{ClientLog, Counts, ServerLog, Violations};
@@ -17,8 +18,8 @@ const MINUTE_MS: u32 = 60_000;
 const PACE_SPAN_MIN_MS: f64 = 10_000.0;
 const MEGABYTE: f64 = 1e6;
 
-/// The clients and totals from which one set of metrics is computed. Shards on failed machines
-/// contribute their violations but not their times.
+/// The clients and totals from which one set of metrics is computed. A shard on a failed machine
+/// contributes its violations, and its times only if the machine came back.
 pub struct Scope<'a> {
     pub results: &'a RunResults,
     groups: &'a Groups,
@@ -58,12 +59,16 @@ impl<'a> Scope<'a> {
         let (mut counts, mut clients) = (Counts::default(), Vec::new());
         for index in (0..late.len()).filter(wanted) {
             counts.violations.add(&late[index]);
-            for Shard { tally, failed, .. } in &results.shards {
-                let theirs = &tally.populations[index];
-                if *failed { counts.violations.add(&theirs.violations) } else { counts.add(theirs) }
+            for shard in &results.shards {
+                let theirs = &shard.tally.populations[index];
+                if shard.is_lost {
+                    counts.violations.add(&theirs.violations)
+                } else {
+                    counts.add(theirs)
+                }
             }
         }
-        for shard in results.shards.iter().filter(|shard| !shard.failed) {
+        for shard in results.shards.iter().filter(|shard| !shard.is_lost) {
             clients.extend(
                 shard.tally.clients.iter().filter(|it| wanted(&results.population_of(it.key))),
             );
@@ -103,6 +108,8 @@ impl<'a> Scope<'a> {
         let paces = played(self.results, clients.iter().copied())
             .into_values()
             .filter_map(|it| it.slots_closed);
+        let mut joins = Histogram::default();
+        counts.seconds.iter().for_each(|second| joins.add(&second.joins));
         Metrics {
             violations: counts.violations.count,
             matches: most_at_once(match_spans(clients.iter().copied())),
@@ -126,8 +133,9 @@ impl<'a> Scope<'a> {
                 .reduce(f64::max),
             bystander_gap_max_ms: worst(|fault| fault.bystander_gap_max_ms),
             bystander_command_p99_ms: worst(|fault| fault.bystander_command_p99_ms),
-            join_p99_ms: counts.joins.quantile_ms(0.99),
-            joins_failed: counts.joins_failed,
+            return_gap_max_ms: worst(|fault| fault.return_gap_max_ms),
+            join_p99_ms: joins.quantile_ms(0.99),
+            joins_failed: counts.seconds.iter().map(|second| second.joins_failed).sum(),
             joins_from_snapshot: counts.snapshot_ages.count(),
             snapshot_age_turns_p99: counts.snapshot_ages.quantile(0.99),
             divergences_planted: self.flags.len() as u64,
@@ -154,7 +162,7 @@ impl<'a> Scope<'a> {
         let cpu_s = sum(|log| log.cpu_s).filter(|&cpu_s| cpu_s > 0.0 && turns > 0.0);
         let bot_cpu_s: f64 = shards.iter().map(|shard| shard.tally.bot_cpu_s).sum();
         let traffic = shards.iter().map(|it| it.tally.servers.traffic).reduce(|a, b| a + b);
-        let traffic = traffic.unwrap_or_default();
+        let (traffic, lag) = (traffic.unwrap_or_default(), self.results.lag());
         Metrics {
             unplanned_elections: failover::unplanned_elections(self.results, self.groups),
             server_cpu_us_per_match_turn: cpu_s.map(|cpu_s| round(cpu_s * 1e6 / turns)),
@@ -165,6 +173,10 @@ impl<'a> Scope<'a> {
             server_disk_mb: sum(|log| Some(log.disk_bytes? as f64 / MEGABYTE)).map(round),
             fsync_p99_ms: each(|log| log.fsync_p99_ms).reduce(f64::max).map(round),
             bot_cores: Some(round(bot_cpu_s / workload.duration_s)),
+            bot_lag_p99_ms: lag.playing.quantile_ms(0.99),
+            bot_lag_max_ms: lag.playing.quantile_ms(1.0),
+            bot_reconnect_lag_max_ms: Some(f64::from(lag.reconnecting_max) / 10.0),
+            bot_replay_lag_max_ms: Some(f64::from(lag.replaying_max) / 10.0),
             ..Metrics::default()
         }
     }
@@ -195,6 +207,7 @@ pub fn of_machine(results: &RunResults, shard: &Shard) -> BTreeMap<&'static str,
         ("gap_max_ms", gaps.max().map(f64::from)),
         ("smooth_share", smooth_share(tally.clients.iter())),
         ("bot_cores", Some(cores(tally.bot_cpu_s))),
+        ("bot_lag_max_ms", tally.lag.playing.quantile_ms(1.0)),
         ("server_cores", tally.servers.cpu_s.map(cores)),
         ("machine_busy", tally.servers.machine_busy.map(round)),
         ("server_rss_mb", tally.servers.rss_bytes.map(|bytes| round(bytes as f64 / MEGABYTE))),

@@ -27,7 +27,7 @@ fn results(clients: Vec<ClientLog>, injected_faults: Vec<InjectedFault>) -> RunR
     }
     RunResults {
         workload: Workload::parse("duration_s = 120\nmatches = [{ name = 'a' }]", &[]).unwrap(),
-        shards: vec![Shard { index: 0, tally, failed: false }],
+        shards: vec![Shard { index: 0, tally, is_lost: false }],
         injected_faults,
         violations: Violations::default(),
         clock: Clock { name: "test".into(), err_ms: 0.0, origin_ns: 0 },
@@ -160,4 +160,33 @@ fn a_divergence_with_no_flag_is_a_violation() {
         (2, 1, 1)
     );
     assert_eq!(metrics.flag_turns_max, Some(12.0));
+}
+
+#[test]
+fn a_failed_machine_counts_again_once_it_is_back() {
+    let after_return = |stall_ms| {
+        let clients = vec![player(3, 3, &[(9950, stall_ms), (40_000, 300)])];
+        let mut results = results(clients, vec![kill(1, 10_000.0, 20_000.0)]);
+        results.shards[0].is_lost = true;
+        let counts = &mut results.shards[0].tally.populations[0];
+        (counts.second(15_000).joins_failed, counts.second(30_000).joins_failed) = (1, 2);
+        returned::count_from(&mut results, 0, 20_000.0);
+        let worst = Scope::new(&results, &Groups::new(&results), None, &[Violations::default()])
+            .worst_match()
+            .map(|it| it.gap_ms);
+        (metrics(&results), worst, results.violations.count)
+    };
+    let (metrics, worst, violations) = after_return(11_000);
+    assert_eq!((worst, violations), (Some(300), 0));
+    assert_eq!((metrics.joins_failed, metrics.inputs_offered), (2, 1));
+    assert_eq!(metrics.command_p99_ms, Some(300.0));
+    let (_, worst, violations) = after_return(89_000);
+    assert_eq!((worst, violations), (Some(73_950), 1));
+}
+
+#[test]
+fn a_return_is_judged_by_everybody_until_the_next_fault() {
+    let clients = vec![player(3, 3, &[(9950, 900), (27_000, 400), (39_950, 800)])];
+    let faults = vec![kill(1, 10_000.0, 15_000.0), kill(1, 40_000.0, 45_000.0)];
+    assert_eq!(metrics(&results(clients, faults)).return_gap_max_ms, Some(400.0));
 }

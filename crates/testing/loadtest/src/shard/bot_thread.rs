@@ -9,6 +9,7 @@ use super::prefetch;
 use crate::bot::{Bot, BotEnv, Next};
 use crate::clock;
 use crate::context::{BotSpec, ShardContext, Status};
+use crate::histogram::tenths_of_ms;
 use crate::tally::Tally;
 use crate::workload::Transport;
 use anyhow::Result;
@@ -62,7 +63,8 @@ enum Queue {
 
 struct PolledBot {
     bot: Bot,
-    in_backlog: bool,
+    /// When it joined a queue, if it is in one.
+    queued_at: Option<Time>,
 }
 
 impl<'a> BotThread<'a> {
@@ -94,7 +96,7 @@ impl<'a> BotThread<'a> {
 
     pub fn run(mut self) -> Result<Tally> {
         let (mut events, mut status_at) = (Events::with_capacity(EVENTS_MAX), Time::ZERO);
-        let mut unqueued_at = Time::ZERO;
+        let (mut unqueued_at, mut drained_at) = (Time::ZERO, clock::now());
         while !(self.context.is_closed() && self.bots.is_empty()) {
             let began = clock::now();
             for _ in 0..ADMISSIONS_PER_ITERATION_MAX {
@@ -105,7 +107,12 @@ impl<'a> BotThread<'a> {
             // what arrived.
             let mut more = self.take_events(&mut events)?;
             self.wake_due(clock::now());
-            let playing = clock::now() - began;
+            let played_at = clock::now();
+            let playing = played_at - began;
+            if !more {
+                // Whatever was just handled arrived after the poll was last found empty.
+                self.record_lag(std::mem::replace(&mut drained_at, began), played_at);
+            }
             let is_overdue = began - unqueued_at >= RECONNECT_STARVATION_LIMIT;
             let share = if is_overdue { playing } else { Duration::ZERO };
             if self.serve_queue(Queue::Reconnecting, share) {
@@ -129,10 +136,17 @@ impl<'a> BotThread<'a> {
         Ok(self.tally)
     }
 
+    fn record_lag(&mut self, since: Time, now: Time) {
+        let window = &self.context.window;
+        if window.measures(since) {
+            self.tally.lag.record_playing(window.run_ms(now), now - since);
+        }
+    }
+
     fn admit(&mut self, bot_spec: BotSpec) {
         let bot =
             Bot::new(bot_spec, Token(self.bots.vacant_key() * sdk::Sockets::TOKENS), self.context);
-        let key = self.bots.insert(PolledBot { bot, in_backlog: false });
+        let key = self.bots.insert(PolledBot { bot, queued_at: None });
         self.deadlines.resize(self.deadlines.len().max(key + 1), Time::NEVER);
         self.wake(key);
     }
@@ -174,13 +188,21 @@ impl<'a> BotThread<'a> {
 
     /// Steps the bots in `queue` for about `time`, and returns whether any are still waiting.
     fn serve_queue(&mut self, queue: Queue, time: Duration) -> bool {
-        let until = clock::now() + time.max(QUEUE_TIME_MIN);
+        let mut now = clock::now();
+        let until = now + time.max(QUEUE_TIME_MIN);
         while let Some(key) = self.queues[queue as usize].pop_front() {
-            if let Some(polled) = self.bots.get_mut(key).filter(|polled| polled.in_backlog) {
-                polled.in_backlog = false;
+            if let Some(queued_at) = self.bots.get_mut(key).and_then(|it| it.queued_at.take()) {
+                let longest = match queue {
+                    Queue::Reconnecting => &mut self.tally.lag.reconnecting_max,
+                    Queue::Replaying => &mut self.tally.lag.replaying_max,
+                };
+                if self.context.window.measures(queued_at) {
+                    *longest = tenths_of_ms(now - queued_at).max(*longest);
+                }
                 self.step(key, BACKLOG_REQUESTS_MAX);
             }
-            if clock::now() >= until {
+            now = clock::now();
+            if now >= until {
                 break;
             }
         }
@@ -198,7 +220,8 @@ impl<'a> BotThread<'a> {
 
     fn defer(&mut self, key: usize) {
         let polled = &mut self.bots[key];
-        if !std::mem::replace(&mut polled.in_backlog, true) {
+        if polled.queued_at.is_none() {
+            polled.queued_at = Some(clock::now());
             let queue =
                 if polled.bot.is_reconnecting() { Queue::Reconnecting } else { Queue::Replaying };
             self.queues[queue as usize].push_back(key);

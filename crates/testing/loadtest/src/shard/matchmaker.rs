@@ -117,6 +117,7 @@ fn give_up(context: &ShardContext, job: Job, since: Time, why: &RetryReason) {
     match job {
         Job::Watch(spectator) => {
             lock(&context.tally).populations[context.plan.population_of(spectator.slot)]
+                .second((spectator.join_s * 1e3) as u32)
                 .joins_failed += 1;
         }
         // A replacement that was asked for just before the end is no loss.
