@@ -1,5 +1,8 @@
 //! A player or a spectator. It runs the real SDK and the demo game, and may misbehave in one way.
 
+mod udp;
+
+use crate::datagram::{Datagram, Port, Transport};
 use crate::event_queue::{Event, ms};
 use crate::machine::machine_of;
 use crate::net::{Owner, Packet, Socket};
@@ -12,6 +15,7 @@ use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{ClientMessage, CloseReason, SnapshotClaim};
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
+use udp::UdpSockets;
 
 const PAUSE: Duration = ms(2500);
 
@@ -56,6 +60,7 @@ pub struct Bot {
     game: Option<Game>,
     script: Script,
     sockets: Vec<(ConnId, Socket)>,
+    udp: UdpSockets,
     delay: Duration,
     wake_at: Time,
     next_input: Time,
@@ -90,7 +95,7 @@ impl Bot {
         let (plan, now) = (&world.scenario.matches[room], world.events.now);
         let behaviour = pass.seat.map_or(Behaviour::Honest, |seat| plan.players[seat.index()]);
         let pause_at = plan.pause_at.filter(|_| pass.seat.is_some()).map(|at| Time::ZERO + at);
-        let delay = world.events.some_ms(1..25);
+        let delay = world.draw_bot_delay();
         world.events.at(now, Event::Bot(index));
         Bot {
             index,
@@ -100,6 +105,7 @@ impl Bot {
             game: None,
             script: Script::new(plan.spec.seed, pass.seat.unwrap_or(Seat(0))),
             sockets: Vec::new(),
+            udp: UdpSockets::new(index),
             delay,
             wake_at: now,
             next_input: if pass.seat.is_some() { now } else { Time::NEVER },
@@ -139,6 +145,11 @@ impl Bot {
         self.frame(world);
     }
 
+    pub fn on_datagram(&mut self, port: Port, datagram: Datagram, world: &mut World) {
+        self.udp.receive(world.events.now, port, datagram, &mut self.session);
+        self.frame(world);
+    }
+
     pub fn wake(&mut self, world: &mut World) {
         if world.events.now >= self.wake_at {
             self.wake_at = Time::NEVER;
@@ -163,6 +174,7 @@ impl Bot {
 
         let mut due =
             self.session.deadline().min(self.session.next_request_at().max(self.next_play));
+        due = due.min(self.udp.deadline());
         if !self.session.is_over() {
             due = due.min(self.next_input).min(self.next_misbehaviour).min(self.repacker.due());
         }
@@ -323,6 +335,7 @@ impl Bot {
                 world.net.close(socket, &mut world.events);
             }
         }
+        self.udp.abandon(world);
         self.checker = world.oracle.checker(
             self.checker.room,
             self.pass.seat,
@@ -354,26 +367,40 @@ impl Bot {
     }
 
     fn use_network(&mut self, world: &mut World) {
+        loop {
+            while let Some(mut effect) = self.session.next_effect() {
+                if let (Effect::Send { bytes, .. }, Behaviour::Repacking) =
+                    (&mut effect, self.behaviour)
+                {
+                    *bytes = self.repacker.rewrite(world.events.now, bytes);
+                }
+                match world.scenario.transport {
+                    Transport::Stream => self.use_stream(effect, world),
+                    Transport::Udp { .. } => self.udp.apply(effect, world),
+                }
+            }
+            if !self.udp.flush(&mut self.session, world) {
+                return;
+            }
+        }
+    }
+
+    fn use_stream(&mut self, effect: Effect, world: &mut World) {
         let World { net, events, .. } = world;
-        while let Some(effect) = self.session.next_effect() {
-            let at = |conn| self.sockets.iter().position(|(held, _)| *held == conn);
-            match effect {
-                Effect::Dial { conn, edge } => {
-                    let (from, to) = (Owner::Bot(self.index), Owner::Edge(machine_of(edge.node)));
-                    self.sockets.push((conn, net.dial(from, to, self.delay, events)));
+        let at = |conn| self.sockets.iter().position(|(held, _)| *held == conn);
+        match effect {
+            Effect::Dial { conn, edge } => {
+                let (from, to) = (Owner::Bot(self.index), Owner::Edge(machine_of(edge.node)));
+                self.sockets.push((conn, net.dial(from, to, self.delay, events)));
+            }
+            Effect::Send { conn, bytes } => {
+                if let Some(at) = at(conn) {
+                    net.send(self.sockets[at].1, bytes, events);
                 }
-                Effect::Send { conn, mut bytes } => {
-                    if self.behaviour == Behaviour::Repacking {
-                        bytes = self.repacker.rewrite(events.now, &bytes);
-                    }
-                    if let Some(at) = at(conn) {
-                        net.send(self.sockets[at].1, bytes, events);
-                    }
-                }
-                Effect::Close { conn } => {
-                    if let Some(at) = at(conn) {
-                        net.close(self.sockets.remove(at).1, events);
-                    }
+            }
+            Effect::Close { conn } => {
+                if let Some(at) = at(conn) {
+                    net.close(self.sockets.remove(at).1, events);
                 }
             }
         }

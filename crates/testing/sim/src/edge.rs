@@ -1,17 +1,21 @@
 //! Drives one real [`Edge`], as its thread would, and charges it processor time for each task.
 
+mod udp;
+
 use crate::event_queue::ms;
 use crate::host::frames;
 use crate::machine::{Process, ProcessEvent, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
-use ironfield_core_edge::{ConnId, Edge, Settings, SocketKind, Source, Task, UpstreamEffect};
+use ironfield_core_edge::{ConnId, Edge, Job, Settings, SocketKind, Source, Task, UpstreamEffect};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, EdgeAddress, Time};
+use ironfield_transport_udp::Caller;
 use slab::Slab;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::time::Duration;
+use udp::{Udp, UdpClient};
 
 const TICK: Duration = ms(20);
 
@@ -28,12 +32,17 @@ pub fn address(machine: usize) -> EdgeAddress {
     EdgeAddress { node: node(machine), tcp: Some(String::new()), ..EdgeAddress::default() }
 }
 
-struct Client {
-    /// The client's socket, or `None` for a connection of the flood, which is forgotten after its
-    /// handshake.
-    socket: Option<Socket>,
-    unread: Vec<Packet>,
-    has_shaken_hands: bool,
+enum Client {
+    Stream {
+        socket: Socket,
+        unread: Vec<Packet>,
+        has_shaken_hands: bool,
+    },
+    /// A connection of the flood, which is forgotten after its handshake.
+    Flood,
+    /// A sender of datagrams that waits for the answer to its first packet.
+    Calling(Caller),
+    Udp(UdpClient),
 }
 
 pub struct EdgeDriver {
@@ -45,10 +54,13 @@ pub struct EdgeDriver {
     clients: Slab<Client>,
     conns: BTreeMap<Socket, ConnId>,
     blocked: Vec<Socket>,
+    udp: Udp,
     /// The packets that have arrived since the last iteration of the loop began.
     arrived: Vec<(Socket, Packet)>,
     /// The edge's own clock, which each task moves on by its cost.
     now: Time,
+    /// What that clock read at the start of the last iteration of the loop.
+    began: Time,
     /// The true time at which the last iteration of the loop ends.
     busy_until: Time,
     is_tick_due: bool,
@@ -69,8 +81,10 @@ impl EdgeDriver {
             clients: Slab::new(),
             conns: BTreeMap::new(),
             blocked: Vec::new(),
+            udp: Udp::new(process.machine),
             arrived: Vec::new(),
             now: Time::ZERO,
+            began: Time::ZERO,
             busy_until: Time::ZERO,
             is_tick_due: false,
             is_wake_planned: false,
@@ -112,18 +126,19 @@ impl EdgeDriver {
     }
 
     /// Runs one iteration of the edge's loop, unless the processor is still busy with the last one.
-    /// What an iteration sends leaves at its start, so a turn arrives a few milliseconds early at
-    /// most.
-    fn work(&mut self, world: &mut World) {
+    /// What an iteration sends on a stream leaves at its start, so a turn arrives a few milliseconds
+    /// early at most.
+    pub fn work(&mut self, world: &mut World) {
         if world.events.now >= self.busy_until {
             // A clock that runs slow may not have reached the end of the last iteration yet.
             self.now = self.now.max(self.process.now(world));
-            let began = self.now;
+            self.began = self.now;
             self.report_what_is_ready(world);
             self.perform_tasks(world);
-            self.write_upstreams(began, world);
-            self.busy_until = world.events.now + (self.now - began);
-            if !self.core.has_backlog() {
+            self.write_upstreams(self.began, world);
+            self.busy_until = world.events.now + (self.now - self.began);
+            self.set_alarm(world);
+            if !self.core.has_backlog() && self.udp.arrived.is_empty() {
                 return;
             }
         }
@@ -149,6 +164,7 @@ impl EdgeDriver {
             }
         }
         self.let_flood_in(world);
+        self.receive_datagrams(world);
         if std::mem::take(&mut self.is_tick_due) {
             for socket in self.blocked.extract_if(.., |socket| world.net.unread(*socket) == 0) {
                 if let Some(&conn) = self.conns.get(&socket) {
@@ -182,12 +198,18 @@ impl EdgeDriver {
 
     fn on_client(&mut self, socket: Socket, bot: usize, packet: Packet, world: &mut World) {
         if let Packet::Opened = packet {
-            self.accept(Some(socket), Ipv4Addr::from_bits(bot as u32 + 1), world);
+            let client = Client::Stream { socket, unread: Vec::new(), has_shaken_hands: false };
+            self.conns.insert(socket, ConnId(self.clients.vacant_key()));
+            let source =
+                Source { ip: Ipv4Addr::from_bits(bot as u32 + 1).into(), is_verified: true };
+            self.accept(client, source, SocketKind::Dedicated, world);
         } else if let Some(&conn) = self.conns.get(&socket) {
             if matches!(packet, Packet::Closed) && self.core.hung_up(self.now, conn) {
                 return self.close(conn, world);
             }
-            self.clients[conn.0].unread.push(packet);
+            if let Client::Stream { unread, .. } = &mut self.clients[conn.0] {
+                unread.push(packet);
+            }
             self.core.readable(self.now, conn);
         }
     }
@@ -199,21 +221,21 @@ impl EdgeDriver {
         let lasted = elapsed.saturating_sub(flood.during.start);
         while self.flood_calls < (lasted * flood.handshakes_per_s).as_secs() {
             self.flood_calls += 1;
-            let conn = self.accept(None, Ipv4Addr::BROADCAST, world);
+            let source = Source { ip: Ipv4Addr::BROADCAST.into(), is_verified: true };
+            let conn = self.accept(Client::Flood, source, SocketKind::Dedicated, world);
             self.core.readable(self.now, conn);
         }
     }
 
-    fn accept(&mut self, socket: Option<Socket>, ip: Ipv4Addr, world: &mut World) -> ConnId {
-        let client = Client { socket, unread: Vec::new(), has_shaken_hands: false };
+    fn accept(
+        &mut self,
+        client: Client,
+        source: Source,
+        kind: SocketKind,
+        world: &mut World,
+    ) -> ConnId {
         let conn = ConnId(self.clients.insert(client));
-        self.conns.extend(socket.map(|socket| (socket, conn)));
-        if let Some(victim) = self.core.accept(
-            self.now,
-            conn,
-            Source { ip: ip.into(), is_verified: true },
-            SocketKind::Dedicated,
-        ) {
+        if let Some(victim) = self.core.accept(self.now, conn, source, kind) {
             self.close(victim, world);
         }
         conn
@@ -221,38 +243,57 @@ impl EdgeDriver {
 
     fn close(&mut self, conn: ConnId, world: &mut World) {
         self.core.closed(self.now, conn);
-        if let Some(socket) = self.clients.remove(conn.0).socket {
-            self.conns.remove(&socket);
-            world.net.close(socket, &mut world.events);
+        match self.clients.remove(conn.0) {
+            Client::Stream { socket, .. } => {
+                self.conns.remove(&socket);
+                world.net.close(socket, &mut world.events);
+            }
+            Client::Flood => {}
+            Client::Calling(caller) => self.ignore(caller),
+            Client::Udp(client) => self.close_udp(&client),
         }
+    }
+
+    fn charge(&mut self, cost: Duration, world: &mut World) {
+        self.now += world.capacity.time_for(self.process.machine, cost);
     }
 
     fn perform_tasks(&mut self, world: &mut World) {
-        let costs = world.scenario.load.costs;
         while let Some(task) = self.core.next_task(self.now, &mut self.buffer) {
             match task {
-                Task::Read(conn) => {
-                    let client = &mut self.clients[conn.0];
-                    let cost = if client.has_shaken_hands { costs.read } else { costs.handshake };
-                    client.has_shaken_hands = true;
-                    self.read(conn, world);
-                    self.now += cost;
-                }
-                Task::Write { conn, is_last } => {
-                    self.write(conn, is_last, world);
-                    self.now += costs.write;
-                }
+                Task::Read(conn) => self.read(conn, world),
+                Task::Write { conn, is_last } => self.write(conn, is_last, world),
                 Task::Close(conn) => self.close(conn, world),
+                Task::Job(Job::Transmit) => {
+                    self.send_bulk(world);
+                    self.send_prompt(world);
+                }
                 Task::Job(job) => unreachable!("this driver never asks for {job:?}"),
             }
         }
+        self.send_prompt(world);
     }
 
     fn read(&mut self, conn: ConnId, world: &mut World) {
-        if self.clients[conn.0].socket.is_none() {
-            return self.close(conn, world);
+        let costs = world.scenario.load.costs;
+        match &mut self.clients[conn.0] {
+            Client::Stream { unread, has_shaken_hands, .. } => {
+                let packets = std::mem::take(unread);
+                let is_first = !std::mem::replace(has_shaken_hands, true);
+                self.read_stream(conn, packets, world);
+                self.charge(if is_first { costs.handshake } else { costs.read }, world);
+            }
+            Client::Flood => {
+                self.close(conn, world);
+                self.charge(costs.handshake, world);
+            }
+            &mut Client::Calling(caller) => self.answer(conn, caller, world),
+            Client::Udp(_) => self.read_udp(conn, world),
         }
-        for packet in std::mem::take(&mut self.clients[conn.0].unread) {
+    }
+
+    fn read_stream(&mut self, conn: ConnId, packets: Vec<Packet>, world: &mut World) {
+        for packet in packets {
             let Packet::Bytes(bytes) = packet else { return self.close(conn, world) };
             let (first, rest) = bytes.split_at(world.events.rng.usize(..=bytes.len()));
             for piece in [first, rest] {
@@ -262,14 +303,24 @@ impl EdgeDriver {
     }
 
     fn write(&mut self, conn: ConnId, is_last: bool, world: &mut World) {
-        let Some(socket) = self.clients[conn.0].socket else { return self.close(conn, world) };
-        world.net.send(socket, self.buffer.clone(), &mut world.events);
-        if is_last {
-            self.close(conn, world);
-        } else if world.net.unread(socket) >= SOCKET_WRITES {
-            self.core.blocked(self.now, conn);
-            self.blocked.push(socket);
+        let bytes = self.buffer.clone();
+        match self.clients[conn.0] {
+            Client::Stream { socket, .. } => {
+                world.net.send(socket, bytes, &mut world.events);
+                if is_last {
+                    self.close(conn, world);
+                } else if world.net.unread(socket) >= SOCKET_WRITES {
+                    self.core.blocked(self.now, conn);
+                    self.blocked.push(socket);
+                }
+            }
+            Client::Flood | Client::Calling(_) => self.close(conn, world),
+            Client::Udp(_) => {
+                self.write_udp(conn, &bytes, is_last);
+                return self.send_prompt(world);
+            }
         }
+        self.charge(world.scenario.load.costs.write, world);
     }
 
     fn write_upstreams(&mut self, now: Time, world: &mut World) {

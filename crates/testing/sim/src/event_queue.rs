@@ -1,6 +1,7 @@
 //! The simulation's true time, the queue of events that are due in it, and the one random number
 //! generator. Machines' clocks differ from true time, but everything happens in its order.
 
+use crate::datagram::InFlight;
 use crate::fault::{Planned, Undo};
 use crate::machine::ProcessEvent;
 use crate::matchmaker::MatchmakerEvent;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub enum Event {
     /// The oldest packet on its way to this socket has arrived.
     Arrival(Socket),
+    Datagram(Box<InFlight>),
     /// An event for the process on a machine. It is dropped if that process has since been
     /// restarted.
     Process {

@@ -581,6 +581,7 @@ impl Sim<'_> {
             Undo::Archive => world.archive_down = false,
             Undo::Disturb { left } if left > 0 && world.events.now < self.heal_at => {
                 world.net.disturb(&mut world.events);
+                world.net.lossy_until = world.events.now + ms(50);
                 self.undo_after(ms(50), Undo::Disturb { left: left - 1 });
             }
             Undo::Disturb { .. } | Undo::Stop { .. } => {}

@@ -7,7 +7,8 @@
 //! outside, by looking at what clients send and get and at the bytes that disks hold. It also
 //! checks Raft's invariants.
 //!
-//! Sockets, TLS, HTTP, etcd and the layout of files are not simulated.
+//! In some seeds, bots reach the edges over the real datagram transport. Sockets, TLS, HTTP, etcd
+//! and the layout of files are not simulated.
 
 #![forbid(unsafe_code)]
 
@@ -16,6 +17,7 @@ mod bot;
 mod census;
 mod churn;
 mod damage;
+mod datagram;
 mod disk;
 mod edge;
 mod event_queue;
@@ -28,6 +30,7 @@ mod net;
 mod official;
 mod operator;
 mod oracle;
+mod overload;
 mod progress;
 mod restart;
 mod scenario;
@@ -37,11 +40,13 @@ mod tally;
 mod upgrade;
 
 pub use bot::Behaviour;
+pub use datagram::Transport;
 pub use disk::Damage;
 pub use fault::{Fault, Planned, Target};
 pub use load::{Costs, Flood, Load};
 pub use official::OfficialStep;
 pub use oracle::Violation;
+pub use overload::{Overload, Resource};
 pub use scenario::{FaultMode, MatchPlan, Scenario};
 pub use tally::Tally;
 

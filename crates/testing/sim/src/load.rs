@@ -1,10 +1,11 @@
 //! What work costs an edge, and the load that a scenario puts on the edges besides its matches.
 
+use crate::overload::Overload;
 use std::ops::Range;
 use std::time::Duration;
 
 /// The processor time that an edge is charged for each task. A scenario can stand for a far larger
-/// crowd than it has by raising these.
+/// crowd than it has by raising these. Over UDP, reads and writes are charged for each packet.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
     pub read: Duration,
@@ -34,6 +35,7 @@ pub struct Flood {
 pub struct Load {
     pub costs: Costs,
     pub flood: Option<Flood>,
+    pub overload: Option<Overload>,
     /// If set, the only faults are of this gateway. Every client that never dialled it is then a
     /// bystander, and is held to P12 (no missed deadlines elsewhere) from start to end.
     pub failing_gateway: Option<usize>,

@@ -20,6 +20,8 @@ pub enum ProcessEvent {
     TickEdge,
     /// The edge has finished one iteration of its loop, and has more to do.
     WakeEdge,
+    /// A timer of the edge's datagram transport is due.
+    EdgeAlarm,
 }
 
 pub fn node(machine: usize) -> NodeId {
@@ -262,6 +264,7 @@ impl Machine {
             (ProcessEvent::WakeHost, Some(host), _) => host.wake(&mut self.disk, world),
             (ProcessEvent::TickEdge, _, Some(edge)) => edge.tick(world),
             (ProcessEvent::WakeEdge, _, Some(edge)) => edge.wake(world),
+            (ProcessEvent::EdgeAlarm, _, Some(edge)) => edge.work(world),
             _ => {}
         }
     }

@@ -42,6 +42,9 @@ struct Args {
     /// Attack the snapshots of each seed's first match, while spectators join it.
     #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage", "restarts", "officials", "churn"])]
     snapshots: bool,
+    /// In place of each seed's matches and faults, fill the edges or their links, then lower the load.
+    #[arg(long, conflicts_with_all = ["stalls", "upgrade", "damage", "restarts", "officials", "churn", "snapshots"])]
+    overload: bool,
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     failures_max: u64,
@@ -87,6 +90,7 @@ fn work(args: &Args, taken: &AtomicU64, failed: &AtomicU64, total: &Mutex<Tally>
             Args { officials: true, .. } => (Scenario::with_officials, " --officials"),
             Args { churn: true, .. } => (Scenario::with_churn, " --churn"),
             Args { snapshots: true, .. } => (Scenario::with_snapshot_attacks, " --snapshots"),
+            Args { overload: true, .. } => (Scenario::with_overload, " --overload"),
             _ => (Scenario::from_seed, ""),
         };
         let scenario = draw(args.first.wrapping_add(offset));

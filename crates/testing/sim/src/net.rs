@@ -95,6 +95,8 @@ pub struct Net {
     pub lag: [Duration; MACHINES_MAX],
     /// How many faults keep other servers from opening connections to each machine.
     firewalls: [u8; MACHINES_MAX],
+    /// Until then, many datagrams are lost on every path.
+    pub lossy_until: Time,
 }
 
 impl Net {

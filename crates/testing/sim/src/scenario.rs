@@ -7,6 +7,7 @@
 //! matches.
 
 use crate::bot::Behaviour;
+use crate::datagram::Transport;
 use crate::disk::Damage;
 use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
@@ -36,6 +37,11 @@ const FAILURE_TIMEOUTS_MS: [u64; 7] = [100, 100, 400, 100, 150, 400, 60];
 /// about the square of its size, so the largest are rare.
 pub(crate) const LARGE_CELLS: [usize; 12] = [6, 6, 6, 6, 6, 7, 7, 7, 8, 8, 10, 16];
 const LARGE_ONE_IN: u64 = 11;
+
+/// The bots of three seeds in 13 use UDP, and lose this share of their packets. A prime number of seeds
+/// keeps the choice independent of the others that are made by a seed's remainder.
+const UDP_LOSSES: [f64; 3] = [0.0, 0.01, 0.1];
+const UDP_CYCLE: u64 = 13;
 
 /// Of the runs with overlapping faults, one in this many has a fault that never heals. That is in
 /// addition to a machine that may be destroyed.
@@ -123,6 +129,7 @@ pub struct Scenario {
     pub upstream_delay: Duration,
     pub sync_time: Duration,
     pub load: Load,
+    pub transport: Transport,
     /// Whether clients keep standby connections.
     pub standbys: bool,
     pub matches: Vec<MatchPlan>,
@@ -153,7 +160,7 @@ pub struct MatchPlan {
     pub steps: Vec<(Duration, OfficialStep)>,
 }
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
@@ -197,6 +204,9 @@ impl Scenario {
             sync_time: Duration::from_micros(pick(rng, &[200, 2000, 15_000])),
             standbys: !seed.is_multiple_of(3),
             load: Load { costs: Costs::REAL, ..Load::default() },
+            transport: UDP_LOSSES
+                .get((seed % UDP_CYCLE) as usize)
+                .map_or(Transport::Stream, |&loss| Transport::Udp { loss }),
             matches: (0..crowd + rng.usize(1..=3))
                 .map(|at| MatchPlan::draw(at, heal_at, rng))
                 .collect(),

@@ -12,6 +12,7 @@ use crate::net::{Net, Owner, Packet, Socket};
 use crate::official::Official;
 use crate::operator::Operator;
 use crate::oracle::{Oracle, Violation};
+use crate::overload::Capacity;
 use crate::scenario::{FaultMode, Scenario};
 use crate::tally::{LOSS_REPORTED, Tally};
 use crate::upgrade::Builds;
@@ -35,6 +36,9 @@ pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub events: EventQueue,
     pub net: Net,
+    /// The one-way delay of each bot's paths.
+    pub bot_delays: Vec<Duration>,
+    pub capacity: Capacity,
     pub oracle: Oracle,
     pub operator: Operator,
     pub builds: Builds,
@@ -92,6 +96,8 @@ impl<'a> Sim<'a> {
             scenario,
             events: EventQueue::new(scenario.seed),
             net: Net::default(),
+            bot_delays: Vec::new(),
+            capacity: Capacity::default(),
             oracle: Oracle::new(scenario.fault_mode),
             operator: Operator::default(),
             builds: Builds::new(scenario.config.format_max),
@@ -101,6 +107,9 @@ impl<'a> Sim<'a> {
             armed_fault: None,
         };
         world.oracle.failing_gateway = scenario.load.failing_gateway.map(node);
+        if let Some(overload) = &scenario.load.overload {
+            world.oracle.pace.overloaded(&overload.during);
+        }
         let heal_at = Time::ZERO + scenario.heal_at;
         let mut machines: Vec<_> = (0..scenario.machines()).map(Machine::new).collect();
         machines.iter_mut().for_each(|machine| machine.start(&mut world));
@@ -182,6 +191,7 @@ impl<'a> Sim<'a> {
                     self.deliver(socket, packet);
                 }
             }
+            Event::Datagram(flight) => self.deliver_datagram(*flight),
             Event::Process { machine, start, event } => {
                 let _span = tracing::info_span!("", node = node(machine).0).entered();
                 self.machines[machine].on_event(start, event, world);
@@ -225,6 +235,7 @@ impl<'a> Sim<'a> {
         self.machines.iter_mut().for_each(|machine| machine.run_periodic_tasks(&mut self.world));
         self.replace_refused_builds();
         self.admit_bots();
+        self.follow_overload();
         if self.periods.is_multiple_of(PERIODS_PER_BACKUP) {
             self.machines.iter_mut().for_each(|machine| machine.disk.back_up());
         }

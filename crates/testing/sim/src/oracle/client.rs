@@ -16,6 +16,9 @@ use std::time::Duration;
 /// The time that P13 (late joiners) gives a client to catch up.
 const REJOIN_WITHIN: Duration = Duration::from_secs(10);
 
+/// A bot sends an input at least every 700 ms, so one of a well player's is saved this often.
+const INPUT_SAVED_EVERY: Duration = Duration::from_millis(1500);
+
 pub struct ClientChecker {
     session: u32,
     connections: u64,
@@ -41,6 +44,8 @@ pub struct ClientChecker {
     restarted: Time,
     /// When the client last began to ask where to start from.
     asked_at: Time,
+    /// When the client last got a turn or a snapshot, or dialled.
+    moved_at: Time,
     /// Whether the client started from a forged snapshot. The check of P16 (colluders do not win)
     /// decides whether that snapshot should have been served.
     misled: bool,
@@ -84,6 +89,7 @@ impl ClientChecker {
             level: false,
             restarted: Time::ZERO,
             asked_at: joined,
+            moved_at: joined,
             misled: false,
             bystander,
         }
@@ -102,6 +108,17 @@ impl ClientChecker {
     /// [`REJOIN_WITHIN`] left to catch up anew.
     pub fn is_rejoining(&self, time: Time, oracle: &Oracle) -> bool {
         self.seat.is_none() && self.restarted > time && oracle.now < self.restarted + REJOIN_WITHIN
+    }
+
+    /// Whether the client is level with its match and, if it plays, its inputs are being saved.
+    pub fn is_well(&self, oracle: &Oracle) -> bool {
+        self.is_up_to_date(&oracle.models[self.room])
+            && self.is_progressing(oracle.now - INPUT_SAVED_EVERY, oracle)
+    }
+
+    /// How long a client that has yet to catch up has gone without a turn, a snapshot or a dial.
+    pub fn join_stuck_for(&self, now: Time) -> Duration {
+        if self.level { Duration::ZERO } else { now - self.moved_at }
     }
 
     fn is_up_to_date(&self, model: &MatchModel) -> bool {
@@ -138,6 +155,11 @@ impl ClientChecker {
     }
 
     fn check(&mut self, at: Time, trace: Trace, oracle: &mut Oracle) -> Verdict {
+        if let Trace::Turn { repeat: false, .. } | Trace::Snapshot { .. } | Trace::Dialed { .. } =
+            trace
+        {
+            self.moved_at = at;
+        }
         let after_revocation = self.is_revoked(oracle);
         let (model, session) = (&mut oracle.models[self.room], self.session);
         match (trace, self.seat) {

@@ -4,9 +4,11 @@
 
 use super::{Verdict, require};
 use crate::event_queue::ms;
+use crate::overload::RECOVER_WITHIN;
 use crate::scenario::FaultMode;
 use crate::tally::{self, Tally};
 use ironfield_protocol::Time;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How late a turn may be, beyond its period: with no fault, and then in the cases that follow.
@@ -20,11 +22,22 @@ pub struct Pace {
     fault_mode: FaultMode,
     /// When a machine failed or returned, and whether that was part of a drain.
     disruptions: Vec<(Time, bool)>,
+    /// From the start of an overload until the cell must have recovered. It may be empty.
+    excused: Range<Time>,
 }
 
 impl Pace {
     pub fn new(fault_mode: FaultMode) -> Pace {
-        Pace { fault_mode, disruptions: Vec::new() }
+        Pace { fault_mode, disruptions: Vec::new(), excused: Time::ZERO..Time::ZERO }
+    }
+
+    pub fn overloaded(&mut self, during: &Range<Duration>) {
+        self.excused = Time::ZERO + during.start..Time::ZERO + during.end + RECOVER_WITHIN;
+    }
+
+    /// Returns how much of a wait counts. If it met an overload, only the part after the recovery does.
+    fn unexcused(&self, from: Time, to: Time) -> Duration {
+        if to > self.excused.start { to - from.max(self.excused.end) } else { to - from }
     }
 
     pub fn disturbed(&mut self, at: Time, planned: bool) {
@@ -40,7 +53,9 @@ impl Pace {
             return Ok(());
         }
         tally.peak("ms to join at most", (to - from).as_millis() as u64);
-        require("P13", to - from <= CATCH_UP, || format!("a join took {:?}", to - from))
+        require("P13", self.unexcused(from, to) <= CATCH_UP, || {
+            format!("a join took {:?}", to - from)
+        })
     }
 
     /// Checks P10 (keeps the rate) over runs of turns, because gaps that each pass could add up.
@@ -59,7 +74,7 @@ impl Pace {
             *behind = Duration::ZERO;
             return Ok(());
         }
-        *behind = (*behind + (to - from)).saturating_sub(period * 21 / 20);
+        *behind = (*behind + self.unexcused(from, to)).saturating_sub(period * 21 / 20);
         tally.peak("ms behind at most, with no fault", behind.as_millis() as u64);
         require("P10", *behind <= QUIET, || format!("a steady player fell {behind:?} behind"))
     }
@@ -75,7 +90,7 @@ impl Pace {
         period: Duration,
         tally: &mut Tally,
     ) -> Verdict {
-        let late = (to - from).saturating_sub(period);
+        let late = self.unexcused(from, to).saturating_sub(period);
         if self.fault_mode == FaultMode::Overlapping || late <= ms(50) {
             return Ok(());
         }

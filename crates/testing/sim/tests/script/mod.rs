@@ -5,7 +5,7 @@
 use ironfield_core_host::Config;
 use ironfield_protocol::{CellId, MatchSpec, NodeId};
 use ironfield_sim::{
-    Behaviour, Fault, FaultMode, MatchPlan, Planned, Scenario, Tally, Target, run,
+    Behaviour, Fault, FaultMode, MatchPlan, Planned, Scenario, Tally, Target, Transport, run,
 };
 use std::time::Duration;
 
@@ -61,6 +61,7 @@ pub fn small_cell(hosts: usize, seed: u64) -> Scenario {
         sync_time: ms(2),
         standbys: false,
         load: Default::default(),
+        transport: Transport::Stream,
         matches: vec![duel(10)],
         faults: Vec::new(),
         heal_at: ms(14_000),
