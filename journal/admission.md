@@ -63,5 +63,22 @@ The full-size workloads were offered to real processes with default limits, as c
 | 5 hosts | 8,500 | 72,488 | 0 |
 | The review's 3 hosts | 33,000 | 36,244 | All 8,000 spectators |
 
-**What is not counted** is processor time and bandwidth. With UDP, a node's default limit of 200,000 clients is far
-above what it can serve, so admission protects such a cell only once an operator has set `connections_max`.
+## Measured headroom
+
+Those limits left out processor time. With UDP a node's default limit of 200,000 clients is far above what it can serve, and an
+overloaded cell reported itself 1% full. Now each node measures the processor time of its edge threads and its replica thread, and
+the cell scales its present seats by how far that is from 80% of what would be left without its largest machine.
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| A cost for each seat, or a measurement? | A measurement | The cost differs by transport, turn rate and processor, and nobody would set it. |
+| Which time counts? | Players' inputs and turns only | A few spectators' passes, or a flood of handshakes, could otherwise make a cell refuse matches. |
+| A thread's own time, or the machine's? | The thread's | Any busy neighbour would stop a nearly empty cell. The price is that a neighbour which takes our cores is not seen. |
+| Over how long? | The least of five seconds | A failover or a long recording that is being loaded would refuse matches. |
+
+The alternatives were not built. The first version was tried on three four-core VMs with one edge thread each, and 30,000 players were
+offered over a path of 80 ms. It stopped at 10,823 seats with no setting, and **we had made two wrong guesses.**
+
+- It stopped at 90% and not 80%, because the effort was five seconds old and the count of players was new. They now come from the same seconds.
+- When a host was cut off, the cell went on to 15,700 seats. Full threads put several turns in each packet, so seats looked cheapest
+  when there was nothing to spare. The failover's gap p99 was 1,764 ms. The limit now cannot rise during a fault, or for 30 s after one.

@@ -231,3 +231,15 @@ bugs. Three of them could lose saved turns, each only after damage to every disk
 | 18051 `--damage` | An old lie was flagged late, because no replica could read the old reports until they were repaired. | The match waits for the repair. |
 | 810 `--snapshots` | A learner had jumped to a later era's term, and ignored its removal for ever. | Only entries of a later era protect a replica. |
 | 6883 `--officials` | Two hosts both gave way to a third with a slow disk, and so not to each other. They split the vote for 27 s. | A host gives way once to each rival. |
+
+**The first attempt at 300,000 new seeds failed.** It began at seed 5,000,000, with 37,500 seeds in each of eight modes. We stopped it after
+247,500, when 22 runs had failed. No run gave two clients different turns. One cause was the server's, and five were the simulator's.
+
+| Runs | What happened | Cure |
+|--:|---|---|
+| 2 | A host was dropped and invited again while its segment writes hung. An old job's result made it count a file that a queued deletion then removed. | A result is void if a deletion is queued behind it. |
+| 12 | The census counted a group that had never left its founder, which was destroyed. | Such a group cannot be missed. |
+| 3 | A status lacked a revocation that was answered after the status was asked for. | The check goes by the time of asking. |
+| 3 | A power cut hit a founding beside a host that was out for good, and no operator was called. | A saved proposal counts as a group that waits for that host. |
+| 1 | An operator switched off one of two edges, and the other's link to the leader was cut for good. | The operator mends that link. |
+| 1 | A draining process was set aside for its twin, and so was never stopped. | A drain stops both. |
