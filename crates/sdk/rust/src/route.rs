@@ -10,6 +10,7 @@ use crate::standby;
 use crate::trace::Trace;
 use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
+use std::ops::Range;
 use std::time::Duration;
 
 const fn ms(millis: u64) -> Duration {
@@ -18,6 +19,9 @@ const fn ms(millis: u64) -> Duration {
 
 /// How long one attempt runs alone before the next edge is tried as well.
 const STAGGER: Duration = ms(250);
+/// The same for a session's first attempt. Nobody is missing a turn yet, and thousands of clients
+/// may be joining at once, so an edge that is slow to answer is more likely busy than dead.
+const FIRST_STAGGER: Duration = ms(900);
 /// How long to hold off other attempts while an edge answers but cannot welcome the client yet.
 /// Such an edge is waiting for a leader election, and any other edge would have to wait too.
 const ELECTION: Duration = ms(1500);
@@ -29,6 +33,8 @@ const CONNECT_TIMEOUT: Duration = ms(900);
 const ANSWER_TIMEOUT: Duration = ms(4000);
 const BACKOFF_MIN: Duration = ms(50);
 const BACKOFF_MAX: Duration = ms(750);
+/// How long an edge that says it is overloaded is left alone.
+const OVERLOADED_MS: Range<u64> = 500..1500;
 /// After one edge rejects the ticket, the others have this long to accept it before the client
 /// fails. A single edge may have a wrong clock or an old key.
 const REJECTION_GRACE: Duration = ms(10_000);
@@ -101,7 +107,7 @@ impl Route {
             edges: Vec::new(),
             next_edge: 0,
             was_displaced: false,
-            stagger: STAGGER,
+            stagger: FIRST_STAGGER,
             next_dial: now,
             current: None,
             attempts: Vec::new(),
@@ -241,6 +247,11 @@ impl Route {
         let Some(node) = self.conn(id).map(|conn| conn.node) else { return false };
         let was_current = self.is_current(id);
         self.drop_conn(now, id, out);
+        if why == CloseReason::Overloaded
+            && let Some(edge) = self.edges.iter_mut().find(|edge| edge.address.node == node)
+        {
+            edge.not_before = now + ms(self.rng.u64(OVERLOADED_MS));
+        }
         if why == CloseReason::Displaced {
             if !was_current || !self.attempts.is_empty() {
                 return false;

@@ -13,18 +13,13 @@ use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
 
-/// How long after a `Welcome` a standby is dialled. After a failure tens of thousands of clients
-/// need new ones, and their handshakes should neither come together nor hold up anybody's return.
-const FIRST_DIAL_MS: Range<u64> = 1000..5000;
+/// How long after a `Welcome`, or the loss of a standby, the next is dialled. Tens of thousands of
+/// clients may need one at once, and their handshakes should not come together.
+const DIAL_AFTER_MS: Range<u64> = 1000..10_000;
 
-/// The same for a client that has only just joined. It can wait longer, since nothing has failed,
-/// and thousands of matches may be starting at once.
-const DIAL_AFTER_JOINING_MS: Range<u64> = 1000..10_000;
-
-/// The wait after a failed dial doubles from the first to the second, so a client notices within
-/// 16 s that an edge is back.
-const RETRY_MIN: Duration = Duration::from_millis(500);
-const RETRY_MAX: Duration = Duration::from_secs(16);
+/// How long an edge is left alone once it has gone silent, or has refused or closed a connection.
+/// It is dead or overloaded, and either way a crowd's handshakes would only do harm.
+const LEAVE_ALONE_MS: Range<u64> = 15_000..35_000;
 
 /// How long an edge has to accept a standby, or to answer its `Ping`.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,6 +29,9 @@ const PING_EVERY: Duration = Duration::from_secs(5);
 
 /// How long a standby at home must have worked before the client moves there.
 const RETURN_HOME_MS: Range<u64> = 5000..20_000;
+
+/// Home is not keeping up if it answers a `Ping` this much more slowly than it has before.
+const SLOW_ANSWER: Duration = Duration::from_millis(150);
 
 /// The least time between two returns, in case home accepts standbys but cannot serve the match.
 const RETURN_HOME_AGAIN: Duration = Duration::from_secs(30);
@@ -72,7 +70,8 @@ pub(crate) struct Standby {
     /// It replaces `ready` if it is accepted.
     attempt: Option<Connection>,
     next_dial: Time,
-    retry: Duration,
+    /// This client's draw from `LEAVE_ALONE_MS`. It is drawn once, so failed edges take turns.
+    leave_alone_for: Duration,
     return_home_at: Time,
     returned_home_at: Option<Time>,
     rng: fastrand::Rng,
@@ -80,6 +79,7 @@ pub(crate) struct Standby {
 
 impl Standby {
     pub fn new(edges: &[EdgeAddress], is_player: bool, seed: u64) -> Standby {
+        let mut rng = fastrand::Rng::with_seed(!seed);
         let mut standby = Standby {
             edges: Vec::new(),
             primary: None,
@@ -87,10 +87,10 @@ impl Standby {
             ready: None,
             attempt: None,
             next_dial: Time::NEVER,
-            retry: RETRY_MIN,
+            leave_alone_for: Duration::from_millis(rng.u64(LEAVE_ALONE_MS)),
             return_home_at: Time::NEVER,
             returned_home_at: None,
-            rng: fastrand::Rng::with_seed(!seed),
+            rng,
         };
         standby.learn(edges);
         standby
@@ -114,9 +114,11 @@ impl Standby {
         if self.connections().any(|connection| connection.node == node) {
             self.close_all(out);
         }
-        let has_moved = self.primary.replace(node).is_some();
-        let wait_ms = if has_moved { FIRST_DIAL_MS } else { DIAL_AFTER_JOINING_MS };
-        self.next_dial = now + self.some_ms(wait_ms);
+        // Unless the client has come home, it has left the other edge because that failed.
+        if let Some(left) = self.primary.replace(node).filter(|_| !self.is_home(node)) {
+            self.leave_alone(now, left);
+        }
+        self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
     }
 
     pub fn ready(&self) -> Option<ConnId> {
@@ -135,7 +137,7 @@ impl Standby {
             self.returned_home_at = Some(now);
         }
         self.close_all(out);
-        self.next_dial = now + self.some_ms(FIRST_DIAL_MS);
+        self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
         Some(connection)
     }
 
@@ -148,9 +150,14 @@ impl Standby {
     pub fn answered(&mut self, now: Time, id: ConnId, out: &mut Output) {
         let Some(connection) = self.connection(id).filter(|it| it.awaits_answer) else { return };
         let sample = now - connection.pinged_at;
-        connection.round_trip = Some(connection.round_trip.map_or(sample, |best| best.min(sample)));
-        connection.awaits_answer = false;
-        let Some(accepted) = self.attempt.take_if(|attempt| attempt.id == id) else { return };
+        let best = connection.round_trip.map_or(sample, |best| best.min(sample));
+        (connection.round_trip, connection.awaits_answer) = (Some(best), false);
+        let Some(accepted) = self.attempt.take_if(|attempt| attempt.id == id) else {
+            if sample >= best + SLOW_ANSWER {
+                self.return_home_at = self.return_home_at.max(now + self.some_ms(RETURN_HOME_MS));
+            }
+            return;
+        };
         self.return_home_at = Time::NEVER;
         if self.is_home(accepted.node) {
             let earliest = self.returned_home_at.map_or(now, |at| at + RETURN_HOME_AGAIN);
@@ -167,13 +174,15 @@ impl Standby {
         out.effects.push_back(Effect::Close { conn: id });
         self.attempt.take_if(|attempt| attempt.id == id);
         if self.ready.take_if(|ready| ready.id == id).is_some() {
-            (self.return_home_at, self.retry) = (Time::NEVER, RETRY_MIN);
+            self.return_home_at = Time::NEVER;
         }
-        self.next_dial = now + self.retry * self.rng.u32(50..=100) / 100;
-        self.retry = RETRY_MAX.min(2 * self.retry);
+        self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
+        self.leave_alone(now, node);
+    }
+
+    fn leave_alone(&mut self, now: Time, node: NodeId) {
         if let Some(edge) = self.edges.iter_mut().find(|edge| edge.address.node == node) {
-            // The next dial goes to another edge, if there is one.
-            edge.not_before = now + RETRY_MAX / 2;
+            edge.not_before = now + self.leave_alone_for;
         }
     }
 
@@ -182,7 +191,7 @@ impl Standby {
         for connection in self.ready.take().into_iter().chain(self.attempt.take()) {
             out.effects.push_back(Effect::Close { conn: connection.id });
         }
-        (self.next_dial, self.return_home_at, self.retry) = (Time::NEVER, Time::NEVER, RETRY_MIN);
+        (self.next_dial, self.return_home_at) = (Time::NEVER, Time::NEVER);
     }
 
     pub fn deadline(&self) -> Time {
@@ -218,13 +227,13 @@ impl Standby {
     }
 
     /// The edges that are worth dialling now, best first: home, and then those that follow the
-    /// primary in the pass. The list stops short of the standby that there is.
+    /// primary in the pass. Only home is better than a standby that works.
     fn better_edges(&self) -> impl Iterator<Item = &Candidate> {
         let primary = self.primary.filter(|_| self.attempt.is_none());
         let at = self.edges.iter().position(|edge| Some(edge.address.node) == primary);
         let home = at.filter(|&at| at > 0).map(|_| 0);
-        let others =
-            at.filter(|_| self.is_player).map(|at| (at + 1..self.edges.len()).chain(1..at));
+        let needs_one = self.is_player && self.ready.is_none();
+        let others = at.filter(|_| needs_one).map(|at| (at + 1..self.edges.len()).chain(1..at));
         let ready = self.ready.as_ref().map(|ready| ready.node);
         let edges = home.into_iter().chain(others.into_iter().flatten()).map(|at| &self.edges[at]);
         edges.take_while(move |edge| Some(edge.address.node) != ready)

@@ -201,6 +201,10 @@ impl Session {
         !self.held && !self.playback.is_full()
     }
 
+    pub(crate) fn is_standby(&mut self, conn: ConnId) -> bool {
+        self.standby.connection(conn).is_some()
+    }
+
     /// Whether the next `tick` will take the edge for dead.
     pub(crate) fn is_edge_silent(&self, now: Time) -> bool {
         self.route.is_silent(now)

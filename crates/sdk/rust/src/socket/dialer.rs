@@ -54,6 +54,12 @@ struct UdpTarget {
     fallback: Option<Box<Target>>,
 }
 
+impl Target {
+    pub fn drop_fallback(&mut self) {
+        self.udp.iter_mut().for_each(|udp| udp.fallback = None);
+    }
+}
+
 impl fmt::Display for Target {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}:{}", self.host, self.port)

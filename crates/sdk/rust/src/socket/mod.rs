@@ -143,7 +143,7 @@ impl Sockets {
     fn apply(&mut self, now: Time, effect: Effect, session: &mut Session, dialer: &mut Dialer) {
         match effect {
             Effect::Dial { conn, edge } => {
-                if let Err(error) = self.dial(now, conn, &edge, dialer) {
+                if let Err(error) = self.dial(now, conn, &edge, session, dialer) {
                     self.last_error = Some(error);
                     session.closed(now, conn);
                 }
@@ -168,9 +168,14 @@ impl Sockets {
         now: Time,
         conn: ConnId,
         edge: &EdgeAddress,
+        session: &mut Session,
         dialer: &mut Dialer,
     ) -> io::Result<()> {
         let mut target = dialer.target(edge)?;
+        // A standby is in no hurry, so it is not worth a TLS handshake at a busy edge.
+        if session.is_standby(conn) && self.context.udp.is_working(now) {
+            target.drop_fallback();
+        }
         // Sockets may share a token, which only wakes them needlessly.
         let mut tokens = (self.first_token..).take(Sockets::TOKENS).map(Token);
         let unused = tokens.find(|&token| self.open.iter().all(|socket| socket.token != token));

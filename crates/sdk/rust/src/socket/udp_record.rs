@@ -7,7 +7,7 @@
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// How long a session that is joining tries UDP alone. That is one attempt at each of three edges.
+/// How long a session that is joining tries UDP alone. That is its first attempt.
 pub(super) const PATIENCE_AT_FIRST: Duration = Duration::from_millis(900);
 
 /// How long a session tries UDP alone after UDP last brought it bytes. A failover is over by then.
@@ -44,6 +44,11 @@ impl UdpRecord {
         } else {
             Plan::Udp
         }
+    }
+
+    /// Whether UDP has brought bytes lately. Ask only once the session has joined.
+    pub fn is_working(&self, now: Time) -> bool {
+        !self.was_cut_short && self.race_from.is_some_and(|at| now < at)
     }
 
     /// Notes that a UDP connection has brought bytes.

@@ -166,6 +166,21 @@ fn a_standby_that_is_refused_or_stops_answering_is_replaced() {
 }
 
 #[test]
+fn an_edge_that_has_died_or_is_overloaded_is_left_alone_for_a_long_time() {
+    let mut rig = with_standby();
+    rig.hang_up(PRIMARY);
+    rig.welcome(STANDBY);
+    assert_eq!(next_dial(&mut rig, STANDBY), 3);
+    rig.bye(2, CloseReason::Overloaded);
+    rig.live(STANDBY, 1200);
+    for node in [1, 3] {
+        let dials = rig.conns.iter().filter(|it| it.node == node);
+        let times: Vec<_> = dials.map(|it| it.dialed_ms).collect();
+        assert!(times.len() > 2 && times.windows(2).all(|it| it[1] - it[0] >= 15_000), "{times:?}");
+    }
+}
+
+#[test]
 fn a_client_returns_to_its_first_edge_once_that_works_again() {
     for seat in [Some(Seat(0)), None] {
         let mut rig = Rig::with(seat, true);
