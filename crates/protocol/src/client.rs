@@ -1,6 +1,6 @@
 //! The messages between a client and an edge. Each frame holds one message, on any transport.
 
-use crate::{Digest, EdgeAddress, InputSeq, Link, MatchSpec, Seat, StateHash, TurnNumber};
+use crate::{Digest, EdgeAddress, InputSeq, Link, MatchSpec, NodeId, Seat, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
 /// The version of the client protocol, which a client names in its `Hello`.
@@ -44,6 +44,11 @@ pub enum ClientMessage<'a> {
     /// What a player says that the match's outcome was. It comes just before `Finish` or `Leave`,
     /// and only a seat's first one counts.
     Outcome(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Asks a player's standby to push turns, unasked, if the hosts come to suspect a node.
+    Watch {
+        /// The node of the connection that holds the seat.
+        primary: NodeId,
+    },
 }
 
 /// Where a client's stream of turns should begin.

@@ -26,6 +26,9 @@ pub const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(120);
 pub const ELECTION_TIMEOUT: Duration =
     GROUP_HEARTBEAT_INTERVAL.saturating_mul(3).saturating_add(Duration::from_millis(10));
 
+/// An edge that has players sends each host of its cell a [`ToHost::Heartbeat`] this often.
+pub const EDGE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
+
 /// How long a host goes on relaying after it was last asked to.
 pub const RELAY_LEASE: Duration = Duration::from_millis(1500);
 
@@ -72,9 +75,9 @@ pub enum ToHost<'a> {
         action: Action<'a>,
     },
     /// Opens a feed, and is answered by `Opened` or `Closed`. Live turns follow: from turn `from`
-    /// if the host has that turn in memory, and otherwise from the newest. If the room already has
-    /// the most feeds that it may, one that a player waits for replaces one that only spectators
-    /// use.
+    /// if the host has that turn in memory, and otherwise from the newest. With no `from`, the last
+    /// few come first. If the room already has the most feeds that it may, one that a player waits
+    /// for replaces one that only spectators use.
     Open { feed: FeedId, match_id: MatchId, from: Option<TurnNumber>, urgency: Urgency },
     /// Closes a feed, and detaches its seats.
     Close { feed: FeedId },
@@ -123,6 +126,8 @@ pub enum ToHost<'a> {
         #[serde(with = "serde_bytes")]
         outcome: &'a [u8],
     },
+    /// This edge has players. If all the heartbeats of its node stop, the host says `Suspects`.
+    Heartbeat,
 }
 
 /// A message from a host to an edge.
@@ -183,6 +188,8 @@ pub enum ToEdge<'a> {
     /// The seat's passes of generations below this one are revoked, and that is saved. A feed is
     /// told when it happens, or else just after its `Opened`, before any turn.
     Revoked { feed: FeedId, seat: Seat, below: PassGeneration },
+    /// The edges of that node have gone silent, so their players are probably missing turns.
+    Suspects { node: NodeId },
 }
 
 /// Why a host closed a feed.

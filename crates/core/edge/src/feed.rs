@@ -106,7 +106,7 @@ pub struct Feed {
     pub lateness: Duration,
 
     pub players: [Option<ConnId>; SEATS],
-    /// Standbys that have lately asked for turns.
+    /// The standbys that are active.
     pub standbys: [Option<ConnId>; SEATS],
     /// For each seat, the newest generation of passes that this edge has heard of. The seat's
     /// player and standby here, if it has them, have tickets of exactly that generation.

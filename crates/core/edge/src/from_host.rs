@@ -36,6 +36,10 @@ impl Edge {
                 }
                 return Ok(());
             }
+            ToEdge::Suspects { node } => {
+                self.on_suspected(now, node);
+                return Ok(());
+            }
             ToEdge::Disbanded { group } => {
                 if let Some(cell) = self.upstreams.get(&host).map(|upstream| upstream.cell) {
                     self.on_disbanded(now, cell, group);
@@ -126,6 +130,7 @@ impl Edge {
             }
             ToEdge::Leads { .. }
             | ToEdge::Disbanded { .. }
+            | ToEdge::Suspects { .. }
             | ToEdge::Pong { .. }
             | ToEdge::Relayed { .. } => {
                 unreachable!("these are about no feed of this host's")

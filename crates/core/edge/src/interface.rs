@@ -157,7 +157,9 @@ pub struct Stats {
     pub turns_relayed: u64,
     /// Times that a player asked its standby here for turns that were late elsewhere.
     pub standby_fetches: u64,
-    /// Turns that standbys sent in answer to those requests.
+    /// Times that a standby here was pushed turns because its player's first edge was suspected.
+    pub standby_pushes: u64,
+    /// Turns that were sent to standbys, for either reason.
     pub standby_turns: u64,
     /// The thread's processor time in microseconds, which the driver fills in.
     pub processor_us: u64,

@@ -68,6 +68,8 @@ pub struct Edge {
     capacity: capacity::Capacity,
     /// The standby that is using each ticket. A ticket is good for one standby at a time.
     standbys: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
+    /// When this edge last began to push turns to the standbys of each node's players.
+    pushed_at: BTreeMap<NodeId, Time>,
     next_serial: u64,
     /// The time spent on tasks other than players' inputs and turns, and when the present one began.
     sheddable: Duration,
@@ -115,6 +117,7 @@ impl Edge {
             standbys: BTreeMap::new(),
             sheddable: Duration::ZERO,
             sheddable_since: None,
+            pushed_at: BTreeMap::new(),
             next_serial: u64::from(seed) << 16,
             feeds: feed::Feeds::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),

@@ -48,6 +48,9 @@ impl Edge {
             while let Some(fetch) = upstream.fetches.next(now, self.settings.budgets, is_open) {
                 upstream.send_now(&fetch);
             }
+            if self.capacity.all.players > 0 && upstream.cell == self.settings.cell {
+                upstream.beat(now);
+            }
             if upstream.flush(now, self.settings.upstream_batch, out) {
                 return Some((host, UpstreamEffect::Send));
             }

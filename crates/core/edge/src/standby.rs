@@ -1,11 +1,11 @@
 //! A standby is a player's second connection, kept idle at an edge on another machine.
 //!
-//! An idle standby costs the edge its memory and the hosts one question a minute. When a turn is late on
-//! its first connection, the player sends `Fetch` here. The edge then joins the match's feed for a
-//! short while, sends the turns that were asked for as they come, and forwards the player's inputs.
-//! None of that touches the seat, so a false alarm does no harm. If the first connection stays
-//! silent, the player sends `Hello` here and the standby becomes an ordinary connection, with no
-//! handshake.
+//! An idle standby costs the edge its memory and the hosts one question a minute. It becomes active
+//! when the hosts suspect the node of the player's first connection, or when the player sends
+//! `Fetch` because a turn is late. The edge then joins the match's feed for a short while, sends
+//! turns as they come, and forwards the player's inputs. None of that touches the seat, so a false
+//! alarm does no harm. If the first connection stays silent, the player sends `Hello` here and the
+//! standby becomes an ordinary connection, with no handshake.
 
 use crate::capacity::{Claim, Kind};
 use crate::conn::ConnState;
@@ -19,12 +19,19 @@ use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{MatchId, PassGeneration, Seat, Time, TurnNumber};
+use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
 
-/// How long a standby stays on its match's feed after its last `Fetch`. By then the player has its
-/// turns again, or has moved.
+/// How long a standby stays on its match's feed after a suspicion or its last `Fetch`. By then the
+/// player has its turns again, or has moved.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
+
+/// The least time between two pushes for one node. Several hosts report each silence, and a node
+/// that is suspected again and again is only short of time. Its players' own alarms still work.
+const PUSH_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+/// The most turns from before a suspicion that are pushed are those of this span.
+const PUSH_REACHES_BACK: Duration = Duration::from_millis(400);
 
 /// How often an idle standby's match is asked whether it still exists and still takes the pass. The
 /// question is put by opening the match's feed for a moment.
@@ -39,7 +46,9 @@ pub struct Standby {
     match_id: MatchId,
     grant: Grant,
     generation: PassGeneration,
-    /// The first turn that has not been sent. It never falls, so asking twice costs nothing.
+    /// The node of the player's first connection, if the player takes pushed turns.
+    primary: Option<NodeId>,
+    /// The first turn that has not been sent, so that asking twice costs nothing.
     next: TurnNumber,
     since: Time,
     check_at: Time,
@@ -62,11 +71,20 @@ impl Standby {
 struct Active {
     feed: FeedKey,
     seat: Seat,
-    /// The first turn that has not been asked for.
-    until: TurnNumber,
-    asked_at: Time,
+    wanted: Wanted,
+    /// When the suspicion or the last `Fetch` came.
+    renewed_at: Time,
     /// The inputs and reports that are not saved yet. They are forwarded again if the leader changes.
     unsaved: Unsaved,
+}
+
+/// The turns that an active standby is sent.
+#[derive(Clone, Copy)]
+enum Wanted {
+    /// The last few and all that follow. The edge can only guess which of them the player lacks.
+    Pushed,
+    /// Those that the player has asked for, which end before this one.
+    Until(TurnNumber),
 }
 
 impl Edge {
@@ -94,6 +112,7 @@ impl Edge {
             match_id,
             grant,
             generation,
+            primary: None,
             next: 0,
             since: now,
             check_at: now + CHECK_EVERY,
@@ -122,8 +141,13 @@ impl Edge {
         let standby = self.conns.standby(id).expect("its bytes are being read");
         match (message, standby.grant) {
             (ClientMessage::Fetch { from, until }, Grant::Seat(seat)) => {
-                self.on_fetch(now, id, seat, from, until)?;
+                self.counts.standby_fetches += 1;
+                let was_guessed =
+                    standby.active.as_ref().is_some_and(|it| matches!(it.wanted, Wanted::Pushed));
+                standby.next = if was_guessed { from } else { standby.next.max(from) };
+                self.activate(now, id, seat, Start::Turn(from), Wanted::Until(until))?;
             }
+            (ClientMessage::Watch { primary }, Grant::Seat(_)) => standby.primary = Some(primary),
             (
                 ClientMessage::Act(copy @ (Action::Input { .. } | Action::Report { .. })),
                 Grant::Seat(_),
@@ -140,28 +164,46 @@ impl Edge {
         Ok(())
     }
 
-    fn on_fetch(
+    /// Begins to push turns to the standbys of the players whose first connection is at `node`.
+    pub(crate) fn on_suspected(&mut self, now: Time, node: NodeId) {
+        self.pushed_at.retain(|_, &mut at| now - at < PUSH_AGAIN_AFTER);
+        if self.pushed_at.contains_key(&node) {
+            return;
+        }
+        for id in Vec::from_iter(self.standbys.values().copied()) {
+            let is_hit = |it: &&mut Standby| it.primary == Some(node) && it.active.is_none();
+            let grant = self.conns.standby(id).filter(is_hit).map(|standby| standby.grant);
+            let Some(Grant::Seat(seat)) = grant else { continue };
+            self.pushed_at.insert(node, now);
+            self.counts.standby_pushes += 1;
+            let newest = Start::Snapshot { before: TurnNumber::MAX };
+            if let Err((why, detail)) = self.activate(now, id, seat, newest, Wanted::Pushed) {
+                self.disconnect(now, id, why, detail);
+            }
+        }
+    }
+
+    /// Puts a standby on its match's feed, or keeps it there. A new feed begins at `start`.
+    fn activate(
         &mut self,
         now: Time,
         id: ConnId,
         seat: Seat,
-        from: TurnNumber,
-        until: TurnNumber,
+        start: Start,
+        wanted: Wanted,
     ) -> Result<(), Disconnect> {
-        self.counts.standby_fetches += 1;
         self.scheduler.push(Class::Turn, Work::Write(id), now);
-        let standby = self.conns.standby(id).expect("its bytes are being read");
-        standby.next = standby.next.max(from);
+        let standby = self.conns.standby(id).expect("the caller has just seen it");
         if let Some(active) = &mut standby.active {
-            (active.until, active.asked_at) = (until, now);
+            (active.wanted, active.renewed_at) = (wanted, now);
             return Ok(());
         }
         let (match_id, generation) = (standby.match_id, standby.generation);
         let is_new_feed = self.feeds.of_match(match_id).is_none();
-        let feed = self.feed_for(now, match_id, Start::Turn(from));
+        let feed = self.feed_for(now, match_id, start);
         self.check_generation(now, feed, seat, generation)?;
         self.feeds[feed].standbys[seat.index()] = Some(id);
-        let active = Active { feed, seat, until, asked_at: now, unsaved: Unsaved::default() };
+        let active = Active { feed, seat, wanted, renewed_at: now, unsaved: Unsaved::default() };
         self.conns.standby(id).expect("it was one just now").active = Some(Box::new(active));
         if is_new_feed {
             self.open_feed(now, feed);
@@ -190,7 +232,7 @@ impl Edge {
         self.conns.standby(id).expect("it was one just now").active = Some(active);
     }
 
-    /// Appends a standby's notices, and those of the turns that it asked for which are here. Turns
+    /// Appends a standby's notices, and those of the turns that it wants which are here. Turns
     /// that have left the ring are not fetched: a player that far behind has moved by now.
     pub(crate) fn fill_standby(&mut self, now: Time, id: ConnId, out: &mut Vec<u8>) {
         let Some(conn) = self.conns.get_mut(id) else { return };
@@ -199,8 +241,18 @@ impl Edge {
         };
         out.extend(std::mem::take(&mut conn.notices));
         let Some(active) = &standby.active else { return };
-        let ring = &self.feeds[active.feed].ring;
-        let until = active.until.min(ring.next());
+        let feed = &self.feeds[active.feed];
+        let ring = &feed.ring;
+        let until = match active.wanted {
+            Wanted::Until(until) => until.min(ring.next()),
+            Wanted::Pushed => {
+                let span = PUSH_REACHES_BACK + (now - active.renewed_at);
+                let recent = span.div_duration_f32(feed.period()).ceil() as TurnNumber;
+                let oldest = ring.first().max(ring.next().saturating_sub(recent));
+                standby.next = standby.next.max(oldest);
+                ring.next()
+            }
+        };
         if (ring.first()..until).contains(&standby.next) {
             let after = ring.copy(standby.next, until, out, PROMPT_WRITE_BYTES);
             self.counts.standby_turns += u64::from(after - standby.next);
@@ -221,7 +273,7 @@ impl Edge {
             standby.active.is_none() && now - standby.since < MAY_BE_RETURNING_FOR;
         if let Some(active) = &standby.active {
             let is_refused = matches!(self.feeds[active.feed].state, FeedState::Refused(_));
-            if is_refused || now - active.asked_at >= ACTIVE_FOR {
+            if is_refused || now - active.renewed_at >= ACTIVE_FOR {
                 self.leave_feed(id);
             }
         }

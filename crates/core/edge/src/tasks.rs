@@ -84,7 +84,8 @@ impl Edge {
                 return self.gate.queue_read(now, id, &mut self.scheduler);
             }
             ConnState::Admitted(client) => client.role.read_class(),
-            ConnState::Standby(standby) if standby.is_a_players() => Class::Input,
+            // What a standby brings is only a copy or a request for one, so it overtakes no turn.
+            ConnState::Standby(standby) if standby.is_a_players() => Class::Turn,
             ConnState::Standby(_) => Class::Spectator,
             ConnState::Closing | ConnState::Lingering { .. } => Class::Replay,
         };

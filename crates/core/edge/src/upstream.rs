@@ -3,7 +3,7 @@
 
 use crate::fetch_queue::FetchQueue;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::upstream::{EDGE_HEARTBEAT_INTERVAL, ToHost};
 use ironfield_protocol::{CellId, MatchId, Time, frame};
 use std::time::Duration;
 
@@ -33,6 +33,7 @@ pub struct Upstream {
     flushed_at: Time,
     pinged_at: Time,
     awaits_pong: bool,
+    heartbeat_at: Time,
     /// Since when the host has been reporting that it hears no other host.
     cut_off_since: Option<Time>,
 }
@@ -49,6 +50,7 @@ impl Upstream {
             flushed_at: now,
             pinged_at: now,
             awaits_pong: true,
+            heartbeat_at: now,
             cut_off_since: None,
         };
         upstream.send_now(&ToHost::Ping);
@@ -64,6 +66,14 @@ impl Upstream {
     pub fn send_now(&mut self, message: &ToHost) {
         self.send(message);
         self.urgent = true;
+    }
+
+    /// Sends a heartbeat with the next batch, if one is due.
+    pub fn beat(&mut self, now: Time) {
+        if now >= self.heartbeat_at {
+            self.heartbeat_at = now + EDGE_HEARTBEAT_INTERVAL;
+            self.send(&ToHost::Heartbeat);
+        }
     }
 
     /// Replaces `out` with the batch and returns true, if the batch is due to be sent.

@@ -5,9 +5,9 @@ use crate::group::history;
 use crate::ids::EdgeId;
 use crate::outbox::Outbox;
 use ironfield_protocol::upstream::{FeedId, ToEdge};
-use ironfield_protocol::{GroupId, TurnNumber};
+use ironfield_protocol::{GroupId, NodeId, TurnNumber};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// The most feeds that one room may have. Each costs the leader a copy of every turn.
 pub const FEEDS_PER_ROOM_MAX: usize = 256;
@@ -25,21 +25,25 @@ pub struct Feed {
 /// All the edges that are connected to this host, and all their open feeds.
 #[derive(Default)]
 pub struct Feeds {
-    edges: BTreeSet<EdgeId>,
+    edges: BTreeMap<EdgeId, NodeId>,
     pub rooms: FxHashMap<Feed, (GroupId, Slot)>,
 }
 
 impl Feeds {
     pub fn edges(&self) -> impl Iterator<Item = EdgeId> + '_ {
-        self.edges.iter().copied()
+        self.edges.keys().copied()
     }
 
     pub fn is_open(&self, edge: EdgeId) -> bool {
-        self.edges.contains(&edge)
+        self.edges.contains_key(&edge)
     }
 
-    pub fn add_edge(&mut self, edge: EdgeId) {
-        self.edges.insert(edge);
+    pub fn node_of(&self, edge: EdgeId) -> Option<NodeId> {
+        self.edges.get(&edge).copied()
+    }
+
+    pub fn add_edge(&mut self, edge: EdgeId, node: NodeId) {
+        self.edges.insert(edge, node);
     }
 
     /// Forgets an edge, and returns its feeds, which the caller must close.

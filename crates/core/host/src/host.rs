@@ -111,8 +111,8 @@ impl Host {
         match input {
             Input::Peer { from, frame } => self.on_peer(from, frame),
             Input::PeerClosed(peer) => self.on_peer_lost(peer),
-            Input::EdgeOpened { edge, format, foreign } => {
-                self.on_edge_opened(edge, format, foreign)
+            Input::EdgeOpened { edge, node, format, foreign } => {
+                self.on_edge_opened(edge, node, format, foreign)
             }
             Input::Edge { from, frame } => self.on_edge(from, frame),
             Input::EdgeClosed(edge) => self.on_edge_closed(edge),
@@ -143,7 +143,7 @@ impl Host {
         self.cx.cell.add_recorded_hosts(now);
         self.start_over_if_superseded();
         self.run_periodic_tasks();
-        self.suspect_silent_hosts();
+        self.suspect_silent_nodes();
         self.replicas.tick(&mut self.cx);
         self.drop_disbanded_groups();
         self.allocate();

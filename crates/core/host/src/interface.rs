@@ -127,7 +127,7 @@ pub enum Input<'a> {
     /// The live connection from that host was closed or reset: it has probably died.
     PeerClosed(NodeId),
     /// An edge has connected, and speaks `format`. `foreign` is set if it belongs to another cell.
-    EdgeOpened { edge: EdgeId, format: Format, foreign: bool },
+    EdgeOpened { edge: EdgeId, node: NodeId, format: Format, foreign: bool },
     /// The body of one frame from an edge. Frames arrive in order, and none is lost until
     /// `EdgeClosed`.
     Edge { from: EdgeId, frame: &'a [u8] },

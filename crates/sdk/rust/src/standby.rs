@@ -118,7 +118,15 @@ impl Standby {
         if let Some(left) = self.primary.replace(node).filter(|_| !self.is_home(node)) {
             self.leave_alone(now, left);
         }
+        self.connections().for_each(|connection| self.name_primary(connection.id, out));
         self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
+    }
+
+    /// Asks a player's standby to push turns if the hosts come to suspect the primary's node.
+    fn name_primary(&self, id: ConnId, out: &mut Output) {
+        if let Some(primary) = self.primary.filter(|_| self.is_player) {
+            out.send_on_standby(id, ClientMessage::Watch { primary });
+        }
     }
 
     pub fn ready(&self) -> Option<ConnId> {
@@ -214,6 +222,7 @@ impl Standby {
         {
             let (node, id) = (edge.address.node, out.dial(edge.address.clone()));
             out.send_on_standby(id, ClientMessage::Standby { version: VERSION, ticket });
+            self.name_primary(id, out);
             let (partial, round_trip) = (Vec::new(), None);
             self.attempt = Some(Connection {
                 id,

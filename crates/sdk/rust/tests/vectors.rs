@@ -71,6 +71,7 @@ fn optional_client_messages() -> Vec<Value> {
         ClientMessage::Standby { version: VERSION, ticket: "TICKET" },
         ClientMessage::Fetch { from: 41_200, until: 41_204 },
         ClientMessage::Outcome(&[1, 2, 3]),
+        ClientMessage::Watch { primary: NodeId(300) },
     ];
     messages.map(client_vector).into()
 }

@@ -29,7 +29,8 @@ edge_metrics! {
         cache_bytes;
     counters: player_turns, turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
         feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed,
-        turns_overdue, evicted, reads_throttled, processor_us, sheddable_us, standby_fetches, standby_turns;
+        turns_overdue, evicted, reads_throttled, processor_us, sheddable_us, standby_fetches,
+        standby_pushes, standby_turns;
 }
 
 pub fn publish(before: Stats, after: Stats, longest_slice: Duration) {

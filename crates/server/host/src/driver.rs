@@ -197,7 +197,7 @@ impl Driver {
                 PeerEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
                 PeerEvent::Up { connection, node, purpose: Purpose::Edge, format, .. } => {
                     let foreign = node.cell != membership.me().cell;
-                    Input::EdgeOpened { edge: EdgeId(connection.0), format, foreign }
+                    Input::EdgeOpened { edge: EdgeId(connection.0), node: node.id, format, foreign }
                 }
                 PeerEvent::Down { connection, purpose: Purpose::Edge, .. } => {
                     Input::EdgeClosed(EdgeId(connection.0))

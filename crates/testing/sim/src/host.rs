@@ -169,7 +169,8 @@ impl HostDriver {
             (Owner::Peer(..), _) => return,
             (edge_owner, Packet::Opened) => {
                 let format = world.builds.between(self.process.machine, edge_owner.place());
-                self.core.handle(now, Input::EdgeOpened { edge, format, foreign: false });
+                let node = node(edge_owner.place());
+                self.core.handle(now, Input::EdgeOpened { edge, node, format, foreign: false });
             }
             (_, Packet::Closed) => self.core.handle(now, Input::EdgeClosed(edge)),
             (_, Packet::Bytes(bytes)) => {

@@ -325,7 +325,7 @@ impl Rig {
                 ToEdge::SnapshotPart { feed, name, offset, bytes: &bytes }
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
-            ToHost::Outcome { .. } => return,
+            ToHost::Outcome { .. } | ToHost::Heartbeat => return,
             ToHost::Forward { .. } | ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
         };
         self.host_says(host, &answer);

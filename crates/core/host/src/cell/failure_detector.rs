@@ -9,11 +9,15 @@
 //! elections. A suspicion may be wrong, since a machine can stall and then go on. That costs an
 //! election and never a turn: Raft is safe whenever elections are held, and nothing here is a
 //! lease.
+//!
+//! The edges that have players are watched in the same way, gateways included. When all those of a
+//! node are silent, the other edges push turns to its players' standbys.
 
 use crate::cell::Cell;
 use crate::interface::FAILURE_TIMEOUT_MAX;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
+use ironfield_protocol::upstream::EDGE_HEARTBEAT_INTERVAL;
 use ironfield_protocol::{NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,7 +30,16 @@ pub struct FailureDetector {
     /// This host's own failure timeout.
     timeout: Duration,
     peers: BTreeMap<NodeId, Watched>,
+    /// When each node's edges last sent a heartbeat. A node is forgotten once it is suspected.
+    edges: BTreeMap<NodeId, Time>,
     last_check: Time,
+}
+
+/// The nodes that have just become suspected, as hosts and as edges.
+#[derive(Default)]
+pub struct Suspects {
+    pub hosts: Vec<NodeId>,
+    pub edges: Vec<NodeId>,
 }
 
 struct Watched {
@@ -52,7 +65,7 @@ impl Watched {
 
 impl FailureDetector {
     pub fn new(timeout: Duration, now: Time) -> FailureDetector {
-        FailureDetector { timeout, peers: BTreeMap::new(), last_check: now }
+        FailureDetector { timeout, peers: BTreeMap::new(), edges: BTreeMap::new(), last_check: now }
     }
 
     fn heartbeat_interval(&self) -> Duration {
@@ -79,19 +92,33 @@ impl FailureDetector {
         }
     }
 
-    /// Returns the hosts that have become suspected since the last call.
-    pub fn check(&mut self, now: Time) -> Vec<NodeId> {
+    pub fn on_edge_heartbeat(&mut self, node: NodeId, now: Time) {
+        self.edges.insert(node, now);
+    }
+
+    fn edge_timeout(&self) -> Duration {
+        self.timeout.max(EDGE_HEARTBEAT_INTERVAL * HEARTBEATS_PER_TIMEOUT)
+    }
+
+    /// Returns the nodes that have become suspected since the last call.
+    pub fn check(&mut self, now: Time) -> Suspects {
         // This host wakes at least once in each interval, so it has not been running for the rest.
         // That time is not held against the others: their messages may be waiting to be read.
         let since_last_check = now - std::mem::replace(&mut self.last_check, now);
         let stalled_for = since_last_check.saturating_sub(self.heartbeat_interval());
-        let mut suspects = Vec::new();
+        let (mut suspects, edge_timeout) = (Suspects::default(), self.edge_timeout());
+        self.edges.retain(|&node, last_heard| {
+            *last_heard = now.min(*last_heard + stalled_for);
+            let is_silent = now >= *last_heard + edge_timeout;
+            suspects.edges.extend(is_silent.then_some(node));
+            !is_silent
+        });
         for (&host, peer) in &mut self.peers {
             let was_overdue = now >= peer.suspicion_due();
             peer.last_heard = now.min(peer.last_heard + stalled_for);
             if now >= peer.suspicion_due() {
                 (peer.is_suspected, peer.last_suspected) = (true, Some(now));
-                suspects.push(host);
+                suspects.hosts.push(host);
             } else if was_overdue {
                 cov_mark::hit!(own_stall_not_held_against_a_peer);
             }
@@ -120,7 +147,8 @@ impl FailureDetector {
     pub fn deadline(&self) -> Time {
         let due =
             |peer: &Watched| peer.suspicion_due().min(peer.last_sent + self.heartbeat_interval());
-        self.peers.values().map(due).min().unwrap_or(Time::NEVER)
+        let edges = self.edges.values().map(|&last_heard| last_heard + self.edge_timeout());
+        self.peers.values().map(due).chain(edges).min().unwrap_or(Time::NEVER)
     }
 
     /// Whether that host has been silent for half of its timeout, and so has missed a heartbeat.

@@ -5,17 +5,24 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::EdgeId;
 use crate::interface::Effect;
+use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge, ToHost};
 
 impl Host {
     /// Registers a new edge, and tells it which groups this host leads.
-    pub(super) fn on_edge_opened(&mut self, edge: EdgeId, format: Format, foreign: bool) {
+    pub(super) fn on_edge_opened(
+        &mut self,
+        edge: EdgeId,
+        node: NodeId,
+        format: Format,
+        foreign: bool,
+    ) {
         self.cx.out.edge_formats.insert(edge, format);
         if !foreign {
             self.cx.formats.on_edge_opened(edge, format);
         }
-        self.cx.feeds.add_edge(edge);
+        self.cx.feeds.add_edge(edge, node);
         for (group, term) in self.replicas.led() {
             self.cx.out.edge(edge, &ToEdge::Leads { group, term });
         }
@@ -36,6 +43,11 @@ impl Host {
         match cx.out.edge_format(edge).decode(body) {
             Ok(ToHost::Ping) => {
                 cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
+            }
+            Ok(ToHost::Heartbeat) => {
+                if let Some(node) = cx.feeds.node_of(edge) {
+                    cx.failure_detector.on_edge_heartbeat(node, cx.now);
+                }
             }
             Ok(ToHost::Open { feed, match_id: room, from, urgency })
                 if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>

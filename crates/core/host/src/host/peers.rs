@@ -8,6 +8,7 @@ use crate::recovery::damage::Remains;
 use crate::recovery::{self, Recovery};
 use crate::wire::{GroupMessage, Lack, PeerFrame, PeerMessage};
 use ironfield_protocol::format::FormatError;
+use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, NodeId};
 
 impl Host {
@@ -38,9 +39,17 @@ impl Host {
         }
     }
 
-    /// Starts elections in the groups led by each host that has fallen silent.
-    pub(super) fn suspect_silent_hosts(&mut self) {
-        for host in self.cx.failure_detector.check(self.cx.now) {
+    /// Starts elections in the groups led by each host that has fallen silent, and tells all edges
+    /// of each node whose own edges have.
+    pub(super) fn suspect_silent_nodes(&mut self) {
+        let suspects = self.cx.failure_detector.check(self.cx.now);
+        for node in suspects.edges {
+            cov_mark::hit!(edge_suspected);
+            for edge in self.cx.feeds.edges() {
+                self.cx.out.edge(edge, &ToEdge::Suspects { node });
+            }
+        }
+        for host in suspects.hosts {
             cov_mark::hit!(host_suspected);
             self.cx.stats.suspicions += 1;
             tracing::info!(%host, "suspecting a silent host");

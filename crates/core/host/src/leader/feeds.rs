@@ -10,6 +10,11 @@ use crate::leader::subscribers::Holder;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
+use std::time::Duration;
+
+/// A feed that names no turn begins with those of this span, so that its edge can push a standby
+/// what the player has missed while its first edge was being suspected.
+const RECENT: Duration = Duration::from_millis(400);
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 
@@ -54,11 +59,12 @@ impl Leading<'_> {
         self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));
 
         let head = hosted.history.len();
-        let hz = TurnNumber::from(hosted.room.spec().turn_hz);
-        let missed = from
-            .filter(|&from| {
-                head.saturating_sub(from) <= BACKLOG_SECONDS_MAX * hz + BACKLOG_MARGIN_TURNS
-            })
+        let spec = hosted.room.spec();
+        let recent = RECENT.div_duration_f32(spec.period()).ceil() as TurnNumber;
+        let backlog_max =
+            BACKLOG_SECONDS_MAX * TurnNumber::from(spec.turn_hz) + BACKLOG_MARGIN_TURNS;
+        let missed = Some(from.unwrap_or(head.saturating_sub(recent)))
+            .filter(|&from| head.saturating_sub(from) <= backlog_max)
             .and_then(|from| turns_in_memory(&hosted.history, from, PAGE_BYTES))
             .unwrap_or_default();
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
@@ -141,6 +147,7 @@ impl Leading<'_> {
             | ToHost::Outcome { .. }
             | ToHost::Open { .. }
             | ToHost::Ping
+            | ToHost::Heartbeat
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => {}
         }

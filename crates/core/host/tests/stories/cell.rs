@@ -138,7 +138,12 @@ impl Cell {
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
         host.handle(
             self.now,
-            Input::EdgeOpened { edge: EDGE, format: Format::NEWEST, foreign: false },
+            Input::EdgeOpened {
+                edge: EDGE,
+                node: NodeId(99),
+                format: Format::NEWEST,
+                foreign: false,
+            },
         );
         self.hosts.insert(id, host);
     }

@@ -6,6 +6,7 @@ use crate::output::ConnId;
 use ironfield_protocol::Time;
 use ironfield_protocol::client::{ClientMessage, ServerMessage, Start};
 use ironfield_protocol::turn::Turn;
+use std::cmp::Ordering;
 
 impl Session {
     pub(super) fn tick_standby(&mut self, now: Time) {
@@ -48,6 +49,21 @@ impl Session {
         }
     }
 
+    /// An edge that pushes turns can only guess where to begin, so it may begin too far ahead.
+    pub(super) fn read_standby_turn(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        turn: &Turn,
+    ) -> Result<(), ProtocolViolation> {
+        match turn.number().cmp(&self.received_turns()) {
+            Ordering::Greater => return Ok(()),
+            Ordering::Equal => self.hedge.standby_delivered(now),
+            Ordering::Less => {}
+        }
+        self.read_turn(now, conn, turn)
+    }
+
     pub(super) fn read_standby_message(
         &mut self,
         now: Time,
@@ -55,7 +71,9 @@ impl Session {
         message: ServerMessage,
     ) -> Result<(), ProtocolViolation> {
         match message {
-            ServerMessage::Turn(bytes) => return self.read_turn(now, conn, &Turn::parse(bytes)?),
+            ServerMessage::Turn(bytes) => {
+                return self.read_standby_turn(now, conn, &Turn::parse(bytes)?);
+            }
             ServerMessage::Alive | ServerMessage::Pong { .. } => {
                 self.standby.answered(now, conn, &mut self.out);
             }

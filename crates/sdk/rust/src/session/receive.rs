@@ -79,8 +79,11 @@ impl Session {
         };
         let welcomed = self.route.is_current(conn);
         match message {
-            ServerMessage::Turn(bytes) if welcomed || was_standby => {
+            ServerMessage::Turn(bytes) if welcomed => {
                 self.read_turn(now, conn, &Turn::parse(bytes)?)?
+            }
+            ServerMessage::Turn(bytes) if was_standby => {
+                self.read_standby_turn(now, conn, &Turn::parse(bytes)?)?
             }
             ServerMessage::Welcome(welcome) if !welcomed => {
                 self.read_welcome(now, conn, welcome)?
@@ -258,7 +261,7 @@ impl Session {
             let even = self.jitter.release(now, spec.period());
             release = if self.config.jitter_buffer { even } else { now };
             self.route.progressed(self.jitter.mean);
-            self.hedge.new_turn(now, spec.period(), self.jitter.mean);
+            self.hedge.new_turn(now, spec.period());
         }
         self.playback.push(turn, has_events, release);
         if last {

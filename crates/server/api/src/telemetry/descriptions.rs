@@ -50,6 +50,10 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_standby_fetches_total",
         "Times that a player asked its standby here for a turn that was late elsewhere",
     ),
+    (
+        "ironfield_edge_standby_pushes_total",
+        "Times that a standby here was pushed turns because the hosts suspected its player's edge",
+    ),
     ("ironfield_edge_standby_turns_total", "Turns sent to standbys"),
     (
         "ironfield_edge_reads_throttled_total",
