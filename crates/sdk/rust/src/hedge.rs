@@ -5,6 +5,7 @@
 //! for what the servers cannot see, such as one player's stalled path. It is slow on purpose: a
 //! quick one would have every client of an overloaded edge ask for more.
 
+use crate::stalls::Stalls;
 use ironfield_protocol::{Time, TurnNumber};
 use std::time::Duration;
 
@@ -29,12 +30,13 @@ pub(crate) struct Hedge {
     primary_due: Time,
     /// Whether a `Fetch` has been sent since the last new turn. Streams lose nothing, so one will do.
     has_fetched: bool,
-    /// Whether the standby brought the last turn, and the first connection is late with it.
+    /// Whether the standby should bring every turn, because the first connection is late or lossy.
     is_carrying: bool,
     /// When a standby that is carrying the match must be asked for more.
     renew_at: Time,
     /// Until when the standby forwards inputs.
     active_until: Time,
+    stalls: Stalls,
 }
 
 impl Hedge {
@@ -46,12 +48,18 @@ impl Hedge {
     /// A live turn has arrived for the first time, on either connection.
     pub fn new_turn(&mut self, now: Time, period: Duration) {
         self.turn_due = (!self.is_paused).then_some(now + period);
-        (self.is_carrying, self.has_fetched) = (now >= self.primary_due + MARGIN, false);
+        self.is_carrying = now >= self.primary_due + MARGIN || self.stalls.is_lossy(now);
+        self.has_fetched = false;
     }
 
     /// The first connection has brought a turn, new or not. Call this after `new_turn`.
-    pub fn primary_delivered(&mut self, now: Time, period: Duration) {
-        (self.primary_due, self.is_carrying) = (now + period, false);
+    pub fn primary_delivered(&mut self, now: Time, period: Duration, round_trip: Duration) {
+        self.stalls.turn_arrived(now, period, round_trip);
+        (self.primary_due, self.is_carrying) = (now + period, self.stalls.is_lossy(now));
+    }
+
+    pub fn forget_stalls(&mut self) {
+        self.stalls = Stalls::default();
     }
 
     /// The standby has brought a new turn. If that was not asked for, the edge has begun to push.

@@ -28,6 +28,7 @@ mod saved_states;
 mod session;
 #[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it drives the session")]
 mod socket;
+mod stalls;
 mod standby;
 mod trace;
 mod upload;

@@ -16,6 +16,7 @@ fn two_gateways(cell: &mut Scenario) {
 
 #[test]
 fn a_silent_edge_makes_one_turn_a_round_trip_late_and_holds_up_no_input() {
+    cov_mark::check!(edge_suspected);
     cov_mark::check!(hedged_input_taken);
     let silent_edge = |standbys| {
         sweep(3, 20, |cell, step| {

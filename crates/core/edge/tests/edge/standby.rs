@@ -50,6 +50,39 @@ fn a_fetch_gets_only_the_turns_that_it_asks_for_and_each_of_them_once() {
 }
 
 #[test]
+fn a_suspicion_pushes_turns_for_a_second_to_the_standbys_that_watch_that_node() {
+    let mut rig = Rig::new();
+    rig.player(7, 0);
+    rig.play(20);
+    let [hit, elsewhere, older] = [0, 1, 2].map(|at| standby(&mut rig, seat(at)));
+    rig.says(hit, &ClientMessage::Watch { primary: NodeId(8) });
+    rig.says(elsewhere, &ClientMessage::Watch { primary: NodeId(9) });
+    // A node that keeps falling silent is only busy, so the later suspicions cost nothing.
+    for _ in 0..3 {
+        rig.host_says(1, &ToEdge::Suspects { node: NodeId(8) });
+        rig.wait_ms(5);
+        rig.play(20);
+    }
+    let pushed = rig.clients[hit].turns();
+    assert!(pushed == run(15..30) || pushed == run(15..31), "{pushed:?}");
+    assert_eq!([elsewhere, older].map(|it| rig.clients[it].messages().len()), [1, 1]);
+}
+
+#[test]
+fn a_player_can_fetch_the_turns_that_a_push_left_out() {
+    let mut rig = Rig::new();
+    rig.player(7, 0);
+    rig.play(20);
+    let client = standby(&mut rig, seat(0));
+    rig.says(client, &ClientMessage::Watch { primary: NodeId(8) });
+    rig.host_says(1, &ToEdge::Suspects { node: NodeId(8) });
+    rig.wait_ms(5);
+    rig.says(client, &ClientMessage::Fetch { from: 10, until: 30 });
+    rig.wait_ms(5);
+    assert!(rig.clients[client].turns().ends_with(&run(10..20)));
+}
+
+#[test]
 fn a_standbys_inputs_and_reports_are_forwarded_again_to_the_next_leader() {
     let mut rig = Rig::new();
     let client = standby(&mut rig, seat(0));

@@ -201,6 +201,11 @@ impl Session {
         !self.held && !self.playback.is_full()
     }
 
+    /// UDP mends its own losses, so a stall there is no reason to use the standby.
+    pub(crate) fn heard_over_udp(&mut self) {
+        self.hedge.forget_stalls();
+    }
+
     pub(crate) fn is_standby(&mut self, conn: ConnId) -> bool {
         self.standby.connection(conn).is_some()
     }

@@ -212,7 +212,7 @@ impl Session {
             && turn.number() >= self.head
         {
             self.outbox.turn_arrived(now, spec.period());
-            self.hedge.primary_delivered(now, spec.period());
+            self.hedge.primary_delivered(now, spec.period(), self.route.round_trip());
         }
         Ok(())
     }

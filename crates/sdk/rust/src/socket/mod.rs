@@ -246,6 +246,7 @@ impl Socket {
                     if stream.is_udp() {
                         self.mute_since = None;
                         context.udp.heard(now);
+                        session.heard_over_udp();
                     }
                     session.received(now, self.conn, &buffer[..len]);
                 }

@@ -7,6 +7,7 @@ use ironfield_protocol::{NodeId, Seat};
 
 const PRIMARY: usize = 0;
 const STANDBY: usize = 1;
+const ROUND_TRIP_MS: u64 = 40;
 
 /// Plays on `primary` until another connection is dialled, and returns that connection's node.
 fn next_dial(rig: &mut Rig, primary: usize) -> u32 {
@@ -23,9 +24,13 @@ fn next_dial(rig: &mut Rig, primary: usize) -> u32 {
 /// A player at edge 1 whose standby at edge 2 has been accepted.
 fn with_standby() -> Rig {
     let mut rig = Rig::with(Some(SEAT), true);
+    rig.wait(ROUND_TRIP_MS);
     rig.welcome(PRIMARY);
     assert_eq!(next_dial(&mut rig, PRIMARY), 2);
-    assert!(matches!(rig.conns[STANDBY].messages()[..], [ClientMessage::Standby { .. }]));
+    assert!(matches!(
+        rig.conns[STANDBY].messages()[..],
+        [ClientMessage::Standby { .. }, ClientMessage::Watch { primary: NodeId(1) }]
+    ));
     rig.say(STANDBY, ServerMessage::Alive);
     rig.notices.clear();
     rig
@@ -42,16 +47,28 @@ fn fetches(rig: &Rig, first: usize) -> Vec<(usize, usize)> {
     rig.conns[STANDBY].messages().into_iter().filter_map(range).collect()
 }
 
+/// Holds one turn up on the first connection until the next has closed, and then plays `calm` more.
+fn stall(rig: &mut Rig, calm: u32) {
+    let first = rig.close(&[], &[]);
+    rig.close(&[], &[]);
+    rig.wait(230);
+    rig.deliver(PRIMARY, first);
+    for _ in 0..calm {
+        rig.live(PRIMARY, 1);
+        rig.say(STANDBY, ServerMessage::Alive);
+    }
+}
+
 #[test]
 fn a_false_alarm_costs_one_message_and_keeps_the_seat() {
     let mut rig = with_standby();
     rig.live(PRIMARY, 10);
     let late = rig.close(&[], &[]);
-    rig.wait(140);
+    rig.wait(250);
     rig.deliver(PRIMARY, late);
     rig.deliver(STANDBY, late);
     rig.live(PRIMARY, 10);
-    assert_eq!(fetches(&rig, late), [(0, 1)]);
+    assert_eq!(fetches(&rig, late), [(0, 3)]);
     assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
     assert_eq!((rig.session.edge(), &rig.notices[..]), (Some(NodeId(1)), &[][..]));
 }
@@ -60,11 +77,9 @@ fn a_false_alarm_costs_one_message_and_keeps_the_seat() {
 fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interruption() {
     let mut rig = with_standby();
     let (first, seq) = (rig.log.len(), rig.send(b"move"));
-    rig.wait(40);
-    for _ in 0..3 {
-        rig.turn(STANDBY, &[], &[]);
-    }
-    assert_eq!(fetches(&rig, first), [(0, 1), (1, 5), (2, 6), (3, 7)]);
+    rig.wait(150);
+    rig.live(STANDBY, 2);
+    assert_eq!(fetches(&rig, first), [(0, 3), (1, 11)]);
     assert_eq!(rig.conns[STANDBY].input_seqs(), [seq]);
 
     rig.turn(STANDBY, &[(seq, b"move")], &[]);
@@ -82,30 +97,61 @@ fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interrup
 }
 
 #[test]
-fn turns_that_are_late_again_and_again_are_seldom_asked_for() {
+fn pushed_turns_need_no_fetch_and_inputs_follow_them() {
     let mut rig = with_standby();
-    // An overloaded edge sends turns in pairs. This is 9 s of that.
-    for _ in 0..45 {
-        rig.wait(100);
-        let first = rig.close(&[], &[]);
-        rig.wait(100);
-        rig.close(&[], &[]);
-        rig.deliver(PRIMARY, first);
-        rig.say(STANDBY, ServerMessage::Alive);
-    }
-    let asked = fetches(&rig, 0).len();
-    assert!((1..=10).contains(&asked), "{asked} fetches");
+    let seq = rig.send(b"move");
+    rig.live(STANDBY, 4);
+    assert_eq!((fetches(&rig, 0), rig.conns[STANDBY].input_seqs()), (vec![], vec![seq]));
+    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
 }
 
 #[test]
-fn an_unanswered_fetch_is_repeated_a_few_times() {
+fn a_push_that_begins_too_far_ahead_is_ignored() {
+    let mut rig = with_standby();
+    let first = rig.close(&[], &[]);
+    rig.live(STANDBY, 1);
+    rig.deliver(STANDBY, first);
+    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
+}
+
+#[test]
+fn turns_that_are_late_again_and_again_are_never_asked_for() {
+    let mut rig = with_standby();
+    // An overloaded edge sends turns in pairs.
+    (0..45).for_each(|_| stall(&mut rig, 1));
+    assert_eq!(fetches(&rig, 0), []);
+}
+
+#[test]
+fn the_standby_carries_every_turn_of_a_lossy_path_until_that_mends_or_its_edge_is_overloaded() {
+    for is_overloaded in [false, true] {
+        let mut rig = with_standby();
+        stall(&mut rig, 50);
+        assert_eq!(fetches(&rig, 0), []);
+        stall(&mut rig, 50);
+        let asked = fetches(&rig, 0);
+        assert!(asked.windows(2).all(|it| it[1].0 < it[0].1), "{asked:?}");
+        assert!(asked.last().is_some_and(|&(_, until)| until > rig.log.len()));
+        if is_overloaded {
+            (0..3).for_each(|_| stall(&mut rig, 1));
+        } else {
+            stall(&mut rig, 600);
+        }
+        let before = fetches(&rig, 0);
+        rig.live(PRIMARY, 20);
+        assert_eq!(fetches(&rig, 0), before);
+    }
+}
+
+#[test]
+fn an_unanswered_fetch_is_not_repeated() {
     let mut rig = with_standby();
     let first = rig.log.len();
     for _ in 0..15 {
         rig.wait(100);
         rig.say(PRIMARY, ServerMessage::Alive);
     }
-    assert_eq!(fetches(&rig, first), [(0, 1), (0, 4), (0, 4), (0, 4)]);
+    assert_eq!(fetches(&rig, first), [(0, 3)]);
 }
 
 #[test]
@@ -114,7 +160,7 @@ fn an_input_that_no_turn_brings_goes_to_the_standby_too() {
     let prompt = rig.send(b"move");
     rig.turn(PRIMARY, &[(prompt, b"move")], &[]);
     let stuck = rig.send(b"stop");
-    rig.live(PRIMARY, 3);
+    rig.live(PRIMARY, 5);
     assert_eq!(rig.conns[STANDBY].input_seqs(), [stuck]);
 }
 
@@ -124,7 +170,7 @@ fn an_input_does_not_overtake_a_report_by_way_of_the_standby() {
     rig.live(PRIMARY, 25);
     let reported = rig.conns[PRIMARY].reported_turns();
     let stuck = rig.send(b"stop");
-    rig.live(PRIMARY, 3);
+    rig.live(PRIMARY, 5);
     let copies = rig.conns[STANDBY].actions();
     assert!(
         matches!(copies[..], [Action::Report { .. }, .., Action::Input { seq, .. }] if seq == stuck)
