@@ -8,6 +8,7 @@ import type { ClientMessage } from "../sdk/src/messages.js";
 import { framed, items, scripted, type Edge } from "./support/script.js";
 
 const PERIOD_MS = 100;
+const ROUND_TRIP_MS = 40;
 const [DISPLACED, MALFORMED] = [4, 5];
 const CONNECTION_NOTICES = ["connected", "interrupted", "failed"] as const;
 
@@ -52,24 +53,38 @@ function rig(t: TestContext, seat: number | null = 0, options: Options = {}) {
 /** A player at edge a whose standby at edge b has been accepted. */
 function withStandby(t: TestContext) {
   const script = rig(t);
-  const primary = script.newest().open().welcome();
+  const primary = script.newest().open();
+  script.wait(ROUND_TRIP_MS);
+  primary.welcome();
   const standby = script.nextDial(primary)!;
   assert.equal(standby.url, "b");
-  assert.deepEqual(standby.heard(), framed({ kind: "standby", version: 1, ticket: "T" }));
+  assert.deepEqual(
+    standby.heard(),
+    framed({ kind: "standby", version: 1, ticket: "T" }, { kind: "watch", primary: 1 }),
+  );
   standby.alive();
   assert.ok(script.client.stats().hasStandby);
   script.play();
-  return { ...script, primary, standby, first: script.log.turns.length };
+  /** Holds a turn up on the first connection until the next has closed, then plays `calm` more. */
+  const stall = (calm: number) => {
+    script.wait(220);
+    primary.turns(script.log.add(), script.log.add());
+    for (let count = 0; count < calm; count++) {
+      script.turn(primary);
+      standby.alive();
+    }
+  };
+  return { ...script, stall, primary, standby, first: script.log.turns.length };
 }
 
 test("a false alarm costs one message and keeps the seat", (t) => {
   const { client, live, log, play, primary, standby, wait } = withStandby(t);
   live(primary, 10);
   const [late, turn] = [log.turns.length, log.add()];
-  wait(160);
+  wait(260);
   for (const edge of [primary, standby]) edge.turns(turn);
   live(primary, 10);
-  assert.deepEqual(standby.heard(), fetches(late, [0, 1]));
+  assert.deepEqual(standby.heard(), fetches(late, [0, 3]));
   assert.deepEqual(play(...CONNECTION_NOTICES), []);
   assert.deepEqual([client.playedTurns, client.edge], [log.turns.length, 1]);
 });
@@ -77,11 +92,11 @@ test("a false alarm costs one message and keeps the seat", (t) => {
 test("the standby carries turns and inputs, and then takes the seat with no interruption", (t) => {
   const { client, dialed, first, live, log, play, primary, standby, turn, wait } = withStandby(t);
   const seq = client.send(Uint8Array.of(7));
-  wait(40);
-  live(standby, 3);
+  wait(160);
+  live(standby, 2);
   wait(20);
   const heard = standby.heard();
-  assert.deepEqual(tagged(heard, FETCH), fetches(first, [0, 1], [1, 5], [2, 6], [3, 7]));
+  assert.deepEqual(tagged(heard, FETCH), fetches(first, [0, 3], [1, 11]));
   assert.deepEqual(tagged(heard, INPUT), framed(input(seq)));
 
   turn(standby, items.input(0, seq, [7]));
@@ -92,7 +107,7 @@ test("the standby carries turns and inputs, and then takes the seat with no inte
     { kind: "input_saved", seq },
     { kind: "connected", node: 2, again: true },
   ]);
-  assert.deepEqual([client.playedTurns, dialed.length, primary.closed], [first + 6, 2, true]);
+  assert.deepEqual([client.playedTurns, dialed.length, primary.closed], [first + 5, 2, true]);
 });
 
 test("a standby that is dead too is given up, and the game is told", (t) => {
@@ -104,20 +119,44 @@ test("a standby that is dead too is given up, and the game is told", (t) => {
   assert.deepEqual([standby.closed, play("interrupted")], [true, [{ kind: "interrupted" }]]);
 });
 
-test("an unanswered fetch is repeated a few times", (t) => {
+test("pushed turns need no fetch, and one that is too far ahead is ignored", (t) => {
+  const { client, live, log, play, standby } = withStandby(t);
+  const [seq, missing, ahead] = [client.send(Uint8Array.of(7)), log.add(), log.add()];
+  standby.turns(ahead, missing, ahead);
+  live(standby, 3);
+  play();
+  const heard = standby.heard();
+  assert.deepEqual([tagged(heard, FETCH), tagged(heard, INPUT)], [[], framed(input(seq))]);
+  assert.equal(client.playedTurns, log.turns.length);
+});
+
+test("the standby carries every turn of a lossy path, but not of an overloaded edge", (t) => {
+  const { live, primary, stall, standby } = withStandby(t);
+  const asked = () => tagged(standby.heard(), FETCH).length;
+  stall(50);
+  assert.equal(asked(), 0);
+  stall(50);
+  assert.ok(asked() >= 9);
+  for (let count = 0; count < 3; count++) stall(1);
+  asked();
+  live(primary, 20);
+  assert.equal(asked(), 0);
+});
+
+test("an unanswered fetch is not repeated", (t) => {
   const { first, primary, standby, wait } = withStandby(t);
   for (let count = 0; count < 15; count++) {
     wait(PERIOD_MS);
     primary.alive();
   }
-  assert.deepEqual(standby.heard(), fetches(first, [0, 1], [0, 4], [0, 4], [0, 4]));
+  assert.deepEqual(standby.heard(), fetches(first, [0, 3]));
 });
 
 test("an input that no turn brings goes to the standby too", (t) => {
   const { client, live, primary, standby, turn } = withStandby(t);
   turn(primary, items.input(0, client.send(Uint8Array.of(7)), [7]));
   const stuck = client.send(Uint8Array.of(7));
-  live(primary, 3);
+  live(primary, 5);
   assert.deepEqual(tagged(standby.heard(), INPUT), framed(input(stuck)));
 });
 
@@ -188,7 +227,7 @@ test("an input does not overtake a report by way of the standby", (t) => {
   play();
   const turn = Math.floor((log.turns.length - 1) / 10) * 10;
   const stuck = client.send(Uint8Array.of(7));
-  live(primary, 3);
+  live(primary, 5);
   const report: ClientMessage = { kind: "report", turn, hash: BigInt(turn + 1) };
   assert.deepEqual(tagged(standby.heard(), ACTION).slice(-2), framed(report, input(stuck)));
 });

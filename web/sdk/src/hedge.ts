@@ -1,67 +1,62 @@
 // Decides when to ask the standby for turns, and to send it inputs too. This is a hedged request:
 // the first connection is not given up, and whichever answers first wins.
 //
-// A false alarm costs one small packet each way, so the alarm can be far quicker than the decision
-// that an edge is dead. It hides a dead edge, a stalled path, and a lost TCP packet alike.
+// When a machine dies, the survivors push turns to its players' standbys unasked. The alarm here is
+// for what the servers cannot see, such as one player's stalled path. It is slow on purpose: a
+// quick one would have every client of an overloaded edge ask for more.
 
-/** A turn is late after this, plus three times the link's usual jitter. */
-const MARGIN_MS_MIN = 25;
-/** The margin stops growing here, since a later alarm could not hide a stall. */
-const MARGIN_MS_MAX = 130;
+import { Stalls } from "./stalls.js";
+
+/** A turn is late after this, which is longer than an overloaded edge or an election holds it. */
+const MARGIN_MS = 140;
+/** An alarm asks only for the turns of this span, because it may be a false one. */
+const ALARM_SPAN_MS = 300;
 /**
- * An unanswered `fetch` may have been lost. It is repeated after this, and then after twice and
- * four times as long. By then the first connection has either spoken or been replaced.
+ * A standby that is carrying the match is asked for this span of turns, which is as long as it
+ * stays active.
  */
-const REPEAT_AFTER_MS = 50;
-const FETCHES_MAX = 4;
-/** The first `fetch` asks only for the turns of this span, because it is probably a false alarm. */
-const FIRST_SPAN_MS = 100;
-/** Later ones ask for enough to last until the next can arrive, even if that is lost once. */
-const LATER_SPAN_MS = 400;
-/**
- * Turns that are late again and again mean that the servers are overloaded, and hedging would add
- * to that. So a client has a budget of quick alarms: this many at once, and then one in each
- * interval. Beyond it, a turn must be later than an overloaded edge would make it.
- */
-const QUICK_ALARMS_MAX = 2;
-const QUICK_ALARM_EVERY_MS = 3000;
-const MARGIN_MS_OVER_BUDGET = 200;
+const CARRYING_SPAN_MS = 1000;
+/** It is asked again after this, so that the request is in time even if TCP has to resend it. */
+const RENEW_AFTER_MS = 500;
 
 export class Hedge {
   /** No turn is late while the match is paused. */
   isPaused = false;
   /** When the next turn is due, if the match is running. */
   private turnDue: number | null = null;
-  private marginMs = 0;
   /** When the first connection is due to bring a turn, whether or not the standby has already. */
   private primaryDue = 0;
-  /** How many times a `fetch` has been sent since the last new turn, and when it last was. */
-  private fetches = 0;
-  private fetchedAt = -Infinity;
-  /** Whether the standby is carrying the match, and should be asked for more at once. */
-  private isReliedOn = false;
-  /** When the budget of quick alarms will be whole again. */
-  private budgetWholeAt = -Infinity;
+  /** Whether a `fetch` has been sent since the last new turn. Streams lose nothing, so one will do. */
+  private hasFetched = false;
+  /** Whether the standby should bring every turn, because the first connection is late or lossy. */
+  private isCarrying = false;
+  /** When a standby that is carrying the match must be asked for more. */
+  private renewAt = -Infinity;
+  /** Until when the standby forwards inputs. */
+  private activeUntil = -Infinity;
+  private readonly stalls = new Stalls();
 
   /** Notes that a live turn has arrived for the first time, on either connection. */
-  newTurn(now: number, periodMs: number, jitterMs: number): void {
+  newTurn(now: number, periodMs: number): void {
     this.turnDue = this.isPaused ? null : now + periodMs;
-    this.marginMs = Math.min(MARGIN_MS_MIN + 3 * jitterMs, MARGIN_MS_MAX);
-    this.isReliedOn = this.fetches > 0 && now >= this.primaryDue + this.marginMs;
-    this.fetches = 0;
-    if (this.budgetWholeAt - now > QUICK_ALARM_EVERY_MS * (QUICK_ALARMS_MAX - 1)) {
-      this.marginMs = MARGIN_MS_OVER_BUDGET;
-    }
+    this.isCarrying = now >= this.primaryDue + MARGIN_MS || this.stalls.isLossy(now);
+    this.hasFetched = false;
   }
 
   /** Notes that the first connection has brought a turn, new or not. Call this after `newTurn`. */
-  primaryDelivered(now: number, periodMs: number): void {
-    [this.primaryDue, this.isReliedOn] = [now + periodMs, false];
+  primaryDelivered(now: number, periodMs: number, roundTripMs: number): void {
+    this.stalls.turnArrived(now, periodMs, roundTripMs);
+    [this.primaryDue, this.isCarrying] = [now + periodMs, this.stalls.isLossy(now)];
   }
 
-  /** Whether inputs should go to the standby as well, as they do for a while after each `fetch`. */
+  /** Notes that the standby has brought a new turn. If that was not asked for, it was pushed. */
+  standbyDelivered(now: number): void {
+    if (!this.isActive(now)) this.renewAt = this.activeUntil = now + RENEW_AFTER_MS;
+  }
+
+  /** Whether inputs should go to the standby as well. */
   isActive(now: number): boolean {
-    return now - this.fetchedAt < LATER_SPAN_MS;
+    return now < this.activeUntil;
   }
 
   /**
@@ -69,21 +64,15 @@ export class Hedge {
    * that the standby has not been sent.
    */
   isDue(now: number, inputDue: number): boolean {
-    if (this.turnDue === null || this.fetches >= FETCHES_MAX) return false;
-    if (this.isReliedOn) return true;
-    const isTurnLate = now >= this.turnDue + this.marginMs;
-    if (this.fetches === 0) return isTurnLate || now >= inputDue + 2 * this.marginMs;
-    return isTurnLate && now >= this.fetchedAt + REPEAT_AFTER_MS * 2 ** (this.fetches - 1);
+    if (this.turnDue === null || this.hasFetched) return false;
+    const alarmAt = Math.min(this.turnDue, inputDue + MARGIN_MS) + MARGIN_MS;
+    return now >= alarmAt || (this.isCarrying && now >= this.renewAt);
   }
 
   /** Notes that a `fetch` is being sent, and returns how many turns it should ask for. */
   fetch(now: number, periodMs: number): number {
-    const isAlarm = this.fetches === 0 && !this.isReliedOn;
-    if (isAlarm && this.marginMs < MARGIN_MS_OVER_BUDGET) {
-      this.budgetWholeAt = Math.max(this.budgetWholeAt, now) + QUICK_ALARM_EVERY_MS;
-    }
-    const spanMs = isAlarm ? FIRST_SPAN_MS : LATER_SPAN_MS;
-    [this.fetches, this.fetchedAt, this.isReliedOn] = [this.fetches + 1, now, false];
-    return Math.ceil(spanMs / periodMs);
+    this.renewAt = this.isCarrying ? now + RENEW_AFTER_MS : now;
+    [this.hasFetched, this.activeUntil] = [true, now + RENEW_AFTER_MS];
+    return Math.ceil((this.isCarrying ? CARRYING_SPAN_MS : ALARM_SPAN_MS) / periodMs);
   }
 }

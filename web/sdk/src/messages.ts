@@ -41,6 +41,7 @@ export type ClientMessage =
   | { kind: "standby"; version: number; ticket: string }
   | { kind: "fetch"; from: number; until: number }
   | { kind: "outcome"; outcome: Uint8Array }
+  | { kind: "watch"; primary: number }
   | Action;
 
 export interface Welcome {
@@ -120,6 +121,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(4).u32(message.from).u32(message.until);
   } else if (message.kind === "outcome") {
     to.u32(5).bytes(message.outcome);
+  } else if (message.kind === "watch") {
+    to.u32(6).u32(message.primary);
   } else {
     writeAction(to.u32(1), message);
   }

@@ -12,6 +12,13 @@ import { Failure, type Notify } from "./notice.js";
 /** How long one attempt runs alone before the next edge is tried as well. */
 const STAGGER_MS = 250;
 /**
+ * The same for a session's first attempt. Nobody is missing a turn yet, and thousands of clients
+ * may be joining at once, so an edge that is slow to answer is more likely busy than dead.
+ */
+const FIRST_STAGGER_MS = 900;
+/** An edge that says it is overloaded is left alone for one to three times this. */
+const OVERLOADED_MS = 500;
+/**
  * How long to hold off other attempts while an edge answers but cannot welcome the client yet. Such
  * an edge is waiting for a leader election, and any other edge would have to wait too.
  */
@@ -96,7 +103,7 @@ export class Route {
   private nextEdge = 0;
   private wasDisplaced = false;
   /** How long the next attempt will run alone. */
-  private staggerMs = STAGGER_MS;
+  private staggerMs = FIRST_STAGGER_MS;
   private nextDial = 0;
   /**
    * The times at which attempts were abandoned after sending `hello`. Each of those messages may
@@ -168,6 +175,9 @@ export class Route {
   closedByEdge(conn: EdgeConnection, why: CloseReason): boolean {
     const [now, wasCurrent] = [performance.now(), conn === this.current];
     this.drop(conn, new Failure(why).message);
+    const edge = this.edges.find(({ node }) => node === conn.node);
+    if (edge && why === "overloaded")
+      edge.notBefore = now + OVERLOADED_MS * (1 + 2 * Math.random());
     if (why === "displaced") {
       if (!wasCurrent || this.attempts.length > 0) return false;
       if (this.wasDisplaced) this.returnTo(conn.node);
@@ -176,7 +186,7 @@ export class Route {
     }
     if (isTemporary(why) || (this.current && now < this.silenceDeadline(this.current)))
       return false;
-    for (const edge of this.edges) edge.rejected ||= edge.node === conn.node;
+    if (edge) edge.rejected = true;
     this.firstRejection ??= now;
     return (
       (wasCurrent && why === "malformed") ||

@@ -83,7 +83,7 @@ export class Session {
       dial: settings.dial,
       isPlayer: seat !== null,
       ticket: () => this.ticket,
-      turn: (bytes) => this.readFetched(bytes),
+      turn: (bytes) => this.readStandbyTurn(bytes),
     });
   }
 
@@ -205,7 +205,7 @@ export class Session {
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);
     } else if (message.kind === "turn" && conn.wasStandby) {
-      this.readFetched(message.bytes);
+      this.readStandbyTurn(message.bytes);
     } else if (message.kind === "welcome") {
       this.readWelcome(conn, message.welcome);
     } else if (message.kind !== "alive" && message.kind !== "pong") {
@@ -243,7 +243,7 @@ export class Session {
         if (turn.number < this.head) return;
         // Only the connection that carries the reports can show that it leads to the room.
         this.outbox.turnArrived(now);
-        return this.hedge.primaryDelivered(now, periodMs(spec));
+        return this.hedge.primaryDelivered(now, periodMs(spec), conn.roundTripMs ?? 0);
       }
       case "snapshot":
         if (!this.stream.header(message.header, spec)) this.reject(message.header.claim.turn);
@@ -266,8 +266,12 @@ export class Session {
     }
   }
 
-  private readFetched(bytes: Uint8Array): void {
-    if (this.spec) this.readTurn(parseTurn(bytes), this.spec);
+  private readStandbyTurn(bytes: Uint8Array): void {
+    const turn = parseTurn(bytes);
+    // An edge that pushes turns can only guess where to begin, so it may begin too far ahead.
+    if (!this.spec || turn.number > this.stream.received) return;
+    if (turn.number === this.stream.received) this.hedge.standbyDelivered(performance.now());
+    this.readTurn(turn, this.spec);
   }
 
   /** Takes a turn from any connection. The first copy to arrive is the one that counts. */
@@ -298,7 +302,7 @@ export class Session {
       const even = this.jitter.release(now, periodMs(spec));
       if (this.settings.jitterBuffer) release = even;
       this.route.progressed(this.jitter.meanMs);
-      this.hedge.newTurn(now, periodMs(spec), this.jitter.meanMs);
+      this.hedge.newTurn(now, periodMs(spec));
     }
     this.stream.playback.push(turn, release);
     if (last) this.stop("complete");

@@ -12,27 +12,23 @@ import { VERSION, type EdgeAddress, type ServerMessage } from "./messages.js";
 import { EDGES_MAX, type OpenConnection } from "./route.js";
 
 /**
- * How long after a welcome a standby is dialled. After a failure tens of thousands of clients need
- * new ones, and their handshakes should neither come together nor hold up anybody's return.
+ * How long after a welcome, or the loss of a standby, the next is dialled. Tens of thousands of
+ * clients may need one at once, and their handshakes should not come together.
  */
-const FIRST_DIAL_MS = [1000, 5000] as const;
+const DIAL_AFTER_MS = [1000, 10_000] as const;
 /**
- * The same for a client that has only just joined. It can wait longer, since nothing has failed,
- * and thousands of matches may be starting at once.
+ * How long an edge is left alone once it has gone silent, or has refused or closed a connection.
+ * It is dead or overloaded, and either way a crowd's handshakes would only do harm.
  */
-const DIAL_AFTER_JOINING_MS = [1000, 10_000] as const;
-/**
- * The wait after a failed dial doubles from the first to the second, so a client notices within
- * 16 s that an edge is back.
- */
-const RETRY_MS_MIN = 500;
-const RETRY_MS_MAX = 16_000;
+const LEAVE_ALONE_MS = [15_000, 35_000] as const;
 /** How long an edge has to accept a standby, or to answer its `ping`. */
 const ANSWER_TIMEOUT_MS = 3000;
 /** An edge closes a standby that is silent for three times this. */
 const PING_EVERY_MS = 5000;
 /** How long a standby at home must have worked before the client moves there. */
 const RETURN_HOME_MS = [5000, 20_000] as const;
+/** Home is not keeping up if it answers a `ping` this much more slowly than it has before. */
+const SLOW_ANSWER_MS = 150;
 /** The least time between two returns, in case home accepts standbys but cannot serve the match. */
 const RETURN_HOME_AGAIN_MS = 30_000;
 
@@ -44,6 +40,7 @@ interface Candidate {
 
 /** One standby connection, whether or not its edge has accepted it yet. */
 interface StandbyConnection extends OpenConnection {
+  isOpen: boolean;
   /** When it was dialled, or last sent a message that the edge must answer. */
   askedAt: number;
   awaitsAnswer: boolean;
@@ -55,7 +52,7 @@ export interface StandbyOwner {
   /** A spectator keeps a standby only in order to return home. */
   isPlayer: boolean;
   ticket(): string;
-  /** Takes a turn that was fetched. If it throws `Malformed`, the standby is dropped. */
+  /** Takes a turn that was fetched or pushed. If it throws `Malformed`, the standby is dropped. */
   turn(bytes: Uint8Array): void;
 }
 
@@ -69,7 +66,8 @@ export class Standby {
   /** The node that holds the seat. */
   private primary: number | null = null;
   private nextDial = Infinity;
-  private retryMs = RETRY_MS_MIN;
+  /** It is drawn once, so failed edges take turns. */
+  private readonly leaveAloneMs = between(...LEAVE_ALONE_MS);
   private returnHomeAt = Infinity;
   private returnedHomeAt = -Infinity;
 
@@ -88,8 +86,10 @@ export class Standby {
   /** Notes that the client has been welcomed at `node`, so a standby is wanted somewhere else. */
   welcomed(now: number, node: number): void {
     if (this.ready?.node === node || this.attempt?.node === node) this.closeAll();
-    const [leastMs, mostMs] = this.primary === null ? DIAL_AFTER_JOINING_MS : FIRST_DIAL_MS;
-    [this.primary, this.nextDial] = [node, now + between(leastMs, mostMs)];
+    // Unless the client has come home, it has left the other edge because that failed.
+    if (!this.isHome(node)) this.leaveAlone(now, this.primary);
+    [this.primary, this.nextDial] = [node, now + between(...DIAL_AFTER_MS)];
+    for (const conn of [this.ready, this.attempt]) if (conn?.isOpen) this.namePrimary(conn);
   }
 
   /** Whether the client should move to its standby although its connection works. */
@@ -101,10 +101,10 @@ export class Standby {
   take(now: number): OpenConnection | null {
     const { ready } = this;
     if (!ready) return null;
-    if (this.isHome(ready)) this.returnedHomeAt = now;
+    if (this.isHome(ready.node)) this.returnedHomeAt = now;
     this.ready = null;
     this.closeAll();
-    this.nextDial = now + between(...FIRST_DIAL_MS);
+    this.nextDial = now + between(...DIAL_AFTER_MS);
     return ready;
   }
 
@@ -112,7 +112,7 @@ export class Standby {
   closeAll(): void {
     for (const conn of [this.ready, this.attempt]) conn?.connection.close();
     [this.ready, this.attempt] = [null, null];
-    [this.nextDial, this.returnHomeAt, this.retryMs] = [Infinity, Infinity, RETRY_MS_MIN];
+    [this.nextDial, this.returnHomeAt] = [Infinity, Infinity];
   }
 
   tick(now: number): void {
@@ -131,13 +131,14 @@ export class Standby {
 
   /**
    * The edges that are worth dialling, best first: home, and then those that follow the primary in
-   * the pass. The list stops short of the standby that there is.
+   * the pass. Only home is better than a standby that works.
    */
   private betterEdges(): Candidate[] {
     const at = this.edges.findIndex(({ node }) => node === this.primary);
     if (at < 0) return [];
     const [home, ...before] = this.edges.slice(0, at);
-    const others = this.owner.isPlayer ? [...this.edges.slice(at + 1), ...before] : [];
+    const needsOne = this.owner.isPlayer && !this.ready;
+    const others = needsOne ? [...this.edges.slice(at + 1), ...before] : [];
     const edges = home ? [home, ...others] : others;
     const readyAt = edges.findIndex(({ node }) => node === this.ready?.node);
     return readyAt < 0 ? edges : edges.slice(0, readyAt);
@@ -146,15 +147,23 @@ export class Standby {
   private dial({ node, url }: Candidate, now: number): void {
     const connection = new Connection(this.owner.dial, url, {
       opened: () => {
-        conn.askedAt = performance.now();
+        [conn.askedAt, conn.isOpen] = [performance.now(), true];
         connection.send({ kind: "standby", version: VERSION, ticket: this.owner.ticket() });
+        this.namePrimary(conn);
       },
       heard: () => {},
       message: (message) => this.read(conn, message),
       lost: () => this.drop(conn),
     });
-    const conn = { node, url, connection, roundTripMs: null, askedAt: now, awaitsAnswer: true };
+    const state = { isOpen: false, askedAt: now, awaitsAnswer: true };
+    const conn = { node, url, connection, roundTripMs: null, ...state };
     this.attempt = conn;
+  }
+
+  /** Asks a player's standby to push turns if the hosts come to suspect the primary's node. */
+  private namePrimary({ connection }: StandbyConnection): void {
+    const { primary } = this;
+    if (this.owner.isPlayer && primary !== null) connection.send({ kind: "watch", primary });
   }
 
   private read(conn: StandbyConnection, message: ServerMessage): void {
@@ -169,11 +178,14 @@ export class Standby {
     const now = performance.now();
     conn.roundTripMs = Math.min(conn.roundTripMs ?? Infinity, now - conn.askedAt);
     conn.awaitsAnswer = false;
+    if (now - conn.askedAt >= conn.roundTripMs + SLOW_ANSWER_MS) {
+      this.returnHomeAt = Math.max(this.returnHomeAt, now + between(...RETURN_HOME_MS));
+    }
     if (conn !== this.attempt) return;
     this.ready?.connection.close();
     [this.ready, this.attempt] = [conn, null];
     const earliest = Math.max(now, this.returnedHomeAt + RETURN_HOME_AGAIN_MS);
-    this.returnHomeAt = this.isHome(conn) ? earliest + between(...RETURN_HOME_MS) : Infinity;
+    this.returnHomeAt = this.isHome(conn.node) ? earliest + between(...RETURN_HOME_MS) : Infinity;
   }
 
   /** Gives up a connection that has closed, been refused or gone silent. */
@@ -181,16 +193,18 @@ export class Standby {
     const now = performance.now();
     conn.connection.close();
     if (conn === this.attempt) this.attempt = null;
-    else [this.ready, this.returnHomeAt, this.retryMs] = [null, Infinity, RETRY_MS_MIN];
-    this.nextDial = now + between(this.retryMs / 2, this.retryMs);
-    this.retryMs = Math.min(2 * this.retryMs, RETRY_MS_MAX);
-    // The next dial goes to another edge, if there is one.
-    const edge = this.edges.find(({ node }) => node === conn.node);
-    if (edge) edge.notBefore = now + RETRY_MS_MAX / 2;
+    else [this.ready, this.returnHomeAt] = [null, Infinity];
+    this.nextDial = now + between(...DIAL_AFTER_MS);
+    this.leaveAlone(now, conn.node);
   }
 
-  private isHome(conn: StandbyConnection): boolean {
-    return conn.node === this.edges[0]?.node;
+  private leaveAlone(now: number, node: number | null): void {
+    const edge = this.edges.find((edge) => edge.node === node);
+    if (edge) edge.notBefore = now + this.leaveAloneMs;
+  }
+
+  private isHome(node: number): boolean {
+    return node === this.edges[0]?.node;
   }
 }
 
