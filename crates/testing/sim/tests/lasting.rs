@@ -33,14 +33,21 @@ fn a_cell_gets_well_around_a_leader_whose_network_turns_slow_at_once() {
 
 #[test]
 fn segments_of_a_group_that_a_host_has_lost_track_of_are_swept_up_in_time() {
+    sweep(4, 12, |cell, _| {
+        (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(2000));
+        cell.faults = vec![fault(5000, Fault::Damage(Damage::Corruption), FOLLOWER, 7000)];
+        cell.skip = Duration::from_secs(11 * 60);
+    });
+    // That damage leaves an orphan only by luck. Here the host is replaced once, and loses its log.
     cov_mark::check!(orphaned_segments_swept);
-    for damage in [Damage::Corruption, Damage::LostLog] {
-        sweep(4, 12, |cell, _| {
-            (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(2000));
-            cell.faults = vec![fault(5000, Fault::Damage(damage), FOLLOWER, 7000)];
-            cell.skip = Duration::from_secs(11 * 60);
-        });
-    }
+    sweep(4, 12, |cell, _| {
+        (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(3_600_000));
+        cell.faults = vec![
+            fault(5000, Fault::Damage(Damage::LostLog), FOLLOWER, 7000),
+            fault(5001, Fault::GiveUp, FOLLOWER, 7000),
+        ];
+        cell.skip = Duration::from_secs(11 * 60);
+    });
 }
 
 /// A `Hello` that the player has given up on takes its seat when it at last reaches the leader.
