@@ -138,6 +138,14 @@ pub struct Stats {
     pub feeds: usize,
     pub upstreams: usize,
     pub cache_bytes: usize,
+    /// UDP packets sent in a second. The driver fills in this and the next three.
+    pub packet_rate: usize,
+    /// The most UDP packets a second that may be sent, or 0 while no bottleneck is known.
+    pub packet_limit: usize,
+    /// The packets a second that the clients under that limit need to get each turn on time.
+    pub limited_packet_demand: usize,
+    /// Threads that are telling their UDP clients that they are congested.
+    pub congested_threads: usize,
     /// Whether some host of this edge's own cell answers, and hears from the others.
     pub is_cell_reachable: bool,
 

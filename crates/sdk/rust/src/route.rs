@@ -95,6 +95,8 @@ pub(crate) struct Route {
     restart_grace_until: Time,
     first_rejection: Option<Time>,
     silence: Duration,
+    /// How much longer than usual the current edge may be silent, because it is congested.
+    pub patience: Duration,
     interrupted: bool,
     backed_off: bool,
     jitter: Duration,
@@ -116,6 +118,7 @@ impl Route {
             restart_grace_until: now + RESTART_GRACE,
             first_rejection: None,
             silence: Duration::ZERO,
+            patience: Duration::ZERO,
             interrupted: true,
             backed_off: false,
             jitter: Duration::ZERO,
@@ -333,7 +336,8 @@ impl Route {
     /// The time at which `conn` will have been silent for long enough to count as dead.
     fn due(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
-        conn.heard + self.silence + SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX)
+        let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
+        conn.heard + self.silence + self.patience + slack
     }
 
     pub fn is_silent(&self, now: Time) -> bool {

@@ -2,7 +2,7 @@
 //! client.
 
 use crate::Config;
-use ironfield_core_edge::ConnId;
+use ironfield_core_edge::{ConnId, Stats};
 use ironfield_protocol::Time;
 use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket};
 use ironfield_transport_udp::{Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
@@ -65,7 +65,14 @@ impl Datagrams {
 
     /// Publishes the number of UDP connections. The SDK falls back to TLS silently, so this metric
     /// is how an operator sees that the UDP port is blocked.
-    pub fn publish(&mut self) {
+    ///
+    /// It also adds the pacer's figures to `stats`.
+    pub fn publish(&mut self, stats: &mut Stats) {
+        let pacing = self.server.pacing();
+        stats.packet_rate = pacing.sent as usize;
+        stats.packet_limit = pacing.limit.unwrap_or_default() as usize;
+        stats.limited_packet_demand = pacing.limit.map_or(0, |_| pacing.demand as usize);
+        stats.congested_threads = pacing.is_congested.into();
         let before = std::mem::replace(&mut self.published, self.server.connections());
         let change = self.published as f64 - before as f64;
         metrics::gauge!("ironfield_edge_datagram_connections").increment(change);

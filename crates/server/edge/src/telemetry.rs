@@ -26,7 +26,7 @@ macro_rules! edge_metrics {
 
 edge_metrics! {
     gauges: players, spectators, socket_clients, standbys, unauthenticated, feeds, upstreams,
-        cache_bytes;
+        packet_rate, packet_limit, limited_packet_demand, congested_threads, cache_bytes;
     counters: player_turns, turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
         feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed,
         turns_overdue, evicted, reads_throttled, processor_us, sheddable_us, standby_fetches,

@@ -33,6 +33,10 @@ const UPSTREAMS_TOKEN: usize = 1 << 29;
 
 const EVENTS_MAX: usize = 8192;
 
+/// A thread that has had work left over for this long is short of time. A failover's reconnects
+/// take less, where there is room for them.
+const BEHIND_AFTER: Duration = Duration::from_millis(500);
+
 pub struct Worker {
     config: Config,
     shared: Arc<Shared>,
@@ -46,6 +50,8 @@ pub struct Worker {
     upstreams: PeerConnections,
     out: Vec<u8>,
     egress: Egress,
+    /// When the thread last had nothing left to do.
+    caught_up_at: Time,
     maintenance_due: Time,
     keys_version: u64,
     faults_version: u64,
@@ -88,6 +94,7 @@ impl Worker {
             upstream_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
             egress: Egress::default(),
+            caught_up_at: clock::now(),
             maintenance_due: Time::ZERO,
             config,
             shared,
@@ -118,6 +125,7 @@ impl Worker {
             self.shared.note_slice(clock::now() - began);
             if !has_unread && !self.edge.has_backlog() && self.upstreams.deadline() > began {
                 self.sleep(began, self.edge.stats().turns_received > turns_before);
+                self.caught_up_at = clock::now();
             }
         }
     }
@@ -254,15 +262,18 @@ impl Worker {
                 udp.server.set_secrets(self.config.keys.datagram_secrets());
             }
         }
+        let processor_us = clock::thread_processor_time().as_micros() as u64;
+        let mut stats = Stats { processor_us, ..self.edge.stats() };
         if let Some(udp) = self.clients.udp() {
-            udp.publish();
+            if now - self.caught_up_at >= BEHIND_AFTER {
+                udp.server.note_short_of_time(now);
+            }
+            udp.publish(&mut stats);
         }
         self.egress.publish(now, self.clients.take_wire_bytes(), self.edge.stats().player_turns);
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
         self.upstreams.dial_cells(self.edge.cells().skip(1));
-        let processor_us = clock::thread_processor_time().as_micros() as u64;
-        let stats = Stats { processor_us, ..self.edge.stats() };
         self.shared.report(stats, self.edge.cells().skip(1).collect());
         match self.shared.take_command() {
             Some(Command::Drain(edges)) => self.edge.drain(now, edges),

@@ -2,11 +2,12 @@
 //! is the same code at both ends, and knows nothing of keys or addresses.
 
 use crate::Closed;
+use crate::loss::{LossCounter, Losses};
 use crate::receiver::Receiver;
-use crate::redundancy::PathHistory;
+use crate::redundancy::{PathHistory, Supply};
 use crate::sender::{Plan, Sender};
 use crate::wire::{
-    Body, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, SHORT_AHEAD_MAX,
+    Body, CONGESTED, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, SHORT_AHEAD_MAX,
     StreamHeader, URGENT,
 };
 use ironfield_protocol::{Time, frame};
@@ -70,6 +71,7 @@ pub struct Channel {
     /// When an acknowledgement must be sent, even in a packet of its own.
     ack_at: Time,
     path: PathHistory,
+    losses: LossCounter,
     /// The flags of the last full header that was sent, apart from those about that packet alone.
     announced_flags: u8,
     /// When a closing end stops waiting for its last bytes to arrive. It is `NEVER` until this end
@@ -91,6 +93,7 @@ impl Channel {
             // The server opens the connection only when the client has used its keys.
             ack_at: if side == Side::Client { now } else { Time::NEVER },
             path: PathHistory::default(),
+            losses: LossCounter::default(),
             announced_flags: 0,
             linger_until: Time::NEVER,
             closed: None,
@@ -151,6 +154,26 @@ impl Channel {
         self.sender.round_trip.smoothed
     }
 
+    /// Whether the server is congested, as far as this end knows.
+    pub fn is_congested(&self) -> bool {
+        self.path.is_congested()
+    }
+
+    pub(crate) fn set_supply(&mut self, now: Time, supply: Supply) {
+        self.path.set_supply(now, supply);
+    }
+
+    /// Takes the losses that the last packet showed. A stranger's are not believed.
+    pub(crate) fn take_losses(&mut self) -> Option<Losses> {
+        Some(self.losses.take()).filter(|_| !self.is_with_a_stranger())
+    }
+
+    /// Whether this is a server's end that has not answered its client, or has closed.
+    fn is_with_a_stranger(&self) -> bool {
+        let is_served = self.sender.has_written() && self.linger_until == Time::NEVER;
+        self.side == Side::Server && !is_served
+    }
+
     /// Notes that an end has a new address, so that packets in flight have probably been lost.
     pub fn moved(&mut self, same_network: bool) {
         self.sender.start_over(same_network);
@@ -161,6 +184,7 @@ impl Channel {
     /// newest so far.
     pub fn note_arrival(&mut self, now: Time, number: u32) -> bool {
         self.path.on_arrival(now, number, self.newest.0);
+        self.losses.on_arrival(now, number, self.newest.0);
         let is_newest = number > self.newest.0;
         if is_newest {
             self.newest = (number, now);
@@ -195,6 +219,13 @@ impl Channel {
         if is_newest {
             self.path.on_report(header.flags & LOSSY != 0);
             self.sender.acknowledged(now, &header.ack)?;
+            match self.side {
+                Side::Server => self.losses.on_report(now, header.flags, header.ack.newest),
+                Side::Client if header.flags & CONGESTED != 0 => {
+                    self.set_supply(now, Supply::Short)
+                }
+                Side::Client => self.set_supply(now, Supply::Spare),
+            }
         }
         self.on_data(now, header.offset, data)?;
         if header.flags & URGENT != 0 {
@@ -205,13 +236,8 @@ impl Channel {
 
     fn on_data(&mut self, now: Time, offset: u64, data: &[u8]) -> Result<(), Closed> {
         let had_gap = self.receiver.has_gap();
-        let is_served = self.sender.has_written() && self.linger_until == Time::NEVER;
-        let is_stranger = self.side == Side::Server && !is_served;
-        self.receiver.insert(
-            offset,
-            data,
-            if is_stranger { STRANGER_BYTES_MAX } else { usize::MAX },
-        )?;
+        let kept_max = if self.is_with_a_stranger() { STRANGER_BYTES_MAX } else { usize::MAX };
+        self.receiver.insert(offset, data, kept_max)?;
         if !data.is_empty() {
             let is_urgent = had_gap || self.receiver.has_gap();
             let due = if is_urgent { Time::ZERO } else { now + self.side.ack_delay() };
@@ -287,10 +313,16 @@ impl Channel {
     /// tell the other end nothing new.
     fn body(&mut self, now: Time, number: u32, plan: &Plan) -> (Body, Form) {
         let flag = |flag, is_set| if is_set { flag } else { 0 };
-        let lasting = flag(LOSSY, self.path.has_missed_a_packet(now));
+        let of_this_side = match self.side {
+            Side::Client => self.losses.flags(),
+            Side::Server => flag(CONGESTED, self.is_congested()),
+        };
+        let lasting = of_this_side | flag(LOSSY, self.path.has_missed_a_packet(now));
         let flags = lasting | flag(URGENT, plan.urgent) | flag(LAST, self.closed.is_some());
         let offset = plan.bytes.start;
-        let has_news = flags != self.announced_flags || self.ack_at != Time::NEVER;
+        // Under congestion any one packet may well be lost, so each says so.
+        let has_news =
+            flags != self.announced_flags || self.ack_at != Time::NEVER || self.is_congested();
         if self.side == Side::Server
             && !has_news
             && self.sender.packets_ahead(number) <= SHORT_AHEAD_MAX

@@ -80,6 +80,12 @@ impl Client {
             || self.is_connected()
     }
 
+    /// Whether the server says that it is congested. What it sends may then be a few periods late,
+    /// and asking again or elsewhere would make that worse.
+    pub fn is_congested(&self) -> bool {
+        matches!(&self.state, State::Open(open) if open.channel.is_congested())
+    }
+
     /// Why the connection is over, or `None` while it is open or being made.
     pub fn closed(&self) -> Option<Closed> {
         match &self.state {

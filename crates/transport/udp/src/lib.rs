@@ -14,6 +14,7 @@ mod channel;
 mod cipher;
 mod client;
 mod congestion;
+mod loss;
 mod receiver;
 mod redundancy;
 mod sender;
@@ -22,7 +23,7 @@ mod wire;
 
 pub use cipher::public_key;
 pub use client::Client;
-pub use server::{Caller, Ends, Event, Handle, Server, ServerConfig};
+pub use server::{Caller, Ends, Event, Handle, Pacing, Server, ServerConfig};
 pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 
 /// Why a connection is over. Bytes that had arrived in order can still be read.

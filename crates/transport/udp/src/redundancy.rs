@@ -13,6 +13,9 @@
 //! The first packets after an idle time have no history to go by, and they matter most: they carry
 //! a join, or a failover to a standby connection.
 //!
+//! Duplicates are a luxury. Neither end sends them while the server is short of packets or of time,
+//! and what is lost then says nothing about the path, so it is no reason to send them afterwards.
+//!
 //! `journal/bytes.md` compares this with the alternatives.
 
 use crate::channel::Side;
@@ -29,6 +32,9 @@ const LOSSY_FOR: Duration = Duration::from_secs(60);
 /// How long a server goes on repeating after a path has ceased to count as lossy.
 const REPEATS_FOR: Duration = Duration::from_secs(540);
 
+/// How long it goes on repeating after congestion, which may well return. Repeats cost no packets.
+const REPEATS_AFTER_CONGESTION: Duration = Duration::from_secs(10);
+
 /// A path has proved clean once it has carried this many packets with new bytes and lost none. A
 /// path that loses 1% each way passes about one time in forty.
 const PROBATION_PACKETS: u32 = 256;
@@ -44,6 +50,18 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 /// How many packets with new bytes are protected after the stream has been idle.
 const PROTECTED_AFTER_IDLE: u8 = 8;
+
+/// How well a server can afford packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Supply {
+    /// It can afford duplicates.
+    #[default]
+    Spare,
+    /// It can afford the packets that are needed, but for the moment no duplicates of its own.
+    Enough,
+    /// It is congested, and tells its clients so.
+    Short,
+}
 
 /// Which earlier bytes a packet carries again, as far as they are still unacknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +83,7 @@ pub struct Redundancy {
 /// What one end knows about its path's losses, and about its own recent sending.
 #[derive(Default)]
 pub struct PathHistory {
+    supply: Supply,
     /// A packet number that was skipped, and when it will count as lost.
     missing: Option<(u32, Time)>,
     lossy_until: Time,
@@ -78,6 +97,18 @@ pub struct PathHistory {
 }
 
 impl PathHistory {
+    pub fn set_supply(&mut self, now: Time, supply: Supply) {
+        if self.is_congested() || supply == Supply::Short {
+            (self.missing, self.lossy_until) = (None, Time::ZERO);
+            self.repeats_until = self.repeats_until.max(now + REPEATS_AFTER_CONGESTION);
+        }
+        self.supply = supply;
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.supply == Supply::Short
+    }
+
     /// Notes that packet `number` has arrived, when the highest before it was `newest`.
     pub fn on_arrival(&mut self, now: Time, number: u32, newest: u32) {
         match self.missing.take() {
@@ -129,6 +160,6 @@ impl PathHistory {
             Side::Server if is_at_risk || is_far && is_in_doubt => Repeat::PreviousPacket,
             Side::Server => Repeat::Nothing,
         };
-        Redundancy { repeat, duplicate: is_at_risk }
+        Redundancy { repeat, duplicate: is_at_risk && self.supply == Supply::Spare }
     }
 }

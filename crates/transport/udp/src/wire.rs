@@ -178,6 +178,10 @@ pub const URGENT: u8 = 1;
 pub const LOSSY: u8 = 1 << 1;
 /// A flag that says that the sender has closed, and sends nothing more.
 pub const LAST: u8 = 1 << 2;
+/// A flag by which a server says that it is congested, so that lateness is no cause for alarm.
+pub const CONGESTED: u8 = 1 << 3;
+/// A client's flags, from this bit up, are the low bits of how many packets it has missed.
+pub const MISSED_SHIFT: u32 = 4;
 
 /// Which header a server's packet has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -29,6 +29,9 @@ use std::time::Duration;
 const PING_AFTER: Duration = Duration::from_secs(5);
 const IDLE_TOKEN: u32 = 0;
 
+/// A congested edge may send a client only one packet in three periods, and that one may be lost.
+const CONGESTED_PATIENCE: Duration = Duration::from_millis(600);
+
 /// Settings for a [`Session`]. Start from `Config::default()`, since more may be added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Config {
@@ -208,6 +211,18 @@ impl Session {
 
     pub(crate) fn is_standby(&mut self, conn: ConnId) -> bool {
         self.standby.connection(conn).is_some()
+    }
+
+    /// Whether `conn` is the connection that carries the match.
+    pub fn is_current(&self, conn: ConnId) -> bool {
+        self.route.is_current(conn)
+    }
+
+    /// Says whether the edge of that connection is congested. Its turns may then be a few periods
+    /// late, and the session waits longer before it asks elsewhere or moves, which would add to the
+    /// congestion.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.route.patience = if is_congested { CONGESTED_PATIENCE } else { Duration::ZERO };
     }
 
     /// Whether the next `tick` will take the edge for dead.

@@ -114,6 +114,10 @@ impl Stream for Fallback {
         self.decided && self.udp.is_some()
     }
 
+    fn is_congested(&self) -> bool {
+        self.udp.as_ref().is_some_and(Udp::is_congested)
+    }
+
     fn is_connected(&mut self) -> io::Result<bool> {
         Ok(self.decided)
     }

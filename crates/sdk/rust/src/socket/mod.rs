@@ -86,6 +86,9 @@ impl Sockets {
             socket.connect(now, context, session, dialer)?;
             socket.read(now, context, session, &mut dialer.buffer)
         });
+        let current = self.open.iter().find(|socket| session.is_current(socket.conn));
+        let stream = current.and_then(|socket| socket.stream.as_ref());
+        session.set_congested(stream.is_some_and(|stream| stream.is_congested()));
         session.tick(now);
         // A socket that fails makes the session dial another, so go round until none does.
         loop {

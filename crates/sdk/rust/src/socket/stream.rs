@@ -22,6 +22,11 @@ pub(super) trait Stream: Read + Write + Send {
         false
     }
 
+    /// Whether the edge says that it is congested.
+    fn is_congested(&self) -> bool {
+        false
+    }
+
     /// Tells a transport that has timers of its own the time, before reads and after writes.
     fn advance(&mut self, _now: Time) -> io::Result<()> {
         Ok(())

@@ -127,6 +127,10 @@ impl Stream for Udp {
         self.client.is_connected()
     }
 
+    fn is_congested(&self) -> bool {
+        self.client.is_congested()
+    }
+
     fn advance(&mut self, now: Time) -> io::Result<()> {
         self.now = now;
         if std::mem::take(&mut self.awake) {

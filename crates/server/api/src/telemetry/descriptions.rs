@@ -196,6 +196,19 @@ const GAUGES: &[Description] = &[
         "ironfield_edge_egress_bytes_per_player_turn",
         "Bytes sent to clients for each turn sent to a player, by thread, over 10 s",
     ),
+    ("ironfield_edge_packet_rate", "UDP packets sent to clients in a second"),
+    (
+        "ironfield_edge_packet_limit",
+        "The most UDP packets a second that the pacers allow, or 0 while they know of no bottleneck",
+    ),
+    (
+        "ironfield_edge_limited_packet_demand",
+        "The UDP packets a second that the clients under that limit need to get each turn on time",
+    ),
+    (
+        "ironfield_edge_congested_threads",
+        "Edge threads that are short of packets or of time, and tell their UDP clients so",
+    ),
     (
         "ironfield_edge_datagram_connections",
         "Clients connected over UDP; if it is low, they may be falling back to TLS",

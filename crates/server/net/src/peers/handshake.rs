@@ -101,6 +101,7 @@ fn admit(connection: &mut Connection, membership: &Membership, theirs: &Hello) -
     if node == me {
         connection.stream.mark_local();
     }
+    super::priority::mark(connection.stream.tcp(), purpose);
     connection.remote = Some(Remote { node: node.id, purpose });
     connection.process = Some(Box::new(theirs.from.clone()));
     connection.is_foreign = node.cell != me.cell;

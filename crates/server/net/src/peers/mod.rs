@@ -4,6 +4,7 @@
 mod connection;
 mod dialer;
 mod handshake;
+mod priority;
 mod retransmission;
 
 pub use connection::PEER_FRAME_MAX;

@@ -1,6 +1,7 @@
 //! What a server does with an incoming packet. Those for which it has no keys go on to
 //! `unauthenticated`.
 
+use super::pacer::Witnesses;
 use super::unauthenticated::Wanted;
 use super::{Connection, Ends, Server};
 use crate::Closed;
@@ -85,6 +86,7 @@ impl Server {
             moves: 0,
             cipher: pending.cipher,
             channel: Channel::new(now, Side::Server, now - pending.made),
+            witnesses: Witnesses::default(),
             announced: false,
             in_events: false,
             in_senders: false,
@@ -99,7 +101,7 @@ impl Server {
     /// `self.plaintext`.
     fn deliver(&mut self, now: Time, from: Ends, slot: usize, number: u32, len: usize) {
         let connection = &mut self.connections[slot];
-        let Connection { id, ends, moves, channel, cipher, .. } = connection;
+        let Connection { id, ends, moves, channel, cipher, witnesses, .. } = connection;
         let unread = channel.readable().len();
         match Body::parse(&self.plaintext[..len]) {
             Some((Body::Response(response), _)) => {
@@ -111,6 +113,9 @@ impl Server {
             }
             Some((body, data)) => channel.receive(now, number, &body, data),
             None => channel.fail(Closed::Violation),
+        }
+        if let Some(losses) = channel.take_losses() {
+            self.pacer.note_losses(now, witnesses, losses);
         }
         if from != *ends && number == cipher.newest() && self.replies.len() < REPLIES_MAX {
             let (mut plain, mut packet) = (Vec::new(), Vec::new());

@@ -3,6 +3,8 @@
 mod alarms;
 mod half_open;
 mod incoming;
+mod pacer;
+mod shared_loss;
 mod tokens;
 mod unauthenticated;
 
@@ -13,6 +15,7 @@ use crate::wire::{self, ConnectionId, KeyHint, PACKET_MAX};
 use alarms::Alarms;
 use half_open::HalfOpenConnections;
 use ironfield_protocol::Time;
+use pacer::{Pacer, Witnesses};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::VecDeque;
@@ -21,12 +24,17 @@ use std::time::Duration;
 use tokens::Tokens;
 use unauthenticated::Unauthenticated;
 
+pub use pacer::Pacing;
 pub use unauthenticated::Caller;
 
 /// The longest that a connection waits in the bulk queue before its next packet counts as prompt.
 /// It then costs as much as a client that is sent every turn. Its client hears nothing while it
 /// waits, and would soon dial again, which would keep a full server full.
 const BULK_WAIT_MAX: Duration = Duration::from_millis(100);
+
+/// Under a limit the queue of senders may never empty, so a waiting reply goes after this many of
+/// their packets. A flood of handshakes can then take only a small share of the limit.
+const PACKETS_PER_REPLY: u32 = 8;
 
 /// The keys and limits of a [`Server`].
 pub struct ServerConfig {
@@ -81,6 +89,7 @@ struct Connection {
     moves: u64,
     cipher: Cipher,
     channel: Channel,
+    witnesses: Witnesses,
     /// Whether [`Event::Opened`] has been reported.
     announced: bool,
     in_events: bool,
@@ -116,6 +125,8 @@ pub struct Server {
     alarms: Alarms,
     /// Packets that belong to no stream: handshake responses, resets and challenges.
     replies: VecDeque<(Ends, Vec<u8>)>,
+    packets_since_reply: u32,
+    pacer: Pacer,
     plaintext: Box<Scratch>,
     plain: Vec<u8>,
 }
@@ -137,6 +148,8 @@ impl Server {
             bulk: VecDeque::new(),
             alarms: Alarms::default(),
             replies: VecDeque::new(),
+            packets_since_reply: 0,
+            pacer: Pacer::default(),
             plaintext: Box::new([0; PACKET_MAX]),
             plain: Vec::new(),
         })
@@ -150,6 +163,17 @@ impl Server {
     /// How many connections the server holds.
     pub fn connections(&self) -> usize {
         self.connections.len()
+    }
+
+    /// Its limit on packets, and how much it sends.
+    pub fn pacing(&self) -> Pacing {
+        self.pacer.pacing()
+    }
+
+    /// Tells the server that its thread is not keeping up. It then acts as it does when it is short
+    /// of packets, but sets no limit.
+    pub fn note_short_of_time(&mut self, now: Time) {
+        self.pacer.note_shortage(now);
     }
 
     /// Queues an event for this connection, unless one is queued already.
@@ -199,6 +223,9 @@ impl Server {
         let connection = &mut self.connections[handle.0];
         let taken = connection.channel.write(bytes);
         connection.wants_room |= taken < bytes.len();
+        if taken > 0 {
+            self.pacer.note_write();
+        }
         self.queue_to_send(handle.0);
         taken
     }
@@ -239,7 +266,7 @@ impl Server {
             return Some(to);
         }
         loop {
-            let Bulk { slot, .. } = self.bulk.pop_front()?;
+            let Bulk { slot, .. } = self.bulk.pop_front_if(|_| self.pacer.may_send())?;
             if let Some(to) = self.transmit_for(now, slot, out) {
                 return Some(to);
             }
@@ -258,29 +285,42 @@ impl Server {
         while let Some(waited) = self.bulk.pop_front_if(|bulk| bulk.prompt_at <= now) {
             self.senders.push_back(waited.slot);
         }
-        while let Some(slot) = self.senders.pop_front() {
+        self.half_open.expire(now);
+        self.pacer.advance(now);
+        if !self.pacer.may_send() {
+            return None;
+        }
+        let is_reply_due =
+            self.packets_since_reply >= PACKETS_PER_REPLY && !self.replies.is_empty();
+        while let Some(slot) = self.senders.pop_front_if(|_| !is_reply_due) {
             if let Some(to) = self.transmit_for(now, slot, out) {
                 return Some(to);
             }
         }
-        self.half_open.expire(now);
         let (to, packet) = self.replies.pop_front()?;
+        self.packets_since_reply = 0;
+        self.pacer.note_sent();
         out.extend_from_slice(&packet);
         Some(to)
     }
 
     /// Whether some connection has packets left that [`transmit_prompt`](Self::transmit_prompt)
-    /// held back.
+    /// held back, and the limit allows one.
     pub fn has_bulk(&self) -> bool {
-        !self.bulk.is_empty()
+        !self.bulk.is_empty() && self.pacer.may_send()
     }
 
     fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<Ends> {
         let Connection { channel, cipher, ends, .. } = &mut self.connections[slot];
+        channel.set_supply(now, self.pacer.supply());
         let sent = channel
             .transmit(now, cipher.next_number(), &mut self.plain)
             .is_some_and(|form| cipher.encrypt(Direction::Down(form), &self.plain, out));
         let to = sent.then_some(*ends);
+        if sent {
+            self.packets_since_reply = self.packets_since_reply.saturating_add(1);
+            self.pacer.note_sent();
+        }
         if sent && channel.has_more() {
             self.bulk.push_back(Bulk { slot, prompt_at: now + BULK_WAIT_MAX });
         } else {
@@ -304,7 +344,9 @@ impl Server {
 
     /// When [`transmit`](Self::transmit) is next needed, if it has just returned `None`.
     pub fn deadline(&self) -> Time {
-        let timer = self.alarms.earliest();
+        let is_held_back =
+            !(self.senders.is_empty() && self.bulk.is_empty() && self.replies.is_empty());
+        let timer = if is_held_back { self.pacer.may_send_at() } else { self.alarms.earliest() };
         if self.events.is_empty() { timer.min(self.half_open.deadline()) } else { Time::ZERO }
     }
 }

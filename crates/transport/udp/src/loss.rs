@@ -1,0 +1,70 @@
+//! Counts the packets that one connection loses in each direction, for its server to add up.
+
+use crate::wire::MISSED_SHIFT;
+use ironfield_protocol::Time;
+
+/// A client's count of missed packets wraps around at this.
+const MISSED_MODULUS: u8 = 1 << (u8::BITS - MISSED_SHIFT);
+/// That count falls when a skipped packet arrives after all. A change of up to this much below zero
+/// is read as such a fall, and any other as a rise.
+const REORDERED_MAX: u8 = 2;
+
+/// What became of a run of packets in one direction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Loss {
+    /// When the run before this one was accounted for.
+    pub since: Time,
+    pub packets: u32,
+    /// This is negative if more packets of earlier runs turned up than this one missed.
+    pub missed: i32,
+}
+
+/// The losses that have come to light since they were last taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Losses {
+    pub inbound: Loss,
+    pub outbound: Loss,
+}
+
+#[derive(Default)]
+pub struct LossCounter {
+    /// How many packets have been skipped and have not arrived since, modulo 256.
+    missed: u8,
+    /// The same count and the newest packet, as the other end last reported them.
+    reported_missed: u8,
+    reported_newest: u32,
+    reported_at: Time,
+    fresh: Losses,
+}
+
+impl LossCounter {
+    /// Notes that packet `number` has arrived, when the highest before it was `newest`.
+    pub fn on_arrival(&mut self, now: Time, number: u32, newest: u32) {
+        let packets = number.saturating_sub(newest);
+        let missed = packets.min(u8::MAX.into()) as i32 - 1;
+        self.missed = self.missed.wrapping_add(missed as u8);
+        self.fresh.inbound = Loss { since: now, packets, missed };
+    }
+
+    /// The bits by which a client's flags report how many packets it has missed.
+    pub fn flags(&self) -> u8 {
+        self.missed << MISSED_SHIFT
+    }
+
+    /// Notes the `flags` and the `newest` packet of a client's acknowledgement.
+    pub fn on_report(&mut self, now: Time, flags: u8, newest: u32) {
+        let missed = flags >> MISSED_SHIFT;
+        let change = missed.wrapping_sub(self.reported_missed).wrapping_add(REORDERED_MAX);
+        self.fresh.outbound = Loss {
+            since: self.reported_at,
+            packets: newest.saturating_sub(self.reported_newest),
+            missed: i32::from(change % MISSED_MODULUS) - i32::from(REORDERED_MAX),
+        };
+        (self.reported_missed, self.reported_newest, self.reported_at) = (missed, newest, now);
+    }
+
+    /// Takes what the last packet showed. A server calls this after each packet.
+    pub fn take(&mut self) -> Losses {
+        std::mem::take(&mut self.fresh)
+    }
+}

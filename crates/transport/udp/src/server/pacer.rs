@@ -1,0 +1,179 @@
+//! Keeps a server's packets within what its own network can carry.
+//!
+//! There is no limit until the clients' losses show a common bottleneck. Under a limit, connections
+//! wait in one queue, and each sends all that it has when it reaches the front. So turns share
+//! packets and come later, but none is lost, and the hosts' own traffic gets through.
+//!
+//! `journal/congestion.md` has the measurements behind the constants.
+
+use super::shared_loss::{SharedLoss, Witness};
+use crate::loss::Losses;
+use crate::redundancy::Supply;
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+const MEASURE_EVERY: Duration = Duration::from_millis(200);
+
+/// A cut sets the limit to this share of what was getting through.
+const HEADROOM: f64 = 0.9;
+/// Clients that miss a packet report sooner than others, so a new loss reads high. One cut
+/// therefore leaves at least this share of the packets that were needed and sent.
+const CUT_DEEPEST: f64 = 0.6;
+/// A cut shows in the reports only after the bottleneck's queue has drained, and a round trip.
+const CUT_SHOWS_AFTER: Duration = Duration::from_millis(200);
+
+/// The limit is at least this share of the demand, so a wrong cut delays a turn by two periods.
+const FLOOR_SHARE: f64 = 1.0 / 3.0;
+/// It is also at least this many packets a second, which leaves room for handshakes.
+const FLOOR: f64 = 500.0;
+/// The limit is lifted once it has grown to this many times the use.
+const LIFTED_AT: f64 = 4.0;
+
+/// A server is short of packets while its limit is under this many times the demand.
+const SHORT_UNDER: f64 = 1.2;
+/// It stays short for this long after the last sign, so that all its clients hear of it.
+const SHORT_FOR: Duration = Duration::from_secs(2);
+
+/// How much sending may be saved up. An edge that has clients wakes more often than this.
+const BURST: Duration = Duration::from_millis(20);
+
+/// How a server's sending stands, in packets a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pacing {
+    /// The most that it sends, or `None` while it knows of no bottleneck.
+    pub limit: Option<f64>,
+    /// What it would take to send each write in a packet of its own.
+    pub demand: f64,
+    /// What it has lately sent.
+    pub sent: f64,
+    /// Whether it is telling its clients that it is congested.
+    pub is_congested: bool,
+}
+
+/// One connection's part in the evidence of congestion.
+#[derive(Default)]
+pub struct Witnesses {
+    inbound: Witness,
+    outbound: Witness,
+}
+
+#[derive(Clone, Copy)]
+struct Cut {
+    at: Time,
+    to: f64,
+}
+
+impl Cut {
+    /// The limit creeps back to the bottleneck's rate in 3 s and then leaves it behind quickly, as
+    /// CUBIC's window does. It has doubled after 8 s.
+    fn limit(self, now: Time) -> f64 {
+        let age = (now - self.at).as_secs_f64();
+        self.to * (1.0 + 0.01 * age + 0.002 * age.powi(3))
+    }
+}
+
+#[derive(Default)]
+pub struct Pacer {
+    pacing: Pacing,
+    cut: Option<Cut>,
+    short_until: Time,
+    inbound: SharedLoss,
+    outbound: SharedLoss,
+    /// How many packets may be sent now, under a limit.
+    tokens: f64,
+    refilled_at: Time,
+    measured_at: Time,
+    /// The packets and the writes since then.
+    sent: u32,
+    writes: u32,
+}
+
+impl Pacer {
+    pub fn pacing(&self) -> Pacing {
+        self.pacing
+    }
+
+    pub fn note_write(&mut self) {
+        self.writes += 1;
+    }
+
+    pub fn note_sent(&mut self) {
+        self.sent += 1;
+        self.tokens -= 1.0;
+    }
+
+    pub fn note_losses(&mut self, now: Time, witnesses: &mut Witnesses, losses: Losses) {
+        self.inbound.note(now, &mut witnesses.inbound, losses.inbound);
+        if self.cut.is_none_or(|cut| losses.outbound.since >= cut.at + CUT_SHOWS_AFTER) {
+            self.outbound.note(now, &mut witnesses.outbound, losses.outbound);
+        }
+    }
+
+    pub fn note_shortage(&mut self, now: Time) {
+        self.short_until = now + SHORT_FOR;
+    }
+
+    pub fn may_send(&self) -> bool {
+        self.pacing.limit.is_none() || self.tokens >= 1.0
+    }
+
+    /// When a packet may next be sent.
+    pub fn may_send_at(&self) -> Time {
+        let wait = |limit| Duration::from_secs_f64((1.0 - self.tokens).max(0.0) / limit);
+        self.pacing.limit.map_or(Time::ZERO, |limit| self.refilled_at + wait(limit))
+    }
+
+    pub fn supply(&self) -> Supply {
+        match self.pacing.limit {
+            _ if self.pacing.is_congested => Supply::Short,
+            Some(limit) if self.tokens < limit * BURST.as_secs_f64() / 2.0 => Supply::Enough,
+            _ => Supply::Spare,
+        }
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        if now <= self.refilled_at {
+            return;
+        }
+        if now - self.measured_at >= MEASURE_EVERY {
+            self.measure(now);
+        }
+        if let Some(loss) = self.outbound.judge(now, self.cut.is_some()) {
+            self.cut(now, loss);
+        }
+        // Sending less would not mend a loss on the way in, but clients can stop their duplicates.
+        if self.inbound.judge(now, false).is_some() {
+            self.note_shortage(now);
+        }
+        let Pacing { demand, sent, .. } = self.pacing;
+        self.cut = self.cut.filter(|cut| cut.limit(now) < LIFTED_AT * demand.max(sent));
+        let limit = self.cut.map(|cut| cut.limit(now).max(self.floor()));
+        if limit.is_some_and(|limit| limit < SHORT_UNDER * demand) {
+            self.note_shortage(now);
+        }
+        (self.pacing.limit, self.pacing.is_congested) = (limit, now < self.short_until);
+
+        let passed = now - std::mem::replace(&mut self.refilled_at, now);
+        let rate = limit.unwrap_or_default();
+        self.tokens =
+            (self.tokens.max(0.0) + rate * passed.as_secs_f64()).min(rate * BURST.as_secs_f64());
+    }
+
+    fn measure(&mut self, now: Time) {
+        let seconds = (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f64();
+        let per_s = |count: &mut u32| f64::from(std::mem::take(count)) / seconds;
+        self.pacing.sent = per_s(&mut self.sent);
+        self.pacing.demand += (per_s(&mut self.writes) - self.pacing.demand) / 4.0;
+    }
+
+    fn cut(&mut self, now: Time, loss: f64) {
+        let Pacing { demand, sent, .. } = self.pacing;
+        let to = (sent * (1.0 - loss) * HEADROOM).max(CUT_DEEPEST * sent.min(demand));
+        self.cut = Some(Cut { at: now, to: to.max(self.floor()) });
+        self.note_shortage(now);
+    }
+
+    fn floor(&self) -> f64 {
+        FLOOR.max(FLOOR_SHARE * self.pacing.demand)
+    }
+}

@@ -1,0 +1,187 @@
+//! A crowd of players behind one server's bottleneck. Time is simulated, so the bounds here say
+//! nothing of this machine.
+
+mod support;
+
+use ironfield_protocol::Time;
+use ironfield_transport_udp::{Client, Event, Handle, Server};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use support::play::{INPUTS_PER_S, TURN_LEN};
+use support::*;
+
+const PLAYERS: usize = 300;
+/// The packets a second that it takes to send each turn on time.
+const DEMAND: f64 = 10.0 * PLAYERS as f64;
+const STEP_MS: u64 = 4;
+const QUEUE_MAX: usize = 200;
+
+struct Player {
+    client: Client,
+    handle: Option<Handle>,
+    /// The share of packets that its own path loses, each way.
+    loss: f64,
+    /// When each turn that is on its way was written.
+    turns: VecDeque<Time>,
+}
+
+struct Packet {
+    direction: usize,
+    player: usize,
+    bytes: Vec<u8>,
+}
+
+struct Crowd {
+    now: Time,
+    steps: usize,
+    random: fastrand::Rng,
+    server: Server,
+    players: Vec<Player>,
+    bottleneck: VecDeque<Packet>,
+    under_way: BTreeMap<(Time, u64), Packet>,
+}
+
+#[derive(Debug, Default)]
+struct Outcome {
+    turns: f64,
+    /// Turns that arrived within 300 ms, which with the wait for a turn to close makes 400.
+    in_time: f64,
+    sent: f64,
+    dropped: f64,
+    was_limited: bool,
+    was_congested: bool,
+}
+
+impl Crowd {
+    fn new(loss_of: impl Fn(usize) -> f64) -> Crowd {
+        let player = |index| Player {
+            client: client(Time::ZERO),
+            handle: None,
+            loss: loss_of(index),
+            turns: VecDeque::new(),
+        };
+        let mut crowd = Crowd {
+            now: Time::ZERO,
+            steps: 0,
+            random: fastrand::Rng::with_seed(1),
+            server: server(1),
+            players: (0..PLAYERS).map(player).collect(),
+            bottleneck: VecDeque::new(),
+            under_way: BTreeMap::new(),
+        };
+        crowd.play(0.1, 2);
+        crowd
+    }
+
+    fn launch(&mut self, packet: Packet) {
+        if self.random.f64() >= self.players[packet.player].loss {
+            let arrival = self.now + ms(self.random.u64(40..50));
+            self.under_way.insert((arrival, self.random.u64(..)), packet);
+        }
+    }
+
+    /// Plays behind a bottleneck that passes the demand divided by `load`.
+    fn play(&mut self, load: f64, seconds: u64) -> Outcome {
+        let (mut outcome, mut tokens) = (Outcome::default(), 0.0);
+        for _ in 0..seconds * 1000 / STEP_MS {
+            (self.now, self.steps) = (self.now + ms(STEP_MS), self.steps + 1);
+            self.deliver();
+            (0..PLAYERS).for_each(|index| self.act(index, &mut outcome));
+            self.transmit(&mut outcome);
+            tokens = f64::min(tokens, 1.0) + DEMAND / load * ms(STEP_MS).as_secs_f64();
+            while let Some(packet) = self.bottleneck.pop_front_if(|_| tokens >= 1.0) {
+                tokens -= 1.0;
+                self.launch(packet);
+            }
+            outcome.was_limited |= self.server.pacing().limit.is_some();
+        }
+        println!("load {load}: {outcome:?}");
+        outcome
+    }
+
+    fn deliver(&mut self) {
+        while let Some(first) = self.under_way.first_entry().filter(|it| it.key().0 <= self.now) {
+            let Packet { direction, player, bytes } = first.remove();
+            match direction {
+                UP => self.server.receive(self.now, address(1, player as u16), &bytes),
+                _ => self.players[player].client.receive(self.now, &bytes),
+            }
+        }
+        answer_callers(&mut self.server, self.now);
+        while let Some(Event::Opened(handle) | Event::Ready(handle)) = self.server.next_event() {
+            self.players[usize::from(self.server.address(handle).port())].handle = Some(handle);
+            self.server.consume(handle, usize::MAX);
+        }
+    }
+
+    /// Writes a player's turn if it is due, and lets the player read and send.
+    fn act(&mut self, index: usize, outcome: &mut Outcome) {
+        let Player { client, handle, turns, .. } = &mut self.players[index];
+        let is_due = (self.steps + index).is_multiple_of(100 / STEP_MS as usize);
+        if let Some(handle) = handle.filter(|_| is_due) {
+            self.server.write(handle, &[0; TURN_LEN]);
+            turns.push_back(self.now);
+            outcome.turns += 1.0;
+        }
+        while client.readable().len() >= TURN_LEN {
+            client.consume(TURN_LEN);
+            outcome.in_time += f64::from(self.now - turns.pop_front().unwrap() <= ms(300));
+        }
+        // Inputs, and a hash report each second.
+        if self.random.f64() < (INPUTS_PER_S + 1.0) * Duration::from_millis(STEP_MS).as_secs_f64() {
+            client.write(&[0; 28]);
+        }
+        outcome.was_congested |= client.is_congested();
+        let mut bytes = Vec::new();
+        while self.players[index].client.transmit(self.now, &mut bytes) {
+            self.launch(Packet { direction: UP, player: index, bytes: std::mem::take(&mut bytes) });
+        }
+    }
+
+    fn transmit(&mut self, outcome: &mut Outcome) {
+        let mut bytes = Vec::new();
+        while let Some(to) = self.server.transmit(self.now, &mut bytes) {
+            let (player, bytes) = (to.client.port().into(), std::mem::take(&mut bytes));
+            outcome.sent += 1.0;
+            if self.bottleneck.len() < QUEUE_MAX {
+                self.bottleneck.push_back(Packet { direction: DOWN, player, bytes });
+            } else {
+                outcome.dropped += 1.0;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_server_over_capacity_bends_and_is_back_to_normal_10_s_after_the_load_falls() {
+    let mut crowd = Crowd::new(|_| 0.0);
+    crowd.play(1.4, 3);
+    let over = crowd.play(1.4, 10);
+    assert!(over.was_congested && over.dropped < 0.03 * over.sent);
+    assert!(over.in_time > 0.95 * over.turns);
+    crowd.play(2.0, 5);
+    crowd.play(0.7, 10);
+    let after = crowd.play(0.7, 5);
+    assert!(after.dropped == 0.0 && after.sent < 1.05 * after.turns && !after.was_congested);
+}
+
+#[test]
+fn duplicates_for_lossy_paths_give_way_to_turns_and_return_when_there_is_room() {
+    let mut crowd = Crowd::new(|_| 0.05);
+    crowd.play(0.8, 5);
+    let short = crowd.play(0.8, 15);
+    assert!(short.dropped < 0.03 * short.sent && short.in_time > 0.98 * short.turns);
+    crowd.play(0.3, 15);
+    let roomy = crowd.play(0.3, 3);
+    assert!(roomy.sent > 1.8 * roomy.turns && !roomy.was_congested);
+}
+
+#[test]
+fn neither_every_paths_own_loss_nor_a_few_terrible_paths_count_as_congestion() {
+    let losses: [fn(usize) -> f64; 3] =
+        [|_| 0.01, |_| 0.05, |index| if index % 6 == 0 { 0.5 } else { 0.0 }];
+    for loss_of in losses {
+        let outcome = Crowd::new(loss_of).play(0.1, 20);
+        assert!(!outcome.was_limited && !outcome.was_congested);
+    }
+}
