@@ -18,15 +18,18 @@ pub struct RoundTrip {
     pub smoothed: Duration,
     pub least: Duration,
     variation: Duration,
+    /// How far the last sample was above the least, until that is taken.
+    pub queueing: Option<Duration>,
 }
 
 impl RoundTrip {
     pub fn new(first: Duration) -> RoundTrip {
-        RoundTrip { smoothed: first, least: first, variation: first / 4 }
+        RoundTrip { smoothed: first, least: first, variation: first / 4, queueing: None }
     }
 
     pub fn sample(&mut self, sample: Duration) {
         self.least = self.least.min(sample);
+        self.queueing = Some(sample - self.least);
         self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
         self.smoothed = (self.smoothed * 7 + sample) / 8;
     }

@@ -1,7 +1,8 @@
 //! Counts the packets that one connection loses in each direction, for its server to add up.
 
-use crate::wire::MISSED_SHIFT;
+use crate::wire::{MISSED_SHIFT, StreamHeader};
 use ironfield_protocol::Time;
+use std::time::Duration;
 
 /// A client's count of missed packets wraps around at this.
 const MISSED_MODULUS: u8 = 1 << (u8::BITS - MISSED_SHIFT);
@@ -17,6 +18,8 @@ pub struct Loss {
     pub packets: u32,
     /// This is negative if more packets of earlier runs turned up than this one missed.
     pub missed: i32,
+    /// How long the last of them waited in queues, if that is known.
+    pub queueing: Option<Duration>,
 }
 
 /// The losses that have come to light since they were last taken.
@@ -43,7 +46,7 @@ impl LossCounter {
         let packets = number.saturating_sub(newest);
         let missed = packets.min(u8::MAX.into()) as i32 - 1;
         self.missed = self.missed.wrapping_add(missed as u8);
-        self.fresh.inbound = Loss { since: now, packets, missed };
+        self.fresh.inbound = Loss { since: now, packets, missed, queueing: None };
     }
 
     /// The bits by which a client's flags report how many packets it has missed.
@@ -51,14 +54,15 @@ impl LossCounter {
         self.missed << MISSED_SHIFT
     }
 
-    /// Notes the `flags` and the `newest` packet of a client's acknowledgement.
-    pub fn on_report(&mut self, now: Time, flags: u8, newest: u32) {
-        let missed = flags >> MISSED_SHIFT;
+    /// Notes a client's header, and the queueing that its acknowledgement showed.
+    pub fn on_report(&mut self, now: Time, header: &StreamHeader, queueing: Option<Duration>) {
+        let (missed, newest) = (header.flags >> MISSED_SHIFT, header.ack.newest);
         let change = missed.wrapping_sub(self.reported_missed).wrapping_add(REORDERED_MAX);
         self.fresh.outbound = Loss {
             since: self.reported_at,
             packets: newest.saturating_sub(self.reported_newest),
             missed: i32::from(change % MISSED_MODULUS) - i32::from(REORDERED_MAX),
+            queueing,
         };
         (self.reported_missed, self.reported_newest, self.reported_at) = (missed, newest, now);
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 const MEASURE_EVERY: Duration = Duration::from_millis(200);
 
 /// A cut sets the limit to this share of what was getting through.
-const HEADROOM: f64 = 0.9;
+const HEADROOM: f64 = 0.87;
 /// Clients that miss a packet report sooner than others, so a new loss reads high. One cut
 /// therefore leaves at least this share of the packets that were needed and sent.
 const CUT_DEEPEST: f64 = 0.6;
@@ -65,10 +65,11 @@ struct Cut {
 
 impl Cut {
     /// The limit creeps back to the bottleneck's rate in 3 s and then leaves it behind quickly, as
-    /// CUBIC's window does. It has doubled after 8 s.
-    fn limit(self, now: Time) -> f64 {
+    /// CUBIC's window does. It grows by shares of the demand, and not of itself, so that threads
+    /// behind one bottleneck even out.
+    fn limit(self, now: Time, demand: f64) -> f64 {
         let age = (now - self.at).as_secs_f64();
-        self.to * (1.0 + 0.01 * age + 0.002 * age.powi(3))
+        self.to + demand.max(FLOOR) * (0.01 * age + 0.001 * age.powi(3))
     }
 }
 
@@ -146,8 +147,8 @@ impl Pacer {
             self.note_shortage(now);
         }
         let Pacing { demand, sent, .. } = self.pacing;
-        self.cut = self.cut.filter(|cut| cut.limit(now) < LIFTED_AT * demand.max(sent));
-        let limit = self.cut.map(|cut| cut.limit(now).max(self.floor()));
+        self.cut = self.cut.filter(|cut| cut.limit(now, demand) < LIFTED_AT * demand.max(sent));
+        let limit = self.cut.map(|cut| cut.limit(now, demand).max(self.floor()));
         if limit.is_some_and(|limit| limit < SHORT_UNDER * demand) {
             self.note_shortage(now);
         }
