@@ -6,7 +6,7 @@
 //!
 //! `journal/congestion.md` has the measurements behind the constants.
 
-use super::shared_loss::{SharedLoss, Witness};
+use super::shared_loss::{Overload, SharedLoss, Witness};
 use crate::loss::Losses;
 use crate::redundancy::Supply;
 use ironfield_protocol::Time;
@@ -19,7 +19,7 @@ const HEADROOM: f64 = 0.87;
 /// Clients that miss a packet report sooner than others, so a new loss reads high. One cut
 /// therefore leaves at least this share of the packets that were needed and sent.
 const CUT_DEEPEST: f64 = 0.6;
-/// A cut shows in the reports only after the bottleneck's queue has drained, and a round trip.
+/// A cut shows in the reports only once the packets from before it have been acknowledged.
 const CUT_SHOWS_AFTER: Duration = Duration::from_millis(200);
 
 /// The limit is at least this share of the demand, so a wrong cut delays a turn by two periods.
@@ -139,8 +139,8 @@ impl Pacer {
         if now - self.measured_at >= MEASURE_EVERY {
             self.measure(now);
         }
-        if let Some(loss) = self.outbound.judge(now, self.cut.is_some()) {
-            self.cut(now, loss);
+        if let Some(overload) = self.outbound.judge(now, self.cut.is_some()) {
+            self.cut(now, overload);
         }
         // Sending less would not mend a loss on the way in, but clients can stop their duplicates.
         if self.inbound.judge(now, false).is_some() {
@@ -156,8 +156,7 @@ impl Pacer {
 
         let passed = now - std::mem::replace(&mut self.refilled_at, now);
         let rate = limit.unwrap_or_default();
-        self.tokens =
-            (self.tokens.max(0.0) + rate * passed.as_secs_f64()).min(rate * BURST.as_secs_f64());
+        self.tokens = (self.tokens + rate * passed.as_secs_f64()).min(rate * BURST.as_secs_f64());
     }
 
     fn measure(&mut self, now: Time) {
@@ -167,10 +166,13 @@ impl Pacer {
         self.pacing.demand += (per_s(&mut self.writes) - self.pacing.demand) / 4.0;
     }
 
-    fn cut(&mut self, now: Time, loss: f64) {
+    fn cut(&mut self, now: Time, overload: Overload) {
         let Pacing { demand, sent, .. } = self.pacing;
-        let to = (sent * (1.0 - loss) * HEADROOM).max(CUT_DEEPEST * sent.min(demand));
+        let to = (sent * (1.0 - overload.loss) * HEADROOM).max(CUT_DEEPEST * sent.min(demand));
         self.cut = Some(Cut { at: now, to: to.max(self.floor()) });
+        // Send nothing until the bottleneck's queue has drained. Turns would wait there anyway, and
+        // here they can share packets and hold up nothing between hosts.
+        self.tokens = -to * overload.queueing.as_secs_f64();
         self.note_shortage(now);
     }
 

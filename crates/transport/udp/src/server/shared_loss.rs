@@ -19,16 +19,18 @@ const PACKETS_PER_CLIENT_MAX: f64 = SAMPLE_PACKETS / 50.0;
 const HIT_SHARE_MIN: f64 = 0.4;
 const HIT_FOR: Duration = Duration::from_secs(2);
 
-/// With no other sign of congestion, a lower loss than this is put down to the clients' paths.
-const FIRST_SIGN: f64 = 0.10;
-/// Once a bottleneck is known, it shows by this much loss above one and a half times the usual.
-const LATER_SIGN: f64 = 0.025;
+/// This much shared loss is congestion with no other sign. Less may be the clients' paths.
+const LOSS_SURE: f64 = 0.10;
+/// Loss has risen if it is this much above one and a half times the usual.
+const LOSS_RISE: f64 = 0.025;
 /// The most loss that can count as usual, so that long congestion never does.
-const USUAL_MAX: f64 = 0.06;
+const USUAL_LOSS_MAX: f64 = 0.06;
 
-/// A known bottleneck also shows when packets wait this much longer than usual, in seconds. Its
-/// queue fills before it drops anything, and a turn crosses it three times on its way to a player.
-const QUEUE_SIGN: f64 = 0.02;
+/// A queue is filling if packets wait this much longer than usual. It fills before it drops
+/// anything, and a turn crosses it three times: twice between hosts, and once to the player.
+const QUEUE_FILLING: Duration = Duration::from_millis(20);
+/// A wait this much longer than usual shows that a rise in loss is an overflowing queue.
+const QUEUE_FULL: Duration = Duration::from_millis(50);
 /// One packet counts as having waited at most this long.
 const QUEUEING_MAX: Duration = Duration::from_millis(200);
 
@@ -53,14 +55,21 @@ struct Sample {
     clients_hit: u32,
 }
 
+/// What a common bottleneck is doing to packets, beyond what the clients' paths do.
+#[derive(Clone, Copy)]
+pub struct Overload {
+    /// The share that it drops.
+    pub loss: f64,
+    pub queueing: Duration,
+}
+
 #[derive(Default)]
 pub struct SharedLoss {
     sample: Sample,
     /// The share of packets that the clients' paths lose whatever this server does.
     usual_loss: f64,
-    /// How long packets wait in those paths' queues, and waited in the last sample, in seconds.
+    /// How long packets wait in those paths' queues, in seconds.
     usual_queueing: f64,
-    last_queueing: f64,
 }
 
 impl SharedLoss {
@@ -86,9 +95,9 @@ impl SharedLoss {
         }
     }
 
-    /// Returns the share of packets that a common bottleneck is dropping, if a sample is complete
-    /// and shows one that is overloaded. The share is 0 if its queue is only filling.
-    pub fn judge(&mut self, now: Time, is_bottleneck_known: bool) -> Option<f64> {
+    /// Returns the overload that a complete sample shows. Weaker signs will do where a bottleneck
+    /// is known already.
+    pub fn judge(&mut self, now: Time, is_bottleneck_known: bool) -> Option<Overload> {
         let (age, is_full) = (now - self.sample.began, self.sample.packets >= SAMPLE_PACKETS);
         if age < if is_full { SAMPLE_AGE_MIN } else { SAMPLE_AGE_MAX } {
             return None;
@@ -98,18 +107,19 @@ impl SharedLoss {
         let loss = is_full.then(|| (sample.missed / sample.packets).clamp(0.0, 1.0))?;
         let queueing = sample.queueing / sample.timed.max(1.0);
         let is_shared = f64::from(sample.clients_hit) >= HIT_SHARE_MIN * f64::from(sample.clients);
-        let is_overloaded = if is_bottleneck_known {
-            let is_draining = queueing < 0.95 * self.last_queueing;
-            let is_filling = queueing >= self.usual_queueing + QUEUE_SIGN && !is_draining;
-            is_filling || is_shared && loss >= 1.5 * self.usual_loss + LATER_SIGN
-        } else {
-            is_shared && loss >= FIRST_SIGN
+        let has_loss_risen = loss >= 1.5 * self.usual_loss + LOSS_RISE;
+        let overload = Overload {
+            loss: if is_shared { (loss - self.usual_loss).max(0.0) } else { 0.0 },
+            queueing: Duration::from_secs_f64((queueing - self.usual_queueing).max(0.0)),
         };
-        let dropped = if is_shared { (loss - self.usual_loss).max(0.0) } else { 0.0 };
-        learn(&mut self.usual_loss, loss.min(USUAL_MAX));
-        learn(&mut self.usual_queueing, queueing.min(self.last_queueing));
-        self.last_queueing = queueing;
-        is_overloaded.then_some(dropped)
+        let is_overloaded = if is_bottleneck_known {
+            is_shared && has_loss_risen || overload.queueing >= QUEUE_FILLING
+        } else {
+            is_shared && loss >= LOSS_SURE || has_loss_risen && overload.queueing >= QUEUE_FULL
+        };
+        learn(&mut self.usual_loss, loss.min(USUAL_LOSS_MAX));
+        learn(&mut self.usual_queueing, queueing);
+        is_overloaded.then_some(overload)
     }
 }
 
