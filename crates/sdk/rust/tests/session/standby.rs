@@ -74,6 +74,19 @@ fn a_false_alarm_costs_one_message_and_keeps_the_seat() {
 }
 
 #[test]
+fn a_congested_edge_is_given_longer_before_the_standby_is_asked_or_takes_the_seat() {
+    let mut rig = with_standby();
+    rig.live(PRIMARY, 10);
+    rig.session.set_congested(true);
+    let said = rig.conns[STANDBY].messages().len();
+    rig.wait(700);
+    assert_eq!(rig.conns[STANDBY].messages().len(), said);
+    rig.wait(600);
+    let is_hello = |message: &ClientMessage| matches!(message, ClientMessage::Hello { .. });
+    assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
+}
+
+#[test]
 fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interruption() {
     let mut rig = with_standby();
     let (first, seq) = (rig.log.len(), rig.send(b"move"));
