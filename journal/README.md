@@ -45,6 +45,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [burst](burst.md) | What happens when 20,000 clients reconnect at once. |
 | [overload](overload.md) | What an edge thread does when it has too much work. |
 | [edge-scheduler](edge-scheduler.md) | One scheduler, one meter and one gate replace 22 mechanisms. |
+| [congestion](congestion.md) | Each edge thread paces its packets by what all its clients lose, and how long they wait. |
 | [second-path](second-path.md) | A follower relays turns when the path from the leader stalls. |
 | [one-client](one-client.md) | Three ways in which one client could harm others, and their cures. |
 | [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
