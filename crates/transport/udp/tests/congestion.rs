@@ -25,6 +25,12 @@ struct Player {
     turns: VecDeque<Time>,
 }
 
+impl Player {
+    fn new(now: Time, loss: f64) -> Player {
+        Player { client: client(now), handle: None, loss, turns: VecDeque::new() }
+    }
+}
+
 struct Packet {
     direction: usize,
     player: usize,
@@ -54,12 +60,7 @@ struct Outcome {
 
 impl Crowd {
     fn new(loss_of: impl Fn(usize) -> f64) -> Crowd {
-        let player = |index| Player {
-            client: client(Time::ZERO),
-            handle: None,
-            loss: loss_of(index),
-            turns: VecDeque::new(),
-        };
+        let player = |index| Player::new(Time::ZERO, loss_of(index));
         let mut crowd = Crowd {
             now: Time::ZERO,
             steps: 0,
@@ -86,7 +87,7 @@ impl Crowd {
         for _ in 0..seconds * 1000 / STEP_MS {
             (self.now, self.steps) = (self.now + ms(STEP_MS), self.steps + 1);
             self.deliver();
-            (0..PLAYERS).for_each(|index| self.act(index, &mut outcome));
+            (0..self.players.len()).for_each(|index| self.act(index, &mut outcome));
             self.transmit(&mut outcome);
             tokens = f64::min(tokens, 1.0) + DEMAND / load * ms(STEP_MS).as_secs_f64();
             while let Some(packet) = self.bottleneck.pop_front_if(|_| tokens >= 1.0) {
@@ -163,6 +164,21 @@ fn a_server_over_capacity_bends_and_is_back_to_normal_10_s_after_the_load_falls(
     crowd.play(0.7, 10);
     let after = crowd.play(0.7, 5);
     assert!(after.dropped == 0.0 && after.sent < 1.05 * after.turns && !after.was_congested);
+}
+
+#[test]
+fn a_newcomer_to_a_limited_server_does_not_wait_behind_answers_that_nobody_wants_any_more() {
+    let mut crowd = Crowd::new(|_| 0.0);
+    crowd.play(2.0, 3);
+    let mut init = Vec::new();
+    client(crowd.now).transmit(crowd.now, &mut init);
+    for host in (2..200).cycle().take(2000) {
+        crowd.server.receive(crowd.now, address(host, 0), &init);
+        answer_callers(&mut crowd.server, crowd.now);
+    }
+    crowd.players.push(Player::new(crowd.now, 0.0));
+    crowd.play(2.0, 1);
+    assert!(crowd.players[PLAYERS].client.is_connected());
 }
 
 #[test]

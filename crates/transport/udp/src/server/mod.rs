@@ -36,6 +36,10 @@ const BULK_WAIT_MAX: Duration = Duration::from_millis(100);
 /// their packets. A flood of handshakes can then take only a small share of the limit.
 const PACKETS_PER_REPLY: u32 = 8;
 
+/// Under a limit, only as many of the newest replies are kept as can be sent in this time. A client
+/// has asked again by then, and behind a queue of stale replies no handshake would finish in time.
+const REPLY_WAIT_MAX: Duration = Duration::from_millis(200);
+
 /// The keys and limits of a [`Server`].
 pub struct ServerConfig {
     /// The private keys that clients may address. There must be at least one.
@@ -289,6 +293,10 @@ impl Server {
         self.pacer.advance(now);
         if !self.pacer.may_send() {
             return None;
+        }
+        if let Some(limit) = self.pacer.pacing().limit {
+            let in_time = limit * REPLY_WAIT_MAX.as_secs_f64() / f64::from(PACKETS_PER_REPLY);
+            self.replies.drain(..self.replies.len().saturating_sub(in_time as usize));
         }
         let is_reply_due =
             self.packets_since_reply >= PACKETS_PER_REPLY && !self.replies.is_empty();

@@ -64,12 +64,12 @@ struct Cut {
 }
 
 impl Cut {
-    /// The limit creeps back to the bottleneck's rate in 3 s and then leaves it behind quickly, as
+    /// The limit creeps back to the bottleneck's rate in about 3 s and then leaves it behind quickly, as
     /// CUBIC's window does. It grows by shares of the demand, and not of itself, so that threads
     /// behind one bottleneck even out.
     fn limit(self, now: Time, demand: f64) -> f64 {
         let age = (now - self.at).as_secs_f64();
-        self.to + demand.max(FLOOR) * (0.01 * age + 0.001 * age.powi(3))
+        self.to + demand.max(FLOOR) * (0.01 * age + 0.0004 * age.powi(4))
     }
 }
 
