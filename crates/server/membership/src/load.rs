@@ -44,13 +44,16 @@ pub struct NodeLimits {
     pub cores: u64,
 }
 
-/// The processor time that a node spends on live matches, in thousandths of a core.
+/// What a node spends on live matches. Processor time is in thousandths of a core.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effort {
     /// On all its edge threads together.
     pub edge: u64,
     /// On its one replica thread.
     pub host: u64,
+    /// What its clients need of the packets that its pacers allow, in thousandths. It is 0 while they
+    /// know of no bottleneck.
+    pub link: u64,
     /// The players that it had at the time, who may be fewer than it has now.
     pub players: u64,
 }

@@ -19,7 +19,8 @@ pub struct Reading {
     pub at: Instant,
     pub edge: Duration,
     pub host: Duration,
-    /// The players that it has at present.
+    /// The present values of [`Effort::link`] and [`Effort::players`].
+    pub link: u64,
     pub players: u64,
 }
 
@@ -44,7 +45,8 @@ impl EffortMeter {
             if self.samples.len() == SAMPLES_KEPT {
                 self.samples.pop_front();
             }
-            self.samples.push_back(Effort { edge, host, players: reading.players });
+            let Reading { link, players, .. } = reading;
+            self.samples.push_back(Effort { edge, host, link, players });
             self.last = Some(reading);
         }
         let samples = Some(&self.samples).filter(|samples| samples.len() == SAMPLES_KEPT);
@@ -54,6 +56,7 @@ impl EffortMeter {
         Effort {
             edge: least(|it| it.edge),
             host: least(|it| it.host),
+            link: least(|it| it.link),
             players: least(|it| it.players),
         }
     }

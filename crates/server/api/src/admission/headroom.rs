@@ -1,4 +1,4 @@
-//! Works out how many seats a cell has the processor time for, from what its present ones cost.
+//! Works out how many seats a cell has the processor time and the packets for, from what its present ones cost.
 
 use super::capacity::Supply;
 use ironfield_server_membership::{Load, NodeLoad};
@@ -44,6 +44,12 @@ impl Headroom {
                 name: "edge threads",
                 used: edge,
                 usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads).usable(),
+                seats: sum(|it| it.effort.players),
+            },
+            Resource {
+                name: "network",
+                used: sum(|it| it.effort.link),
+                usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads.min(1)).usable(),
                 seats: sum(|it| it.effort.players),
             },
             Resource {

@@ -123,6 +123,8 @@ impl Node {
         let groups = core.into_iter().flat_map(|core| core.group_sizes());
         let reading = Reading {
             at: Instant::now(),
+            link: (1000 * edge.limited_packet_demand).checked_div(edge.packet_limit).unwrap_or(0)
+                as u64,
             players: edge.players as u64,
             edge: Duration::from_micros(edge.processor_us.saturating_sub(edge.sheddable_us)),
             host: core.map_or(Duration::ZERO, |core| core.processor_time()),

@@ -85,7 +85,7 @@ fn busy_cell(gateways_each: usize, edge: u64, host: u64) -> Capacity {
     let players = 3000 / nodes.len() as u64;
     for node in &mut nodes {
         let host = host * load(node).limits.rooms.min(1);
-        load(node).effort = Effort { edge, host, players };
+        load(node).effort = Effort { edge, host, link: 0, players };
     }
     load(&mut nodes[0]).groups.insert(GroupId([1; 6]), GroupLoad { rooms: 500, seats: 3000 });
     Capacity::of(&nodes).unwrap()
@@ -98,6 +98,14 @@ fn seats_stop_where_the_scarcest_resource_would_be_four_fifths_used_with_a_machi
     assert_eq!(seats_max(0, 800, 100), Some((4000, "edge threads")));
     assert_eq!(seats_max(0, 300, 400), Some((4000, "replica threads")));
     assert_eq!(seats_max(3, 400, 0), Some((4000, "processors")));
+}
+
+#[test]
+fn seats_stop_while_the_pacers_know_of_a_bottleneck_that_is_nearly_reached() {
+    let mut nodes = cell(3, 0);
+    let effort = Effort { link: 1000, players: 1000, ..Effort::default() };
+    nodes.iter_mut().for_each(|node| load(node).effort = effort);
+    assert_eq!(Capacity::of(&nodes).unwrap().headroom.seats_max, Some((1600, "network")));
 }
 
 #[test]
@@ -132,6 +140,7 @@ fn effort_counts_only_once_it_has_lasted_for_five_seconds() {
                     at: start + Duration::from_secs(s),
                     edge,
                     host: Duration::ZERO,
+                    link: 0,
                     players: 0,
                 })
                 .edge
