@@ -43,8 +43,8 @@ fn segments_of_a_group_that_a_host_has_lost_track_of_are_swept_up_in_time() {
     sweep(4, 12, |cell, _| {
         (cell.config.compact_every, cell.config.replace_after) = (ms(700), ms(3_600_000));
         cell.faults = vec![
+            fault(4999, Fault::GiveUp, FOLLOWER, 7000),
             fault(5000, Fault::Damage(Damage::LostLog), FOLLOWER, 7000),
-            fault(5001, Fault::GiveUp, FOLLOWER, 7000),
         ];
         cell.skip = Duration::from_secs(11 * 60);
     });
