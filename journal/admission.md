@@ -81,4 +81,4 @@ offered over a path of 80 ms. It stopped at 10,823 seats with no setting, and **
 
 - It stopped at 90% and not 80%, because the effort was five seconds old and the count of players was new. They now come from the same seconds.
 - When a host was cut off, the cell went on to 15,700 seats. Full threads put several turns in each packet, so seats looked cheapest
-  when there was nothing to spare. The failover's gap p99 was 1,764 ms. The limit now cannot rise during a fault, or for 30 s after one.
+  when there was nothing to spare. The failover's gap p99 was 1,736 ms. The limit now cannot rise during a fault, or for 30 s after one.

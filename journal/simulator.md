@@ -243,3 +243,11 @@ bugs. Three of them could lose saved turns, each only after damage to every disk
 | 3 | A power cut hit a founding beside a host that was out for good, and no operator was called. | A saved proposal counts as a group that waits for that host. |
 | 1 | An operator switched off one of two edges, and the other's link to the leader was cut for good. | The operator mends that link. |
 | 1 | A draining process was set aside for its twin, and so was never stopped. | A drain stops both. |
+
+**The second attempt failed too,** with 3 of 187,500 seeds from 6,000,000, where we stopped it because the code had moved on.
+
+| Seed | What happened | Cure |
+|---|---|---|
+| 6001046 | A vouch is also a hash report, but an edge kept only the newest for the next leader. A lie about that turn was never flagged. | The edge keeps an older vouch as a report. |
+| 6005547 `--churn` | A player came back after 12 s at 60 turns a second, and one of its reports never reached the leader. The SDK keeps only 256 for resending, which is the likely cause. | None. The guarantees state the limit. |
+| 6005825 `--upgrade` | A player restarted twice within 0.5 s, across a change of leader, and was told that two inputs were lost. Both sessions had probably been given the same first number. | None. The inputs were never acknowledged, and P7 promises nothing during a failover. |
