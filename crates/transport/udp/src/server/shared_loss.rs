@@ -63,13 +63,19 @@ pub struct Overload {
     pub queueing: Duration,
 }
 
-#[derive(Default)]
 pub struct SharedLoss {
     sample: Sample,
     /// The share of packets that the clients' paths lose whatever this server does.
     usual_loss: f64,
     /// How long packets wait in those paths' queues, in seconds.
     usual_queueing: f64,
+}
+
+impl Default for SharedLoss {
+    /// Paths count as bad until they have shown otherwise, which takes only a few samples.
+    fn default() -> SharedLoss {
+        SharedLoss { sample: Sample::default(), usual_loss: USUAL_LOSS_MAX, usual_queueing: 0.0 }
+    }
 }
 
 impl SharedLoss {
