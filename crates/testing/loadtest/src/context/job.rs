@@ -12,6 +12,8 @@ use std::sync::Arc;
 pub enum Job {
     /// Puts this shard's players into the match, and creates the match if need be.
     Enter(MatchKey),
+    /// Finds out which match is in this slot, for a spectator that will soon ask to watch it.
+    Locate(u32),
     /// Starts a spectator.
     Watch(Spectator),
     /// Asks the API to end the match.

@@ -7,7 +7,6 @@
 //! its home shard for a while, which spares them building and uploading its log.
 
 use super::replays;
-use crate::api::Api;
 use crate::bot;
 use crate::clock::{self, seconds};
 use crate::context::{Attempt, BotSpec, Finished, Job, RetryReason, Sampled, ShardContext, Visit};
@@ -30,6 +29,9 @@ const HOME_HEAD_START: Duration = Duration::from_secs(2);
 /// About how long the other shards look for it before they create it themselves. Later seats wait
 /// longer.
 const HOME_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long before a spectator asks the shard looks up its match. A real matchmaker knows its own
+/// matches, whereas a search asks every host, and waits over a second for one that has just died.
+const LOCATE_AHEAD_S: f64 = 3.0;
 const FINISHED_KEPT_MAX: usize = 1000;
 
 fn label(run: &str, key: MatchKey) -> String {
@@ -56,7 +58,12 @@ pub fn plan_first_matches(context: &ShardContext) {
 
 pub fn plan_measured_time(context: &ShardContext) {
     let post = |run_s, job| context.jobs.post(context.window.at(run_s), Attempt::first(job));
-    context.spectators.iter().for_each(|spectator| post(spectator.join_s, Job::Watch(*spectator)));
+    for spectator in &context.spectators {
+        if spectator.join_s > LOCATE_AHEAD_S {
+            post(spectator.join_s - LOCATE_AHEAD_S, Job::Locate(spectator.slot));
+        }
+        post(spectator.join_s, Job::Watch(*spectator));
+    }
     let (workload, layout) = (&context.plan.workload, &context.assignment.layout);
     let per_s: f64 = workload.replays.iter().map(|replays| replays.per_s).sum();
     let ours = (context.assignment.index..).step_by(layout.shards as usize);
@@ -78,6 +85,8 @@ pub fn serve(context: &ShardContext) {
         let since = since.min(clock::now());
         let outcome = match job {
             Job::Enter(key) => enter(context, key, since, failures),
+            // If this fails, the spectator's own job looks again.
+            Job::Locate(slot) => return drop(locate(context, slot)),
             Job::Watch(spectator) => watch(context, &spectator),
             Job::End(key, id) => end(context, key, id),
             Job::Replace(finished) => replace(context, finished),
@@ -250,14 +259,10 @@ fn remember_for_spectators(
 }
 
 fn watch(context: &ShardContext, spectator: &Spectator) -> Result<(), RetryReason> {
-    let api = context.api_for(spectator.slot);
-    let known = lock(&context.known_matches).spectated.get(&spectator.slot).cloned();
-    let (match_plan, id) = match known.filter(|(_, _, until)| clock::now() < *until) {
-        Some((match_plan, id, _)) => (match_plan, id),
-        None => find_newest(context, &api, spectator.slot)?,
-    };
+    let (match_plan, id) = locate(context, spectator.slot)?;
     let request = PassRequest { spectators: 1, ..PassRequest::default() };
-    let pass = api.passes(id, &request)?.pop().ok_or(RetryReason::NotYet)?;
+    let pass =
+        context.api_for(spectator.slot).passes(id, &request)?.pop().ok_or(RetryReason::NotYet)?;
     let asked_at = context.window.at(spectator.join_s);
     let visit = Visit {
         number: spectator.number,
@@ -270,11 +275,12 @@ fn watch(context: &ShardContext, spectator: &Spectator) -> Result<(), RetryReaso
     Ok(())
 }
 
-fn find_newest(
-    context: &ShardContext,
-    api: &Api,
-    slot: u32,
-) -> Result<(Arc<MatchPlan>, MatchId), RetryReason> {
+/// Returns the newest match in a slot, which it searches for unless the shard knows it.
+fn locate(context: &ShardContext, slot: u32) -> Result<(Arc<MatchPlan>, MatchId), RetryReason> {
+    let known = lock(&context.known_matches).spectated.get(&slot).cloned();
+    if let Some((match_plan, id, _)) = known.filter(|(_, _, until)| clock::now() < *until) {
+        return Ok((match_plan, id));
+    }
     let prefix = format!("{}-{slot}.", context.assignment.run);
     let numbered =
         |it: MatchStatus| Some((it.label.strip_prefix(&prefix)?.parse::<u32>().ok()?, it));
@@ -285,7 +291,8 @@ fn find_newest(
         Phase::Ending | Phase::Ended => over,
         _ => true,
     };
-    let found = api.search(&prefix)?.into_iter().filter(watchable).filter_map(numbered);
+    let found =
+        context.api_for(slot).search(&prefix)?.into_iter().filter(watchable).filter_map(numbered);
     let (generation, status) =
         found.max_by_key(|(generation, _)| *generation).ok_or(RetryReason::NotYet)?;
     let match_plan = Arc::new(context.plan.match_plan(MatchKey { slot, generation }));
