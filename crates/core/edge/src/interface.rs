@@ -181,7 +181,7 @@ pub struct Stats {
     pub welcomed: u64,
     /// Clients disconnected because this edge could not reach their match.
     pub unreachable: u64,
-    /// Clients disconnected because this edge was full.
+    /// Clients disconnected because this edge was full or behind.
     pub overloaded: u64,
     /// Clients disconnected for a bad ticket, a bad message, or silence.
     pub rejected: u64,

@@ -81,7 +81,7 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_unreachable_total",
         "Clients disconnected because this edge could not reach their match's leader",
     ),
-    ("ironfield_edge_overloaded_total", "Clients turned away because this edge was full"),
+    ("ironfield_edge_overloaded_total", "Clients turned away because this edge was full or behind"),
     (
         "ironfield_edge_rejected_total",
         "Clients disconnected for a bad ticket, a bad message or silence",

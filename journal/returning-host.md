@@ -1,0 +1,1 @@
+# A returning host catches up without delaying anybody
