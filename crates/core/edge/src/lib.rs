@@ -170,7 +170,7 @@ impl Edge {
             upstreams: self.upstreams.len(),
             cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
             sheddable_us: self.sheddable.as_micros() as u64,
-            turns_overdue: self.scheduler.turns_overdue,
+            turns_overdue: self.scheduler.turn_writes.overdue,
             is_cell_reachable: self.is_cell_reachable,
             ..self.counts
         }

@@ -105,6 +105,13 @@ impl Queue {
     }
 }
 
+/// How many writes of live turns have begun, and how many of them after their deadline.
+#[derive(Clone, Copy, Default)]
+pub struct TurnWrites {
+    pub all: u64,
+    pub overdue: u64,
+}
+
 #[derive(Default)]
 pub struct Scheduler {
     /// Whether all work shares one queue. That is done only to measure what the classes gain.
@@ -118,8 +125,7 @@ pub struct Scheduler {
     slice: u64,
     /// When each class was last served.
     served_at: [Time; Class::ALL.len()],
-    /// How many writes of live turns have begun after their deadline.
-    pub turns_overdue: u64,
+    pub turn_writes: TurnWrites,
 }
 
 impl Scheduler {
@@ -150,7 +156,10 @@ impl Scheduler {
         self.served_at[class as usize] = now;
         let (queued, bit) = self.flag(class, work);
         *queued &= !bit;
-        self.turns_overdue += u64::from(class == Class::Turn && now > deadline);
+        if class == Class::Turn {
+            self.turn_writes.all += 1;
+            self.turn_writes.overdue += u64::from(now > deadline);
+        }
         Some((class, work))
     }
 

@@ -95,8 +95,8 @@ impl Edge {
             self.sweep.next_conn += 1;
         }
         if elapsed == SWEEP {
-            let (took, turns_overdue) = (now - self.sweep.started_at, self.scheduler.turns_overdue);
-            self.strain.note_sweep(took, turns_overdue, self.is_cell_reachable);
+            let took = now - self.sweep.started_at;
+            self.strain.note_sweep(took, self.scheduler.turn_writes, self.is_cell_reachable);
             self.sweep = Sweep { started_at: now, next_conn: 0, next_feed: 0 };
             self.expire(now);
             self.ask_about_leaderless_groups(now);
