@@ -118,7 +118,7 @@ impl Stream {
 
     /// Whether the poller has reported bytes, or the end of the stream, since it was last emptied.
     pub fn is_readable(&self) -> bool {
-        self.socket.readable
+        self.socket.is_readable()
     }
 
     /// Like `read`, but decrypts nothing. It is for discarding what a peer sends.
@@ -231,9 +231,16 @@ fn is_exhausted(result: &io::Result<usize>, asked: usize) -> bool {
     }
 }
 
+impl Socket {
+    /// Bytes that a fault switch holds back do not count, or a node that is cut off would spin.
+    fn is_readable(&self) -> bool {
+        self.readable && self.faults.as_ref().is_none_or(|(faults, from)| faults.can_receive(*from))
+    }
+}
+
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if !self.readable || self.faults.as_ref().is_some_and(|(f, from)| !f.can_receive(*from)) {
+        if !self.is_readable() {
             return Err(ErrorKind::WouldBlock.into());
         }
         let result = self.tcp.read(buffer);

@@ -241,6 +241,19 @@ fn callers_that_have_not_said_who_they_are_are_read_one_in_each_pass() {
     }
 }
 
+#[test]
+fn a_node_that_is_cut_off_sleeps_while_callers_wait() {
+    let mut node = host(1, None);
+    node.faults.apply("isolate on").unwrap();
+    let address = node.membership.me().peer_address.clone().unwrap();
+    let mut callers = [(); 2].map(|()| std::net::TcpStream::connect(&address).unwrap());
+    callers.iter_mut().for_each(|caller| caller.write_all(b"hello").unwrap());
+    (0..20).for_each(|_| node.step());
+    let now = clock::now();
+    node.peer_connections.poll(now, |_| {});
+    assert!(node.peer_connections.deadline() > now);
+}
+
 /// A TLS 1.3 `ClientHello` that offers early data and no key share. The server asks for another,
 /// and until that comes it skips application records, as the standard requires.
 fn hello_with_early_data() -> Vec<u8> {
