@@ -134,10 +134,8 @@ test("the standby carries every turn of a lossy path, but not of an overloaded e
   const { live, primary, stall, standby } = withStandby(t);
   const asked = () => tagged(standby.heard(), FETCH).length;
   stall(50);
-  assert.equal(asked(), 0);
-  stall(50);
-  assert.ok(asked() >= 9);
-  for (let count = 0; count < 3; count++) stall(1);
+  assert.ok(asked() >= 7);
+  for (let count = 0; count < 4; count++) stall(1);
   asked();
   live(primary, 20);
   assert.equal(asked(), 0);

@@ -26,6 +26,10 @@ use std::time::Duration;
 /// player has its turns again, or has moved.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
 
+/// A failover is over after this. A standby that is active for longer only hides its path's losses,
+/// which an edge that is not keeping up cannot afford.
+const FAILOVER_MAX: Duration = Duration::from_secs(2);
+
 /// The least time between two pushes for one node. Several hosts report each silence, and a node
 /// that is suspected again and again is only short of time. Its players' own alarms still work.
 const PUSH_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -72,6 +76,7 @@ struct Active {
     feed: FeedKey,
     seat: Seat,
     wanted: Wanted,
+    since: Time,
     /// When the suspicion or the last `Fetch` came.
     renewed_at: Time,
     /// The inputs and reports that are not saved yet. They are forwarded again if the leader changes.
@@ -195,7 +200,9 @@ impl Edge {
         self.scheduler.push(Class::Turn, Work::Write(id), now);
         let standby = self.conns.standby(id).expect("the caller has just seen it");
         if let Some(active) = &mut standby.active {
-            (active.wanted, active.renewed_at) = (wanted, now);
+            let is_shed = self.strain.is_behind() && now - active.since >= FAILOVER_MAX;
+            active.wanted = if is_shed { Wanted::Until(0) } else { wanted };
+            active.renewed_at = now;
             return Ok(());
         }
         let (match_id, generation) = (standby.match_id, standby.generation);
@@ -203,7 +210,8 @@ impl Edge {
         let feed = self.feed_for(now, match_id, start);
         self.check_generation(now, feed, seat, generation)?;
         self.feeds[feed].standbys[seat.index()] = Some(id);
-        let active = Active { feed, seat, wanted, renewed_at: now, unsaved: Unsaved::default() };
+        let active =
+            Active { feed, seat, wanted, since: now, renewed_at: now, unsaved: Unsaved::default() };
         self.conns.standby(id).expect("it was one just now").active = Some(Box::new(active));
         if is_new_feed {
             self.open_feed(now, feed);

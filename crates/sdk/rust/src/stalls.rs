@@ -8,17 +8,21 @@
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// A turn that is this late has stalled. A busy edge holds one for less.
+/// A turn that is this late shows some trouble, whatever the cause.
+const LATE: Duration = Duration::from_millis(70);
+/// A turn that is this late may have been lost. A busy edge holds one for less.
 const STALL: Duration = Duration::from_millis(110);
 /// A shorter path resends a lost packet before the player notices.
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(20);
-/// A path is lossy for this long after a stall, if there was another at most this long before.
-const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+/// A stall counts as a loss only if no other turn is late for this long before and after it.
+const CALM: Duration = Duration::from_secs(1);
 
-/// This many stalls in a row, each within `IN_A_ROW` of the last, mean overload. No stall counts
-/// for a while after them.
-const OVERLOAD_STALLS: u32 = 3;
-const IN_A_ROW: Duration = Duration::from_secs(1);
+/// How long a path is lossy after a loss, and after one that comes while it is lossy already.
+const LOSSY_AT_FIRST_FOR: Duration = Duration::from_secs(60);
+const LOSSY_FOR: Duration = Duration::from_secs(300);
+
+/// This many late turns with no calm between them mean overload. No loss counts for a while then.
+const OVERLOAD_LATE_TURNS: u32 = 4;
 const OVERLOADED_FOR: Duration = Duration::from_secs(10);
 
 /// The stalls of the connection that holds the seat.
@@ -26,8 +30,11 @@ const OVERLOADED_FOR: Duration = Duration::from_secs(10);
 pub(crate) struct Stalls {
     last_turn_at: Option<Time>,
     was_last_turn_late: bool,
-    last_stall_at: Option<Time>,
-    in_a_row: u32,
+    last_late_at: Time,
+    /// How many turns have been late since the last calm.
+    late_turns: u32,
+    /// Whether the last late turn looks like a loss so far.
+    may_be_loss: bool,
     overloaded_until: Time,
     lossy_until: Time,
 }
@@ -35,21 +42,26 @@ pub(crate) struct Stalls {
 impl Stalls {
     /// The connection has brought a live turn.
     pub fn turn_arrived(&mut self, now: Time, period: Duration, round_trip: Duration) {
-        let gap = self.last_turn_at.replace(now).map_or(period, |at| now - at);
-        let was_late = std::mem::replace(&mut self.was_last_turn_late, gap >= period + STALL);
-        // A stall holds up the next turn too. After an election or a pause, that takes a period.
-        if was_late && gap < period / 2 && round_trip >= ROUND_TRIP_MIN {
-            self.stalled(now);
+        let Some(before) = self.last_turn_at.replace(now) else { return };
+        // A loss holds up the next turn too. After an election or a pause, that takes a period.
+        let is_late = now - before >= period + LATE;
+        if std::mem::replace(&mut self.was_last_turn_late, is_late) && now - before >= period / 2 {
+            self.may_be_loss = false;
         }
-    }
-
-    fn stalled(&mut self, now: Time) {
-        let since = self.last_stall_at.replace(now).map_or(Duration::MAX, |at| now - at);
-        self.in_a_row = if since < IN_A_ROW { self.in_a_row + 1 } else { 1 };
-        if self.in_a_row >= OVERLOAD_STALLS {
-            (self.overloaded_until, self.lossy_until) = (now + OVERLOADED_FOR, now);
-        } else if (IN_A_ROW..REMEMBERED_FOR).contains(&since) && now >= self.overloaded_until {
-            self.lossy_until = now + REMEMBERED_FOR;
+        if now - self.last_late_at >= CALM {
+            self.late_turns = 0;
+            if std::mem::take(&mut self.may_be_loss) && now >= self.overloaded_until {
+                let span = if self.is_lossy(now) { LOSSY_FOR } else { LOSSY_AT_FIRST_FOR };
+                self.lossy_until = now + span;
+            }
+        }
+        if is_late {
+            (self.last_late_at, self.late_turns) = (now, self.late_turns + 1);
+            let is_stall = now - before >= period + STALL && round_trip >= ROUND_TRIP_MIN;
+            self.may_be_loss = is_stall && self.late_turns == 1;
+            if self.late_turns >= OVERLOAD_LATE_TURNS {
+                (self.overloaded_until, self.lossy_until) = (now + OVERLOADED_FOR, now);
+            }
         }
     }
 

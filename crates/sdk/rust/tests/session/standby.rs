@@ -136,19 +136,28 @@ fn turns_that_are_late_again_and_again_are_never_asked_for() {
 }
 
 #[test]
+fn an_election_is_not_taken_for_a_lost_packet() {
+    let mut rig = with_standby();
+    rig.wait(130);
+    rig.live(PRIMARY, 30);
+    assert_eq!(fetches(&rig, 0), []);
+}
+
+#[test]
 fn the_standby_carries_every_turn_of_a_lossy_path_until_that_mends_or_its_edge_is_overloaded() {
     for is_overloaded in [false, true] {
         let mut rig = with_standby();
-        stall(&mut rig, 50);
-        assert_eq!(fetches(&rig, 0), []);
         stall(&mut rig, 50);
         let asked = fetches(&rig, 0);
         assert!(asked.windows(2).all(|it| it[1].0 < it[0].1), "{asked:?}");
         assert!(asked.last().is_some_and(|&(_, until)| until > rig.log.len()));
         if is_overloaded {
-            (0..3).for_each(|_| stall(&mut rig, 1));
+            (0..4).for_each(|_| stall(&mut rig, 1));
         } else {
-            stall(&mut rig, 600);
+            for _ in 0..600 {
+                rig.live(PRIMARY, 1);
+                rig.say(STANDBY, ServerMessage::Alive);
+            }
         }
         let before = fetches(&rig, 0);
         rig.live(PRIMARY, 20);
