@@ -32,6 +32,18 @@ fn a_silent_edge_makes_one_turn_a_round_trip_late_and_holds_up_no_input() {
 }
 
 #[test]
+fn an_edge_that_only_stalls_is_suspected_and_keeps_its_players() {
+    cov_mark::check!(edge_suspected);
+    let tally = sweep(3, 10, |cell, step| {
+        two_gateways(cell);
+        cell.faults = vec![fault(13_000 + 10 * step, Fault::Freeze, Target::Machine(3), 250)];
+        cell.heal_at = ms(16_000);
+    });
+    assert_eq!(tally.get("connections of one client at most"), 1);
+    assert!(tally.get(LATE_IN_A_FAILOVER) < 150);
+}
+
+#[test]
 fn clients_return_within_a_minute_to_an_edge_that_is_back_and_no_turn_is_late() {
     cov_mark::check!(client_returns_home);
     let tally = sweep(3, 5, |cell, _| {

@@ -83,6 +83,29 @@ fn a_player_can_fetch_the_turns_that_a_push_left_out() {
 }
 
 #[test]
+fn an_edge_that_is_not_keeping_up_stops_sending_every_turn_to_a_standby() {
+    let mut rig = Rig::new();
+    let client = standby(&mut rig, seat(0));
+    // The player keeps the match's feed open, and its turns are those that become overdue.
+    let player = rig.player(1, 0);
+    rig.wait_ms(5);
+    let turns_sent = |rig: &mut Rig, busy_ms| {
+        let before = rig.clients[client].turns().len();
+        for _ in 0..20 {
+            rig.says(client, &ClientMessage::Fetch { from: 0, until: TurnNumber::MAX });
+            rig.says(player, &ClientMessage::Ping { token: 0 });
+            rig.save_empty(1);
+            rig.now += std::time::Duration::from_millis(busy_ms);
+            rig.wait_ms(if busy_ms > 0 { 5 } else { 100 });
+        }
+        rig.clients[client].turns().len() - before
+    };
+    assert!(turns_sent(&mut rig, 0) >= 19);
+    (0..3).for_each(|_| _ = turns_sent(&mut rig, 150));
+    assert_eq!((turns_sent(&mut rig, 150), rig.clients[client].bye()), (0, None));
+}
+
+#[test]
 fn a_standbys_inputs_and_reports_are_forwarded_again_to_the_next_leader() {
     let mut rig = Rig::new();
     let client = standby(&mut rig, seat(0));
