@@ -8,7 +8,6 @@ import type { ClientMessage } from "../sdk/src/messages.js";
 import { framed, items, scripted, type Edge } from "./support/script.js";
 
 const PERIOD_MS = 100;
-const ROUND_TRIP_MS = 40;
 const [DISPLACED, MALFORMED] = [4, 5];
 const CONNECTION_NOTICES = ["connected", "interrupted", "failed"] as const;
 
@@ -53,15 +52,14 @@ function rig(t: TestContext, seat: number | null = 0, options: Options = {}) {
 /** A player at edge a whose standby at edge b has been accepted. */
 function withStandby(t: TestContext) {
   const script = rig(t);
-  const primary = script.newest().open();
-  script.wait(ROUND_TRIP_MS);
-  primary.welcome();
+  const primary = script.newest().open().welcome();
   const standby = script.nextDial(primary)!;
   assert.equal(standby.url, "b");
   assert.deepEqual(
     standby.heard(),
     framed({ kind: "standby", version: 1, ticket: "T" }, { kind: "watch", primary: 1 }),
   );
+  script.turn(primary);
   standby.alive();
   assert.ok(script.client.stats().hasStandby);
   script.play();

@@ -243,7 +243,9 @@ export class Session {
         if (turn.number < this.head) return;
         // Only the connection that carries the reports can show that it leads to the room.
         this.outbox.turnArrived(now);
-        return this.hedge.primaryDelivered(now, periodMs(spec), conn.roundTripMs ?? 0);
+        // The primary is timed only while joining, which may be slow. The standby is pinged.
+        const roundTripMs = this.standby.ready?.roundTripMs ?? conn.roundTripMs ?? 0;
+        return this.hedge.primaryDelivered(now, periodMs(spec), roundTripMs);
       }
       case "snapshot":
         if (!this.stream.header(message.header, spec)) this.reject(message.header.claim.turn);

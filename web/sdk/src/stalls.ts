@@ -48,12 +48,12 @@ export class Stalls {
     }
     if (isLate) {
       [this.lastLateAt, this.lateTurns] = [now, this.lateTurns + 1];
-      const isStall = now - before >= periodMs + STALL_MS && roundTripMs >= ROUND_TRIP_MS_MIN;
-      this.mayBeLoss = isStall && this.lateTurns === 1;
+      this.mayBeLoss = now - before >= periodMs + STALL_MS && this.lateTurns === 1;
       if (this.lateTurns >= OVERLOAD_LATE_TURNS) {
         [this.overloadedUntil, this.lossyUntil] = [now + OVERLOADED_FOR_MS, now];
       }
     }
+    if (roundTripMs < ROUND_TRIP_MS_MIN) this.lossyUntil = now;
   }
 
   isLossy(now: number): boolean {

@@ -57,11 +57,13 @@ impl Stalls {
         }
         if is_late {
             (self.last_late_at, self.late_turns) = (now, self.late_turns + 1);
-            let is_stall = now - before >= period + STALL && round_trip >= ROUND_TRIP_MIN;
-            self.may_be_loss = is_stall && self.late_turns == 1;
+            self.may_be_loss = now - before >= period + STALL && self.late_turns == 1;
             if self.late_turns >= OVERLOAD_LATE_TURNS {
                 (self.overloaded_until, self.lossy_until) = (now + OVERLOADED_FOR, now);
             }
+        }
+        if round_trip < ROUND_TRIP_MIN {
+            self.lossy_until = now;
         }
     }
 

@@ -133,6 +133,10 @@ impl Standby {
         self.ready.as_ref().map(|connection| connection.id)
     }
 
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.ready.as_ref()?.round_trip
+    }
+
     pub fn connection(&mut self, id: ConnId) -> Option<&mut Connection> {
         self.ready.iter_mut().chain(&mut self.attempt).find(|connection| connection.id == id)
     }

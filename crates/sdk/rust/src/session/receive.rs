@@ -212,7 +212,9 @@ impl Session {
             && turn.number() >= self.head
         {
             self.outbox.turn_arrived(now, spec.period());
-            self.hedge.primary_delivered(now, spec.period(), self.route.round_trip());
+            // The primary is timed only while joining, which may be slow. The standby is pinged.
+            let round_trip = self.standby.round_trip().unwrap_or(self.route.round_trip());
+            self.hedge.primary_delivered(now, spec.period(), round_trip);
         }
         Ok(())
     }

@@ -7,7 +7,6 @@ use ironfield_protocol::{NodeId, Seat};
 
 const PRIMARY: usize = 0;
 const STANDBY: usize = 1;
-const ROUND_TRIP_MS: u64 = 40;
 
 /// Plays on `primary` until another connection is dialled, and returns that connection's node.
 fn next_dial(rig: &mut Rig, primary: usize) -> u32 {
@@ -24,13 +23,13 @@ fn next_dial(rig: &mut Rig, primary: usize) -> u32 {
 /// A player at edge 1 whose standby at edge 2 has been accepted.
 fn with_standby() -> Rig {
     let mut rig = Rig::with(Some(SEAT), true);
-    rig.wait(ROUND_TRIP_MS);
     rig.welcome(PRIMARY);
     assert_eq!(next_dial(&mut rig, PRIMARY), 2);
     assert!(matches!(
         rig.conns[STANDBY].messages()[..],
         [ClientMessage::Standby { .. }, ClientMessage::Watch { primary: NodeId(1) }]
     ));
+    rig.live(PRIMARY, 1);
     rig.say(STANDBY, ServerMessage::Alive);
     rig.notices.clear();
     rig
