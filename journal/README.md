@@ -58,6 +58,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
 | [standby](standby.md) | A player keeps a second connection, and asks there when a turn is late. |
 | [returning-host](returning-host.md) | A host that returns catches up under a budget, and no wait at an edge is endless. |
+| [pushed-turns](pushed-turns.md) | Survivors push turns to standbys, clients leave dead edges alone, and a lossy path uses both connections. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |

@@ -9,6 +9,8 @@ election was only 12 to 29 ms of work.
 [docs/protocol.md](../docs/protocol.md#a-standby-connection) has the messages. This entry has the reasons and the figures.
 **Over UDP it cuts the gap to about 0.3 s. It misses its targets over TLS and WebSocket, and some of them at 20,000 clients.**
 
+[pushed-turns](pushed-turns.md) has since replaced the quick alarm and its budget, and changed when edges are dialled.
+
 ## Options
 
 The figures in this table are the review's model for 20,000 UDP clients at 1% loss, and not runs. We built only the last row.
