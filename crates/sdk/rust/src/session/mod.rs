@@ -204,8 +204,9 @@ impl Session {
         !self.held && !self.playback.is_full()
     }
 
-    /// UDP mends its own losses, so a stall there is no reason to use the standby.
-    pub(crate) fn heard_over_udp(&mut self) {
+    /// Says that bytes have come over UDP. That mends its own losses, so a stall there is no reason
+    /// to use the standby.
+    pub fn heard_over_udp(&mut self) {
         self.hedge.forget_stalls();
     }
 

@@ -45,8 +45,12 @@ impl UdpSockets {
                 session.connected(now, *conn);
             }
         }
+        if session.is_current(*conn) {
+            session.set_congested(client.is_congested());
+        }
         let len = client.readable().len();
         if len > 0 {
+            session.heard_over_udp();
             session.received(now, *conn, client.readable());
             client.consume(len);
         }

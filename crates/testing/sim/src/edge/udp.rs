@@ -28,12 +28,17 @@ const BULK_BATCH: Duration = Duration::from_micros(600);
 /// A real thread looks at the transport's timers no more often than this.
 const ALARM_MIN: Duration = ms(2);
 
+/// As in the server, a thread that has had work left over for this long is short of time.
+const BEHIND_AFTER: Duration = ms(500);
+
 pub struct Udp {
     server: Server,
     owners: BTreeMap<Handle, ConnId>,
     pub(super) arrived: VecDeque<(Port, Vec<u8>)>,
     /// The true time at which the driver will be woken for the transport's timers.
     alarm_at: Time,
+    /// When the thread last had nothing left to do.
+    pub(super) caught_up_at: Time,
 }
 
 pub struct UdpClient {
@@ -48,7 +53,13 @@ impl Udp {
         let (secrets, node) = (vec![SECRET], node(machine).0.into());
         let config = ServerConfig { secrets, node, shard: 0, shards: 1, connections_max: 10_000 };
         let server = Server::new(config).expect("there is a key");
-        Udp { server, owners: BTreeMap::new(), arrived: VecDeque::new(), alarm_at: Time::ZERO }
+        Udp {
+            server,
+            owners: BTreeMap::new(),
+            arrived: VecDeque::new(),
+            alarm_at: Time::ZERO,
+            caught_up_at: Time::NEVER,
+        }
     }
 }
 
@@ -64,6 +75,9 @@ impl EdgeDriver {
 
     pub(super) fn receive_datagrams(&mut self, world: &mut World) {
         let now = self.now;
+        if now - self.udp.caught_up_at >= BEHIND_AFTER {
+            self.udp.server.note_short_of_time(now);
+        }
         while self.now < now + RECEIVE_BATCH
             && let Some((from, bytes)) = self.udp.arrived.pop_front()
         {
