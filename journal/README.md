@@ -99,6 +99,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [readability](readability.md) | A new reader checked the tree, the comments and the size of a turn's path. |
 | [fuzzing](fuzzing.md) | Fuzz targets corrupt real traffic instead of sending random bytes. |
 | [league](league.md) | How the load tester measures, and checks the promises. |
+| [instruments](instruments.md) | The load tester reports its own lag, and the simulator runs UDP and fills edges. |
 | [reference-game](reference-game.md) | The demo game is cheap to run, yet exposes any wrong byte. |
 | [audit](audit.md) | What an independent client and checker found under faults. |
 | [first-day](first-day.md) | What tripped up a newcomer who followed the documents. |
