@@ -74,7 +74,9 @@ fn damage_logs(disks: &mut [&mut Files], is_reckless: bool, rng: &mut Rng) {
     let mut dropped = BTreeMap::new();
     for (disk, files) in disks.iter().enumerate() {
         for (at, batch) in files.log.iter().enumerate() {
-            dropped.extend(forgotten(&batch.bytes).map(|group| ((disk, group), at)));
+            // A drop whose own record is damaged is still known from the batch's summary.
+            let groups = forgotten(&batch.bytes).chain(forgotten(&batch.summary));
+            dropped.extend(groups.map(|group| ((disk, group), at)));
         }
     }
     let copies_in = |disk, at, bytes: &[u8]| {

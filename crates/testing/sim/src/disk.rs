@@ -37,7 +37,7 @@ pub struct Batch {
     /// Records that say how far this batch took each group's log, from which recovery learns what
     /// was lost if the batch is damaged. The real log stores them apart from the batch: with the
     /// next batch, or in a small trailing record if there is none.
-    summary: Bytes,
+    pub summary: Bytes,
 }
 
 /// The part of a batch that one piece of damage takes.
