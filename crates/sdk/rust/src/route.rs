@@ -300,12 +300,12 @@ impl Route {
         let Some(&mut Conn { node, dialed, .. }) = self.conn(id) else { return };
         out.effects.push_back(Effect::Close { conn: id });
         if self.current.take_if(|conn| conn.id == id).is_some() {
-            self.interrupt(out);
+            self.interrupt(now, out);
         } else {
             self.attempts.retain(|conn| conn.id != id);
             self.abandoned_hellos = ABANDONED_HELLOS_MAX.min(self.abandoned_hellos + 1);
             if self.current.is_none() {
-                self.interrupt(out);
+                self.interrupt(now, out);
             }
         }
         if self.attempts.is_empty() {
@@ -327,8 +327,8 @@ impl Route {
         self.next_dial = Time::ZERO;
     }
 
-    fn interrupt(&mut self, out: &mut Output) {
-        if !self.is_promoting() && !std::mem::replace(&mut self.interrupted, true) {
+    fn interrupt(&mut self, now: Time, out: &mut Output) {
+        if now >= self.promoting_until() && !std::mem::replace(&mut self.interrupted, true) {
             out.notify(Notice::Interrupted);
         }
     }
@@ -367,8 +367,8 @@ impl Route {
         let silent_at = self
             .current
             .iter()
-            .filter(|_| !self.interrupted && !self.is_promoting())
-            .map(|conn| self.due(conn));
+            .filter(|_| !self.interrupted)
+            .map(|conn| self.due(conn).max(self.promoting_until()));
         self.attempts.iter().map(|conn| conn.expires).chain(silent_at).fold(dial_at, Time::min)
     }
 
@@ -377,7 +377,7 @@ impl Route {
             self.drop_conn(now, conn.id, out);
         }
         match &self.current {
-            Some(conn) if now >= self.due(conn) => self.interrupt(out),
+            Some(conn) if now >= self.due(conn) => self.interrupt(now, out),
             Some(conn) if self.interrupted && self.attempts.is_empty() => {
                 out.notify(Notice::Connected { node: conn.node, again: true });
                 self.interrupted = false;
@@ -416,12 +416,16 @@ impl Route {
     ) {
         let standby::Connection { id, node, partial, round_trip, .. } = standby;
         let attempt = Conn::new(now, id, node, start);
-        self.begin(now, Conn { partial, round_trip, was_standby: true, ..attempt }, ticket, out);
+        // It is connected already, and giving it up early would cost a busy edge a handshake.
+        let expires = now + ANSWER_TIMEOUT;
+        let attempt = Conn { partial, round_trip, expires, was_standby: true, ..attempt };
+        self.begin(now, attempt, ticket, out);
     }
 
-    /// A game is not told of an interruption while its standby is taking over.
-    fn is_promoting(&self) -> bool {
-        self.attempts.iter().any(|conn| conn.was_standby)
+    /// Until when a standby may be taking over, so that the game is not told of an interruption.
+    fn promoting_until(&self) -> Time {
+        let promoted = self.attempts.iter().find(|conn| conn.was_standby);
+        promoted.map_or(Time::ZERO, |conn| conn.heard + CONNECT_TIMEOUT)
     }
 
     fn dial(&mut self, now: Time, at: usize, ticket: &str, start: Start, out: &mut Output) {
