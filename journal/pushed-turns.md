@@ -31,6 +31,10 @@ A client leaves an edge alone for 15 to 35 s once it has failed or refused a sta
 break the promise that clients are home within a minute of an edge's return. Every new standby waits 1 to 10 s, and a first join
 gives its first edge 900 ms.
 
+The simulator found one more waste. A standby that had been sent `Hello` was given up after 900 ms, like a dial that has not connected.
+In an overload, players so threw away the connections that they had, and queued for new handshakes. One waited 14 s for a turn (`--overload`,
+seed 1028). Such a standby now gets the 4 s of any connected attempt, and everybody in that seed is well 4.3 s after the load falls.
+
 We hoped that without the quick alarm, first standbys could be opened within 5 s again. They cannot. These are the violations in three
 alternating runs, in which 10,000 UDP players joined on three cores that they shared with the servers.
 
