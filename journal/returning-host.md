@@ -48,6 +48,12 @@ bots, and is 65 to 73% busy beforehand. **Other work loaded the machine heavily*
 | With the budget, and feeds opened at the head | 221 | Well after 2 s. Its spectators waited up to 2.8 s |
 | The same, by `scripts/host-return` | 182 | Every promise held |
 | Without those two, by `scripts/host-return` | 638, with the bots up to 175 late | P10 (keeps the rate) broke |
+| With them, and with pushed turns and the pacer | 208 | Recovered. P10 and P12 broke once, 8 s into its absence, at up to 391 ms; the cause is unknown |
+
+`burst-udp.toml` at 0.08 of its size, on seven shared cores, showed no gain. The longest gap after the return was 159 ms without
+the budget, and 224 and 505 with it. The bots were up to 97, 252 and 682 ms late, and the gaps of the last run began before the
+host had connected to anybody. At 0.2 of its size the bots ran 11 s late, so that run measured nothing. The rate of 2 MiB a second
+is our first guess, and no other was tried.
 
 ## Clients return only to an edge that keeps up
 
