@@ -1,0 +1,80 @@
+# Congestion
+
+**The problem.** One lost packet turned on a connection's duplicates for a minute. When the loss was at the host's own link,
+every connection doubled its packets at once, and the link stayed full until the load was under half of its capacity. An
+independent review found this. `scripts/congestion` reproduces it: three hosts, 3,000 players, and a router in front of each
+host that passes only so many packets a second. These runs shared a very busy machine, and each was made once.
+
+## Designs
+
+The table has the percentage of commands in a turn within 400 ms, in steps of 8 to 15 s. Each step includes its onset.
+
+| Load / capacity | 1.1 | 1.4 | 2 | back at 0.7 | Suspicions | Last commit with it |
+|---|---|---|---|---|---|---|
+| Duplicates whenever a path has lost a packet | 6 | 0 | 0 | 40 | 23 | |
+| A pacer that sees only loss | 84 | 62 | 32 | 100 | 9 | "Pace an edge thread by its clients' shared losses, and stop duplicates when it is short" |
+| It sees queueing too | 84 | 83 | 52 | 100 | 10 | "Cut the pacer's limit when a known bottleneck's queue fills, before it drops anything" |
+| It also pauses at each cut | 88 | 96 | 75 | 99.5 | 4 | "Let the bottleneck's queue drain at each cut of the pacer's limit" |
+| **It also grows faster (chosen)** | 86 | 97 | 69 | 100 | 3 | |
+| The same, where the network honours the hosts' mark | 99 | 99.9 | 95 | 100 | 0 | |
+
+![The first, fifth and sixth rows, second by second](../docs/congestion-packets.svg)
+
+**Loss alone comes too late.** I expected it to be enough. But a router queues 1,000 packets before it drops one, which is
+130 ms at 1.4 times capacity, and a turn crosses such a queue three times. As the limit crept past the capacity, commands
+in time fell from 96% to 26% in four seconds. Queueing is therefore a sign too. It is never the first sign on its own,
+since a thread that is busy with a failover also reads acknowledgements late.
+
+**A cut must also drain the queue.** At 87% of capacity a full queue takes a second to empty, and each step up in load cost
+three or four bad seconds. A thread now sends nothing for as long as the queueing that it measured.
+
+**Growth.** With a cubic curve, the simulator still had turns late 11 s after a load of twice capacity had fallen. The curve is
+now quartic, which is as gentle for three seconds and steeper after that. The cubic run also had one second at 92%, 14 s
+after the load fell. I did not find its cause, and it has not recurred.
+
+## Bad paths are not congestion
+
+`scripts/wire udp --path internet --matches 100 --seconds 60`, with each pair run side by side:
+
+| Loss | Build | Command p99, ms | Smooth minutes | Bytes a turn |
+|---|---|---|---|---|
+| 5% | Before | 229 | 94% | 249 |
+| 5% | A pacer that began by assuming clean paths | 267 | 81% | 234 |
+| 5% | Before | 215 | 97.8% | 248 |
+| 5% | Chosen: it begins by assuming 6% loss | 218 | 97.8% | 248 |
+| 1% | Before | 206 | 99.8% | 242 |
+| 1% | Chosen | 206 | 100% | 242 |
+
+The first pair ran while the machine was busier, so the assumption may not be the whole difference. In about 4,700 samples of the
+chosen pacer, one was taken for congestion. It read 12% loss, in the last seconds of a run at 5%. Such a mistake costs that thread's
+clients their duplicates for a few seconds.
+
+At first, loss counted as shared if a quarter of the clients in a sample had some. One client in six on a path that loses half
+passed that test, because clients that lose packets report more often. It is now 40%.
+
+## Queues that served nobody
+
+| Queue | What went wrong | Cure |
+|---|---|---|
+| Connections that are owed several packets | A full thread hardly served it, so its clients dialled again and kept the thread full | One that has waited 100 ms counts as prompt, whatever the scheduler does |
+| Handshake replies, under a limit | It grew to seconds, and every reply arrived after its client had given up | Only the newest 200 ms are kept |
+
+## Processor time
+
+`scripts/congestion time` keeps the hosts to one core, and pauses them for part of every 10 ms. The later build has the slower
+hedges and the fairer scheduler too, so the gain is not the pacer's alone.
+
+| Load / capacity | 1.1 | 1.4 | 2 | Normal again after | Suspicions |
+|---|---|---|---|---|---|
+| Before | 83 | 81 | 38 | 2 s | 24 |
+| After | 100 | 100 | 76 | 0 s | 2 |
+
+The hosts needed 0.52 cores before the limit in the first run and 0.71 in the second, because of other work on the machine, so the
+second had more time at each step. An edge that is behind puts several turns in a packet, which is why 1.4 need not hurt.
+
+## What is left
+
+- A sudden overload costs about two bad seconds, unless the network honours the hosts' mark.
+- An edge learns of a bottleneck only by filling it, and forgets it about ten seconds after the load falls.
+- Many clients together can lie. That costs the thread's other clients at most two periods, because of the limit's floor.
+- The limit counts packets. A link that is short of bytes gains less when turns share a packet, and was not measured.
