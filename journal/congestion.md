@@ -58,6 +58,10 @@ passed that test, because clients that lose packets report more often. It is now
 |---|---|---|
 | Connections that are owed several packets | A full thread hardly served it, so its clients dialled again and kept the thread full | One that has waited 100 ms counts as prompt, whatever the scheduler does |
 | Handshake replies, under a limit | It grew to seconds, and every reply arrived after its client had given up | Only the newest 200 ms are kept |
+| Callers, at a thread that is short of time | Handshakes went to callers that had given up, and one simulated player had no turn for 14 s | One that has waited 300 ms must echo a cookie first |
+
+With the first cure, the review's reproduction of a returning host had 2,719 reconnects and used 267 MiB, and no spectator waited
+over 4 s. The review had measured 75,000 reconnects and 1,150 MiB.
 
 ## Processor time
 

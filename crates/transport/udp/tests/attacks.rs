@@ -164,3 +164,14 @@ fn only_a_server_with_the_key_is_believed_and_keys_can_be_rotated() {
     let (old, new) = ([1; 32], [2; 32]);
     assert!(connects(&[new, old], old) && connects(&[new, old], new) && !connects(&[new], old));
 }
+
+#[test]
+fn no_handshake_is_spent_on_a_caller_that_has_waited_long_enough_to_give_up() {
+    let (mut server, mut init) = (server(1), Vec::new());
+    let at = |millis| Time::ZERO + ms(millis);
+    client(at(0)).transmit(at(0), &mut init);
+    server.receive(at(0), address(1, 1), &init);
+    assert_eq!(support::answer_callers(&mut server, at(900)), 0);
+    server.receive(at(1000), address(1, 1), &init);
+    assert_eq!(support::answer_callers(&mut server, at(1100)), 1);
+}

@@ -26,7 +26,11 @@ impl Server {
                 let has_cookie = cookie != [0; 16];
                 let is_verified =
                     has_cookie && self.tokens.is_cookie(now, from.client, request, cookie);
-                self.callers.note(from, Wanted::Handshake { hint, request: *request, is_verified });
+                self.callers.note(
+                    now,
+                    from,
+                    Wanted::Handshake { hint, request: *request, is_verified },
+                );
             }
             _ => {}
         }
@@ -65,7 +69,7 @@ impl Server {
         } else {
             // A connection of another shard may well be alive, so it must not be reset.
             if id[0] == self.config.shard || id[0] >= self.config.shards {
-                self.callers.note(from, Wanted::UnknownConnection(id));
+                self.callers.note(now, from, Wanted::UnknownConnection(id));
             }
             return;
         };

@@ -11,6 +11,11 @@ use crate::wire::{self, ConnectionId, HandshakeRequest, HandshakeResponse, KeyHi
 use ironfield_protocol::Time;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+/// A sender that has waited this long must echo a cookie first, to show that it is still there. UDP
+/// does not say when a caller gives up, so a long queue could spend every handshake on one that has.
+const WAIT_MAX: Duration = Duration::from_millis(300);
 
 /// A sender that has no connection. It waits until it is given to [`Server::answer`] or
 /// [`Server::ignore`].
@@ -38,21 +43,27 @@ impl Wanted {
     }
 }
 
+struct Request {
+    wanted: Wanted,
+    since: Time,
+}
+
 #[derive(Default)]
 pub struct Unauthenticated {
-    requests: HashMap<Ends, Wanted>,
+    requests: HashMap<Ends, Request>,
     unreported: VecDeque<Caller>,
 }
 
 impl Unauthenticated {
     /// Notes a sender's newest request. A request that may be forged never replaces a verified one.
-    pub fn note(&mut self, ends: Ends, request: Wanted) {
+    pub fn note(&mut self, now: Time, ends: Ends, request: Wanted) {
         match self.requests.entry(ends) {
-            Entry::Occupied(noted) if noted.get().is_verified() && !request.is_verified() => {}
-            Entry::Occupied(mut noted) => _ = noted.insert(request),
+            Entry::Occupied(noted)
+                if noted.get().wanted.is_verified() && !request.is_verified() => {}
+            Entry::Occupied(mut noted) => noted.get_mut().wanted = request,
             Entry::Vacant(place) => {
                 self.unreported.push_back(Caller { ends, is_verified: request.is_verified() });
-                place.insert(request);
+                place.insert(Request { wanted: request, since: now });
             }
         }
     }
@@ -72,11 +83,13 @@ impl Server {
     /// Answers a sender, and returns whether that took a handshake.
     pub fn answer(&mut self, now: Time, caller: Caller) -> bool {
         let from = caller.ends;
-        match self.callers.requests.remove(&from) {
+        let request = self.callers.requests.remove(&from);
+        let is_stale = request.as_ref().is_some_and(|it| now - it.since > WAIT_MAX);
+        match request.map(|it| it.wanted) {
             Some(Wanted::Handshake { hint, request, is_verified }) => {
                 if let Some(answer) = self.half_open.earlier_response(&(from, request)) {
                     answer.iter().for_each(|answer| self.reply(from, Packet::Accept(answer)));
-                } else if self.half_open.needs_cookie() && !is_verified {
+                } else if (is_stale || self.half_open.needs_cookie()) && !is_verified {
                     let cookie = self.tokens.cookie(now, from.client, &request);
                     self.reply(from, Packet::Retry { echo: wire::prefix(&request), cookie });
                 } else {
