@@ -82,3 +82,10 @@ offered over a path of 80 ms. It stopped at 10,823 seats with no setting, and **
 - It stopped at 90% and not 80%, because the effort was five seconds old and the count of players was new. They now come from the same seconds.
 - When a host was cut off, the cell went on to 15,700 seats. Full threads put several turns in each packet, so seats looked cheapest
   when there was nothing to spare. The failover's gap p99 was 1,736 ms. The limit now cannot rise during a fault, or for 30 s after one.
+
+With those two mended, and with the pacer and pushed turns, the same machines stopped at 10,110 seats, which was 85%. A host was then cut off for 20 s,
+on a path with 20 ms of jitter and 1% loss. The limit held, and the gap's p99 was 365 ms. That run's history could not be checked, because some of its
+sampled matches were among those refused. So we ran it again with 9,456 players, 98% of the limit, and none refused. The gap's p99 was 347 ms, the longest
+was 446, and every promise held.
+
+Packets are counted only while a pacer has a limit, which it learns by losing some. So the first overload of a network is not prevented.

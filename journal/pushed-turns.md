@@ -80,4 +80,7 @@ would be too short to notice, so that waiting for two would cost little. Nearly 
 **The aim of 85% is missed in a short run.** The stall that reveals a path is itself a hitch, so about half of first minutes are rough.
 After the first minute, the 96 players whose records were kept had 24 long gaps in two minutes, so about 88% of later minutes are smooth.
 Carrying every turn from the start would hide the first stall, but it would double the traffic of every browser player just when
-matches begin, so we did not build it. We did not measure WebSocket.
+matches begin, so we did not build it.
+
+Between separate VMs, at 80 ms with 20 ms of jitter and 1% loss, 990 players on each transport played for four minutes. 86% of their minutes were smooth over
+TLS, 84% over WebSocket and 99% over UDP. One UDP player broke P10 once, in its match's first seconds.

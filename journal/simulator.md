@@ -251,3 +251,6 @@ bugs. Three of them could lose saved turns, each only after damage to every disk
 | 6001046 | A vouch is also a hash report, but an edge kept only the newest for the next leader. A lie about that turn was never flagged. | The edge keeps an older vouch as a report. |
 | 6005547 `--churn` | A player came back after 12 s at 60 turns a second, and one of its reports never reached the leader. The SDK keeps only 256 for resending, which is the likely cause. | None. The guarantees state the limit. |
 | 6005825 `--upgrade` | A player restarted twice within 0.5 s, across a change of leader, and was told that two inputs were lost. Both sessions had probably been given the same first number. | None. The inputs were never acknowledged, and P7 promises nothing during a failover. |
+
+Seed 490 of `--damage` once reported a log as lost. The simulator had spared the last copy of an entry on a disk that had dropped the group, because damage
+had taken the record of that drop.

@@ -10,6 +10,9 @@ macro_rules! edge_metrics {
         pub fn add(a: Stats, b: Stats) -> Stats {
             Stats {
                 is_cell_reachable: a.is_cell_reachable && b.is_cell_reachable,
+                // Admission uses these two, and publishes what it makes of them.
+                processor_us: a.processor_us + b.processor_us,
+                sheddable_us: a.sheddable_us + b.sheddable_us,
                 $($gauge: a.$gauge + b.$gauge,)*
                 $($counter: a.$counter + b.$counter,)*
             }
@@ -29,7 +32,7 @@ edge_metrics! {
         packet_rate, packet_limit, limited_packet_demand, congested_threads, cache_bytes;
     counters: player_turns, turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
         feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed,
-        turns_overdue, evicted, reads_throttled, processor_us, sheddable_us, standby_fetches,
+        turns_overdue, evicted, reads_throttled, standby_fetches,
         standby_pushes, standby_turns;
 }
 

@@ -93,7 +93,7 @@ impl Sim<'_> {
             let census = Census::take(hosts);
             need.for_accept_loss |= now < need.last_reboot_at
                 || census.counts_on_a_lost_host()
-                || census.has_a_proposal()
+                || census.has_a_proposal() && !census.is_founded()
                 || census.missing_copy(|_| true).is_some();
         }
         need.was_met |= fault == AcceptLoss;

@@ -31,6 +31,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The number of fruitless rounds of asking after which a segment counts as lost. Two rounds let
 /// the pieces of any copy reach any other. A lost segment is still looked for, but less often.
 const ROUNDS_UNTIL_LOST: u32 = 3;
+/// A segment of which damaged copies exist is asked for at the usual pace for this many rounds, since
+/// their holders may yet put it together.
+const ROUNDS_OF_MENDING: u32 = 12;
 const RETRY_LOST_AFTER: Duration = Duration::from_secs(10);
 
 /// A segment that this host needs and does not have whole.
@@ -60,6 +63,10 @@ impl Missing {
         self.rounds_in_vain >= ROUNDS_UNTIL_LOST
     }
 
+    fn is_being_mended(&self) -> bool {
+        self.has_pieces && self.rounds_in_vain < ROUNDS_OF_MENDING
+    }
+
     /// Whether a host that may have the segment can still be asked. If this host hears nobody, it
     /// is more likely cut off than the last one running, so the others' silence proves nothing.
     fn has_hope(&self, now: Time, cell: &Cell) -> bool {
@@ -71,7 +78,8 @@ impl Missing {
         let has_hope = self.has_hope(now, cell);
         self.rounds_in_vain = if has_hope { 0 } else { self.rounds_in_vain.saturating_add(1) };
         self.untried.clone_from(&self.holders);
-        self.retry_at = Some(now + if self.is_lost() { RETRY_LOST_AFTER } else { RETRY_AFTER });
+        let is_hopeless = self.is_lost() && !self.is_being_mended();
+        self.retry_at = Some(now + if is_hopeless { RETRY_LOST_AFTER } else { RETRY_AFTER });
         self.timeout = FETCH_TIMEOUT_MAX.min(2 * self.timeout);
         self.probed.clear();
     }
@@ -188,13 +196,12 @@ impl Segments {
     }
 
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.
-    /// They are given one round more than it takes to call it lost, which is ten seconds more.
     pub fn may_be_mended(&self, now: Time, group: GroupId, cell: &Cell) -> bool {
         let is_absent = |&host: &NodeId| cell.is_silent(now, host) && !cell.is_lost(host);
         let missing = self.missing.range(all_of(group)).map(|(_, missing)| missing);
-        missing.filter(|it| it.has_pieces && !it.loss_accepted).any(|missing| {
-            missing.rounds_in_vain <= ROUNDS_UNTIL_LOST || missing.holders.iter().any(is_absent)
-        })
+        missing
+            .filter(|it| it.has_pieces && !it.loss_accepted)
+            .any(|missing| missing.is_being_mended() || missing.holders.iter().any(is_absent))
     }
 
     /// Notes whether a room's block could be read from a segment that is not whole.

@@ -136,7 +136,7 @@ fn a_voter_is_not_replaced_while_a_damaged_segment_needs_its_pieces() {
     assert!(cell.disks[&leaves].segments.contains_key(&segment), "its pieces are gone");
 
     cell.repairs_fail = false;
-    cell.run_ms(25_000);
+    cell.run_ms(5000);
     assert_eq!(cell.possible_members(leader, id), [leader, stays, spare]);
     assert_eq!(cell.disks[&spare].segments[&segment], cell.disks[&leader].segments[&segment]);
 }

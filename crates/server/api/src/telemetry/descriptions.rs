@@ -31,14 +31,6 @@ const COUNTERS: &[Description] = &[
     ),
     ("ironfield_api_requests_total", "Requests under /v1, by status"),
     (
-        "ironfield_edge_processor_us_total",
-        "Processor time that the edge threads have used, in microseconds",
-    ),
-    (
-        "ironfield_edge_sheddable_us_total",
-        "The part of that time which went to anything but players' inputs and turns",
-    ),
-    (
         "ironfield_edge_turns_overdue_total",
         "Writes of turns that began after their deadline; if it keeps rising, add cores or gateways",
     ),
