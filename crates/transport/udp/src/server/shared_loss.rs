@@ -31,6 +31,9 @@ const USUAL_LOSS_MAX: f64 = 0.06;
 const QUEUE_FILLING: Duration = Duration::from_millis(20);
 /// A wait this much longer than usual shows that a rise in loss is an overflowing queue.
 const QUEUE_FULL: Duration = Duration::from_millis(50);
+/// A queue is shared only if [`HIT_SHARE_MIN`] of the clients wait this much longer than usual.
+/// Otherwise a few clients that acknowledge late could raise the mean by themselves.
+const QUEUE_FELT: Duration = Duration::from_millis(10);
 /// One packet counts as having waited at most this long.
 const QUEUEING_MAX: Duration = Duration::from_millis(200);
 
@@ -41,6 +44,8 @@ pub struct Witness {
     sample: Option<Time>,
     packets: f64,
     hit_until: Time,
+    /// Whether that sample has had one of its waits.
+    was_timed: bool,
 }
 
 #[derive(Default)]
@@ -53,6 +58,9 @@ struct Sample {
     queueing: f64,
     clients: u32,
     clients_hit: u32,
+    /// The clients whose queueing is known, and those of them that felt a queue.
+    clients_timed: u32,
+    clients_delayed: u32,
 }
 
 /// What a common bottleneck is doing to packets, beyond what the clients' paths do.
@@ -85,7 +93,7 @@ impl SharedLoss {
             witness.hit_until = now + HIT_FOR;
         }
         if witness.sample.replace(sample.began) != Some(sample.began) {
-            witness.packets = 0.0;
+            (witness.packets, witness.was_timed) = (0.0, false);
             sample.clients += 1;
             sample.clients_hit += u32::from(now < witness.hit_until);
         }
@@ -98,6 +106,11 @@ impl SharedLoss {
         if let Some(queueing) = loss.queueing {
             sample.timed += weight * size;
             sample.queueing += weight * size * queueing.min(QUEUEING_MAX).as_secs_f64();
+            if !std::mem::replace(&mut witness.was_timed, true) {
+                let extra = queueing.saturating_sub(QUEUE_FELT).as_secs_f64();
+                sample.clients_timed += 1;
+                sample.clients_delayed += u32::from(extra > self.usual_queueing);
+            }
         }
     }
 
@@ -113,10 +126,13 @@ impl SharedLoss {
         let loss = is_full.then(|| (sample.missed / sample.packets).clamp(0.0, 1.0))?;
         let queueing = sample.queueing / sample.timed.max(1.0);
         let is_shared = f64::from(sample.clients_hit) >= HIT_SHARE_MIN * f64::from(sample.clients);
+        let is_queue_shared =
+            f64::from(sample.clients_delayed) >= HIT_SHARE_MIN * f64::from(sample.clients_timed);
+        let extra_wait = if is_queue_shared { queueing - self.usual_queueing } else { 0.0 };
         let has_loss_risen = loss >= 1.5 * self.usual_loss + LOSS_RISE;
         let overload = Overload {
             loss: if is_shared { (loss - self.usual_loss).max(0.0) } else { 0.0 },
-            queueing: Duration::from_secs_f64((queueing - self.usual_queueing).max(0.0)),
+            queueing: Duration::from_secs_f64(extra_wait.max(0.0)),
         };
         let is_overloaded = if is_bottleneck_known {
             is_shared && has_loss_risen || overload.queueing >= QUEUE_FILLING
@@ -157,5 +173,24 @@ mod tests {
     #[test]
     fn one_client_cannot_make_up_congestion_however_often_it_reports() {
         assert!(!is_congested_with(1) && is_congested_with(60));
+    }
+
+    /// Three hundred honest clients meet no queue, and others claim loss and long waits.
+    fn is_queue_full_with(liars: usize, is_bottleneck_known: bool) -> bool {
+        let mut shared = SharedLoss { usual_loss: 0.0, ..SharedLoss::default() };
+        let now = Time::ZERO + SAMPLE_AGE_MIN;
+        let truth = Loss { since: now, packets: 2, missed: 0, queueing: Some(Duration::ZERO) };
+        let lie = Loss { since: now, packets: 12, missed: 12, queueing: Some(QUEUEING_MAX) };
+        for loss in [truth; 300].into_iter().chain(vec![lie; liars]) {
+            shared.note(now, &mut Witness::default(), loss);
+        }
+        shared.judge(now, is_bottleneck_known).is_some()
+    }
+
+    #[test]
+    fn a_few_clients_cannot_make_up_a_queue() {
+        for is_known in [false, true] {
+            assert!(!is_queue_full_with(30, is_known) && is_queue_full_with(300, is_known));
+        }
     }
 }
