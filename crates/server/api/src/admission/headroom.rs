@@ -99,7 +99,9 @@ impl Ratchet {
             self.last_fault = Some(now);
         }
         if self.last_fault.is_some_and(|at| now - at < SETTLES_WITHIN) {
-            headroom.seats_max = headroom.seats_max.into_iter().chain(self.when_whole).min();
+            // A cell that is too idle for any limit has no full threads, and a fault can last for days.
+            let held = |limit| self.when_whole.map_or(limit, |before| before.min(limit));
+            headroom.seats_max = headroom.seats_max.map(held);
         } else {
             self.when_whole = headroom.seats_max;
         }

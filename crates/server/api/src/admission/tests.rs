@@ -1,3 +1,4 @@
+use super::headroom::Headroom;
 use super::reservations::{MATCH_SHOWS_WITHIN, SPECTATOR_SHOWS_WITHIN};
 use super::*;
 use ironfield_protocol::{GroupId, NodeInfo};
@@ -127,6 +128,16 @@ fn the_limit_does_not_rise_until_a_fault_has_been_over_for_a_while() {
         headroom.seats_max.unwrap().0
     });
     assert_eq!(limits, [4000, 4000, 4000, 8000]);
+}
+
+#[test]
+fn a_limit_from_before_a_fault_does_not_bind_a_cell_that_has_gone_idle() {
+    let (mut ratchet, mut nodes, start) = (Ratchet::default(), cell(3, 0), Instant::now());
+    ratchet.apply(start, &nodes, &mut Headroom { used_percent: 90, seats_max: Some((1, "")) });
+    nodes[1].serving = false;
+    let mut idle = Headroom::of(&nodes, 0);
+    ratchet.apply(start + Duration::from_secs(3600), &nodes, &mut idle);
+    assert_eq!(idle.seats_max, None);
 }
 
 #[test]
