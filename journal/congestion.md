@@ -32,6 +32,17 @@ three or four bad seconds. A thread now sends nothing for as long as the queuein
 now quartic, which is as gentle for three seconds and steeper after that. The cubic run also had one second at 92%, 14 s
 after the load fell. I did not find its cause, and it has not recurred.
 
+**A jump is worse than a climb.** `--steps 0.7:3,1.4:20,0.7:12,2:8,0.7:20` overloads a cell that knows of no bottleneck.
+
+| | 20 s at 1.4 | 8 s at 2 | Dropped at 2 | Normal again after |
+|---|---|---|---|---|
+| Chosen | 89 | 23 | 20% | 1 s |
+| With a floor of a fifth of the demand, and not a third | 91 | 22 | 19% | 3 s |
+| Chosen, where the network honours the mark | 97 | 59 | 24% | 0 s |
+
+At 1.4 nearly all the late commands are in the first four seconds. At 2 the cell had not settled after eight. I guessed that
+woken standbys had raised the floor above the capacity, but a lower floor changed nothing, and the cause is not known.
+
 ## Bad paths are not congestion
 
 `scripts/wire udp --path internet --matches 100 --seconds 60`, with each pair run side by side:
@@ -78,7 +89,7 @@ second had more time at each step. An edge that is behind puts several turns in 
 
 ## What is left
 
-- A sudden overload costs about two bad seconds, unless the network honours the hosts' mark.
+- A jump to 1.4 times capacity costs about three bad seconds, and a jump to twice capacity more than eight.
 - An edge learns of a bottleneck only by filling it, and forgets it about ten seconds after the load falls.
 - Many clients together can lie. That costs the thread's other clients at most two periods, because of the limit's floor.
 - The limit counts packets. A link that is short of bytes gains less when turns share a packet, and was not measured.
