@@ -88,4 +88,6 @@ on a path with 20 ms of jitter and 1% loss. The limit held, and the gap's p99 wa
 sampled matches were among those refused. So we ran it again with 9,456 players, 98% of the limit, and none refused. The gap's p99 was 347 ms, the longest
 was 446, and every promise held.
 
-Packets are counted only while a pacer has a limit, which it learns by losing some. So the first overload of a network is not prevented.
+Packets count only while a pacer is short of them, which it learns by losing some. So the first overload of a network is not prevented.
+An independent review then found three ways to make a healthy cell refuse matches, and all are mended. Junk packets counted as the cost of matches. One
+limited thread stood for its whole node. And a low limit from before a fault went on binding a cell that had gone idle.

@@ -4,10 +4,11 @@
 use crate::Config;
 use ironfield_core_edge::{ConnId, Stats};
 use ironfield_protocol::Time;
-use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket};
+use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket, clock};
 use ironfield_transport_udp::{Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
 use mio::{Interest, Registry, Token};
 use std::io;
+use std::time::Duration;
 
 /// How many batches of packets are read between two time slices. The limit leaves time for turns
 /// during a flood.
@@ -19,6 +20,8 @@ pub struct Datagrams {
     /// The client that each of the server's handles stands for.
     owners: Vec<ConnId>,
     watched: bool,
+    /// The time spent receiving packets from anybody but a client, which is no cost of live matches.
+    time_on_strangers: Duration,
     /// This thread's part of the gauge of connections.
     published: usize,
 }
@@ -37,7 +40,8 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
     let serve = |(socket, shard)| {
         let secrets = config.keys.datagram_secrets();
         let server = Server::new(ServerConfig { secrets, node, shard, shards, connections_max })?;
-        Ok(Datagrams { server, socket, owners: Vec::new(), watched: false, published: 0 })
+        let (owners, time_on_strangers) = Default::default();
+        Ok(Datagrams { server, socket, owners, watched: false, time_on_strangers, published: 0 })
     };
     sockets.into_iter().zip(0..).map(serve).collect()
 }
@@ -69,6 +73,7 @@ impl Datagrams {
     /// It also adds the pacer's figures to `stats`.
     pub fn publish(&mut self, stats: &mut Stats) {
         let pacing = self.server.pacing();
+        stats.sheddable_us += self.time_on_strangers.as_micros() as u64;
         stats.packet_rate = pacing.sent as usize;
         stats.packet_limit = pacing.limit.unwrap_or_default() as usize;
         stats.limited_packet_demand = pacing.limit.map_or(0, |_| pacing.demand as usize);
@@ -86,8 +91,18 @@ impl Datagrams {
     /// unread.
     pub fn receive(&mut self, now: Time) -> bool {
         let Datagrams { socket, server, .. } = self;
-        (0..BATCHES_PER_SLICE)
-            .all(|_| socket.receive(|from, packet| server.receive(now, from, packet)))
+        let (began, before, mut packets) = (clock::now(), server.packets_of_clients(), 0);
+        let has_unread = (0..BATCHES_PER_SLICE).all(|_| {
+            socket.receive(|from, packet| {
+                packets += 1;
+                server.receive(now, from, packet);
+            })
+        });
+        let of_strangers = packets - (server.packets_of_clients() - before) as u32;
+        if of_strangers > 0 {
+            self.time_on_strangers += (clock::now() - began) * of_strangers / packets;
+        }
+        has_unread
     }
 
     /// Sends one packet for each client that has any to be sent.

@@ -51,8 +51,7 @@ pub struct Effort {
     pub edge: u64,
     /// On its one replica thread.
     pub host: u64,
-    /// What its clients need of the packets that its pacers allow, in thousandths. It is 0 while they
-    /// know of no bottleneck.
+    /// The share of its edge threads that are short of packets, in thousandths.
     pub link: u64,
     /// The players that it had at the time, who may be fewer than it has now.
     pub players: u64,

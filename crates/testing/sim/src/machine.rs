@@ -205,6 +205,7 @@ impl Machine {
             let (Some(host), Some(twin)) = (&mut self.host, &mut self.twin) else { return };
             sockets.into_iter().for_each(|socket| host.forget(socket, world));
             (twin.disk.slow, twin.disk.full) = (self.disk.slow, self.disk.full);
+            twin.disk.stalls_segments = self.disk.stalls_segments;
             mem::swap(&mut self.start, &mut twin.start);
             mem::swap(&mut self.host, &mut twin.host);
             mem::swap(&mut self.disk, &mut twin.disk);

@@ -126,7 +126,8 @@ impl Sim<'_> {
         // So is one that keeps the last edge from a host.
         for (from, to) in std::mem::take(&mut self.world.operator.cut_links) {
             let census = Census::take(&self.machines[..hosts]);
-            let mut edges = self.world.scenario.edges.iter().filter(|&&it| !self.machines[it].gone);
+            let mut edges =
+                self.world.scenario.edges.iter().filter(|&&it| !self.machines[it].is_lost());
             let is_of_last_edge =
                 edges.clone().count() == 1 && edges.all(|edge| [from, to].contains(edge));
             let are_current =

@@ -121,10 +121,11 @@ impl Node {
         let (edge, (clients, socket_clients)) = (self.edge.stats(), self.edge.client_limits());
         let core = self.host.as_ref().map(|host| &host.core);
         let groups = core.into_iter().flat_map(|core| core.group_sizes());
+        let threads_short_of_packets =
+            if edge.packet_limit > 0 { edge.congested_threads } else { 0 };
         let reading = Reading {
             at: Instant::now(),
-            link: (1000 * edge.limited_packet_demand).checked_div(edge.packet_limit).unwrap_or(0)
-                as u64,
+            link: (1000 * threads_short_of_packets / self.edge.threads()) as u64,
             players: edge.players as u64,
             edge: Duration::from_micros(edge.processor_us.saturating_sub(edge.sheddable_us)),
             host: core.map_or(Duration::ZERO, |core| core.processor_time()),

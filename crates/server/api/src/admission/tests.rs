@@ -102,7 +102,7 @@ fn seats_stop_where_the_scarcest_resource_would_be_four_fifths_used_with_a_machi
 }
 
 #[test]
-fn seats_stop_while_the_pacers_know_of_a_bottleneck_that_is_nearly_reached() {
+fn seats_stop_while_the_edges_are_short_of_packets() {
     let mut nodes = cell(3, 0);
     let effort = Effort { link: 1000, players: 1000, ..Effort::default() };
     nodes.iter_mut().for_each(|node| load(node).effort = effort);

@@ -120,6 +120,7 @@ impl Server {
         }
         if let Some(losses) = channel.take_losses() {
             self.pacer.note_losses(now, witnesses, losses);
+            self.packets_of_clients += 1;
         }
         if from != *ends && number == cipher.newest() && self.replies.len() < REPLIES_MAX {
             let (mut plain, mut packet) = (Vec::new(), Vec::new());

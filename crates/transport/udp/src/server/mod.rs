@@ -130,6 +130,7 @@ pub struct Server {
     /// Packets that belong to no stream: handshake responses, resets and challenges.
     replies: VecDeque<(Ends, Vec<u8>)>,
     packets_since_reply: u32,
+    packets_of_clients: u64,
     pacer: Pacer,
     plaintext: Box<Scratch>,
     plain: Vec<u8>,
@@ -153,6 +154,7 @@ impl Server {
             alarms: Alarms::default(),
             replies: VecDeque::new(),
             packets_since_reply: 0,
+            packets_of_clients: 0,
             pacer: Pacer::default(),
             plaintext: Box::new([0; PACKET_MAX]),
             plain: Vec::new(),
@@ -162,6 +164,11 @@ impl Server {
     /// Replaces the private keys. Open connections have keys of their own, and carry on.
     pub fn set_secrets(&mut self, secrets: Vec<[u8; 32]>) {
         (self.hints, self.config.secrets) = (hints(&secrets), secrets);
+    }
+
+    /// How many of the packets that it has received were from clients that it is serving.
+    pub fn packets_of_clients(&self) -> u64 {
+        self.packets_of_clients
     }
 
     /// How many connections the server holds.
