@@ -254,3 +254,13 @@ bugs. Three of them could lose saved turns, each only after damage to every disk
 
 Seed 490 of `--damage` once reported a log as lost. The simulator had spared the last copy of an entry on a disk that had dropped the group, because damage
 had taken the record of that drop.
+
+**With the pacer, pushed turns and simulated UDP,** 3 of 135,000 seeds from 7,000,000 failed, and none gave two clients different turns.
+
+| Seed | What happened | Cure |
+|---|---|---|
+| 7009842 `--churn` | A twin's disk went on stalling its segment writes after that fault had ended. | The simulator passes the fault's state on. |
+| 7012686 | The only edge that worked had its link to the leader cut for good. | The simulated operator mends that link. |
+| 7013527 `--snapshots` | Two honest seats voted 4 s late, just as the group lost its majority. A forgery was served until their votes could be saved. | None. P16 covers only prompt votes, but the check counts from when their turn was closed. |
+
+So no sweep of 300,000 has yet been clean. The failures have fallen from one in 11,000 seeds to one in 45,000.
