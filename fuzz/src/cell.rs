@@ -17,6 +17,8 @@ use std::time::Duration;
 const STEP: Duration = Duration::from_millis(20);
 const STEPS_MAX: u32 = 700;
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+/// The node on which the edge runs.
+const GATEWAY: NodeId = NodeId(4);
 
 /// The player whose bytes are tampered with on their way up.
 const SUSPECT: usize = 0;
@@ -239,7 +241,8 @@ impl Cell {
         };
         if upstream.is_none() {
             let edge = *upstream.insert(EdgeId(now.as_nanos()));
-            host.handle(now, Input::EdgeOpened { edge, format: Format::NEWEST, foreign: false });
+            let (node, format) = (GATEWAY, Format::NEWEST);
+            host.handle(now, Input::EdgeOpened { edge, node, format, foreign: false });
             self.edge.upstream_opened(now, id, CellId(0), Format::NEWEST);
         }
         host.tick(now);
