@@ -49,6 +49,7 @@ bots, and is 65 to 73% busy beforehand. **Other work loaded the machine heavily*
 | The same, by `scripts/host-return` | 182 | Every promise held |
 | Without those two, by `scripts/host-return` | 638, with the bots up to 175 late | P10 (keeps the rate) broke |
 | With them, and with pushed turns and the pacer | 208 | Recovered. P10 and P12 broke once, 8 s into its absence, at up to 391 ms; the cause is unknown |
+| The same build again, on a less busy machine | 202 | Every promise held |
 
 `burst-udp.toml` at 0.08 of its size, on seven shared cores, showed no gain. The longest gap after the return was 159 ms without
 the budget, and 224 and 505 with it. The bots were up to 97, 252 and 682 ms late, and the gaps of the last run began before the
@@ -67,4 +68,4 @@ A client goes home 5 to 20 s after its home accepts a standby, so an edge needs 
 An edge cannot tell a restart from a first start, so a new process accepts standbys at once. It has 5 s to show that it is behind.
 
 **A fault of the instrument.** A host that the fault switch had cut off spun on connections that it was not allowed to read, and
-took 59% of its core. The first three rows above include that, until the return.
+took 59% of its core, where it now takes 1%. The first three rows above include that, until the return.
