@@ -210,6 +210,11 @@ impl Conns {
         self.by_id.len()
     }
 
+    /// A connection's place in the table. Unlike `get`, this does not read it.
+    pub fn entry(&self, id: ConnId) -> Option<&Option<Conn>> {
+        self.by_id.get(id.0)
+    }
+
     pub fn get(&self, id: ConnId) -> Option<&Conn> {
         self.by_id.get(id.0)?.as_ref()
     }

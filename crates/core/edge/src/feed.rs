@@ -7,6 +7,7 @@ use crate::scheduler::TURN_WAIT_MAX;
 use crate::snapshot_lookups::SnapshotLookups;
 use crate::unsaved::FeedProgress;
 use crate::upstream::SILENT_AFTER;
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
@@ -149,6 +150,15 @@ impl Feed {
             last_wanted_at: now,
             checked_until: Time::ZERO,
         }
+    }
+
+    /// Starts to load the fields that a player's action reads.
+    pub fn prefetch(&self) {
+        prefetch::value(&self.state);
+        prefetch::value(&self.saved_inputs);
+        prefetch::value(&self.last_turn_at);
+        prefetch::value(&self.flowing_since);
+        prefetch::value(&self.pause_changes);
     }
 
     pub fn route(&self) -> Option<Route> {

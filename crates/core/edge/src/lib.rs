@@ -26,6 +26,7 @@ mod gate;
 mod interface;
 mod meter;
 mod pages;
+mod prefetch;
 mod revocation;
 mod ring;
 mod routing;
@@ -45,6 +46,7 @@ pub use capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use interface::{
     ConnId, Job, PassUse, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,
 };
+pub use prefetch::Upcoming;
 pub use sweep::SWEEP;
 
 use ironfield_protocol::ticket::{Grant, TicketKeys};

@@ -11,6 +11,7 @@
 //! much.
 
 use crate::{ConnId, Job};
+use ironfield_prefetch::GROUP;
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -89,6 +90,8 @@ struct Queue {
     /// The deadlines of the entries that have no earlier one behind them, so the first is the
     /// earliest of all. This is the usual way to keep the minimum of a sliding window.
     earliest: VecDeque<Time>,
+    /// How many of the first entries [`Scheduler::next_group`] has returned.
+    announced: usize,
 }
 
 impl Queue {
@@ -100,6 +103,7 @@ impl Queue {
 
     fn pop(&mut self) -> Option<(Class, Work, Time)> {
         let entry = self.entries.pop_front()?;
+        self.announced = self.announced.saturating_sub(1);
         self.earliest.pop_front_if(|&mut earliest| earliest == entry.2);
         Some(entry)
     }
@@ -161,6 +165,15 @@ impl Scheduler {
             self.turn_writes.overdue += u64::from(now > deadline);
         }
         Some((class, work))
+    }
+
+    /// Returns the work that will probably come next, unless it has returned that already.
+    pub fn next_group(&mut self) -> Option<[Option<Work>; GROUP]> {
+        let queue = self.queues.iter_mut().find(|queue| !queue.entries.is_empty())?;
+        (queue.announced == 0).then(|| {
+            queue.announced = queue.entries.len().min(GROUP);
+            std::array::from_fn(|index| queue.entries.get(index).map(|&(_, work, _)| work))
+        })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -2,6 +2,7 @@
 //! therefore lose. They are all sent again to the next leader, so the player notices nothing.
 
 use crate::upstream::SILENT_AFTER;
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::{InputSeq, PassGeneration, StateHash, Time, TurnNumber};
@@ -80,6 +81,13 @@ impl Unsaved {
             Action::Upload { .. } | Action::CannotUpload { .. } => {}
         }
         Ok(true)
+    }
+
+    /// Starts to load the buffers that `take` touches.
+    pub fn prefetch(&self) {
+        prefetch::end_of_ring(self.inputs.as_slices());
+        prefetch::end(&self.payloads);
+        prefetch::end_of_ring(self.reports.as_slices());
     }
 
     fn keep_report(&mut self, now: Time, turn: TurnNumber, hash: StateHash) {

@@ -8,7 +8,8 @@ use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
 use crate::pass_shares::{Held, NodeShares, PassShares};
 use crate::transport::Transport;
-use ironfield_core_edge::{ConnId, Edge, Source};
+use ironfield_core_edge::{ConnId, Edge, Source, Upcoming};
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
 use ironfield_transport_udp::{Caller, Event as DatagramEvent};
 use mio::event::Event;
@@ -178,7 +179,12 @@ impl Clients {
 
     /// Does for UDP what `accept` and `ready` do for TCP. Returns whether packets were left unread.
     pub fn receive_datagrams(&mut self, now: Time, edge: &mut Edge) -> bool {
-        let has_unread = self.udp().is_some_and(|udp| udp.receive(now));
+        let prefetch_owner = |id: ConnId| {
+            edge.prefetch(Upcoming::Read(id), Depth::Entry);
+            self.slots.get(id.0).into_iter().for_each(prefetch::value);
+        };
+        let udp = self.scratch.udp.as_mut();
+        let has_unread = udp.is_some_and(|udp| udp.receive(now, prefetch_owner));
         while let Some(caller) = self.udp().and_then(|udp| udp.server.next_caller()) {
             let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
             let id = self.add(now, Slot::Calling(caller), source, edge);
@@ -236,6 +242,19 @@ impl Clients {
         {
             let flushed = stream.flush(&mut self.scratch.udp);
             self.after_write(now, id, flushed, edge);
+        }
+    }
+
+    /// Starts to load what a task will need of its client's socket.
+    pub fn prefetch(&self, task: Upcoming, depth: Depth) {
+        let Some(slot @ Slot::Open(client)) = self.slots.get(task.conn().0) else { return };
+        match (&client.stream.transport, &self.scratch.udp, task, depth) {
+            (.., Depth::Entry) => prefetch::value(slot),
+            (Transport::Stream(stream), .., Depth::Child) => stream.prefetch(),
+            (&Transport::Datagram(handle), Some(udp), Upcoming::Write(_), _) => {
+                udp.server.prefetch_for_sending(handle, depth);
+            }
+            _ => {}
         }
     }
 

@@ -3,6 +3,7 @@
 
 use crate::Config;
 use ironfield_core_edge::{ConnId, Stats};
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
 use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket, clock};
 use ironfield_transport_udp::{Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
@@ -88,15 +89,28 @@ impl Datagrams {
     }
 
     /// Passes the waiting packets to the server, and returns whether some may have been left
-    /// unread.
-    pub fn receive(&mut self, now: Time) -> bool {
-        let Datagrams { socket, server, .. } = self;
+    /// unread. `prefetch_owner` is told whose packets are about to be handled.
+    pub fn receive(&mut self, now: Time, prefetch_owner: impl Fn(ConnId)) -> bool {
+        let Datagrams { socket, server, owners, .. } = self;
         let (began, before, mut packets) = (clock::now(), server.packets_of_clients(), 0);
         let has_unread = (0..BATCHES_PER_SLICE).all(|_| {
-            socket.receive(|from, packet| {
-                packets += 1;
-                server.receive(now, from, packet);
-            })
+            let mut batch = socket.receive();
+            let is_full = batch.len() == UDP_BATCH;
+            packets += batch.len() as u32;
+            while batch.len() > 0 {
+                prefetch::group(batch.clone().take(prefetch::GROUP), |(_, packet), depth| {
+                    let handle = server.prefetch_for_receiving(packet, depth);
+                    match (handle.and_then(|it| owners.get(it.0)), depth) {
+                        (Some(owner), Depth::Child) => prefetch::value(owner),
+                        (Some(&owner), Depth::Grandchild) => prefetch_owner(owner),
+                        _ => {}
+                    }
+                });
+                for (from, packet) in batch.by_ref().take(prefetch::GROUP) {
+                    server.receive(now, from, packet);
+                }
+            }
+            is_full
         });
         let of_strangers = packets - (server.packets_of_clients() - before) as u32;
         if of_strangers > 0 {

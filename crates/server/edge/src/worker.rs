@@ -180,6 +180,7 @@ impl Worker {
     fn perform_tasks(&mut self, began: Time) {
         let mut writes = 0;
         loop {
+            self.edge.prefetch_upcoming(|task, depth| self.clients.prefetch(task, depth));
             let now = clock::now();
             match self.edge.next_task(now, &mut self.out) {
                 Some(Task::Read(conn)) => self.clients.read(now, conn, &mut self.edge),

@@ -89,6 +89,11 @@ impl Stream {
         socket.writable |= event.is_writable() || socket.ending;
     }
 
+    /// Starts to load the TLS session, ahead of a read or a write.
+    pub fn prefetch(&self) {
+        self.tls.as_deref().into_iter().for_each(ironfield_prefetch::value);
+    }
+
     pub fn tcp(&self) -> &TcpStream {
         &self.socket.tcp
     }

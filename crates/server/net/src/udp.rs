@@ -32,9 +32,17 @@ pub struct UdpSocket {
     socket: mio::net::UdpSocket,
     faults: Faults,
     inbox: Box<[[u8; SLOT]]>,
+    incoming: Vec<Incoming>,
     outbox: Vec<u8>,
     outgoing: Vec<Outgoing>,
     wire_bytes: u64,
+}
+
+/// One of the packets in the inbox.
+struct Incoming {
+    from: Ends,
+    slot: usize,
+    len: usize,
 }
 
 /// One of the packets in the outbox.
@@ -74,6 +82,7 @@ impl UdpSocket {
                 socket: mio::net::UdpSocket::from_std(socket.into()),
                 faults: faults.clone(),
                 inbox: vec![[0; SLOT]; BATCH].into(),
+                incoming: Vec::new(),
                 outbox: Vec::new(),
                 outgoing: Vec::new(),
                 wire_bytes: 0,
@@ -97,15 +106,16 @@ impl UdpSocket {
         std::mem::take(&mut self.wire_bytes)
     }
 
-    /// Reads one batch of packets, and returns whether there may be more.
-    pub fn receive(&mut self, mut each: impl FnMut(Ends, &[u8])) -> bool {
-        let heard = self.faults.can_receive(Traffic::Client);
-        let received = sys::receive(&self.socket, &mut self.inbox, |from, packet| {
-            if heard {
-                each(from, packet);
-            }
-        });
-        received.is_ok_and(|count| count == BATCH)
+    /// Reads one batch of packets. More may be waiting if it has [`BATCH`] of them.
+    pub fn receive(&mut self) -> impl ExactSizeIterator<Item = (Ends, &[u8])> + Clone {
+        self.incoming.clear();
+        sys::receive(&self.socket, &mut self.inbox, &mut self.incoming).ok();
+        // A cut link loses all that has arrived, and keeps none for later.
+        while !self.faults.can_receive(Traffic::Client) && !self.incoming.is_empty() {
+            self.incoming.clear();
+            sys::receive(&self.socket, &mut self.inbox, &mut self.incoming).ok();
+        }
+        self.incoming.iter().map(|&Incoming { from, slot, len }| (from, &self.inbox[slot][..len]))
     }
 
     /// Sends packets for as long as `next` appends one and says where it goes. Returns how many
@@ -200,8 +210,8 @@ mod sys {
     pub fn receive(
         socket: &mio::net::UdpSocket,
         inbox: &mut [[u8; SLOT]],
-        mut each: impl FnMut(Ends, &[u8]),
-    ) -> io::Result<usize> {
+        incoming: &mut Vec<Incoming>,
+    ) -> io::Result<()> {
         let (mut headers, mut parts) = blank();
         let mut senders: [_; BATCH] = std::array::from_fn(|_| SockAddrStorage::zeroed());
         let slots = parts.iter_mut().zip(&mut senders).zip(&mut inbox[..BATCH]);
@@ -221,18 +231,16 @@ mod sys {
         // SAFETY: every header points at buffers of the stated sizes that outlive the call.
         let received =
             count(unsafe { libc::recvmmsg(fd, headers.as_mut_ptr(), BATCH as _, 0, no_timeout) })?;
-        let slots = senders.into_iter().zip(&infos).zip(inbox);
-        for (header, ((sender, info), slot)) in headers[..received].iter().zip(slots) {
+        let slots = senders.into_iter().zip(&infos).enumerate();
+        for (header, (slot, (sender, info))) in headers[..received].iter().zip(slots) {
             // SAFETY: the kernel has written an address of that length.
             let sender = unsafe { SockAddr::new(sender, header.msg_hdr.msg_namelen) };
             if let Some(client) = sender.as_socket() {
-                each(
-                    Ends { client, server: info.local_address() },
-                    &slot[..header.msg_len as usize],
-                );
+                let from = Ends { client, server: info.local_address() };
+                incoming.push(Incoming { from, slot, len: header.msg_len as usize });
             }
         }
-        Ok(received)
+        Ok(())
     }
 
     /// Sends at least the first of `packets`, which begins at `start` of `outbox`, and returns how
@@ -283,17 +291,17 @@ mod sys {
     pub fn receive(
         socket: &mio::net::UdpSocket,
         inbox: &mut [[u8; SLOT]],
-        mut each: impl FnMut(Ends, &[u8]),
-    ) -> io::Result<usize> {
-        for slot in inbox {
-            match socket.recv_from(slot) {
-                Ok((len, from)) => each(from.into(), &slot[..len]),
+        incoming: &mut Vec<Incoming>,
+    ) -> io::Result<()> {
+        for (slot, buffer) in inbox.iter_mut().enumerate() {
+            match socket.recv_from(buffer) {
+                Ok((len, from)) => incoming.push(Incoming { from: from.into(), slot, len }),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(error),
                 // Windows reports here that an earlier packet was refused.
                 Err(_) => {}
             }
         }
-        Ok(BATCH)
+        Ok(())
     }
 
     pub fn send(
@@ -327,7 +335,7 @@ mod tests {
         let (mut heard, began) = (Vec::new(), std::time::Instant::now());
         while heard.len() < callers.len() {
             assert!(began.elapsed().as_secs() < 30, "{} reached their shard", heard.len());
-            shards[2].receive(|from, packet| heard.push((from, packet[2])));
+            heard.extend(shards[2].receive().map(|(from, packet)| (from, packet[2])));
         }
         heard.insert(50, (SocketAddr::from(([127, 0, 0, 1], 0)).into(), 0));
         let refused =

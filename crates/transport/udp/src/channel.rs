@@ -131,6 +131,17 @@ impl Channel {
         self.sender.has_more()
     }
 
+    /// Starts to load the buffers that a write and its packet will touch.
+    pub fn prefetch_for_sending(&self) {
+        self.sender.prefetch_for_sending();
+    }
+
+    /// Starts to load the buffers that an incoming packet will touch.
+    pub fn prefetch_for_receiving(&self) {
+        self.sender.prefetch_for_acknowledgement();
+        self.receiver.prefetch();
+    }
+
     /// How many more bytes `write` would take.
     pub fn room(&self) -> usize {
         self.sender.room()

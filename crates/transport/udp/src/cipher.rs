@@ -5,11 +5,11 @@
 //! is reused after a restart, and replaying a handshake achieves nothing.
 
 use crate::wire::{
-    self, ConnectionId, Form, HandshakeRequest, HandshakeResponse, PACKET_MAX, Packet, TAG_LEN,
-    Token,
+    self, ConnectionId, Form, HandshakeRequest, HandshakeResponse, PACKET_MAX, Packet, Token,
 };
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
-use snow::{Builder, HandshakeState, StatelessTransportState};
+use snow::{Builder, HandshakeState};
 
 const PATTERN: &str = "Noise_NK_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"ironfield datagram 1";
@@ -68,9 +68,28 @@ pub fn respond(
     Some((Cipher::new(noise)?, wire::prefix(&answer)))
 }
 
+/// The key for one direction, used as Noise's `AESGCM` cipher says.
+///
+/// It is expanded again for each packet. The expanded form is 500 bytes, and a server would wait
+/// longer for them to come from memory than it takes to compute them.
+struct Key([u8; 32]);
+
+impl Key {
+    fn expand(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &self.0).expect("the length is right"))
+    }
+}
+
+fn nonce(number: u32) -> Nonce {
+    let mut bytes = [0; 12];
+    bytes[8..].copy_from_slice(&number.to_be_bytes());
+    Nonce::assume_unique_for_key(bytes)
+}
+
 /// One connection's keys. A packet's number is its nonce, and is accepted once.
 pub struct Cipher {
-    noise: StatelessTransportState,
+    sending: Key,
+    receiving: Key,
     sent: u32,
     newest: u32,
     /// The replay window. Bit `n` is set once packet `newest - n` has been accepted.
@@ -88,9 +107,11 @@ pub enum Direction {
 pub type Scratch = [u8; PACKET_MAX];
 
 impl Cipher {
-    fn new(noise: HandshakeState) -> Option<Cipher> {
-        let noise = noise.into_stateless_transport_mode().ok()?;
-        Some(Cipher { noise, sent: 0, newest: 0, accepted: 1 })
+    fn new(mut noise: HandshakeState) -> Option<Cipher> {
+        let (up, down) = noise.is_handshake_finished().then(|| noise.dangerously_get_raw_split())?;
+        let (sending, receiving) = if noise.is_initiator() { (up, down) } else { (down, up) };
+        let (sending, receiving) = (Key(sending), Key(receiving));
+        Some(Cipher { sending, receiving, sent: 0, newest: 0, accepted: 1 })
     }
 
     pub fn next_number(&self) -> u32 {
@@ -114,9 +135,10 @@ impl Cipher {
         };
         header.put(out);
         let start = out.len();
-        out.resize(start + plain.len() + TAG_LEN, 0);
-        let written = self.noise.write_message(number.into(), plain, &mut out[start..]);
-        written.expect("there is room for the message and its tag");
+        out.extend_from_slice(plain);
+        let key = self.sending.expand();
+        let tag = key.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
+        out.extend_from_slice(tag.expect("a packet is short").as_ref());
         true
     }
 
@@ -132,14 +154,16 @@ impl Cipher {
         if age.is_some_and(|age| self.accepted.checked_shr(age).is_none_or(|bits| bits & 1 == 1)) {
             return None;
         }
-        let len = self.noise.read_message(number.into(), ciphertext, to).ok()?;
+        let to = to.get_mut(..ciphertext.len())?;
+        to.copy_from_slice(ciphertext);
+        let plain = self.receiving.expand().open_in_place(nonce(number), Aad::empty(), to).ok()?;
         if let Some(age) = age {
             self.accepted |= 1 << age;
         } else {
             self.accepted = self.accepted.checked_shl(number - self.newest).unwrap_or(0) | 1;
             self.newest = number;
         }
-        Some(&to[..len])
+        Some(plain)
     }
 
     pub fn newest(&self) -> u32 {
@@ -150,6 +174,23 @@ impl Cipher {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn packets_are_sealed_exactly_as_noise_seals_them() {
+        let (mut client, request) = Initiator::new(&public_key(&[7; 32])).unwrap();
+        let (mut server, answer) = respond(&[7; 32], &request, [1; 8], [2; 16]).unwrap();
+        client.read(&answer).unwrap();
+        let (noise, mut packet) = (client.0.into_stateless_transport_mode().unwrap(), Vec::new());
+        let scratch = &mut [0; PACKET_MAX];
+
+        server.encrypt(Direction::Down(Form::Full), b"turn", &mut packet);
+        let len = noise.read_message(1, &packet[5..], scratch).unwrap();
+        assert_eq!(&scratch[..len], b"turn");
+
+        let mut sealed = [0; 21];
+        noise.write_message(0x0102_0304, b"input", &mut sealed).unwrap();
+        assert_eq!(server.decrypt(0x0102_0304, &sealed, scratch), Some(&b"input"[..]));
+    }
 
     #[test]
     fn a_packet_opens_once_in_any_order_and_only_under_its_own_number() {

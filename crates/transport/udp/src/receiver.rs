@@ -66,6 +66,11 @@ impl Receiver {
         Ok(())
     }
 
+    /// Starts to load where the next bytes will go.
+    pub fn prefetch(&self) {
+        ironfield_prefetch::end(&self.bytes);
+    }
+
     pub fn readable(&self) -> &[u8] {
         &self.bytes[self.start..][..(self.through - self.read) as usize]
     }

@@ -8,6 +8,7 @@ use crate::congestion::{RoundTrip, Window};
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
 use crate::redundancy::{Redundancy, Repeat};
 use crate::wire::{Ack, OVERHEAD_MAX};
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -31,6 +32,9 @@ const PROBES_TO_COLLAPSE: u32 = 3;
 /// The most packets in flight. Each acknowledgement is compared with them all, so this bounds the
 /// work that one can cause. The larger of the two windows is 85 full packets.
 const FLIGHTS_MAX: usize = 128;
+
+/// A player acknowledges about this many packets at a time.
+const FLIGHTS_PREFETCHED: usize = 6;
 
 /// Bytes that were sent and are not yet acknowledged, with the packet that carried them. Redundant
 /// copies in other packets are not tracked.
@@ -137,6 +141,17 @@ impl Sender {
         let taken = bytes.len().min(self.room());
         self.buffer.extend(&bytes[..taken]);
         taken
+    }
+
+    /// Starts to load where the next bytes, and the record of their packet, will go.
+    pub fn prefetch_for_sending(&self) {
+        prefetch::end_of_ring(self.buffer.as_slices());
+        prefetch::end_of_ring(self.flights.as_slices());
+    }
+
+    /// Starts to load what an acknowledgement is compared with.
+    pub fn prefetch_for_acknowledgement(&self) {
+        self.flights.iter().take(FLIGHTS_PREFETCHED).for_each(prefetch::value);
     }
 
     fn written(&self) -> u64 {

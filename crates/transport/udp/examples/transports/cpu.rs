@@ -44,10 +44,14 @@ fn serve(transport: &impl Transport, mut socket: UdpSocket, clients: usize) {
         } else if now >= start + JOINING + SETTLING && cpu_before.is_none() {
             (cpu_before, turns, sent, received) = (Some(thread_cpu()), 0, 0, 0);
         }
-        while socket.receive(|from, packet| {
-            server.receive(now, from.client, packet);
-            received += 1;
-        }) {}
+        while let batch = socket.receive()
+            && batch.len() > 0
+        {
+            for (from, packet) in batch {
+                server.receive(now, from.client, packet);
+                received += 1;
+            }
+        }
         while let Some(connection) = server.next_ready() {
             connections = connections.max(connection + 1);
             server.read(connection, &mut inputs);

@@ -4,6 +4,7 @@ mod alarms;
 mod half_open;
 mod incoming;
 mod pacer;
+mod prefetch;
 mod shared_loss;
 mod tokens;
 mod unauthenticated;
