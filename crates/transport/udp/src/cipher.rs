@@ -26,6 +26,8 @@ pub fn public_key(secret: &[u8; 32]) -> [u8; 32] {
 fn builder<'a>() -> Result<Builder<'a>, snow::Error> {
     // `ring` provides every primitive except X25519 with a long-lived key.
     let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
+    #[cfg(feature = "aws-lc")]
+    let resolver = FallbackResolver::new(Box::new(crate::x25519::Resolver), Box::new(resolver));
     Builder::with_resolver(PATTERN.parse()?, Box::new(resolver)).prologue(PROLOGUE)
 }
 
@@ -108,7 +110,8 @@ pub type Scratch = [u8; PACKET_MAX];
 
 impl Cipher {
     fn new(mut noise: HandshakeState) -> Option<Cipher> {
-        let (up, down) = noise.is_handshake_finished().then(|| noise.dangerously_get_raw_split())?;
+        let (up, down) =
+            noise.is_handshake_finished().then(|| noise.dangerously_get_raw_split())?;
         let (sending, receiving) = if noise.is_initiator() { (up, down) } else { (down, up) };
         let (sending, receiving) = (Key(sending), Key(receiving));
         Some(Cipher { sending, receiving, sent: 0, newest: 0, accepted: 1 })

@@ -20,6 +20,8 @@ mod redundancy;
 mod sender;
 mod server;
 mod wire;
+#[cfg(feature = "aws-lc")]
+mod x25519;
 
 pub use cipher::public_key;
 pub use client::Client;
