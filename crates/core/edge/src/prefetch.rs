@@ -1,9 +1,11 @@
-//! Loads the memory of the next few tasks at once, before the first of them begins.
+//! Loads the memory of the next few tasks or turns at once, before the first of them begins.
 
 use crate::conn::{Client, Conn, ConnState, Role};
 use crate::scheduler::Work;
 use crate::{ConnId, Edge};
-use ironfield_prefetch::{self as prefetch, Depth};
+use ironfield_prefetch::{self as prefetch, Depth, GROUP};
+use ironfield_protocol::NodeId;
+use ironfield_protocol::upstream::ToEdge;
 
 /// A task that will probably be given out soon.
 #[derive(Clone, Copy)]
@@ -33,6 +35,21 @@ impl Edge {
         prefetch::group(tasks, |task, depth| {
             self.prefetch(task, depth);
             for_driver(task, depth);
+        });
+    }
+
+    /// Prefetches the feeds of the turns among these frames, which `host` has sent.
+    pub fn prefetch_for_frames(&self, host: NodeId, bodies: &[&[u8]; GROUP]) {
+        let Some(upstream) = self.upstreams.get(&host) else { return };
+        let ids = bodies.map(|body| match upstream.format.decode(body) {
+            Ok(ToEdge::Turn { feed, .. }) => Some(feed),
+            _ => None,
+        });
+        let keys = ids.map(|id| self.feeds.of_id(id?));
+        prefetch::group(keys.into_iter().flatten(), |key, depth| match depth {
+            Depth::Entry => prefetch::value(&self.feeds[key]),
+            Depth::Child => self.feeds[key].ring.prefetch(),
+            Depth::Grandchild => {}
         });
     }
 

@@ -1,6 +1,7 @@
 //! A run of consecutive turns, each already encoded as a message to a client, so that sending one
 //! is only a copy. It holds a feed's most recent turns, or one page of old ones.
 
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{TurnNumber, frame};
 use std::collections::VecDeque;
@@ -29,6 +30,13 @@ impl Ring {
 
     pub fn restart_at(&mut self, first: TurnNumber) {
         *self = Ring { first, ..Ring::default() };
+    }
+
+    /// Starts to load what `push` and `trim` touch.
+    pub fn prefetch(&self) {
+        prefetch::end(&self.frames);
+        prefetch::end_of_ring(self.starts.as_slices());
+        self.starts.front().into_iter().for_each(prefetch::value);
     }
 
     pub fn push(&mut self, turn: &[u8]) {

@@ -15,6 +15,7 @@ mod membership;
 mod overview;
 mod peers;
 mod periodic;
+mod prefetch;
 mod register;
 mod replicas;
 pub mod state;

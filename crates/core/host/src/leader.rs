@@ -23,6 +23,8 @@ use crate::schedule::cohorts::Load;
 use crate::schedule::pace::{Closings, Pace};
 use crate::wire::PeerMessage;
 use ironfield_core_room::{Sequencer, UploadPolicy};
+use ironfield_prefetch::{self as prefetch, Depth};
+use ironfield_protocol::Seat;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, Time};
@@ -113,6 +115,16 @@ impl Leader {
         self.waiters.refuse_all(successor, cx);
         for led in self.rooms.into_iter().flatten() {
             led.subscribers.close_all(FeedCloseReason::NotLeader { hint: successor }, cx);
+        }
+    }
+
+    /// Starts to load what an action of this seat will touch.
+    pub fn prefetch_seat(&self, slot: Slot, seat: Seat, depth: Depth) {
+        let Some(entry) = self.rooms.get(slot.0 as usize) else { return };
+        match (depth, entry) {
+            (Depth::Entry, _) => prefetch::value(entry),
+            (_, Some(Led { sequencer: Some(sequencer), .. })) => sequencer.prefetch(seat, depth),
+            _ => {}
         }
     }
 

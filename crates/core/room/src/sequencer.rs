@@ -21,6 +21,7 @@ use crate::record::{LeagueNote, Note};
 use crate::{Room, snapshot_vote};
 use divergence::DivergenceDetector;
 use inputs::Inputs;
+use ironfield_prefetch::Depth;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
@@ -143,6 +144,12 @@ impl Sequencer {
             Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
             _ => {}
         }
+    }
+
+    /// Starts to load what the sequencer keeps for `seat` outside itself.
+    pub fn prefetch(&self, seat: Seat, depth: Depth) {
+        self.inputs.prefetch(seat, depth);
+        self.detector.prefetch(seat, depth);
     }
 
     /// Takes a player's action. An action that the seat has no right to is ignored: the edge has

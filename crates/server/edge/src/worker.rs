@@ -228,6 +228,7 @@ impl Worker {
         self.upstreams.poll(now, |event| match event {
             PeerEvent::Up { node, format, .. } => self.edge.upstream_opened(now, node.id, node.cell, format),
             PeerEvent::Down { node, .. } => self.edge.upstream_closed(now, node),
+            PeerEvent::Upcoming { node, bodies, .. } => self.edge.prefetch_for_frames(node, bodies),
             PeerEvent::Frame { connection, node, body, .. } => {
                 if let Err(error) = self.edge.upstream_frame(now, node, body) {
                     tracing::warn!(%node, %error, "closing the connection to a host that sent a malformed message");

@@ -191,6 +191,9 @@ impl Driver {
         let Driver { core, peer_connections, heard_on, membership, .. } = self;
         peer_connections.poll(now, |event| {
             let input = match event {
+                PeerEvent::Upcoming { connection, bodies, .. } => {
+                    return core.prefetch_for_frames(EdgeId(connection.0), bodies);
+                }
                 PeerEvent::Frame { connection, purpose: Purpose::Edge, body, .. } => {
                     Input::Edge { from: EdgeId(connection.0), frame: body }
                 }

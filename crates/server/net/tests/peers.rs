@@ -56,6 +56,7 @@ impl Node {
         events.iter().for_each(|event| assert!(self.peer_connections.ready(event)));
         self.peer_connections.poll(clock::now(), |event| match event {
             PeerEvent::Frame { body, .. } => self.received.push(body.to_vec()),
+            PeerEvent::Upcoming { .. } => {}
             PeerEvent::Down { .. } => self.downs += 1,
             PeerEvent::Up { format, .. } => self.versions.push(format),
         });

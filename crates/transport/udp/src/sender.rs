@@ -143,8 +143,10 @@ impl Sender {
         taken
     }
 
-    /// Starts to load where the next bytes, and the record of their packet, will go.
+    /// Starts to load where the next bytes, and the record of their packet, will go, and the oldest
+    /// record, which decides when a packet counts as lost.
     pub fn prefetch_for_sending(&self) {
+        self.flights.front().into_iter().for_each(prefetch::value);
         prefetch::end_of_ring(self.buffer.as_slices());
         prefetch::end_of_ring(self.flights.as_slices());
     }

@@ -13,6 +13,7 @@ use super::scan_schedule::ScanSchedule;
 use super::turn_reports::{self, ReportsByTurn, Turns};
 use crate::record::{Note, ReportEntry};
 use crate::{Room, report_log};
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
@@ -123,6 +124,14 @@ impl DivergenceDetector {
             reporter.early.push((turn, hash));
         }
         self.reporting.insert(seat);
+    }
+
+    pub fn prefetch(&self, seat: Seat, depth: Depth) {
+        match (self.reporters.get(seat.index()), depth) {
+            (Some(reporter), Depth::Child) => prefetch::value(reporter),
+            (Some(it), Depth::Grandchild) => prefetch::end_of_ring(it.queued.as_slices()),
+            _ => {}
+        }
     }
 
     /// Saves and compares the reports received since the last tick.

@@ -2,6 +2,7 @@
 //! seat's byte rate.
 
 use crate::state::MatchState;
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::turn::{Input, TurnWriter};
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, TurnNumber};
@@ -98,6 +99,17 @@ impl Inputs {
         queue.newest.and_then(|newest| newest.checked_add(1)) == Some(seq)
             && queue.inputs.len() < WINDOW_INPUTS
             && queue.payloads.len() + payload.len() <= WINDOW_BYTES
+    }
+
+    pub fn prefetch(&self, seat: Seat, depth: Depth) {
+        match (self.queues.get(seat.index()), depth) {
+            (Some(queue), Depth::Child) => prefetch::value(queue),
+            (Some(queue), Depth::Grandchild) => {
+                prefetch::end_of_ring(queue.inputs.as_slices());
+                prefetch::end(&queue.payloads);
+            }
+            _ => {}
+        }
     }
 
     /// Queues an input, unless it is too large, a repeat, numbered too high, or does not fit.

@@ -73,7 +73,7 @@ impl Leader {
             PeerEvent::Frame { connection, body, .. } => {
                 heard.push((connection, Some(body.to_vec())))
             }
-            PeerEvent::Down { .. } => {}
+            PeerEvent::Upcoming { .. } | PeerEvent::Down { .. } => {}
         });
         for (connection, body) in heard {
             match body {

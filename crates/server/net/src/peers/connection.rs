@@ -4,6 +4,7 @@
 
 use super::{ConnectionId, Purpose};
 use crate::Stream;
+use ironfield_prefetch::GROUP;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
 use ironfield_protocol::{Identity, NodeId, Time, frame};
@@ -211,6 +212,14 @@ impl Inbox {
         if self.taken > 0 {
             discard(&mut self.bytes, &mut self.taken);
         }
+    }
+
+    /// The next few messages, without taking them. Places after a control frame are left empty.
+    pub fn peek(&self, max: usize) -> [&[u8]; GROUP] {
+        let mut rest = &self.bytes[self.taken..];
+        let bodies = std::iter::from_fn(|| frame::take(&mut rest, max).ok()?);
+        let mut messages = bodies.take_while(|body| !body.is_empty()).fuse();
+        std::array::from_fn(|_| messages.next().unwrap_or_default())
     }
 
     pub fn next(&mut self, max: usize) -> Result<Option<Incoming<'_>>, frame::Malformed> {

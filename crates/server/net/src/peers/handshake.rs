@@ -3,6 +3,7 @@
 
 use super::connection::{Connection, Control, Hello, Incoming, Remote};
 use super::{PeerEvent, Purpose};
+use ironfield_prefetch::GROUP;
 use ironfield_protocol::Identity;
 use ironfield_server_membership::{Membership, Rejection};
 use std::io;
@@ -20,8 +21,16 @@ pub(super) fn deliver(
     membership: &Membership,
     handle: &mut impl FnMut(PeerEvent),
 ) -> io::Result<()> {
+    let mut delivered = 0;
     loop {
         let max = connection.frame_max();
+        if delivered % GROUP == 0
+            && let Some(Remote { node, purpose: Purpose::Edge }) = connection.remote
+            && let bodies @ [[_, ..], ..] = &connection.inbox.peek(max)
+        {
+            handle(PeerEvent::Upcoming { connection: connection.id, node, bodies });
+        }
+        delivered += 1;
         let incoming = connection.format.scope(|| connection.inbox.next(max));
         match (incoming.map_err(io::Error::other)?, connection.remote) {
             (None, _) => return Ok(()),

@@ -12,6 +12,7 @@ pub use connection::PEER_FRAME_MAX;
 use crate::{Faults, Keys, Stream, Traffic};
 use connection::{Connection, Control, Remote};
 use dialer::Dialer;
+use ironfield_prefetch::GROUP;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use ironfield_server_membership::Membership;
@@ -89,6 +90,9 @@ pub enum PeerEvent<'a> {
         /// The newest format that both ends speak.
         format: Format,
     },
+    /// These messages between an edge and a host are about to be delivered, so their receiver may
+    /// prefetch for them. Some may be empty.
+    Upcoming { connection: ConnectionId, node: NodeId, bodies: &'a [&'a [u8]; GROUP] },
     /// A message has arrived.
     Frame { connection: ConnectionId, node: NodeId, purpose: Purpose, body: &'a [u8] },
     /// The connection has closed. This follows every `Up` exactly once. What was sent on the
