@@ -26,9 +26,10 @@ pub struct Client {
     early: Vec<u8>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "a box would cost each packet a cache miss")]
 enum State {
     Handshaking(Handshaking),
-    Open(Box<Open>),
+    Open(Open),
     Failed(Closed),
 }
 
@@ -49,7 +50,6 @@ struct Open {
     cipher: Cipher,
     channel: Channel,
     challenge: Option<[u8; 8]>,
-    plain: Vec<u8>,
 }
 
 impl Client {
@@ -170,14 +170,14 @@ impl Client {
         let mut channel =
             Channel::new(now, Side::Client, (now - handshaking.since).min(INIT_EVERY));
         channel.write(&std::mem::take(&mut self.early));
-        let (cipher, plain) = (handshaking.initiator.finish()?, Vec::new());
-        self.state =
-            State::Open(Box::new(Open { id, reset, cipher, channel, challenge: None, plain }));
+        let cipher = handshaking.initiator.finish()?;
+        self.state = State::Open(Open { id, reset, cipher, channel, challenge: None });
         Some(())
     }
 
-    /// Appends one packet to `out`, if there is one to send.
+    /// Empties `out`, and puts a packet in it if there is one to send.
     pub fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> bool {
+        out.clear();
         match &mut self.state {
             State::Open(open) => open.transmit(now, out),
             State::Handshaking(handshaking) if now >= handshaking.give_up_at => {
@@ -221,11 +221,13 @@ impl Open {
 
     fn transmit(&mut self, now: Time, out: &mut Vec<u8>) -> bool {
         if let Some(challenge) = self.challenge.take() {
-            self.plain.clear();
-            frame::put_value(&mut self.plain, &Body::Response(challenge));
-        } else if self.channel.transmit(now, self.cipher.next_number(), &mut self.plain).is_none() {
+            frame::put_value(out, &Body::Response(challenge));
+        } else if self.channel.transmit(now, self.cipher.next_number(), out).is_none() {
             return false;
         }
-        self.cipher.encrypt(Direction::Up(self.id), &self.plain, out)
+        let plain = &mut [0; PACKET_MAX][..out.len()];
+        plain.copy_from_slice(out);
+        out.clear();
+        self.cipher.encrypt(Direction::Up(self.id), plain, out)
     }
 }

@@ -87,15 +87,17 @@ pub struct Dialer {
     trust: Trust,
     resolver: Resolver,
     loopback_source: Option<Ipv4Addr>,
+    /// Room for what is read, and for a packet that is sent. Being shared, they stay in the cache.
     pub(super) buffer: Box<[u8]>,
+    pub(super) packet: Vec<u8>,
 }
 
 impl Dialer {
     /// Creates a dialer that registers its sockets with `registry`.
     pub fn new(registry: &Registry, transport: Transport, trust: Trust) -> io::Result<Dialer> {
         let (registry, buffer) = (Arc::new(registry.try_clone()?), vec![0; READ_BYTES].into());
-        let (resolver, loopback_source) = Default::default();
-        Ok(Dialer { registry, transport, trust, resolver, loopback_source, buffer })
+        let (resolver, loopback_source, packet) = Default::default();
+        Ok(Dialer { registry, transport, trust, resolver, loopback_source, buffer, packet })
     }
 
     /// Makes connections to this machine come from `source`, an address in 127/8. A load test needs
@@ -173,8 +175,8 @@ impl Dialer {
             address,
             loopback_source: self.loopback_source,
         };
-        let udp = || Udp::new(now, endpoint(address), &target.key);
-        let Some(tls) = &target.fallback else { return Ok(Some(Box::new(udp()?))) };
+        let udp = || Udp::new(now, endpoint(address), &target.key).map(Box::new);
+        let Some(tls) = &target.fallback else { return Ok(Some(udp()?)) };
         let Some(tls_address) = self.resolver.resolve(now, &tls.host)? else { return Ok(None) };
         let tls_route = TlsRoute {
             endpoint: endpoint(SocketAddr::new(tls_address, tls.port)),

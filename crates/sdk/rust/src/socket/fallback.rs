@@ -27,18 +27,18 @@ impl TlsRoute {
 }
 
 pub(super) struct Fallback {
-    udp: Option<Udp>,
+    udp: Option<Box<Udp>>,
     tls: Option<Box<Tls>>,
     tls_route: TlsRoute,
     began: Time,
     /// When to start TLS. It is `NEVER` while there is no reason to.
     tls_at: Time,
     has_tried_tls: bool,
-    decided: bool,
+    winner: Option<Box<dyn Stream>>,
 }
 
 impl Fallback {
-    pub fn new(now: Time, plan: Plan, udp: Option<Udp>, tls_route: TlsRoute) -> Fallback {
+    pub fn new(now: Time, plan: Plan, udp: Option<Box<Udp>>, tls_route: TlsRoute) -> Fallback {
         let tls_at = if plan == Plan::Udp && udp.is_some() { Time::NEVER } else { now };
         Fallback {
             udp,
@@ -47,23 +47,18 @@ impl Fallback {
             began: now,
             tls_at,
             has_tried_tls: false,
-            decided: false,
+            winner: None,
         }
     }
 
-    /// The winner, once there is one.
-    fn stream(&mut self) -> io::Result<&mut dyn Stream> {
-        match (&mut self.udp, &mut self.tls) {
-            (Some(udp), _) if self.decided => Ok(udp),
-            (_, Some(tls)) if self.decided => Ok(&mut **tls),
-            _ => Err(ErrorKind::WouldBlock.into()),
-        }
-    }
-
-    fn race(&mut self, now: Time) -> io::Result<()> {
-        match self.udp.as_mut().map(|udp| udp.advance(now).and_then(|()| udp.is_connected())) {
+    fn race(&mut self, now: Time, packet: &mut Vec<u8>) -> io::Result<()> {
+        match self
+            .udp
+            .as_mut()
+            .map(|udp| udp.advance(now, packet).and_then(|()| udp.is_connected()))
+        {
             Some(Ok(true)) => {
-                self.decide(false);
+                self.winner = self.udp.take().map(|udp| udp as _);
                 return Ok(());
             }
             Some(Err(error)) if self.has_tried_tls && self.tls.is_none() => return Err(error),
@@ -77,7 +72,7 @@ impl Fallback {
             Some(Ok(false)) | None => {}
         }
         match self.advance_tls(now) {
-            Ok(true) => self.decide(true),
+            Ok(true) => self.winner = self.tls.take().map(|tls| tls as _),
             Ok(false) => {}
             Err(error) if self.udp.is_none() => return Err(error),
             Err(_) => self.tls = None,
@@ -93,11 +88,6 @@ impl Fallback {
         }
         self.tls.as_mut().map_or(Ok(false), |tls| tls.shake_hands())
     }
-
-    fn decide(&mut self, tls_won: bool) {
-        (self.decided, self.tls_at) = (true, Time::NEVER);
-        if tls_won { self.udp = None } else { self.tls = None }
-    }
 }
 
 impl Stream for Fallback {
@@ -107,42 +97,39 @@ impl Stream for Fallback {
     }
 
     fn is_answered(&self) -> bool {
-        self.udp.as_ref().is_some_and(Udp::is_answered)
-    }
-
-    fn is_udp(&self) -> bool {
-        self.decided && self.udp.is_some()
-    }
-
-    fn is_congested(&self) -> bool {
-        self.udp.as_ref().is_some_and(Udp::is_congested)
+        self.udp.as_ref().is_some_and(|udp| udp.is_answered())
     }
 
     fn is_connected(&mut self) -> io::Result<bool> {
-        Ok(self.decided)
+        Ok(false)
     }
 
-    fn advance(&mut self, now: Time) -> io::Result<()> {
-        if self.decided { self.stream()?.advance(now) } else { self.race(now) }
+    fn take_winner(&mut self) -> Option<Box<dyn Stream>> {
+        self.winner.take()
+    }
+
+    fn advance(&mut self, now: Time, packet: &mut Vec<u8>) -> io::Result<()> {
+        self.race(now, packet)
     }
 
     fn deadline(&self) -> Time {
-        self.udp.as_ref().map_or(Time::NEVER, Udp::deadline).min(self.tls_at)
+        self.udp.as_ref().map_or(Time::NEVER, |udp| udp.deadline()).min(self.tls_at)
     }
 }
 
+/// The race itself carries no bytes. Its winner does.
 impl Read for Fallback {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.stream()?.read(buffer)
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::NotConnected.into())
     }
 }
 
 impl Write for Fallback {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.stream()?.write(bytes)
+    fn write(&mut self, _: &[u8]) -> io::Result<usize> {
+        Err(ErrorKind::NotConnected.into())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.stream()?.flush()
+        Err(ErrorKind::NotConnected.into())
     }
 }

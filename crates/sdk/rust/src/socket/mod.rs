@@ -30,7 +30,7 @@ const RESOLVER_POLL: Duration = Duration::from_millis(5);
 struct Socket {
     conn: ConnId,
     token: Token,
-    target: Target,
+    target: Box<Target>,
     /// The stream, or `None` until the edge's name has been resolved.
     stream: Option<Box<dyn Stream>>,
     connected: bool,
@@ -38,6 +38,9 @@ struct Socket {
     mute_since: Option<Time>,
     /// Whether there has been an event since the socket last had nothing to read.
     awake: bool,
+    /// When the stream next needs attention. Until then it is left alone, so that an idle standby
+    /// costs a turn nothing.
+    due: Time,
     unsent: Vec<u8>,
 }
 
@@ -83,6 +86,10 @@ impl Sockets {
             self.open.iter_mut().for_each(|socket| socket.wake(false));
         }
         self.each(now, session, dialer, |socket, session, dialer, context| {
+            if !socket.awake && now < socket.due {
+                return Ok(());
+            }
+            socket.due = now;
             socket.connect(now, context, session, dialer)?;
             socket.read(now, context, session, &mut dialer.buffer)
         });
@@ -95,7 +102,7 @@ impl Sockets {
             while let Some(effect) = session.next_effect() {
                 self.apply(now, effect, session, dialer);
             }
-            if self.each(now, session, dialer, |socket, _, _, _| socket.write(now)) {
+            if self.each(now, session, dialer, |socket, _, dialer, _| socket.finish(now, dialer)) {
                 break;
             }
         }
@@ -103,10 +110,9 @@ impl Sockets {
 
     /// When to call `drive` if nothing else happens.
     pub fn deadline(&self, session: &Session) -> Time {
-        let deadlines = self.open.iter().map(|socket| match &socket.stream {
-            None => self.last_driven + RESOLVER_POLL,
-            Some(_) if socket.awake && session.wants_bytes() => self.last_driven,
-            Some(stream) => stream.deadline(),
+        let has_unread = |socket: &Socket| socket.awake && socket.stream.is_some();
+        let deadlines = self.open.iter().map(|socket| {
+            if has_unread(socket) && session.wants_bytes() { self.last_driven } else { socket.due }
         });
         deadlines.fold(session.deadline(), Time::min)
     }
@@ -152,10 +158,8 @@ impl Sockets {
                 }
             }
             Effect::Send { conn, bytes } => {
-                match self.open.iter_mut().find(|open| open.conn == conn) {
-                    Some(socket) if socket.unsent.is_empty() => socket.unsent = bytes,
-                    Some(socket) => socket.unsent.extend_from_slice(&bytes),
-                    None => {}
+                if let Some(socket) = self.open.iter_mut().find(|open| open.conn == conn) {
+                    socket.queue(now, bytes);
                 }
             }
             Effect::Close { conn } => {
@@ -174,7 +178,7 @@ impl Sockets {
         session: &mut Session,
         dialer: &mut Dialer,
     ) -> io::Result<()> {
-        let mut target = dialer.target(edge)?;
+        let mut target = Box::new(dialer.target(edge)?);
         // A standby is in no hurry, so it is not worth a TLS handshake at a busy edge.
         if session.is_standby(conn) && self.context.udp.is_working(now) {
             target.drop_fallback();
@@ -193,6 +197,7 @@ impl Sockets {
             connected: false,
             mute_since: None,
             awake: false,
+            due: now,
             unsent: Vec::new(),
         });
         Ok(())
@@ -218,7 +223,10 @@ impl Socket {
             self.stream = dialer.open(now, &mut self.target, self.token, context)?;
             return Ok(());
         };
-        stream.advance(now)?;
+        stream.advance(now, &mut dialer.packet)?;
+        if let Some(winner) = stream.take_winner() {
+            (*stream, self.awake) = (winner, true);
+        }
         if !self.connected && self.awake {
             if stream.is_answered() {
                 session.answered(now, self.conn);
@@ -264,7 +272,21 @@ impl Socket {
         Ok(())
     }
 
-    fn write(&mut self, now: Time) -> io::Result<()> {
+    fn queue(&mut self, now: Time, bytes: Vec<u8>) {
+        self.due = now;
+        if self.unsent.is_empty() { self.unsent = bytes } else { self.unsent.extend(bytes) }
+    }
+
+    /// Ends a drive: if the socket had any part in it, writes, and notes when it is next due.
+    fn finish(&mut self, now: Time, dialer: &mut Dialer) -> io::Result<()> {
+        if now >= self.due {
+            self.write(now, &mut dialer.packet)?;
+            self.due = self.stream.as_ref().map_or(now + RESOLVER_POLL, |it| it.deadline());
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, now: Time, packet: &mut Vec<u8>) -> io::Result<()> {
         if self.unsent.len() > UNSENT_BYTES_MAX {
             return Err(io::Error::other("the edge is not reading"));
         }
@@ -284,7 +306,7 @@ impl Socket {
         self.unsent = rest.to_vec();
         match outcome {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
-            _ => stream.advance(now),
+            _ => stream.advance(now, packet),
         }
     }
 

@@ -27,8 +27,14 @@ pub(super) trait Stream: Read + Write + Send {
         false
     }
 
-    /// Tells a transport that has timers of its own the time, before reads and after writes.
-    fn advance(&mut self, _now: Time) -> io::Result<()> {
+    /// If this was a race between transports, gives the one that connected, to be used in its place.
+    fn take_winner(&mut self) -> Option<Box<dyn Stream>> {
+        None
+    }
+
+    /// Tells a transport that has timers of its own the time, before reads and after writes. It
+    /// may build packets in `_packet`.
+    fn advance(&mut self, _now: Time, _packet: &mut Vec<u8>) -> io::Result<()> {
         Ok(())
     }
 

@@ -46,15 +46,13 @@ pub(super) struct Udp {
     /// Whether the system has reported that nothing is listening at the edge's address.
     refused: bool,
     now: Time,
-    packet: Vec<u8>,
 }
 
 impl Udp {
     pub fn new(now: Time, endpoint: Endpoint, server_key: &[u8; 32]) -> io::Result<Udp> {
         let (socket, client) = (endpoint.udp()?, Client::new(now, server_key)?);
-        let mut udp =
-            Udp { endpoint, socket, client, awake: false, refused: false, now, packet: Vec::new() };
-        udp.send();
+        let mut udp = Udp { endpoint, socket, client, awake: false, refused: false, now };
+        udp.send(&mut Vec::new());
         Ok(udp)
     }
 
@@ -71,15 +69,14 @@ impl Udp {
     }
 
     /// A packet that cannot be sent is a lost packet, and is repaired like any other.
-    fn send(&mut self) {
+    fn send(&mut self, packet: &mut Vec<u8>) {
         let mut stranded = false;
-        while self.client.transmit(self.now, &mut self.packet) {
-            match self.socket.send(&self.packet) {
+        while self.client.transmit(self.now, packet) {
+            match self.socket.send(packet) {
                 Err(error) if is_refusal(&error) => self.refused = true,
                 Err(error) => stranded |= error.kind() != ErrorKind::WouldBlock,
                 Ok(_) => {}
             }
-            self.packet.clear();
         }
         // This machine may have left the network whose address the socket has.
         let moved = |new: &UdpSocket| {
@@ -131,12 +128,12 @@ impl Stream for Udp {
         self.client.is_congested()
     }
 
-    fn advance(&mut self, now: Time) -> io::Result<()> {
+    fn advance(&mut self, now: Time, packet: &mut Vec<u8>) -> io::Result<()> {
         self.now = now;
         if std::mem::take(&mut self.awake) {
             self.receive();
         }
-        self.send();
+        self.send(packet);
         self.check()
     }
 
@@ -171,6 +168,6 @@ impl Write for Udp {
 impl Drop for Udp {
     fn drop(&mut self) {
         self.client.abort(self.now);
-        self.send();
+        self.send(&mut Vec::new());
     }
 }
