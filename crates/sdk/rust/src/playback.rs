@@ -167,7 +167,8 @@ impl Playback {
 
     pub fn remember(&mut self, turn: TurnNumber, hash: StateHash) {
         let oldest = turn.saturating_sub(REMEMBERED_TURNS);
-        self.hashes.retain(|(kept, _)| (oldest..turn).contains(kept));
+        while self.hashes.pop_back_if(|(kept, _)| *kept >= turn).is_some() {}
+        while self.hashes.pop_front_if(|(kept, _)| *kept < oldest).is_some() {}
         self.hashes.push_back((turn, hash));
         if self.ending == Some(turn) {
             self.final_hash = Some(hash);

@@ -64,6 +64,8 @@ pub(crate) struct Standby {
     edges: Vec<Candidate>,
     /// The edge that holds the seat, while a standby is wanted beside it.
     primary: Option<NodeId>,
+    /// Its place in `edges`. With this, a client at home never reads that list during play.
+    primary_at: Option<usize>,
     /// A spectator keeps a standby only in order to return home.
     is_player: bool,
     ready: Option<Connection>,
@@ -83,6 +85,7 @@ impl Standby {
         let mut standby = Standby {
             edges: Vec::new(),
             primary: None,
+            primary_at: None,
             is_player,
             ready: None,
             attempt: None,
@@ -107,6 +110,12 @@ impl Standby {
                 None => {}
             }
         }
+        self.locate_primary();
+    }
+
+    fn locate_primary(&mut self) {
+        self.primary_at =
+            self.edges.iter().position(|edge| Some(edge.address.node) == self.primary);
     }
 
     /// The client has been welcomed at `node`, so a standby should be kept somewhere else.
@@ -118,6 +127,7 @@ impl Standby {
         if let Some(left) = self.primary.replace(node).filter(|_| !self.is_home(node)) {
             self.leave_alone(now, left);
         }
+        self.locate_primary();
         self.connections().for_each(|connection| self.name_primary(connection.id, out));
         self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
     }
@@ -242,8 +252,7 @@ impl Standby {
     /// The edges that are worth dialling now, best first: home, and then those that follow the
     /// primary in the pass. Only home is better than a standby that works.
     fn better_edges(&self) -> impl Iterator<Item = &Candidate> {
-        let primary = self.primary.filter(|_| self.attempt.is_none());
-        let at = self.edges.iter().position(|edge| Some(edge.address.node) == primary);
+        let at = self.primary_at.filter(|_| self.attempt.is_none());
         let home = at.filter(|&at| at > 0).map(|_| 0);
         let needs_one = self.is_player && self.ready.is_none();
         let others = at.filter(|_| needs_one).map(|at| (at + 1..self.edges.len()).chain(1..at));
