@@ -10,6 +10,8 @@
 /// How many items are prefetched together.
 pub const GROUP: usize = 16;
 
+const LINE_BYTES: usize = 64;
+
 /// How many pointers lie between a table and some memory. A pointer cannot be followed until it has
 /// been loaded, so a whole group is loaded to one depth before any of it is loaded to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,13 +33,35 @@ pub fn group<T>(items: impl Iterator<Item = T> + Clone, mut request: impl FnMut(
 
 /// Starts to load all of `value`.
 pub fn value<T: ?Sized>(value: &T) {
-    const LINE_BYTES: usize = 64;
     let start = core::ptr::from_ref(value).cast::<u8>();
     let before = start.addr() % LINE_BYTES;
     for offset in (0..before + size_of_val(value)).step_by(LINE_BYTES) {
         line(start.wrapping_sub(before).wrapping_add(offset));
     }
 }
+
+/// Like [`value`], for kilobytes. A processor drops hints when it is given hundreds at once, so this
+/// really reads a byte of each line.
+#[cfg(target_arch = "x86_64")]
+pub fn large_value<T: ?Sized>(value: &T) {
+    let read = |offset: usize| {
+        // SAFETY: the byte is part of `value`. It may be padding, which only assembly may read.
+        unsafe {
+            core::arch::asm!(
+                "movzx {:e}, byte ptr [{} + {}]",
+                out(reg) _,
+                in(reg) core::ptr::from_ref(value).cast::<u8>(),
+                in(reg) offset,
+                options(nostack, readonly, preserves_flags),
+            );
+        }
+    };
+    (0..size_of_val(value)).step_by(LINE_BYTES).for_each(read);
+    size_of_val(value).checked_sub(1).into_iter().for_each(read);
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+pub use value as large_value;
 
 /// Starts to load the memory just after `items`, where the next one will be appended.
 pub fn end<T>(items: &[T]) {

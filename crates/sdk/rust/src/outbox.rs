@@ -116,6 +116,13 @@ impl Outbox {
         self.inputs.len()
     }
 
+    #[cfg(feature = "test-hooks")]
+    pub fn prefetch(&self) {
+        ironfield_prefetch::end_of_ring(self.inputs.as_slices());
+        ironfield_prefetch::end_of_ring(self.saved_ahead.as_slices());
+        ironfield_prefetch::end_of_ring(self.reports.as_slices());
+    }
+
     pub fn push_input(&mut self, payload: &[u8]) -> Result<InputSeq, SendError> {
         if payload.len() > INPUT_BYTES_MAX {
             return Err(SendError::TooLarge);

@@ -92,6 +92,11 @@ impl Playback {
         self.turns.push_back(Waiting { turn, number, release, has_events });
     }
 
+    #[cfg(feature = "test-hooks")]
+    pub fn prefetch(&self) {
+        ironfield_prefetch::end_of_ring(self.turns.as_slices());
+    }
+
     pub fn turns_waiting(&self) -> usize {
         self.turns.len()
     }
@@ -134,6 +139,8 @@ impl Playback {
         let Waiting { turn, number, has_events, .. } = self.turns.pop_front()?;
         self.waiting_bytes -= turn.bytes().len() + TURN_OVERHEAD_BYTES;
         if self.turns.is_empty() {
+            // The next turn then goes at the start of the buffer, which is what is prefetched.
+            self.turns.clear();
             self.turns.shrink_to(2 * BEHIND_TURNS);
         }
         self.played = number.saturating_add(1);

@@ -140,6 +140,14 @@ impl Client {
         }
     }
 
+    /// Starts to load the buffers that the next packet, in either direction, will touch.
+    pub fn prefetch(&self) {
+        if let State::Open(open) = &self.state {
+            open.channel.prefetch_for_receiving();
+            open.channel.prefetch_for_sending();
+        }
+    }
+
     /// Handles one datagram. Anything that is not from the server is ignored.
     pub fn receive(&mut self, now: Time, datagram: &[u8]) {
         match (&mut self.state, Packet::parse(datagram)) {

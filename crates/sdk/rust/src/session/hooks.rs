@@ -4,6 +4,7 @@
 use super::Session;
 use crate::saved_states::SavedStates;
 use crate::{SavedState, Trace};
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 use ironfield_protocol::client::SnapshotClaim;
 
@@ -11,6 +12,17 @@ impl Session {
     /// Takes the oldest entry of the record that `Config::trace` turns on.
     pub fn next_trace(&mut self) -> Option<(Time, Trace)> {
         self.out.next_trace()
+    }
+
+    /// Starts to load the queues that the next turn will use, and those of inputs if one is on its
+    /// way or `may_send`.
+    pub fn prefetch(&self, may_send: bool) {
+        self.playback.prefetch();
+        if may_send || self.outbox.inputs_waiting() > 0 {
+            self.outbox.prefetch();
+            prefetch::end_of_ring(self.out.effects.as_slices());
+            prefetch::end_of_ring(self.out.notices.as_slices());
+        }
     }
 
     /// Stops reading, or starts again, without taking the silence for a dead edge.

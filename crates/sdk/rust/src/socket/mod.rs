@@ -128,6 +128,19 @@ impl Sockets {
         self.open.clear();
     }
 
+    /// Starts to load what the next turn will use. The depth counts from the list of sockets.
+    #[cfg(feature = "test-hooks")]
+    pub fn prefetch(&self, session: &Session, depth: ironfield_prefetch::Depth) {
+        use ironfield_prefetch::{Depth, large_value, value};
+        let current = self.open.iter().filter(|socket| session.is_current(socket.conn));
+        let stream = current.filter_map(|socket| socket.stream.as_deref());
+        match depth {
+            Depth::Entry => value(&self.open[..]),
+            Depth::Child => stream.for_each(large_value),
+            Depth::Grandchild => stream.for_each(Stream::prefetch),
+        }
+    }
+
     /// Closes each socket for which `work` fails. Returns whether none did.
     fn each(
         &mut self,

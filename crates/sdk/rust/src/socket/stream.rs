@@ -42,6 +42,10 @@ pub(super) trait Stream: Read + Write + Send {
     fn deadline(&self) -> Time {
         Time::NEVER
     }
+
+    /// Starts to load its buffers.
+    #[cfg(feature = "test-hooks")]
+    fn prefetch(&self) {}
 }
 
 pub(super) struct Tcp {

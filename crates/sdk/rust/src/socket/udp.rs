@@ -140,6 +140,11 @@ impl Stream for Udp {
     fn deadline(&self) -> Time {
         self.client.deadline()
     }
+
+    #[cfg(feature = "test-hooks")]
+    fn prefetch(&self) {
+        self.client.prefetch();
+    }
 }
 
 impl Read for Udp {

@@ -25,6 +25,7 @@ use checker::TurnChecker;
 use env::Exit;
 use ironfield_client::{Config, Session, Sockets};
 use ironfield_demo_game::World;
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::{MatchId, Seat};
 use sender::InputSender;
 use std::sync::Arc;
@@ -95,6 +96,16 @@ impl Bot {
 
     pub fn match_plan(&self) -> &MatchPlan {
         &self.match_plan
+    }
+
+    /// Starts to load what the bot points to. The bot itself should have been loaded already.
+    pub fn prefetch(&self, depth: Depth, may_send: bool) {
+        self.sockets.prefetch(&self.session, depth);
+        if depth == Depth::Entry {
+            prefetch::value(&*self.match_plan);
+            self.session.prefetch(may_send);
+            self.sender.iter().for_each(|sender| sender.prefetch(may_send));
+        }
     }
 
     pub fn edge(&self) -> Option<ironfield_protocol::NodeId> {

@@ -106,6 +106,14 @@ impl InputSender {
         }
     }
 
+    pub fn prefetch(&self, may_send: bool) {
+        match self.waiting.front() {
+            Some(oldest) => ironfield_prefetch::value(oldest),
+            None if may_send => ironfield_prefetch::end_of_ring(self.waiting.as_slices()),
+            None => {}
+        }
+    }
+
     pub fn flood(&mut self, now: Time, session: &mut Session) {
         while self.send(now, now, FLOOD_INPUT_BYTES, session) {}
     }

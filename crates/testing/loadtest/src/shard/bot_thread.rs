@@ -5,7 +5,6 @@
 //! reconnecting, and then bots that are replaying a log, wait in two queues, each of which gets a
 //! limited time in every iteration.
 
-use super::prefetch;
 use crate::bot::{Bot, BotEnv, Next};
 use crate::clock;
 use crate::context::{BotSpec, ShardContext, Status};
@@ -15,6 +14,7 @@ use crate::workload::Transport;
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use ironfield_client as sdk;
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 use mio::{Events, Poll, Token};
 use slab::Slab;
@@ -26,6 +26,8 @@ use std::time::Duration;
 /// copied.
 const BOTS_RESERVED: usize = 20_000;
 const EVENTS_MAX: usize = 4096;
+/// How many bots are prefetched together. A bot is large, and more at once were slower.
+const PREFETCHED_BOTS: usize = 8;
 const ADMISSIONS_PER_ITERATION_MAX: usize = 32;
 /// The most work that a playing bot does in one step. It covers the turns and hashes that pile up
 /// during a failover.
@@ -153,8 +155,8 @@ impl<'a> BotThread<'a> {
 
     fn wake_due(&mut self, now: Time) {
         let due = self.deadlines.iter().enumerate().filter(|&(_, &at)| at <= now);
-        for keys in due.map(|(key, _)| key).collect::<Vec<_>>().chunks(prefetch::BATCH) {
-            self.fetch(keys.iter().copied());
+        for keys in due.map(|(key, _)| key).collect::<Vec<_>>().chunks(PREFETCHED_BOTS) {
+            self.prefetch(keys.iter().copied(), true);
             for &key in keys {
                 self.deadlines[key] = Time::NEVER;
                 self.wake(key);
@@ -169,9 +171,9 @@ impl<'a> BotThread<'a> {
             outcome => outcome?,
         }
         let events: Vec<_> = events.iter().collect();
-        for events in events.chunks(prefetch::BATCH) {
+        for events in events.chunks(PREFETCHED_BOTS) {
             let keys = events.iter().map(|event| event.token().0 / sdk::Sockets::TOKENS);
-            self.fetch(keys.clone());
+            self.prefetch(keys.clone(), false);
             for event in events {
                 if let Some(polled) = self.bots.get_mut(event.token().0 / sdk::Sockets::TOKENS) {
                     polled.bot.sockets.on_event(event);
@@ -182,8 +184,11 @@ impl<'a> BotThread<'a> {
         Ok(events.len() == EVENTS_MAX)
     }
 
-    fn fetch(&self, keys: impl Iterator<Item = usize>) {
-        keys.filter_map(|key| self.bots.get(key)).for_each(prefetch::request);
+    /// `may_send` is for bots whose deadline has come, which is usually that of an input.
+    fn prefetch(&self, keys: impl Iterator<Item = usize> + Clone, may_send: bool) {
+        let bots = keys.filter_map(|key| self.bots.get(key));
+        bots.clone().for_each(prefetch::large_value);
+        prefetch::group(bots, |polled, depth| polled.bot.prefetch(depth, may_send));
     }
 
     /// Steps the bots in `queue` for about `time`, and returns whether any are still waiting.

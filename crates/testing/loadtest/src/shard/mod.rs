@@ -3,7 +3,6 @@
 
 mod bot_thread;
 mod matchmaker;
-mod prefetch;
 mod replays;
 
 use crate::clock;
