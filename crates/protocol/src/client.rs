@@ -49,6 +49,14 @@ pub enum ClientMessage<'a> {
         /// The node of the connection that holds the seat.
         primary: NodeId,
     },
+    /// Like `Standby`, at the edge to which the client means to move back. An edge that is not
+    /// keeping up refuses these, and only these.
+    Return {
+        /// The client's protocol version: [`VERSION`].
+        version: u8,
+        /// The ticket from the client's pass.
+        ticket: &'a str,
+    },
 }
 
 /// Where a client's stream of turns should begin.

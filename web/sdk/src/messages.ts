@@ -42,6 +42,7 @@ export type ClientMessage =
   | { kind: "fetch"; from: number; until: number }
   | { kind: "outcome"; outcome: Uint8Array }
   | { kind: "watch"; primary: number }
+  | { kind: "return"; version: number; ticket: string }
   | Action;
 
 export interface Welcome {
@@ -117,6 +118,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(2).u32(message.token);
   } else if (message.kind === "standby") {
     to.u32(3).u8(message.version).string(message.ticket);
+  } else if (message.kind === "return") {
+    to.u32(7).u8(message.version).string(message.ticket);
   } else if (message.kind === "fetch") {
     to.u32(4).u32(message.from).u32(message.until);
   } else if (message.kind === "outcome") {

@@ -148,7 +148,8 @@ export class Standby {
     const connection = new Connection(this.owner.dial, url, {
       opened: () => {
         [conn.askedAt, conn.isOpen] = [performance.now(), true];
-        connection.send({ kind: "standby", version: VERSION, ticket: this.owner.ticket() });
+        const kind = this.isHome(node) ? "return" : "standby";
+        connection.send({ kind, version: VERSION, ticket: this.owner.ticket() });
         this.namePrimary(conn);
       },
       heard: () => {},

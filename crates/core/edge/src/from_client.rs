@@ -5,6 +5,7 @@ use crate::conn::{Client, ConnState, Cursor, Player, Role};
 use crate::feed::{Feed, FeedKey, FeedState};
 use crate::meter::Meter;
 use crate::scheduler::{Class, Work};
+use crate::standby::Intent;
 use crate::sweep::alive_after;
 use crate::unsaved::Unsaved;
 use crate::{ConnId, Edge, PassUse};
@@ -111,11 +112,18 @@ impl Edge {
             (
                 Ok(ClientMessage::Standby { version: VERSION, ticket }),
                 ConnState::Unauthenticated { .. },
-            ) => self.on_standby(now, id, ticket),
+            ) => self.on_standby(now, id, ticket, Intent::Failover),
+            (
+                Ok(ClientMessage::Return { version: VERSION, ticket }),
+                ConnState::Unauthenticated { .. },
+            ) => self.on_standby(now, id, ticket, Intent::Return),
             (_, ConnState::Unauthenticated { .. }) => match body {
                 // In every version of the protocol, `Hello` starts with a zero and the version.
                 [0, version, ..] if *version != VERSION => Err((CloseReason::BadVersion, "")),
-                _ => Err((CloseReason::Malformed, "the first message must be Hello or Standby")),
+                _ => Err((
+                    CloseReason::Malformed,
+                    "the first message must be Hello, Standby or Return",
+                )),
             },
             (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
             (Ok(ClientMessage::Ping { token }), _) => {

@@ -41,9 +41,15 @@ const PUSH_REACHES_BACK: Duration = Duration::from_millis(400);
 /// question is put by opening the match's feed for a moment.
 const CHECK_EVERY: Duration = Duration::from_secs(60);
 
-/// For this long after it was opened, a standby may be a client's way back to its home edge. The
-/// SDKs move within 20 s, or within 30 s of their last return.
-const MAY_BE_RETURNING_FOR: Duration = Duration::from_secs(30);
+/// Why a client keeps a standby at this edge.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Intent {
+    /// In case its first connection fails. Such a standby is kept however busy the edge is, since
+    /// it costs almost nothing, and its client would answer a refusal with another handshake.
+    Failover,
+    /// To move here soon, because this is its home. That must wait until the edge is keeping up.
+    Return,
+}
 
 pub struct Standby {
     pub claim: Claim,
@@ -54,7 +60,7 @@ pub struct Standby {
     primary: Option<NodeId>,
     /// The first turn that has not been sent, so that asking twice costs nothing.
     next: TurnNumber,
-    since: Time,
+    intent: Intent,
     check_at: Time,
     active: Option<Box<Active>>,
 }
@@ -93,15 +99,18 @@ enum Wanted {
 }
 
 impl Edge {
-    /// Takes a connection whose first message was `Standby`.
+    /// Takes a connection whose first message was `Standby` or `Return`.
     pub(crate) fn on_standby(
         &mut self,
         now: Time,
         id: ConnId,
         ticket: &str,
+        intent: Intent,
     ) -> Result<(), Disconnect> {
         let Ticket { match_id, grant, generation, .. } = self.authenticate(now, id, ticket)?;
-        self.check_keeps_up()?;
+        if intent == Intent::Return {
+            self.check_keeps_up()?;
+        }
         if let Some(&older) = self.standbys.get(&(match_id, grant, generation)) {
             self.disconnect(now, older, CloseReason::Displaced, "");
         }
@@ -119,7 +128,7 @@ impl Edge {
             generation,
             primary: None,
             next: 0,
-            since: now,
+            intent,
             check_at: now + CHECK_EVERY,
             active: None,
         });
@@ -276,9 +285,7 @@ impl Edge {
     pub(crate) fn visit_standby(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let Some(standby) = self.conns.standby(id) else { return Ok(()) };
         let (match_id, is_check_due) = (standby.match_id, now >= standby.check_at);
-        // Older standbys and those in use stay, because dialling again would only add to the load.
-        let may_be_returning =
-            standby.active.is_none() && now - standby.since < MAY_BE_RETURNING_FOR;
+        let is_returning = standby.intent == Intent::Return && standby.active.is_none();
         if let Some(active) = &standby.active {
             let is_refused = matches!(self.feeds[active.feed].state, FeedState::Refused(_));
             if is_refused || now - active.renewed_at >= ACTIVE_FOR {
@@ -287,7 +294,7 @@ impl Edge {
         }
         // A standby that would be of no use is closed, so that its player finds a better one.
         self.check_can_serve(now, match_id)?;
-        if may_be_returning {
+        if is_returning {
             self.check_keeps_up()?;
         }
         if is_check_due { self.check_standbys_pass(now, id) } else { Ok(()) }

@@ -235,7 +235,11 @@ impl Standby {
             && let Some(edge) = { self.better_edges().find(|edge| now >= edge.not_before) }
         {
             let (node, id) = (edge.address.node, out.dial(edge.address.clone()));
-            out.send_on_standby(id, ClientMessage::Standby { version: VERSION, ticket });
+            let first = match self.is_home(node) {
+                true => ClientMessage::Return { version: VERSION, ticket },
+                false => ClientMessage::Standby { version: VERSION, ticket },
+            };
+            out.send_on_standby(id, first);
             self.name_primary(id, out);
             let (partial, round_trip) = (Vec::new(), None);
             self.attempt = Some(Connection {

@@ -72,6 +72,7 @@ fn optional_client_messages() -> Vec<Value> {
         ClientMessage::Fetch { from: 41_200, until: 41_204 },
         ClientMessage::Outcome(&[1, 2, 3]),
         ClientMessage::Watch { primary: NodeId(300) },
+        ClientMessage::Return { version: VERSION, ticket: "TICKET" },
     ];
     messages.map(client_vector).into()
 }

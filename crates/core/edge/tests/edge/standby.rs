@@ -5,6 +5,14 @@ fn standby(rig: &mut Rig, grant: Grant) -> usize {
 }
 
 fn standby_for(rig: &mut Rig, match_id: MatchId, grant: Grant) -> usize {
+    open(rig, match_id, grant, |ticket| ClientMessage::Standby { version: VERSION, ticket })
+}
+
+fn returning(rig: &mut Rig, grant: Grant) -> usize {
+    open(rig, match_id(), grant, |ticket| ClientMessage::Return { version: VERSION, ticket })
+}
+
+fn open(rig: &mut Rig, match_id: MatchId, grant: Grant, first: fn(&str) -> ClientMessage) -> usize {
     let ticket = keys().sign(&Ticket {
         match_id,
         grant,
@@ -12,7 +20,7 @@ fn standby_for(rig: &mut Rig, match_id: MatchId, grant: Grant) -> usize {
         generation: Default::default(),
     });
     let client = rig.connect();
-    rig.says(client, &ClientMessage::Standby { version: VERSION, ticket: &ticket });
+    rig.says(client, &first(&ticket));
     rig.wait_ms(5);
     client
 }
@@ -271,39 +279,44 @@ fn fall_behind(rig: &mut Rig, turns: usize) {
 }
 
 #[test]
-fn an_edge_whose_turns_stay_overdue_turns_new_standbys_away_until_it_has_recovered() {
+fn an_edge_whose_turns_stay_overdue_turns_returning_clients_away_until_it_has_recovered() {
     let mut rig = Rig::new();
-    let old = standby(&mut rig, seat(1));
-    for _ in 0..11 {
-        rig.says(old, &ClientMessage::Ping { token: 0 });
-        rig.wait_ms(5000);
-    }
     rig.player(0, 0);
-    let recent = standby(&mut rig, seat(2));
+    let recent = returning(&mut rig, seat(2));
     fall_behind(&mut rig, 4);
     assert_eq!(rig.clients[recent].bye(), None, "a failover is a short overload");
 
     fall_behind(&mut rig, 12);
-    let new = standby(&mut rig, seat(3));
-    let overloaded = Some(CloseReason::Overloaded);
-    assert_eq!([old, recent, new].map(|it| rig.clients[it].bye()), [None, overloaded, overloaded]);
+    let new = returning(&mut rig, seat(3));
+    assert_eq!([recent, new].map(|it| rig.clients[it].bye()), [Some(CloseReason::Overloaded); 2]);
 
     rig.play(40);
-    let later = standby(&mut rig, seat(3));
+    let later = returning(&mut rig, seat(3));
     assert_eq!(rig.clients[later].messages(), [ServerMessage::Alive]);
 }
 
 #[test]
-fn an_edge_that_has_just_found_its_cell_again_takes_players_but_no_standbys() {
+fn an_edge_whose_turns_stay_overdue_gives_no_other_standby_a_reason_to_dial_again() {
+    let mut rig = Rig::new();
+    rig.player(0, 0);
+    let recent = standby(&mut rig, seat(2));
+    fall_behind(&mut rig, 16);
+    let (new, returning) = (standby(&mut rig, seat(3)), returning(&mut rig, seat(1)));
+    let byes = [recent, new, returning].map(|it| rig.clients[it].bye());
+    assert_eq!(byes, [None, None, Some(CloseReason::Overloaded)]);
+}
+
+#[test]
+fn an_edge_that_has_just_found_its_cell_again_takes_players_but_no_returning_clients() {
     let mut rig = Rig::new();
     rig.wait_ms(100);
     rig.hosts.iter_mut().for_each(|host| host.cut_off = true);
     rig.wait_ms(10_000);
     rig.hosts.iter_mut().for_each(|host| host.cut_off = false);
     rig.wait_ms(1000);
-    let (player, early) = (rig.player(0, 0), standby(&mut rig, seat(1)));
+    let (player, early) = (rig.player(0, 0), returning(&mut rig, seat(1)));
     rig.wait_ms(3000);
-    let later = standby(&mut rig, seat(1));
+    let later = returning(&mut rig, seat(1));
     let byes = [player, early, later].map(|it| rig.clients[it].bye());
     assert_eq!(byes, [None, Some(CloseReason::Overloaded), None]);
 }
