@@ -49,9 +49,9 @@ export class Hedge {
     [this.primaryDue, this.isCarrying] = [now + periodMs, this.stalls.isLossy(now)];
   }
 
-  /** Notes that the standby has brought a new turn. If that was not asked for, it was pushed. */
-  standbyDelivered(now: number): void {
-    if (!this.isActive(now)) this.renewAt = this.activeUntil = now + RENEW_AFTER_MS;
+  /** Notes that the standby has brought a new turn that was not asked for, so it was pushed. */
+  pushBegan(now: number): void {
+    this.renewAt = this.activeUntil = now + RENEW_AFTER_MS;
   }
 
   /** Whether inputs should go to the standby as well. */

@@ -48,6 +48,11 @@ const ABANDONED_HELLOS_MAX = 8;
  */
 const ABANDONED_HELLO_LIFE_MS = 600_000;
 export const EDGES_MAX = 16;
+/**
+ * How much longer a client may stay with a silent edge while its standby is pushing turns. That
+ * machine's whole crowd would otherwise move in one period, and delay everybody else.
+ */
+const RESPITE_MS_MAX = 300;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
 
@@ -76,6 +81,8 @@ export interface EdgeConnection extends OpenConnection {
   dialed: number;
   helloSent: number;
   heard: number;
+  /** This silence's draw up to `RESPITE_MS_MAX`, or zero. */
+  respiteMs: number;
   /** When an attempt is given up. */
   expires: number;
   /** Whether the edge has sent `move`, which means that it is about to shut down. */
@@ -235,7 +242,7 @@ export class Route {
   /** Makes an attempt of a connection that has sent no `hello` yet. */
   private begin(open: OpenConnection, now: number): EdgeConnection {
     const times = { dialed: now, helloSent: now, heard: now, expires: now + ATTEMPT_TIMEOUT_MS };
-    const conn = { ...open, ...times, start: null, leaving: false, wasStandby: false };
+    const conn = { ...open, ...times, start: null, respiteMs: 0, leaving: false, wasStandby: false };
     this.attempts.push(conn);
     [this.nextDial, this.staggerMs] = [now + this.staggerMs, STAGGER_MS];
     return conn;
@@ -261,6 +268,7 @@ export class Route {
 
   private heard(conn: EdgeConnection): void {
     const now = (conn.heard = performance.now());
+    conn.respiteMs = 0;
     if (conn === this.current) return;
     conn.expires = now + ATTEMPT_TIMEOUT_MS;
     conn.roundTripMs ??= now - conn.helloSent;
@@ -323,10 +331,15 @@ export class Route {
     this.interrupted = true;
   }
 
+  /** Notes that the standby has begun to push turns, so there is no hurry to leave a silent edge. */
+  takeRespite(): void {
+    if (this.current) this.current.respiteMs = Math.random() * RESPITE_MS_MAX;
+  }
+
   /** The time at which `conn` will have been silent for long enough to count as dead. */
   private silenceDeadline(conn: EdgeConnection): number {
     const path = Math.min(conn.roundTripMs ?? 0, SLACK_PART_MS_MAX);
     const jitter = Math.min(4 * this.jitterMs, SLACK_PART_MS_MAX);
-    return conn.heard + this.silenceMs + SLACK_MS_MIN + path + jitter;
+    return conn.heard + this.silenceMs + conn.respiteMs + SLACK_MS_MIN + path + jitter;
   }
 }

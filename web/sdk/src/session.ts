@@ -272,7 +272,11 @@ export class Session {
     const turn = parseTurn(bytes);
     // An edge that pushes turns can only guess where to begin, so it may begin too far ahead.
     if (!this.spec || turn.number > this.stream.received) return;
-    if (turn.number === this.stream.received) this.hedge.standbyDelivered(performance.now());
+    const now = performance.now();
+    if (turn.number === this.stream.received && !this.hedge.isActive(now)) {
+      this.hedge.pushBegan(now);
+      this.route.takeRespite();
+    }
     this.readTurn(turn, this.spec);
   }
 

@@ -62,11 +62,9 @@ impl Hedge {
         self.stalls = Stalls::default();
     }
 
-    /// The standby has brought a new turn. If that was not asked for, the edge has begun to push.
-    pub fn standby_delivered(&mut self, now: Time) {
-        if !self.is_active(now) {
-            (self.renew_at, self.active_until) = (now + RENEW_AFTER, now + RENEW_AFTER);
-        }
+    /// The standby has brought a new turn that was not asked for, so its edge has begun to push.
+    pub fn push_began(&mut self, now: Time) {
+        (self.renew_at, self.active_until) = (now + RENEW_AFTER, now + RENEW_AFTER);
     }
 
     /// Whether inputs should go to the standby as well.

@@ -46,6 +46,9 @@ const RESTART_GRACE: Duration = ms(30_000);
 const ABANDONED_HELLO_LIFE: Duration = ms(600_000);
 const ABANDONED_HELLOS_MAX: u8 = 8;
 pub(crate) const EDGES_MAX: usize = 16;
+/// How much longer a client may stay with a silent edge while its standby is pushing turns. That
+/// machine's whole crowd would otherwise move in one period, and delay everybody else.
+const RESPITE_MS: Range<u64> = 0..300;
 const SLACK_MIN: Duration = ms(50);
 const SLACK_PART_MAX: Duration = ms(300);
 
@@ -67,6 +70,8 @@ pub(crate) struct Conn {
     pub partial: Vec<u8>,
     dialed: Time,
     heard: Time,
+    /// This silence's draw from `RESPITE_MS`, or zero.
+    respite: Duration,
     /// When an attempt is given up.
     expires: Time,
     round_trip: Option<Duration>,
@@ -184,7 +189,7 @@ impl Route {
     pub fn heard(&mut self, now: Time, id: ConnId) {
         let is_attempt = !self.is_current(id);
         let Some(conn) = self.conn(id) else { return };
-        conn.heard = now;
+        (conn.heard, conn.respite) = (now, Duration::ZERO);
         if is_attempt {
             // What comes on a former standby may have been asked for before its `Hello`.
             if !conn.was_standby {
@@ -337,7 +342,14 @@ impl Route {
     fn due(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
-        conn.heard + self.silence + self.patience + slack
+        conn.heard + self.silence + self.patience + conn.respite + slack
+    }
+
+    /// The standby has begun to push turns, so there is no hurry to leave a silent edge.
+    pub fn take_respite(&mut self) {
+        if let Some(conn) = &mut self.current {
+            conn.respite = ms(self.rng.u64(RESPITE_MS));
+        }
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
@@ -467,6 +479,7 @@ impl Conn {
             partial: Vec::new(),
             dialed: now,
             heard: now,
+            respite: Duration::ZERO,
             expires: now + CONNECT_TIMEOUT,
             round_trip: None,
             leaving: false,

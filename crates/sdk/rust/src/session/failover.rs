@@ -58,8 +58,11 @@ impl Session {
     ) -> Result<(), ProtocolViolation> {
         match turn.number().cmp(&self.received_turns()) {
             Ordering::Greater => return Ok(()),
-            Ordering::Equal => self.hedge.standby_delivered(now),
-            Ordering::Less => {}
+            Ordering::Equal if !self.hedge.is_active(now) => {
+                self.hedge.push_began(now);
+                self.route.take_respite();
+            }
+            Ordering::Equal | Ordering::Less => {}
         }
         self.read_turn(now, conn, turn)
     }

@@ -83,7 +83,12 @@ impl Rig {
     }
 
     pub fn with(seat: Option<Seat>, standby: bool) -> Rig {
-        let config = Config { jitter_buffer: false, standby, trace: true, ..Config::default() };
+        Rig::seeded(seat, standby, Config::default().seed)
+    }
+
+    pub fn seeded(seat: Option<Seat>, standby: bool, seed: u64) -> Rig {
+        let config =
+            Config { jitter_buffer: false, standby, trace: true, seed, ..Config::default() };
         let mut rig = Rig {
             session: Session::new(Time::ZERO, pass(seat), config),
             now: Time::ZERO,

@@ -22,7 +22,10 @@ fn next_dial(rig: &mut Rig, primary: usize) -> u32 {
 
 /// A player at edge 1 whose standby at edge 2 has been accepted.
 fn with_standby() -> Rig {
-    let mut rig = Rig::with(Some(SEAT), true);
+    opening_a_standby(Rig::with(Some(SEAT), true))
+}
+
+fn opening_a_standby(mut rig: Rig) -> Rig {
     rig.welcome(PRIMARY);
     assert_eq!(next_dial(&mut rig, PRIMARY), 2);
     assert!(matches!(
@@ -125,6 +128,20 @@ fn pushed_turns_need_no_fetch_and_inputs_follow_them() {
     rig.live(STANDBY, 4);
     assert_eq!((fetches(&rig, 0), rig.conns[STANDBY].input_seqs()), (vec![], vec![seq]));
     assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
+}
+
+#[test]
+fn clients_that_are_pushed_turns_do_not_all_move_in_the_same_period() {
+    let periods_until_it_moves = |seed| {
+        let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
+        let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
+        (1..=8).find(|_| {
+            rig.live(STANDBY, 1);
+            rig.conns[STANDBY].messages().iter().any(is_hello)
+        })
+    };
+    let periods: std::collections::BTreeSet<_> = (0..40).map(periods_until_it_moves).collect();
+    assert!(periods.len() >= 3 && !periods.contains(&None), "{periods:?}");
 }
 
 #[test]
