@@ -37,20 +37,37 @@ pub enum Request {
 
 /// A turn that a majority of the room's replicas has on disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SavedTurn(Box<[u8]>);
+pub struct SavedTurn(Bytes);
+
+/// Most turns are no longer than this, and so need no allocation.
+const SHORT_TURN_BYTES: usize = 94;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Bytes {
+    Short { len: u8, padded: [u8; SHORT_TURN_BYTES] },
+    Long(Box<[u8]>),
+}
 
 impl SavedTurn {
     pub(crate) fn new(turn: &Turn) -> SavedTurn {
-        SavedTurn(turn.bytes().into())
+        let (bytes, mut padded) = (turn.bytes(), [0; SHORT_TURN_BYTES]);
+        let Some(start) = padded.get_mut(..bytes.len()) else {
+            return SavedTurn(Bytes::Long(bytes.into()));
+        };
+        start.copy_from_slice(bytes);
+        SavedTurn(Bytes::Short { len: bytes.len() as u8, padded })
     }
 
     /// The turn's number, inputs and events.
     pub fn turn(&self) -> Turn<'_> {
-        Turn::parse(&self.0).expect("these bytes came from a parsed turn")
+        Turn::parse(self.bytes()).expect("these bytes came from a parsed turn")
     }
 
     /// The turn's encoded bytes, which are the same for every client.
     pub fn bytes(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Bytes::Short { len, padded } => &padded[..usize::from(*len)],
+            Bytes::Long(bytes) => bytes,
+        }
     }
 }
