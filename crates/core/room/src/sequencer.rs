@@ -333,7 +333,7 @@ impl Sequencer {
             return effect;
         }
         self.uploads.len_max = upload_len_max;
-        let effect = self.uploads.poll(now, room);
+        let effect = self.uploads.poll(now, room, &self.record.state.snapshot_votes);
         self.uploads_idle = self.uploads.is_idle();
         effect
     }

@@ -131,6 +131,10 @@ impl SnapshotVotes {
         self.position(turn).map(|at| &self.all[at])
     }
 
+    pub fn is_winner(&self, claim: SnapshotClaim) -> bool {
+        self.get(claim.turn).and_then(SnapshotVote::winner).is_some_and(|(won, _)| won == claim)
+    }
+
     fn get_mut(&mut self, turn: TurnNumber) -> Option<&mut SnapshotVote> {
         self.position(turn).map(|at| &mut self.all[at])
     }

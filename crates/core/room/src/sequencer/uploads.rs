@@ -8,7 +8,7 @@
 
 use super::RoomEffect;
 use super::lifecycle::RECONNECT_GRACE;
-use crate::snapshot_vote::SnapshotVote;
+use crate::snapshot_vote::{SnapshotVote, SnapshotVotes};
 use crate::{Room, UploadPolicy, snapshot};
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::upstream::StoredSnapshot;
@@ -220,21 +220,22 @@ impl Uploads {
         unwanted && is_settled && self.policy == UploadPolicy::OnDemand
     }
 
-    pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
+    /// `unsaved` is the votes as they will be once every record so far is saved. A claim must win
+    /// there too, so that a leader which can save nothing still heeds the disputes that it hears.
+    pub fn poll(&mut self, now: Time, room: &Room, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
         while let Some(upload) = self.take(|upload| now >= upload.deadline) {
             self.stallers.insert(upload.seat);
             self.failed.entry(upload.header.claim.turn).or_default().insert(upload.seat);
         }
         let check = self.under_way.iter_mut().find_map(Upload::check);
         check
-            .or_else(|| self.withdraw(room))
+            .or_else(|| self.withdraw(unsaved))
             .or_else(|| self.ask(now, room))
-            .or_else(|| self.answer(now, room))
+            .or_else(|| self.answer(now, room, unsaved))
     }
 
-    fn withdraw(&mut self, room: &Room) -> Option<RoomEffect> {
-        let winner_of = |turn| Some(room.state.snapshot_votes.get(turn)?.winner()?.0);
-        let at = self.announced.iter().position(|&claim| winner_of(claim.turn) != Some(claim))?;
+    fn withdraw(&mut self, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
+        let at = self.announced.iter().position(|&claim| !unsaved.is_winner(claim))?;
         Some(RoomEffect::Withdraw { turn: self.announced.swap_remove(at).turn })
     }
 
@@ -286,13 +287,14 @@ impl Uploads {
         Some(RoomEffect::AskUpload { seat, turn: vote.turn, len: claim.len })
     }
 
-    fn answer(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
+    fn answer(&mut self, now: Time, room: &Room, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
         let at = self.requests.iter().position(|request| {
             now >= request.deadline
                 || self.best(now, room, request.before).is_none_or(|best| self.is_checked(best))
         })?;
         let Request { requester, before, .. } = self.requests.remove(at)?;
-        let snapshot = winners(room, before).find_map(|vote| self.stored(vote));
+        let mut held = winners(room, before).filter_map(|vote| self.stored(vote));
+        let snapshot = held.find(|stored| unsaved.is_winner(stored.header.claim));
         let claim = snapshot.map(|stored| stored.header.claim);
         self.announced.extend(claim.filter(|claim| !self.announced.contains(claim)));
         Some(RoomEffect::Found { requester, before, snapshot })

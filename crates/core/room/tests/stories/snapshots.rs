@@ -193,6 +193,17 @@ fn a_seat_that_says_two_things_backs_neither_even_after_the_count() {
     assert_eq!(table.found, [Some(600), None]);
 }
 
+/// A leader that has lost its majority saves nothing, but may answer edges for seconds.
+#[test]
+fn a_dispute_withholds_a_snapshot_before_it_is_saved() {
+    let mut table = uploading(2);
+    upload(&mut table, STATE);
+    table.report(1, 600, 666);
+    table.sequencer.close(table.now, 0, &mut Vec::new());
+    table.find_snapshot(NEWEST);
+    assert_eq!((table.withdrawn, table.found), (vec![600], vec![Some(600), None]));
+}
+
 #[test]
 fn wrong_bytes_get_nowhere_and_their_sender_is_not_asked_again() {
     let mut table = uploading(2);
