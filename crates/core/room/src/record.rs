@@ -11,7 +11,9 @@ use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
-use ironfield_protocol::{Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame};
+use ironfield_protocol::{
+    InputSeq, Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame,
+};
 use serde::{Deserialize, Serialize};
 
 /// A fact that the replicas must keep and that clients must not see.
@@ -31,6 +33,8 @@ pub(crate) enum Note {
     Idled { ms: u32 },
     /// A fact about the match's result or its officials.
     League(LeagueNote),
+    /// A new connection of this seat is told to number its inputs from here.
+    FirstSeq(Seat, InputSeq),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -104,16 +104,28 @@ impl Sequencer {
 
     /// Gives `seat` to a new connection, which will now send every input that it has not seen
     /// saved. Returns the number from which the client should count its inputs if it remembers
-    /// none.
+    /// none. Tell the client only once the next record is saved, or a new leader could give that
+    /// number to another client. [`Sequencer::write_notes`] writes such a record at once.
     pub fn attach(&mut self, now: Time, seat: Seat) -> InputSeq {
         if seat.0 >= self.spec.seats {
             return 0;
         }
-        let seen_before = self.lifecycle.has_seen(seat);
         self.detach(now, seat);
         self.lifecycle.attach(seat);
         self.uploads.attach(seat);
-        self.inputs.restart(seat, &self.record.state, seen_before)
+        let first_seq = self.inputs.first_seq(seat, &self.record.state);
+        self.inputs.restart(seat, &self.record.state);
+        // A match that has ended takes no inputs, and gets no more records.
+        if self.record.state.phase != Phase::Ended {
+            self.record.note(Note::FirstSeq(seat, first_seq));
+        }
+        first_seq
+    }
+
+    /// Appends to `out` a record of the notes that would otherwise wait for the next tick, or
+    /// returns `false` if there are none.
+    pub fn write_notes(&mut self, out: &mut Vec<u8>) -> bool {
+        self.record.state.phase != Phase::Ended && self.record.finish_without_turn(out)
     }
 
     /// Notes that the seat's connection has gone.

@@ -71,6 +71,8 @@ pub(crate) struct MatchState {
     left_at: Vec<(Seat, TurnNumber)>,
     /// Each seat's hash after the turn that holds `Ending`, in the order of the seats.
     pub final_hashes: Vec<(Seat, StateHash)>,
+    /// For each seat, the last input number that a connection was told to start from.
+    pub first_seq: [Option<InputSeq>; SEATS],
     pub snapshot_votes: SnapshotVotes,
     pub policy: Policy,
     pub officials: Officials,
@@ -98,6 +100,7 @@ impl MatchState {
             ending: None,
             left_at: Vec::new(),
             final_hashes: Vec::new(),
+            first_seq: [None; SEATS],
             snapshot_votes: SnapshotVotes::default(),
             policy: Policy::default(),
             officials: Officials::default(),
@@ -121,6 +124,11 @@ impl MatchState {
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
             Note::Reported(ReportEntry::Flagged { .. }) | Note::Uncompared(_) => {}
             Note::League(note) => self.league_note(note),
+            Note::FirstSeq(seat, seq) => {
+                if let Some(first) = self.first_seq.get_mut(seat.index()) {
+                    *first = Some(seq);
+                }
+            }
         }
     }
 

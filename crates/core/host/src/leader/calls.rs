@@ -3,10 +3,10 @@
 
 use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
 use crate::feeds::Feed;
-use crate::group::command::{Command, Slot};
+use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome};
 use crate::interface::InArchive;
-use crate::leader::state::Leading;
+use crate::leader::state::{Leading, Led};
 use crate::leader::waiters::{Asker, Operation, Waiter, close};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
@@ -128,15 +128,30 @@ impl Leading<'_> {
         self.leader.waiters.unconfirmed.push(Waiter { asker, until });
     }
 
-    /// Proposes a `Barrier` for the waiters that need one, and refuses those that have waited too
-    /// long.
-    pub(super) fn tick_calls(&mut self) {
-        let (waiters, now) = (&mut self.leader.waiters, self.cx.now);
-        if !waiters.unconfirmed.is_empty()
-            && let Some(index) = self.consensus.propose(&Command::Barrier, self.cx)
-        {
-            waiters.by_index.extend(waiters.unconfirmed.drain(..).map(|waiter| (index, waiter)));
+    /// Proposes one entry for all the waiters that have none. It holds the notes of the rooms that
+    /// owe an edge a message, so that a welcome's first input number is saved before it is told.
+    fn propose_for_unconfirmed(&mut self) {
+        let (waiters, mut records) = (std::mem::take(&mut self.leader.waiters.unconfirmed), vec![]);
+        for waiter in &waiters {
+            if let Asker::Owed(feed, _) = waiter.asker
+                && let Some((_, slot)) = self.cx.feeds.find(feed.edge, feed.id)
+                && let Some(Led { sequencer: Some(sequencer), .. }) = self.leader.led(slot)
+            {
+                command::put_record(&mut records, slot, |out| sequencer.write_notes(out));
+            }
         }
+        let command =
+            if records.is_empty() { Command::Barrier } else { Command::Records(&records) };
+        let index = self.consensus.propose(&command, self.cx).expect("a leader that may propose");
+        self.leader.waiters.by_index.extend(waiters.into_iter().map(|waiter| (index, waiter)));
+    }
+
+    /// Gives an entry to the waiters that need one, and refuses those that have waited too long.
+    pub(super) fn tick_calls(&mut self) {
+        if !self.leader.waiters.unconfirmed.is_empty() && self.consensus.can_propose() {
+            self.propose_for_unconfirmed();
+        }
+        let (waiters, now) = (&mut self.leader.waiters, self.cx.now);
         if waiters.by_index.front().is_some_and(|(_, waiter)| waiter.until <= now) {
             // An edge that is owed a message asks for it only once, so that waits as long as this
             // replica leads. A player would otherwise never learn that its seat had moved.

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 /// The callers and edges that wait for proof that this replica still leads.
 #[derive(Default)]
 pub struct Waiters {
-    /// Those with no entry of their own. They will all wait for the next `Barrier`.
+    /// Those with no entry of their own. They will share one.
     pub(super) unconfirmed: Vec<Waiter>,
     /// Those that wait for an entry, in the order of its index.
     pub(super) by_index: VecDeque<(u64, Waiter)>,

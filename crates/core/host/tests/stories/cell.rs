@@ -4,7 +4,7 @@
 use ironfield_core_host::*;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedId, ToEdge, ToHost, Urgency};
-use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId, Time, frame};
+use ironfield_protocol::{CellId, InputSeq, MatchId, MatchSpec, NodeId, Time, frame};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -72,6 +72,8 @@ pub struct Cell {
     pub closed: Vec<FeedId>,
     /// The feeds that were told of a seat taken, once for each time.
     pub attached: Vec<FeedId>,
+    /// The first input number that came with each of those.
+    pub first_seqs: Vec<InputSeq>,
     /// The feeds that were told of a displaced connection, once for each time.
     pub displaced: Vec<FeedId>,
     /// The feeds that were told of a revoked pass, once for each time.
@@ -349,7 +351,10 @@ impl Cell {
             }
             ToEdge::Opened { head, from, .. } => self.backlogs.push(head - from),
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
-            ToEdge::Attached { feed, .. } => self.attached.push(feed),
+            ToEdge::Attached { feed, first_seq, .. } => {
+                self.attached.push(feed);
+                self.first_seqs.push(first_seq);
+            }
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),

@@ -2,6 +2,7 @@
 
 use crate::cell::Cell;
 use ironfield_protocol::Seat;
+use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
 
 fn attach(feed: u64, seat: u8) -> ToHost<'static> {
@@ -86,4 +87,24 @@ fn a_feed_is_sent_the_turns_of_a_failover_at_once_and_must_fetch_those_of_a_long
         cell.run_ms(1);
         assert_eq!(cell.backlogs.pop(), Some(sent));
     }
+}
+
+/// Each leader dies as soon as it has welcomed the player, and so before its next turn.
+#[test]
+fn no_leader_gives_out_input_numbers_that_an_earlier_one_has() {
+    let mut cell = Cell::new(3);
+    let (match_id, hosts) = cell.play();
+    for id in 1000..1003 {
+        let leader = hosts.into_iter().find(|&host| cell.stats(host).rooms_led == 1).unwrap();
+        let (feed, urgency) = (FeedId(id), Urgency::Player);
+        cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
+        cell.tell(leader, &attach(id, 0));
+        while !cell.attached.contains(&feed) {
+            cell.run_ms(1);
+        }
+        cell.start(leader);
+        cell.run_ms(5000);
+    }
+    let is_clear = |a: &u32, b: &u32| a + (WINDOW_INPUTS as u32) < *b;
+    assert!(cell.first_seqs.is_sorted_by(is_clear), "{:?}", cell.first_seqs);
 }

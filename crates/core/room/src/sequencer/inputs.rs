@@ -47,8 +47,6 @@ struct Queue {
     /// The number of an input that did not fit in the queue. No later input is taken until this one
     /// is sent again.
     dropped: Option<InputSeq>,
-    /// The last number that a connection was told to start from.
-    first_seq: InputSeq,
     credit: u64,
     credited_at: TurnNumber,
 }
@@ -71,25 +69,25 @@ impl Inputs {
         self.waiting
     }
 
-    /// Starts the seat's queue afresh for a new connection, and returns that connection's first
-    /// input number.
+    /// The first input number for a new connection, which is clear of every earlier one's inputs.
+    pub fn first_seq(&self, seat: Seat, state: &MatchState) -> InputSeq {
+        let used = self.queues[seat.index()].newest.max(state.first_seq[seat.index()]);
+        let clear = used.map_or(1, |used| used.saturating_add(SEQ_CLEARANCE));
+        // Reconnecting must not eat into the numbers that the next reissue releases.
+        clear.min(last_input(seat, state) + 1)
+    }
+
+    /// Starts the seat's queue afresh for a new connection.
     ///
     /// What the last connection left waiting is forgotten, because the new one resends what it
     /// still wants. A queue therefore never has to hold more than one connection's window.
-    pub fn restart(&mut self, seat: Seat, state: &MatchState, seen_before: bool) -> InputSeq {
+    pub fn restart(&mut self, seat: Seat, state: &MatchState) {
         let queue = &mut self.queues[seat.index()];
-        queue.first_seq = match queue.newest {
-            None if !seen_before => 1,
-            newest => newest.unwrap_or(0).max(queue.first_seq).saturating_add(SEQ_CLEARANCE),
-        };
-        // Reconnecting must not eat into the numbers that the next reissue releases.
-        queue.first_seq = queue.first_seq.min(last_input(seat, state) + 1);
         queue.inputs.clear();
         queue.payloads.clear();
         queue.newest = state.last_seq[seat.index()];
         queue.dropped = None;
         self.waiting.remove(seat);
-        queue.first_seq
     }
 
     /// Whether this input directly follows the seat's last, and fits in one window with those that

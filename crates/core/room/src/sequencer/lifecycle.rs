@@ -92,10 +92,6 @@ impl Lifecycle {
         self.attached
     }
 
-    pub fn has_seen(&self, seat: Seat) -> bool {
-        self.attendance.seen.contains(seat)
-    }
-
     /// The attendance, to be changed. The next tick will review the match.
     pub fn attendance_mut(&mut self) -> &mut Attendance {
         self.next_review = Time::ZERO;

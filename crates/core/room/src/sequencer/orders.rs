@@ -91,7 +91,7 @@ impl Sequencer {
     /// Parts a seat from its player, and drops whatever that player had asked for or left waiting.
     fn unseat(&mut self, now: Time, seat: Seat) {
         self.detach(now, seat);
-        self.inputs.restart(seat, &self.record.state, true);
+        self.inputs.restart(seat, &self.record.state);
         self.lifecycle.forget_requests(seat, &self.record.state);
     }
 }
