@@ -65,6 +65,23 @@ test("a report or outcome that may have died with its connection is sent on ever
   }
 });
 
+test("every report of a long catch-up is sent again, until a later input is saved", (t) => {
+  const { client, log, newest, play, wait } = scripted(t);
+  const first = newest().open().welcome();
+  for (let turns = 0; turns < 3000; turns++) first.turns(log.add());
+  while (client.playedTurns < 3000) play();
+  first.reset();
+  wait(100);
+  const oldest = framed({ kind: "report", turn: 0, hash: 1n })[0]!;
+  const second = newest().open().welcome({ head: 3000 });
+  assert.ok(second.heard().includes(oldest));
+
+  second.turns(log.add(items.input(0, client.send(Uint8Array.of(7)), [7])));
+  second.reset();
+  wait(100);
+  assert.ok(!newest().open().welcome({ head: 3001 }).heard().includes(oldest));
+});
+
 test("silence starts a race of the other edges, and a false alarm costs no turn", (t) => {
   const { client, dialed, log, newest, play, wait } = scripted(t);
   const first = newest().open().welcome();

@@ -4,7 +4,7 @@
 // is sent every unsaved input in order, the recent reports and all intents. The room ignores
 // duplicates.
 
-import { INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS } from "./limits.js";
+import { INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS } from "./limits.js";
 import type { Action, ClientMessage, Refusal } from "./messages.js";
 import { SendError, type Notify } from "./notice.js";
 import { equalBytes } from "./postcard.js";
@@ -22,8 +22,11 @@ const REPORT_RESEND_WINDOW_MS = 3000;
  * a stall may have been made before a report was sent, so they do not show that it was saved.
  */
 const STALL_MS = 1500;
-/** The most reports kept: enough for the resend window at 60 reports a second, with a margin. */
-const REPORTS_MAX = 256;
+/**
+ * Beyond this many, a report is also forgotten once an input that was sent after it is saved. A
+ * client whose connections never last the resend window would otherwise resend ever more.
+ */
+const REPORTS_RECENT = 256;
 const RETRY_REFUSED_MS = 200;
 
 export type Send = (message: ClientMessage) => void;
@@ -43,6 +46,8 @@ interface QueuedReport {
   action: Report;
   due: number;
   sentAt: number | null;
+  /** The number that the next input had when this was last sent. */
+  nextSeq: number;
   /** Whether the standby has been sent a copy too. */
   isHedged: boolean;
 }
@@ -97,8 +102,8 @@ export class Outbox {
 
   /** Queues a report. It is sent with the next input, which saves a packet, or else at `due`. */
   pushReport(action: Report, due: number): void {
-    this.reports.push({ action, due, sentAt: null, isHedged: false });
-    if (this.reports.length > REPORTS_MAX) this.reports.shift();
+    this.reports.push({ action, due, sentAt: null, nextSeq: Infinity, isHedged: false });
+    if (this.reports.length > WINDOW_REPORTS) this.reports.shift();
   }
 
   setIntent(action: ClientMessage & { kind: Intent }): void {
@@ -151,6 +156,8 @@ export class Outbox {
       this.savedAhead.push({ turn, length: payload.length });
       const saved = seq === landed.seq && equalBytes(payload, landed.payload);
       this.notify({ kind: saved ? "input_saved" : "input_lost", seq });
+      while (saved && this.reports.length > REPORTS_RECENT && this.reports[0]!.nextSeq <= seq)
+        this.reports.shift();
     }
   }
 
@@ -179,7 +186,7 @@ export class Outbox {
     if (!sentInput && intents.length === 0 && reports.every(({ due }) => now < due)) return;
     for (const report of reports) {
       send(report.action);
-      report.sentAt = now;
+      [report.sentAt, report.nextSeq] = [now, this.nextSeq];
     }
     const inputsHeld = this.inputs.at(-1)?.state === "unsent";
     for (const intent of intents) {

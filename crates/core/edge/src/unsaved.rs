@@ -4,7 +4,7 @@
 use crate::upstream::SILENT_AFTER;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
-use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
+use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
 use ironfield_protocol::{InputSeq, PassGeneration, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,10 +16,6 @@ const REPORT_SAVED_WITHIN: Duration = Duration::from_secs(1);
 
 // A delay that is too short to count as a stall must not make a report look saved.
 const _: () = assert!(SILENT_AFTER.as_millis() < REPORT_SAVED_WITHIN.as_millis());
-
-/// The most reports that are kept. That is two seconds' worth, with a report after every turn at
-/// the highest turn rate.
-const REPORTS_MAX: usize = 128;
 
 /// What a feed's turns have shown so far, from which the edge tells which actions are saved.
 #[derive(Clone, Copy, Default)]
@@ -91,7 +87,7 @@ impl Unsaved {
     }
 
     fn keep_report(&mut self, now: Time, turn: TurnNumber, hash: StateHash) {
-        if self.reports.len() == REPORTS_MAX {
+        if self.reports.len() == WINDOW_REPORTS {
             self.reports.pop_front();
         }
         self.reports.push_back((now, turn, hash));

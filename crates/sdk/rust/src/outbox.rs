@@ -8,7 +8,7 @@ use crate::output::{ConnId, Output};
 use crate::trace::Trace;
 use crate::{Notice, SendError};
 use ironfield_protocol::client::{Action, ClientMessage, Refusal, SnapshotClaim};
-use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
+use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
 use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
@@ -24,8 +24,9 @@ const REPORT_RESEND_WINDOW: Duration = Duration::from_secs(3);
 /// A turn that is this late counts as a stall. Turns that arrive after a stall may have been made
 /// before a report was sent, so they do not show that it was saved.
 const STALL: Duration = Duration::from_millis(500);
-/// The most reports kept: enough for the resend window at 60 reports a second, with a margin.
-const REPORTS_MAX: usize = 256;
+/// Beyond this many, a report is also forgotten once an input that was sent after it is saved. A
+/// client whose connections never last the resend window would otherwise resend ever more.
+const REPORTS_RECENT: usize = 256;
 
 const RETRY_REFUSED: Duration = Duration::from_millis(200);
 
@@ -73,8 +74,8 @@ pub(crate) struct Outbox {
     /// edge may not have that turn yet, and until then still counts the input against the window.
     saved_ahead: VecDeque<(TurnNumber, usize)>,
     retry_at: Time,
-    /// The reports, each with the time at which it was last sent.
-    reports: VecDeque<(Report, Time)>,
+    /// The reports, each with the time at which it was last sent, and `next_seq` at that time.
+    reports: VecDeque<(Report, Time, InputSeq)>,
     reports_sent: usize,
     /// How many of the sent reports the standby has been sent too.
     reports_hedged: usize,
@@ -145,10 +146,10 @@ impl Outbox {
     /// Queues a report. It is sent with the next input, which saves a packet, or else at `due`.
     pub fn push_report(&mut self, report: Report, due: Time) {
         self.forget_saved_reports();
-        if self.reports.len() == REPORTS_MAX {
+        if self.reports.len() == WINDOW_REPORTS {
             self.pop_report();
         }
-        self.reports.push_back((report, Time::NEVER));
+        self.reports.push_back((report, Time::NEVER, 0));
         self.reports_due = self.reports_due.min(due);
     }
 
@@ -197,6 +198,15 @@ impl Outbox {
         }
     }
 
+    fn forget_reports_before(&mut self, saved: InputSeq) {
+        while self.reports.len() > REPORTS_RECENT
+            && self.reports_sent > 0
+            && self.reports[0].2 <= saved
+        {
+            self.pop_report();
+        }
+    }
+
     fn pop_report(&mut self) {
         self.reports.pop_front();
         self.reports_sent = self.reports_sent.saturating_sub(1);
@@ -213,6 +223,7 @@ impl Outbox {
             if seq == landed.seq && *payload == *landed.payload {
                 out.trace(now, || Trace::Acked { seq, payload: payload.into() });
                 out.notify(Notice::InputSaved { seq });
+                self.forget_reports_before(seq);
             } else {
                 out.notify(Notice::InputLost { seq });
             }
@@ -275,7 +286,7 @@ impl Outbox {
         if self.oldest_unhedged_sent_at().is_none() {
             return;
         }
-        for (report, _) in self.reports.range(self.reports_hedged..self.reports_sent) {
+        for (report, ..) in self.reports.range(self.reports_hedged..self.reports_sent) {
             let (turn, hash) = report.turn_and_hash();
             out.send_on_standby(standby, ClientMessage::Act(Action::Report { turn, hash }));
         }
@@ -320,7 +331,7 @@ impl Outbox {
     }
 
     fn flush_reports(&mut self, now: Time, conn: ConnId, out: &mut Output) {
-        for (report, sent_at) in self.reports.range_mut(self.reports_sent..) {
+        for (report, sent_at, next_seq) in self.reports.range_mut(self.reports_sent..) {
             let (turn, hash) = report.turn_and_hash();
             let action = match report {
                 Report::Hash(..) => Action::Report { turn, hash },
@@ -328,7 +339,7 @@ impl Outbox {
             };
             out.trace(now, || Trace::Reported { turn, hash });
             out.act(now, conn, action);
-            *sent_at = now;
+            (*sent_at, *next_seq) = (now, self.next_seq);
         }
         (self.reports_sent, self.reports_due) = (self.reports.len(), Time::NEVER);
     }

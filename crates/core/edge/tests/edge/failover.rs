@@ -34,6 +34,16 @@ fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
 }
 
 #[test]
+fn the_next_leader_gets_every_report_of_a_long_catch_up() {
+    let (mut rig, player) = playing();
+    let reports = || (0..1000).map(|turn| Action::Report { turn, hash: 9.into() });
+    reports().for_each(|report| rig.acts(player, report));
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert!(rig.hosts[1].actions().into_iter().eq(reports()));
+}
+
+#[test]
 fn a_client_sits_out_an_election_and_misses_no_turn() {
     let (mut rig, player) = playing();
     rig.hosts[0].silent = true;

@@ -15,6 +15,7 @@ use crate::record::{Note, ReportEntry};
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::limits::WINDOW_REPORTS;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::collections::{BTreeSet, VecDeque};
@@ -27,9 +28,6 @@ const FLAG_WAIT_TURNS: TurnNumber = 12;
 /// for events.
 const FLAGS_PER_TURN_MAX: usize = 64;
 
-/// The most reports that one seat may have waiting. Any more are dropped. A player that replays two
-/// hours from the seed sends 7,200 at once.
-const QUEUED_MAX: usize = 8192;
 /// The most reports of one seat that go into one record. They take 7 KB.
 const RECORDED_PER_TICK_MAX: usize = 512;
 
@@ -118,7 +116,7 @@ impl DivergenceDetector {
     /// Queues a report, in a match that now has `turns` turns.
     pub fn receive(&mut self, seat: Seat, turn: TurnNumber, hash: StateHash, turns: TurnNumber) {
         let reporter = &mut self.reporters[seat.index()];
-        if turn < turns && reporter.queued.len() < QUEUED_MAX {
+        if turn < turns && reporter.queued.len() < WINDOW_REPORTS {
             reporter.queued.push_back((turn, hash));
         } else if turn >= turns && turn - turns < self.window && reporter.early.len() < EARLY_MAX {
             reporter.early.push((turn, hash));
@@ -167,7 +165,8 @@ impl DivergenceDetector {
     ) {
         let is_late = !self.knows_around(turn);
         let reporter = &mut self.reporters[seat.index()];
-        if is_late && reporter.late_recorded >= record.state.turns.saturating_add(QUEUED_MAX as u32)
+        if is_late
+            && reporter.late_recorded >= record.state.turns.saturating_add(WINDOW_REPORTS as u32)
         {
             return;
         }

@@ -25,6 +25,26 @@ fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
 }
 
 #[test]
+fn every_report_of_a_long_catch_up_is_sent_again_until_a_later_input_is_saved() {
+    let mut rig = Rig::playing(1);
+    for _ in 0..3000 {
+        rig.close(&[], &[]);
+    }
+    let earlier = rig.send(b"a");
+    rig.deliver(0, 1);
+    rig.turn(0, &[(earlier, b"a")], &[]);
+    rig.hang_up(0);
+    rig.welcome(1);
+    assert!(rig.conns[1].reported_turns().into_iter().eq((0..=3000).step_by(10)));
+
+    let later = rig.send(b"b");
+    rig.turn(1, &[(later, b"b")], &[]);
+    rig.hang_up(1);
+    rig.welcome(2);
+    assert_eq!(rig.conns[2].reported_turns().len(), 256);
+}
+
+#[test]
 fn an_outcome_that_may_have_died_with_its_connection_is_sent_again() {
     let mut rig = Rig::playing(5);
     rig.session.finish_with(rig.now, b"won").unwrap();
