@@ -47,11 +47,11 @@ have to be tuned again after every change to the edge.
 **The seeds found one bug in the pacer.** Under a limit, replies to handshakes stood in a queue 2,000 long. Each arrived
 after its client had dialled again, so some players could not reconnect for 10 s after an overload of 2 s.
 
-**Three seeds failed.** The first two pass since the cures in [congestion](congestion.md#queues-that-served-nobody), and the third still fails.
+**Three seeds failed.** The first two pass since the cures in [congestion](congestion.md#queues-that-served-nobody), and the third still failed then.
 
 - In 1028 and 1562, edges that were short of time make about 140 handshakes a second, mostly for clients that have given
   up. A real thread asks for cookies long before that could fill it, so this may be an effect of the small scale.
 - In 1464, clients have no standbys. They never go back to a machine that has returned, so two edges at 70% must carry
-  the load of three for good.
+  the load of three for good. That was [not the whole story](simulator.md#curing-what-those-sweeps-left), and it passes now.
 
 Hosts are never short of anything in these seeds. `scripts/congestion` covers that, on real processes.

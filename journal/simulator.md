@@ -264,3 +264,27 @@ had taken the record of that drop.
 | 7013527 `--snapshots` | Two honest seats voted 4 s late, just as the group lost its majority. A forgery was served until their votes could be saved. | None. P16 covers only prompt votes, but the check counts from when their turn was closed. |
 
 So no sweep of 300,000 has yet been clean. The failures have fallen from one in 11,000 seeds to one in 45,000.
+
+## Curing what those sweeps left
+
+We ran the failed seeds again, each on a build where it still failed, and cured the system. No check was changed.
+
+| Seed | What really happened | Cure |
+|---|---|---|
+| 6005825 `--upgrade` | We had guessed at two equal numbers. In fact the later process was given the lower one, 2,084 against 3,106, by a leader that knew nothing of the earlier welcome. A third leader then took the dead process's input. | The number is saved by the entry that a welcome already waited for, so it costs no time. |
+| 6005547 `--churn` | The SDK's limit of 256 reports was the cause: the seed passed with only that raised. The edge had the same flaw, at 128. | Both keep as many as the room takes, which is 8,192. |
+| 8010848, and 8016065 `--damage` | That cure failed 2 of 12,000 trial seeds. A client that reconnected every half second resent ever more. In the first seed, the repeats were seen to use up its seat's allowance of late reports. | Beyond the newest 256, a report is forgotten once a later input is saved. |
+| 7013527 `--snapshots` | A leader that had lost its majority served a forgery for 5 s after it had recorded the votes against it. The check asked for more than P16 does, but withholding is always safe. | A snapshot must also win among the votes that are not yet saved. |
+
+**We were wrong about 1464 `--overload`.** Its clients have no standbys, and so never go home. But going home takes 20 to 55 s, and the seed
+allows 10 s to recover, so two edges must carry the load either way. It now passes unchanged, recovering in 3.4 s. We tried sending such clients
+home too. That changed nothing in this seed, and a player behind a slow edge then connected once too often, so we took it out.
+
+**What a seed costs.** These are milliseconds of processor time with the profile `sim`, on a machine with more busy threads than cores.
+
+| Plain | `--stalls` | `--officials` | `--restarts` | `--damage` | `--snapshots` | `--upgrade` | `--churn` | `--overload` |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 125 to 180 | 115 | 140 | 170 | 175 | 185 | 270 | 360 | about 4,500 |
+
+The processor's time is still spread thin: no function has over 8%. The profile `sweep`, with full link-time optimisation, saves about a fifth.
+Larger first buffers in the host's outbox saved nothing that we could measure.
