@@ -54,6 +54,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
+| [prefetching](prefetching.md) | A server loads the memory of sixteen connections at once, since it mostly waits for memory. |
 | [cold-clients](cold-clients.md) | A client leaves idle sockets alone, and bots are loaded into the cache in groups. |
 | [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |

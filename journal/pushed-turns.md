@@ -58,6 +58,30 @@ only 2,000 turns old. Each run held every promise.
 
 Two runs at a third of the size broke P10 before their faults, while builds shared those cores. They measure nothing else.
 
+## At full size, one of our own remedies was a storm
+
+With [cheaper turns](prefetching.md), `burst-udp.toml` held every promise, but `burst-tls.toml` collapsed before its fault. Its profile
+showed key exchanges 24 s into the run, when every client should long have had its standby. The cause was the rule that
+[keeps clients from returning](returning-host.md) to an edge that is behind. The edge could not tell who meant to return, so it dismissed
+every standby of the last 30 s, and refused new ones after paying for their handshakes. Each client then tried the next edge, about every 5 s.
+Those handshakes kept every edge behind.
+
+A client now says that it means to return, with `Return` in place of `Standby`, and only those are turned away. An idle standby
+costs less than refusing it. We thought of making clients back off instead, but that would still pay for each refusal, and leave players
+without standbys just when they need them.
+
+| `burst-tls.toml`, one run each | Violations | Elections without a fault | Gap p99, longest, ms | Join p99, ms |
+|---|---|---|---|---|
+| Every recent standby is dismissed | 25,906 | 85 | 5,952, 8,127 | 22,016 |
+| **Only those who are returning** | 0 | 0 | 406, 1,213 | 1,747 |
+
+The second run also had 20% cheaper bots, so the table overstates this one change. Neither the simulator nor the runs at a quarter of the
+size found the storm, because their edges were never behind for long while standbys were being opened.
+
+**The move itself was the last peak.** All 20,000 clients took their edge for dead in the same period, and their `Hello`s filled both
+sides for 200 ms. A client that is being pushed turns has no reason to hurry, so it now waits up to 300 ms longer at random. In one
+run each of `burst-udp.toml`, the bystanders' longest gap fell from 224 to 193 ms, and their command p99 from 146 to 138.
+
 ## Lossy TCP
 
 On a path of 80 ms, a lost TCP packet makes a gap of about 290 ms. The quick alarm hid most of those, and the slow one hides none.

@@ -65,6 +65,8 @@ A client goes home 5 to 20 s after its home accepts a standby, so an edge needs 
 - We first counted a sweep as late if any turn in it was overdue. Reading the code showed that a large, healthy edge would
   always be late, since each match's first turn after a start or a pause is overdue. It now takes a tenth of the turns.
 
+That was wrong: at full size these refusals made [a storm of their own](pushed-turns.md#at-full-size-one-of-our-own-remedies-was-a-storm).
+
 An edge cannot tell a restart from a first start, so a new process accepts standbys at once. It has 5 s to show that it is behind.
 
 **A fault of the instrument.** A host that the fault switch had cut off spun on connections that it was not allowed to read, and
