@@ -17,6 +17,9 @@ const REPORT_SAVED_WITHIN: Duration = Duration::from_secs(1);
 // A delay that is too short to count as a stall must not make a report look saved.
 const _: () = assert!(SILENT_AFTER.as_millis() < REPORT_SAVED_WITHIN.as_millis());
 
+/// The capacity for reports that a player keeps. What a burst adds beyond it, up to 200 KB, is freed.
+const REPORTS_CAPACITY_KEPT: usize = 128;
+
 /// What a feed's turns have shown so far, from which the edge tells which actions are saved.
 #[derive(Clone, Copy, Default)]
 pub struct FeedProgress {
@@ -140,6 +143,9 @@ impl Unsaved {
         while self.reports.front().is_some_and(|&(sent, ..)| is_saved(sent)) {
             self.reports.pop_front();
         }
+        if self.reports.len() <= REPORTS_CAPACITY_KEPT / 2 {
+            self.reports.shrink_to(REPORTS_CAPACITY_KEPT);
+        }
         self.vouch.take_if(|(sent, _)| is_saved(*sent));
         self.pause.take_if(|(_, changes)| *changes != seen.pause_changes);
     }
@@ -175,6 +181,18 @@ impl Unsaved {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_memory_of_a_burst_of_reports_is_freed_once_they_are_saved() {
+        let (mut unsaved, mut seen) = (Unsaved::default(), FeedProgress::default());
+        let report = Action::Report { turn: 0, hash: 7.into() };
+        for _ in 0..WINDOW_REPORTS {
+            unsaved.take(Time::ZERO, seen, report).unwrap();
+        }
+        seen.last_turn_at = Time::ZERO + 2 * REPORT_SAVED_WITHIN;
+        unsaved.take(seen.last_turn_at, seen, report).unwrap();
+        assert!(unsaved.reports.capacity() <= REPORTS_CAPACITY_KEPT);
+    }
 
     #[test]
     fn a_vouch_that_a_newer_one_replaces_is_still_resent_as_a_report() {
