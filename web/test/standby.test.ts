@@ -184,6 +184,7 @@ for (const seat of [0, null]) {
     const away = newest().open().welcome({ seat });
     const home = nextDial(away)!;
     assert.equal(home.url, "a");
+    assert.equal(home.heard()[0], framed({ kind: "return", version: 1, ticket: "T" })[0]);
     for (let turns = 0; tagged(home.alive().heard(), HELLO).length === 0; turns++) {
       assert.ok(turns * PERIOD_MS < 21_000);
       turn(away);

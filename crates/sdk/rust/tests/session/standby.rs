@@ -281,6 +281,7 @@ fn a_client_returns_to_its_first_edge_once_that_works_again() {
         rig.hang_up(0);
         rig.welcome(1);
         assert_eq!(next_dial(&mut rig, 1), 1);
+        assert!(matches!(rig.conns[2].messages()[0], ClientMessage::Return { .. }));
         let began = rig.now_ms();
         while !matches!(rig.conns[2].messages().last(), Some(ClientMessage::Hello { .. })) {
             rig.say(2, ServerMessage::Alive);
