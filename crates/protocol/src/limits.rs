@@ -18,8 +18,8 @@ pub const WINDOW_INPUTS: usize = 256;
 pub const WINDOW_BYTES: usize = 32 * 1024;
 
 /// The most hash reports that a seat may have on their way. The SDK, the edge and the room each
-/// keep this many, so none is lost in a failover. A player that catches up sends them in a burst,
-/// and two hours of a match at the default settings make 7,200.
+/// keep up to this many. A player that catches up sends them in a burst, and two hours of a match
+/// at the default settings make 7,200.
 pub const WINDOW_REPORTS: usize = 8192;
 
 /// The longest encoded turn. It has space for a full window from each of eight seats, and for
