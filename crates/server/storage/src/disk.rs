@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use std::time::Duration;
@@ -223,7 +223,7 @@ impl DiskFile {
     pub(crate) fn sync(&self) -> io::Result<()> {
         self.disk.sync(
             || self.file.sync_data(),
-            |change| matches!(change, Change::Wrote { file, .. } if Arc::ptr_eq(file, &self.file)),
+            |change| matches!(change, Change::Wrote { file, .. } if is_same(file, &self.file)),
         )
     }
 }
@@ -241,6 +241,12 @@ impl Change {
     }
 }
 
+/// A sync covers what was written through any handle of the same file.
+fn is_same(one: &File, other: &File) -> bool {
+    let inode = |file: &File| file.metadata().map(|it| (it.dev(), it.ino())).ok();
+    inode(one) == inode(other)
+}
+
 fn remove_if_there(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -255,6 +261,21 @@ pub(crate) fn random() -> io::Result<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_power_cut_undoes_no_write_from_before_a_file_was_recycled_and_synced() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), Disk::with_faults(Switches::default));
+        let path = dir.path().join("log");
+        disk.open(&path).unwrap().write_at(b"receipt", 0).unwrap();
+        let recycled = disk.open(&path).unwrap();
+        recycled.write_at(b"a saved frame", 0).unwrap();
+        recycled.sync().unwrap();
+        disk.sync_dir(dir.path()).unwrap();
+
+        disk.cut_power().unwrap();
+
+        assert_eq!(fs::read(path).unwrap(), b"a saved frame");
+    }
 
     #[test]
     fn a_power_cut_keeps_exactly_what_was_synced() {
