@@ -22,6 +22,10 @@ pub const WINDOW_BYTES: usize = 32 * 1024;
 /// at the default settings make 7,200.
 pub const WINDOW_REPORTS: usize = 8192;
 
+/// How many of them the room saves with each turn. They take 7 KB. The seat's inputs wait for the
+/// rest, so a saved input shows that every report before it is saved.
+pub const REPORTS_PER_TURN: usize = 512;
+
 /// The longest encoded turn. It has space for a full window from each of eight seats, and for
 /// events.
 pub const TURN_BYTES_MAX: usize = 320 * 1024;

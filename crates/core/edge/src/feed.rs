@@ -155,6 +155,7 @@ impl Feed {
     /// Starts to load the fields that a player's action reads.
     pub fn prefetch(&self) {
         prefetch::value(&self.state);
+        prefetch::value(&self.spec);
         prefetch::value(&self.saved_inputs);
         prefetch::value(&self.last_turn_at);
         prefetch::value(&self.flowing_since);
@@ -243,6 +244,7 @@ impl Feed {
         let last_turn_at = self.last_turn_at.unwrap_or_default();
         FeedProgress {
             input: self.saved_inputs[seat.index()],
+            period: self.period(),
             last_turn_at,
             flowing_since,
             pause_changes,

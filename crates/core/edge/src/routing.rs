@@ -134,6 +134,9 @@ impl Edge {
         if let Some(outcome) = &player.outcome {
             upstream.send(&ToHost::Outcome { feed: route.id, seat, outcome });
         }
+        if upstream.is_crowded() {
+            player.unsaved.shed_old_reports();
+        }
         player.unsaved.resend(now, feed.seen(seat), |action| {
             upstream.send(&ToHost::Act { feed: route.id, seat, action });
         });

@@ -4,7 +4,9 @@
 use crate::upstream::SILENT_AFTER;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
-use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
+use ironfield_protocol::limits::{
+    INPUT_BYTES_MAX, REPORTS_PER_TURN, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS,
+};
 use ironfield_protocol::{InputSeq, PassGeneration, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,12 +27,20 @@ const REPORTS_CAPACITY_KEPT: usize = 128;
 pub struct FeedProgress {
     /// The seat's newest saved input.
     pub input: Option<InputSeq>,
+    pub period: Duration,
     pub last_turn_at: Time,
     /// Since when turns have come from the leader without a stall.
     pub flowing_since: Time,
     /// How many times the match has paused or resumed. Either one cancels all earlier requests to
     /// do so.
     pub pause_changes: u32,
+}
+
+impl FeedProgress {
+    /// When the room will come to a report that is sent `now`, behind this many others.
+    fn reached_at(&self, now: Time, ahead: usize) -> Time {
+        now + self.period * (ahead / REPORTS_PER_TURN) as u32
+    }
 }
 
 #[derive(Default)]
@@ -43,6 +53,7 @@ pub struct Unsaved {
     /// The generation of the player's pass, which limits its input numbers.
     generation: PassGeneration,
 
+    /// Each report, with the time at which the room should have come to it.
     reports: VecDeque<(Time, TurnNumber, StateHash)>,
     vouch: Option<(Time, SnapshotClaim)>,
 
@@ -65,11 +76,11 @@ impl Unsaved {
         self.forget(seen);
         match action {
             Action::Input { seq, payload } => return self.take_input(seq, payload),
-            Action::Report { turn, hash } => self.keep_report(now, turn, hash),
+            Action::Report { turn, hash } => self.keep_report(now, seen, turn, hash),
             Action::Vouch(claim) => {
                 // Only the newest snapshot is worth a vote, but a vouch is also a report.
                 if let Some((_, older)) = self.vouch.replace((now, claim)) {
-                    self.keep_report(now, older.turn, older.hash);
+                    self.keep_report(now, seen, older.turn, older.hash);
                 }
             }
             Action::Ready => self.ready = true,
@@ -89,11 +100,11 @@ impl Unsaved {
         prefetch::end_of_ring(self.reports.as_slices());
     }
 
-    fn keep_report(&mut self, now: Time, turn: TurnNumber, hash: StateHash) {
+    fn keep_report(&mut self, now: Time, seen: FeedProgress, turn: TurnNumber, hash: StateHash) {
         if self.reports.len() == WINDOW_REPORTS {
             self.reports.pop_front();
         }
-        self.reports.push_back((now, turn, hash));
+        self.reports.push_back((seen.reached_at(now, self.reports.len()), turn, hash));
     }
 
     fn take_input(&mut self, seq: InputSeq, payload: &[u8]) -> Result<bool, Refusal> {
@@ -150,6 +161,11 @@ impl Unsaved {
         self.pause.take_if(|(_, changes)| *changes != seen.pause_changes);
     }
 
+    /// Forgets all but the newest reports, for when there is no room to resend a whole burst.
+    pub fn shed_old_reports(&mut self) {
+        self.reports.drain(..self.reports.len().saturating_sub(REPORTS_CAPACITY_KEPT));
+    }
+
     /// Passes every action that is still kept to `send`, with the inputs in their order and `Leave`
     /// last.
     pub fn resend(&mut self, now: Time, seen: FeedProgress, mut send: impl FnMut(Action)) {
@@ -163,8 +179,8 @@ impl Unsaved {
             payloads = rest;
             send(Action::Input { seq, payload });
         }
-        for (sent, turn, hash) in &mut self.reports {
-            *sent = now;
+        for (ahead, (reached_at, turn, hash)) in self.reports.iter_mut().enumerate() {
+            *reached_at = seen.reached_at(now, ahead);
             send(Action::Report { turn: *turn, hash: *hash });
         }
         if let Some((sent, claim)) = &mut self.vouch {
@@ -192,6 +208,20 @@ mod tests {
         seen.last_turn_at = Time::ZERO + 2 * REPORT_SAVED_WITHIN;
         unsaved.take(seen.last_turn_at, seen, report).unwrap();
         assert!(unsaved.reports.capacity() <= REPORTS_CAPACITY_KEPT);
+    }
+
+    #[test]
+    fn a_burst_of_reports_is_kept_for_as_long_as_the_room_needs_to_save_it() {
+        let period = Duration::from_secs(1);
+        let (mut unsaved, mut seen) =
+            (Unsaved::default(), FeedProgress { period, ..FeedProgress::default() });
+        for turn in 0..4 * REPORTS_PER_TURN as TurnNumber {
+            unsaved.take(Time::ZERO, seen, Action::Report { turn, hash: 7.into() }).unwrap();
+        }
+        seen.last_turn_at = Time::ZERO + period * 5 / 2;
+        let mut resent = 0;
+        unsaved.resend(seen.last_turn_at, seen, |_| resent += 1);
+        assert_eq!(resent, 2 * REPORTS_PER_TURN);
     }
 
     #[test]

@@ -22,6 +22,10 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(500);
 /// and would then deliver stale messages.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A batch of this length has room for about thirty full windows of reports. One for every seat could
+/// overflow the connection, which would then be dialled again and sent the same.
+const CROWDED_BYTES: usize = 4 << 20;
+
 pub struct Upstream {
     pub cell: CellId,
     /// The format that both ends speak, which decides what can be sent and how it is encoded.
@@ -66,6 +70,11 @@ impl Upstream {
     pub fn send_now(&mut self, message: &ToHost) {
         self.send(message);
         self.urgent = true;
+    }
+
+    /// Whether the batch is so long that it should be given nothing that can be spared.
+    pub fn is_crowded(&self) -> bool {
+        self.out.len() >= CROWDED_BYTES
     }
 
     /// Sends a heartbeat with the next batch, if one is due.

@@ -253,7 +253,7 @@ impl Sequencer {
         }
         self.record.finish(&self.spec, out, |turn, state| {
             if took_inputs {
-                self.inputs.take(turn, state);
+                self.inputs.take(turn, state, |seat| self.detector.has_backlog(seat));
             }
         });
         true

@@ -44,6 +44,24 @@ fn the_next_leader_gets_every_report_of_a_long_catch_up() {
 }
 
 #[test]
+fn a_crowd_of_catch_ups_does_not_flood_the_next_leader() {
+    const MATCHES: u64 = 120;
+    let mut rig = Rig::new();
+    rig.has_every_match = true;
+    let home = match_id();
+    for serial in 0..MATCHES {
+        let id = MatchId::new(home.cell(), home.group(), serial);
+        let player = rig.hello(id, Grant::Seat(Seat(0)), Start::Turn(0));
+        (0..4500).for_each(|turn| rig.acts(player, Action::Report { turn, hash: 9.into() }));
+    }
+    rig.wait_ms(20);
+    rig.elect(1);
+    rig.wait_ms(20);
+    let resent = rig.hosts[1].actions().len();
+    assert!((4500 * 40..4500 * 80).contains(&resent), "{resent} reports were resent");
+}
+
+#[test]
 fn a_client_sits_out_an_election_and_misses_no_turn() {
     let (mut rig, player) = playing();
     rig.hosts[0].silent = true;

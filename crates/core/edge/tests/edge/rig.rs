@@ -118,6 +118,8 @@ pub struct Rig {
     pub log: Vec<Vec<u8>>,
     /// What the next clients connect over.
     pub carrier: SocketKind,
+    /// Whether the hosts open a feed for any match, and not only for the usual one.
+    pub has_every_match: bool,
     leader: usize,
     term: u64,
 }
@@ -144,6 +146,7 @@ impl Rig {
             clients: Vec::new(),
             log: Vec::new(),
             carrier: SocketKind::Dedicated,
+            has_every_match: false,
             leader: 0,
             term: 0,
         };
@@ -286,7 +289,9 @@ impl Rig {
         let mut bytes = Vec::new();
         let answer = match message {
             ToHost::Ping => ToEdge::Pong { connected: !self.hosts[host].cut_off },
-            ToHost::Open { feed, match_id: asked, .. } if asked != match_id() => {
+            ToHost::Open { feed, match_id: asked, .. }
+                if asked != match_id() && !self.has_every_match =>
+            {
                 ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch }
             }
             ToHost::Open { feed, urgency: Urgency::Spectator, .. } if self.hosts[host].full => {

@@ -15,7 +15,7 @@ use crate::record::{Note, ReportEntry};
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::limits::WINDOW_REPORTS;
+use ironfield_protocol::limits::{REPORTS_PER_TURN, WINDOW_REPORTS};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::collections::{BTreeSet, VecDeque};
@@ -27,9 +27,6 @@ const FLAG_WAIT_TURNS: TurnNumber = 12;
 /// The most flags in one turn. At under 100 bytes each, they fit in what `TURN_BYTES_MAX` leaves
 /// for events.
 const FLAGS_PER_TURN_MAX: usize = 64;
-
-/// The most reports of one seat that go into one record. They take 7 KB.
-const RECORDED_PER_TICK_MAX: usize = 512;
 
 /// How many of a seat's reports about turns that do not exist yet are held until their turn comes.
 /// Such a report can only be a guess.
@@ -132,13 +129,18 @@ impl DivergenceDetector {
         }
     }
 
+    /// Whether some of a seat's reports are waiting for room in a record.
+    pub fn has_backlog(&self, seat: Seat) -> bool {
+        self.reporting.contains(seat) && !self.reporters[seat.index()].queued.is_empty()
+    }
+
     /// Saves and compares the reports received since the last tick.
     pub fn record_reports(&mut self, record: &mut RecordBuilder) {
         let turns = record.state.turns;
         for seat in self.reporting.iter() {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
-            for _ in 0..queued.len().min(RECORDED_PER_TICK_MAX) {
+            for _ in 0..queued.len().min(REPORTS_PER_TURN) {
                 if let Some((turn, hash)) = self.reporters[seat.index()].queued.pop_front() {
                     self.record_report(seat, turn, hash, record);
                 }

@@ -134,9 +134,15 @@ impl Inputs {
         self.waiting.insert(seat);
     }
 
-    /// Writes into `turn` as many of each seat's inputs as that seat has credit for.
-    pub fn take(&mut self, turn: &mut TurnWriter, state: &mut MatchState) {
-        for seat in self.waiting.iter() {
+    /// Writes into `turn` as many of each seat's inputs as that seat has credit for, unless the
+    /// seat `must_wait`.
+    pub fn take(
+        &mut self,
+        turn: &mut TurnWriter,
+        state: &mut MatchState,
+        must_wait: impl Fn(Seat) -> bool,
+    ) {
+        for seat in self.waiting.iter().filter(|&seat| !must_wait(seat)) {
             let queue = &mut self.queues[seat.index()];
             queue.take(seat, self.rate, turn, state);
             if queue.inputs.is_empty() {

@@ -288,3 +288,24 @@ fn stored_reports_that_cannot_be_read_are_not_passed_over() {
     table.run(1);
     assert!(table.unanswered.unwrap().run([[99]]).is_err());
 }
+
+#[test]
+fn an_input_is_saved_only_once_every_report_before_it_is() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(30_000);
+    for turn in (10..=30_000).step_by(10) {
+        table.report(1, turn, if turn == 20_000 { WRONG } else { TRUE });
+    }
+    table.act(1, Action::Input { seq: 1, payload: b"zzzz" });
+    let is_saved = (0..20).any(|_| {
+        table.run(1);
+        table.turns.last().unwrap().windows(4).any(|it| it == b"zzzz")
+    });
+    assert!(is_saved);
+
+    // The client has seen its input, so it resends none of those reports.
+    table.fail_over();
+    table.seat_everyone();
+    table.run(200);
+    assert_eq!(table.flags().len(), 1);
+}
