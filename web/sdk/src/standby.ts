@@ -17,6 +17,11 @@ import { EDGES_MAX, type OpenConnection } from "./route.js";
  */
 const DIAL_AFTER_MS = [1000, 10_000] as const;
 /**
+ * That wait doubles with each standby in a row that an edge other than home fails to accept, up to
+ * this many times. A cell that is too busy to accept any is then asked less often.
+ */
+const DIAL_DOUBLINGS_MAX = 2;
+/**
  * How long an edge is left alone once it has gone silent, or has refused or closed a connection.
  * It is dead or overloaded, and either way a crowd's handshakes would only do harm.
  */
@@ -66,6 +71,7 @@ export class Standby {
   /** The node that holds the seat. */
   private primary: number | null = null;
   private nextDial = Infinity;
+  private doublings = 0;
   /** It is drawn once, so failed edges take turns. */
   private readonly leaveAloneMs = between(...LEAVE_ALONE_MS);
   private returnHomeAt = Infinity;
@@ -184,7 +190,7 @@ export class Standby {
     }
     if (conn !== this.attempt) return;
     this.ready?.connection.close();
-    [this.ready, this.attempt] = [conn, null];
+    [this.ready, this.attempt, this.doublings] = [conn, null, 0];
     const earliest = Math.max(now, this.returnedHomeAt + RETURN_HOME_AGAIN_MS);
     this.returnHomeAt = this.isHome(conn.node) ? earliest + between(...RETURN_HOME_MS) : Infinity;
   }
@@ -193,9 +199,11 @@ export class Standby {
   private drop(conn: StandbyConnection): void {
     const now = performance.now();
     conn.connection.close();
+    this.nextDial = now + between(...DIAL_AFTER_MS) * 2 ** this.doublings;
+    if (conn === this.attempt && !this.isHome(conn.node))
+      this.doublings = Math.min(this.doublings + 1, DIAL_DOUBLINGS_MAX);
     if (conn === this.attempt) this.attempt = null;
     else [this.ready, this.returnHomeAt] = [null, Infinity];
-    this.nextDial = now + between(...DIAL_AFTER_MS);
     this.leaveAlone(now, conn.node);
   }
 

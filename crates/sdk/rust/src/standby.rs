@@ -17,6 +17,10 @@ use std::time::Duration;
 /// clients may need one at once, and their handshakes should not come together.
 const DIAL_AFTER_MS: Range<u64> = 1000..10_000;
 
+/// That wait doubles with each standby in a row that an edge other than home fails to accept, up to
+/// this many times. A cell that is too busy to accept any is then asked less often.
+const DIAL_DOUBLINGS_MAX: u32 = 2;
+
 /// How long an edge is left alone once it has gone silent, or has refused or closed a connection.
 /// It is dead or overloaded, and either way a crowd's handshakes would only do harm.
 const LEAVE_ALONE_MS: Range<u64> = 15_000..35_000;
@@ -72,6 +76,7 @@ pub(crate) struct Standby {
     /// It replaces `ready` if it is accepted.
     attempt: Option<Connection>,
     next_dial: Time,
+    doublings: u32,
     /// This client's draw from `LEAVE_ALONE_MS`. It is drawn once, so failed edges take turns.
     leave_alone_for: Duration,
     return_home_at: Time,
@@ -90,6 +95,7 @@ impl Standby {
             ready: None,
             attempt: None,
             next_dial: Time::NEVER,
+            doublings: 0,
             leave_alone_for: Duration::from_millis(rng.u64(LEAVE_ALONE_MS)),
             return_home_at: Time::NEVER,
             returned_home_at: None,
@@ -180,7 +186,7 @@ impl Standby {
             }
             return;
         };
-        self.return_home_at = Time::NEVER;
+        (self.return_home_at, self.doublings) = (Time::NEVER, 0);
         if self.is_home(accepted.node) {
             let earliest = self.returned_home_at.map_or(now, |at| at + RETURN_HOME_AGAIN);
             self.return_home_at = earliest.max(now) + self.some_ms(RETURN_HOME_MS);
@@ -194,11 +200,14 @@ impl Standby {
     pub fn drop_connection(&mut self, now: Time, id: ConnId, out: &mut Output) {
         let Some(&mut Connection { node, .. }) = self.connection(id) else { return };
         out.effects.push_back(Effect::Close { conn: id });
-        self.attempt.take_if(|attempt| attempt.id == id);
+        let was_attempt = self.attempt.take_if(|attempt| attempt.id == id).is_some();
         if self.ready.take_if(|ready| ready.id == id).is_some() {
             self.return_home_at = Time::NEVER;
         }
-        self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
+        self.next_dial = now + self.some_ms(DIAL_AFTER_MS) * (1 << self.doublings);
+        if was_attempt && !self.is_home(node) {
+            self.doublings = DIAL_DOUBLINGS_MAX.min(self.doublings + 1);
+        }
         self.leave_alone(now, node);
     }
 

@@ -3,7 +3,7 @@ use ironfield_client::Notice;
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{NodeId, Seat};
+use ironfield_protocol::{NodeId, Pass, Seat};
 
 const PRIMARY: usize = 0;
 const STANDBY: usize = 1;
@@ -272,6 +272,17 @@ fn an_edge_that_has_died_or_is_overloaded_is_left_alone_for_a_long_time() {
         let times: Vec<_> = dials.map(|it| it.dialed_ms).collect();
         assert!(times.len() > 2 && times.windows(2).all(|it| it[1] - it[0] >= 15_000), "{times:?}");
     }
+}
+
+#[test]
+fn a_cell_that_accepts_no_standby_is_asked_less_and_less_often() {
+    let mut rig = Rig::with(Some(SEAT), true);
+    let edges = (1..=12).map(edge).collect();
+    rig.session.renew(rig.now, Pass { edges, ..pass(Some(SEAT)) });
+    rig.welcome(PRIMARY);
+    rig.live(PRIMARY, 6000);
+    // A steady wait of 1 to 10 s, after 3 s without an answer, would make about 70 dials.
+    assert!((15..35).contains(&rig.conns.len()), "{} dials", rig.conns.len());
 }
 
 #[test]
