@@ -127,7 +127,7 @@ impl Sim<'_> {
         for (from, to) in std::mem::take(&mut self.world.operator.cut_links) {
             let census = Census::take(&self.machines[..hosts]);
             let mut edges =
-                self.world.scenario.edges.iter().filter(|&&it| !self.machines[it].is_lost());
+                self.world.scenario.edges.iter().filter(|&&it| self.machines[it].can_be_an_edge());
             let is_of_last_edge =
                 edges.clone().count() == 1 && edges.all(|edge| [from, to].contains(edge));
             let are_current =
