@@ -52,6 +52,8 @@ pub enum ClientLine {
         seat: Option<Seat>,
         slow: bool,
         cheat: bool,
+        /// The most milliseconds that the experiment adds to its round trip.
+        lag: u32,
     },
     Send {
         input: InputId,

@@ -77,6 +77,9 @@ pub struct Options {
     /// The most by which this machine's clock can be wrong
     #[arg(long, default_value_t = 50.0)]
     clock_err_ms: f64,
+    /// The most that the experiment adds to these bots' round trips, for the history to record
+    #[arg(long, default_value_t = 0)]
+    added_delay_ms: u32,
 }
 
 /// What a shard leaves for `merge`.
@@ -136,6 +139,7 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
         },
         threads: options.bot_threads.max(1),
         tick: run.tick,
+        added_delay_ms: options.added_delay_ms,
         history: run.out.join(HISTORY_FILE),
         history_files: 0,
         clock: Clock {

@@ -62,8 +62,7 @@ impl Bot {
     pub fn new(bot_spec: BotSpec, token: mio::Token, context: &ShardContext) -> Bot {
         let (now, seat, id) = (clock::now(), bot_spec.pass.seat, bot_spec.pass.match_id);
         let adversary = Adversary::of(&bot_spec).map(Box::new);
-        let recorder =
-            bot_spec.recorded.then(|| Box::new(record::join(now, &bot_spec, &context.history)));
+        let recorder = bot_spec.recorded.then(|| Box::new(record::join(now, &bot_spec, context)));
         let BotSpec { match_plan, pass, visit, incarnation, .. } = bot_spec;
         let config = Config {
             seed: match_plan.spec.seed,

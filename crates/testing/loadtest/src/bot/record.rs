@@ -1,13 +1,13 @@
 //! Turns the SDK's trace of what a recorded bot sent and received into lines of the history.
 
 use super::env::Exit;
-use crate::context::BotSpec;
-use crate::history::{ClientLine, ClientRecorder, History, input_id, short};
+use crate::context::{BotSpec, ShardContext};
+use crate::history::{ClientLine, ClientRecorder, input_id, short};
 use crate::workload::Misbehaviour::{self, *};
 use ironfield_client::{Session, Trace};
 use ironfield_protocol::{Digest, Time};
 
-pub fn join(now: Time, bot_spec: &BotSpec, history: &History) -> ClientRecorder {
+pub fn join(now: Time, bot_spec: &BotSpec, context: &ShardContext) -> ClientRecorder {
     let (match_plan, seat) = (&bot_spec.match_plan, bot_spec.pass.seat);
     let has = |misbehaviours: &[Misbehaviour]| {
         seat.is_some_and(|it| {
@@ -21,10 +21,10 @@ pub fn join(now: Time, bot_spec: &BotSpec, history: &History) -> ClientRecorder 
     let delayed = seat.is_none() && match_plan.spec.spectator_delay_turns > 0;
     let slow = delayed || has(&[Slow, Deaf, Flaky, Silent]);
     let cheat = has(&[Flood, Garbage, Desync, BadSnapshot, ForgedSnapshot]);
-    let mut recorder = history.recorder(match_plan.key, name);
+    let mut recorder = context.history.recorder(match_plan.key, name);
     recorder.write(
         bot_spec.visit.map_or(now, |it| it.asked_at),
-        ClientLine::Join { role, seat, slow, cheat },
+        ClientLine::Join { role, seat, slow, cheat, lag: context.assignment.added_delay_ms },
     );
     recorder
 }

@@ -25,6 +25,8 @@ pub struct Assignment {
     /// How long a thread of bots sleeps between polls of its sockets. It adds to the measured
     /// latency.
     pub tick: Duration,
+    /// The most that the experiment adds to a bot's round trip.
+    pub added_delay_ms: u32,
     pub history: PathBuf,
     pub history_files: u32,
     pub clock: Clock,

@@ -128,6 +128,7 @@ fn assignments(
         ramp: Ramp { from_ns: clock.origin_ns, length, start_timeout_s: START_TIMEOUT_S },
         threads: 1,
         tick: run.tick,
+        added_delay_ms: 0,
         history: run.out.join(format!("history/bots-{index}.jsonl")),
         history_files: shards + 1,
         clock: clock.clone(),

@@ -36,7 +36,7 @@ pub fn record(
     let (mut recorder, now) = (context.history.recorder(key, "replay".into()), clock::now());
     recorder.write(
         asked_at,
-        ClientLine::Join { role: "replay", seat: None, slow: false, cheat: false },
+        ClientLine::Join { role: "replay", seat: None, slow: false, cheat: false, lag: 0 },
     );
     let hash_every = context.plan.match_plan(key).spec.hash_every_turns;
     check(context, key, id, &file, |turn, world| {
