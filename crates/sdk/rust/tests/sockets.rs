@@ -4,8 +4,9 @@ use ironfield_client::{
     Client, Config, Dialer, Notice, Options, Session, Sockets, Transport, Trust,
 };
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::client::{ServerMessage, Welcome};
-use ironfield_protocol::{EdgeAddress, MatchId, MatchSpec, Time, frame};
+use ironfield_protocol::client::{ClientMessage, ServerMessage, Welcome};
+use ironfield_protocol::turn::{Turn, TurnWriter};
+use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use mio::{Events, Poll, Token};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -16,7 +17,7 @@ fn pass(address: String) -> Pass {
     Pass { match_id: MatchId::default(), seat: None, ticket: "ticket".into(), edges }
 }
 
-/// A spectator that has been welcomed. Its clock moves only when a test says so.
+/// A client that has been welcomed. Its clock moves only when a test says so.
 struct Pair {
     session: Session,
     sockets: Sockets,
@@ -27,9 +28,15 @@ struct Pair {
 
 impl Pair {
     fn new() -> Pair {
+        Pair::with(None, None)
+    }
+
+    fn with(seat: Option<Seat>, second_edge: Option<EdgeAddress>) -> Pair {
         let (listener, poll) = (TcpListener::bind("127.0.0.1:0").unwrap(), Poll::new().unwrap());
-        let pass = pass(listener.local_addr().unwrap().to_string());
-        let mut session = Session::new(Time::ZERO, pass, Config::default());
+        let mut pass = Pass { seat, ..pass(listener.local_addr().unwrap().to_string()) };
+        pass.edges.extend(second_edge);
+        let mut session =
+            Session::new(Time::ZERO, pass, Config { from_seed: true, ..Config::default() });
         let mut dialer = Dialer::new(poll.registry(), Transport::Tcp, Trust::default()).unwrap();
         let mut sockets = Sockets::new(Token(0));
         sockets.drive(Time::ZERO, &mut session, &mut dialer);
@@ -40,7 +47,7 @@ impl Pair {
         let spec = MatchSpec::default();
         pair.say(ServerMessage::Welcome(Welcome {
             spec,
-            seat: None,
+            seat,
             head: 0,
             first_seq: 0,
             silence_ms: 400,
@@ -82,6 +89,48 @@ fn bytes_whose_event_is_still_queued_are_not_taken_for_silence() {
     assert_eq!(pair.session.next_notice(), None);
     pair.drive_at(2);
     assert_eq!(pair.session.next_notice(), Some(Notice::Interrupted));
+}
+
+#[test]
+fn a_turn_whose_event_is_still_queued_is_not_asked_of_the_standby() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let tcp = Some(listener.local_addr().unwrap().to_string());
+    let second_edge = EdgeAddress { node: NodeId(2), tcp, ..EdgeAddress::default() };
+    let mut pair = Pair::with(Some(Seat(0)), Some(second_edge));
+    listener.set_nonblocking(true).unwrap();
+    let (mut link, mut now, mut standby) = (Link::genesis(&MatchSpec::default()), Time::ZERO, None);
+    let mut play = |pair: &mut Pair, after_ms, is_owner_busy: bool| {
+        let (number, mut turn) = (pair.session.received_turns(), Vec::new());
+        TurnWriter::new(&mut turn, number).finish(link);
+        link = Turn::parse(&turn).unwrap().link();
+        pair.say(ServerMessage::Turn(&turn));
+        now = now + Duration::from_millis(after_ms);
+        loop {
+            let events = pair.await_events();
+            events.iter().filter(|_| !is_owner_busy).for_each(|it| pair.sockets.on_event(it));
+            pair.sockets.drive(now, &mut pair.session, &mut pair.dialer);
+            if is_owner_busy || pair.session.received_turns() > number {
+                return;
+            }
+        }
+    };
+    while !pair.session.stats().has_standby {
+        play(&mut pair, 100, false);
+        if let Ok((mut socket, _)) = listener.accept() {
+            let mut alive = Vec::new();
+            frame::put(&mut alive, &ServerMessage::Alive);
+            socket.write_all(&alive).unwrap();
+            standby = Some(socket);
+        }
+    }
+
+    play(&mut pair, 300, true);
+
+    drop(pair);
+    let mut sent = Vec::new();
+    standby.unwrap().read_to_end(&mut sent).unwrap();
+    let is_fetch = |body| matches!(frame::decode(body), Ok(ClientMessage::Fetch { .. }));
+    assert!(!frame::each(&sent).flatten().any(is_fetch));
 }
 
 #[test]

@@ -34,7 +34,7 @@ impl Session {
         self.hedge_deadline().min(if is_kept { self.standby.deadline() } else { Time::NEVER })
     }
 
-    fn hedge_deadline(&self) -> Time {
+    pub(super) fn hedge_deadline(&self) -> Time {
         let (Some(_), Some(_), Some(spec)) = (self.seat, self.standby.ready(), &self.spec) else {
             return Time::NEVER;
         };

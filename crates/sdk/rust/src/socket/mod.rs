@@ -81,8 +81,8 @@ impl Sockets {
     pub fn drive(&mut self, now: Time, session: &mut Session, dialer: &mut Dialer) {
         self.last_driven = now;
         // A busy owner may not have handled this socket's event yet, so read before concluding that
-        // the edge is silent. A needless failover would make the owner busier still.
-        if session.is_edge_silent(now) {
+        // a turn is late. A needless hedge or failover would make the owner busier still.
+        if session.is_about_to_raise_an_alarm(now) {
             self.open.iter_mut().for_each(|socket| socket.wake(false));
         }
         self.each(now, session, dialer, |socket, session, dialer, context| {
