@@ -88,6 +88,12 @@ on a path with 20 ms of jitter and 1% loss. The limit held, and the gap's p99 wa
 sampled matches were among those refused. So we ran it again with 9,456 players, 98% of the limit, and none refused. The gap's p99 was 347 ms, the longest
 was 446, and every promise held.
 
+After [prefetching](prefetching.md), at 35b17e1, other VMs of that size took 16,000 players without refusing any, and the gap's p99 was 347 ms. Offered 28,000,
+they stopped at 16,855, and it was 386 ms, with a longest gap of 1,029. The machines were 75 to 82% busy, much of it in their network's tunnel, which
+admission does not see. As recorded, both histories broke P10, by up to 57 ms. But the load tester had not recorded the 100 ms that the path added, as the
+history's format asks. With that written into a copy, the first run holds. In the second, two matches then remain, which had "3 turns in 3 s". The one that we read was admitted after the
+run's end, and was still waiting for its players. Shards now take `--added-delay-ms`.
+
 Packets count only while a pacer is short of them, which it learns by losing some. So the first overload of a network is not prevented.
 An independent review then found three ways to make a healthy cell refuse matches, and all are mended. Junk packets counted as the cost of matches. One
 limited thread stood for its whole node. And a low limit from before a fault went on binding a cell that had gone idle.

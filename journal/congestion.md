@@ -87,6 +87,9 @@ hedges and the fairer scheduler too, so the gain is not the pacer's alone.
 The hosts needed 0.52 cores before the limit in the first run and 0.71 in the second, because of other work on the machine, so the
 second had more time at each step. An edge that is behind puts several turns in a packet, which is why 1.4 need not hurt.
 
+Over TLS nothing is paced, and the scheduler alone bends the cell. With `scripts/congestion time --transport tls`, in one run, 85% of commands were in time at
+1.4 times capacity and 52% at twice. All were in time again in the first second after the load fell.
+
 ## What is left
 
 - A jump to 1.4 times capacity costs about three bad seconds, and a jump to twice capacity more than eight.

@@ -55,3 +55,9 @@ after its client had dialled again, so some players could not reconnect for 10 s
   the load of three for good. That was [not the whole story](simulator.md#curing-what-those-sweeps-left), and it passes now.
 
 Hosts are never short of anything in these seeds. `scripts/congestion` covers that, on real processes.
+
+## A power cut that was too cruel
+
+After an imitated power cut, some hosts reported dozens of saved batches as lost, one at the end of each log file. That looked like a bug in the
+log. It was the imitation, which took a sync to cover only the writes made through the same handle. An unsynced receipt from before a file was recycled
+was undone at the cut, and that shortened the file. The hosts had mended the damage from their peers, so no check had failed.

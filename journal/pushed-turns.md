@@ -82,6 +82,17 @@ size found the storm, because their edges were never behind for long while stand
 sides for 200 ms. A client that is being pushed turns has no reason to hurry, so it now waits up to 300 ms longer at random. In one
 run each of `burst-udp.toml`, the bystanders' longest gap fell from 224 to 193 ms, and their command p99 from 146 to 138.
 
+An independent review then found the same loop in two smaller forms. Standbys that timed out, or that a full edge refused, were still dialled
+every few seconds for ever, so that wait now doubles. And an edge could resend every player's whole burst of hash reports at each change of leader, until its connection
+overflowed and it began again, so that is now limited.
+
+**The TLS run above was a lucky one.** Four later runs at full size all broke promises, and in each the bots ran 0.6 s late or more. An edge that is behind
+can send turns in pairs, but nothing sheds a bot's load. Worse, the SDK added to it. It read its sockets before it took an edge for dead, but not before it
+hedged, so a busy program asked its standby for turns that were already waiting in its own socket. It now reads first.
+
+Two thirds of the bots' time is the kernel's TCP. We estimate that a record layer of our own would save another 9% on each side, and did not build it.
+[performance.md](../docs/performance.md#at-peak-load) has the runs.
+
 ## Lossy TCP
 
 On a path of 80 ms, a lost TCP packet makes a gap of about 290 ms. The quick alarm hid most of those, and the slow one hides none.
