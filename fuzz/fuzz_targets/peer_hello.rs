@@ -44,6 +44,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
         poll.poll(&mut events, Some(Duration::ZERO)).ok();
         events.iter().for_each(|event| _ = peer_connections.ready(event));
         peer_connections.poll(clock::now(), |event| match event {
+            PeerEvent::Upcoming { .. } => {}
             PeerEvent::Up { .. } => assert!(!std::mem::replace(&mut up, true)),
             PeerEvent::Frame { body, .. } => assert!(up && !body.is_empty()),
             PeerEvent::Down { .. } => assert!(up),
