@@ -104,7 +104,7 @@ fn a_turn_whose_event_is_still_queued_is_not_asked_of_the_standby() {
         TurnWriter::new(&mut turn, number).finish(link);
         link = Turn::parse(&turn).unwrap().link();
         pair.say(ServerMessage::Turn(&turn));
-        now = now + Duration::from_millis(after_ms);
+        now += Duration::from_millis(after_ms);
         loop {
             let events = pair.await_events();
             events.iter().filter(|_| !is_owner_busy).for_each(|it| pair.sockets.on_event(it));
