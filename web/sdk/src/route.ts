@@ -242,7 +242,14 @@ export class Route {
   /** Makes an attempt of a connection that has sent no `hello` yet. */
   private begin(open: OpenConnection, now: number): EdgeConnection {
     const times = { dialed: now, helloSent: now, heard: now, expires: now + ATTEMPT_TIMEOUT_MS };
-    const conn = { ...open, ...times, start: null, respiteMs: 0, leaving: false, wasStandby: false };
+    const conn = {
+      ...open,
+      ...times,
+      start: null,
+      respiteMs: 0,
+      leaving: false,
+      wasStandby: false,
+    };
     this.attempts.push(conn);
     [this.nextDial, this.staggerMs] = [now + this.staggerMs, STAGGER_MS];
     return conn;
