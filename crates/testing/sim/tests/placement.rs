@@ -44,6 +44,15 @@ fn a_host_whose_disk_has_died_is_replaced() {
 }
 
 #[test]
+fn a_host_whose_disk_seems_dead_only_now_and_then_is_replaced_too() {
+    let tally = sweep(4, 3, |cell, _| {
+        cell.config.replace_after = ms(2000);
+        cell.faults = vec![lasting(5000, Fault::SlowSync(ms(1200)), FOLLOWER)];
+    });
+    assert!(tally.get("replicas replaced") >= 3, "{tally}");
+}
+
+#[test]
 fn matches_are_created_while_one_host_of_three_is_out_for_good() {
     cov_mark::check!(founded_with_an_absent_voter);
     for out in [Fault::PowerLoss, Fault::DiskFull, Fault::Undiallable, Fault::IsolateFromServers] {

@@ -181,6 +181,11 @@ impl Leading<'_> {
         };
         let lost = members.voters.iter().copied().find(given_up);
         let short = members.voters.len() < REPLICAS;
+        // A replacement is abandoned only for a voter that has caught up. One that is barely well
+        // enough would otherwise have a learner added and removed for ever.
+        let is_whole = !short
+            && lost.is_none()
+            && self.consensus.stragglers(cx).all(|host| members.learners.contains(&host));
         match members.learners.first().copied() {
             _ if members.voters.len() > REPLICAS => {
                 // If the lost voter is back, there is no longer an obvious one to remove, so one
@@ -200,7 +205,7 @@ impl Leading<'_> {
                 Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))
             }
             None => None,
-            Some(learner) if given_up(&learner) || !short && lost.is_none() => {
+            Some(learner) if given_up(&learner) || is_whole => {
                 Some(Change::Remove(learner))
             }
             Some(learner) if !self.consensus.keeps_up(learner, cx.now) => {
