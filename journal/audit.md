@@ -320,3 +320,14 @@ failover gap in that run was 807 ms.
 delivered until the dead host returns, and that matches then resume. Nobody else has reviewed this change.
 
 No run tried WebSocket, two processes with one id, more than one cell, the rules for ending a match, the keys' shares or P20.
+
+## Restarts and bursts of reports, timed against a change of leader
+
+An independent review restarted players twice across a change of leader, and sent 4,000 reports just before one. Every promise held, and
+both schedules fail on a build from before first input numbers were saved. It found two other things.
+
+- **Making inputs wait for reports broke P7 (refusals only in failover) at low rates, with no fault at all.** The room saved 512 reports in each turn.
+  An honest player that reported all 8,000 turns of a log then waited 16 s for its first input at 1 turn a second, and 8 s at 2.
+  The room now saves a whole window within a second, whatever the rate. The cost is a larger record at low rates, of up to 112 KB for each seat.
+- **The load tester blamed the server for a state that its own bot had spoilt.** In a duel, one seat had both `restart` and `desync`. It loaded a
+  true snapshot, went wrong, and was outvoted by its opponent and its own earlier reports. A bot that has spoilt its state now reports no bad snapshot.

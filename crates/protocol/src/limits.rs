@@ -1,5 +1,7 @@
 //! The limits that both ends of a connection rely on.
 
+use std::time::Duration;
+
 /// The fewest seats that a match may have.
 pub const SEATS_MIN: u8 = 2;
 /// The most seats that a match may have. A set of seats is one byte on the wire.
@@ -22,9 +24,12 @@ pub const WINDOW_BYTES: usize = 32 * 1024;
 /// at the default settings make 7,200.
 pub const WINDOW_REPORTS: usize = 8192;
 
-/// How many of them the room saves with each turn. They take 7 KB. The seat's inputs wait for the
-/// rest, so a saved input shows that every report before it is saved.
-pub const REPORTS_PER_TURN: usize = 512;
+/// How many of them the room saves with each turn of this period. The seat's inputs wait for the
+/// rest, so a saved input shows that every report before it is saved. A whole window takes a second
+/// at most, whatever the rate, because an input must be saved within two.
+pub fn reports_per_turn(period: Duration) -> usize {
+    (WINDOW_REPORTS * period.as_micros() as usize).div_ceil(1_000_000).max(512)
+}
 
 /// The longest encoded turn. It has space for a full window from each of eight seats, and for
 /// events.

@@ -5,7 +5,7 @@ use crate::upstream::SILENT_AFTER;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{
-    INPUT_BYTES_MAX, REPORTS_PER_TURN, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS,
+    INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS, reports_per_turn,
 };
 use ironfield_protocol::{InputSeq, PassGeneration, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
@@ -39,7 +39,7 @@ pub struct FeedProgress {
 impl FeedProgress {
     /// When the room will come to a report that is sent `now`, behind this many others.
     fn reached_at(&self, now: Time, ahead: usize) -> Time {
-        now + self.period * (ahead / REPORTS_PER_TURN) as u32
+        now + self.period * (ahead / reports_per_turn(self.period)) as u32
     }
 }
 
@@ -212,16 +212,16 @@ mod tests {
 
     #[test]
     fn a_burst_of_reports_is_kept_for_as_long_as_the_room_needs_to_save_it() {
-        let period = Duration::from_secs(1);
+        let period = Duration::from_millis(250);
         let (mut unsaved, mut seen) =
             (Unsaved::default(), FeedProgress { period, ..FeedProgress::default() });
-        for turn in 0..4 * REPORTS_PER_TURN as TurnNumber {
+        for turn in 0..4 * reports_per_turn(period) as TurnNumber {
             unsaved.take(Time::ZERO, seen, Action::Report { turn, hash: 7.into() }).unwrap();
         }
-        seen.last_turn_at = Time::ZERO + period * 5 / 2;
+        seen.last_turn_at = Time::ZERO + REPORT_SAVED_WITHIN + period * 3 / 2;
         let mut resent = 0;
         unsaved.resend(seen.last_turn_at, seen, |_| resent += 1);
-        assert_eq!(resent, 2 * REPORTS_PER_TURN);
+        assert_eq!(resent, 2 * reports_per_turn(period));
     }
 
     #[test]

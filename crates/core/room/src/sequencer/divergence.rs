@@ -15,7 +15,7 @@ use crate::record::{Note, ReportEntry};
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::limits::{REPORTS_PER_TURN, WINDOW_REPORTS};
+use ironfield_protocol::limits::{WINDOW_REPORTS, reports_per_turn};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::collections::{BTreeSet, VecDeque};
@@ -59,6 +59,7 @@ pub(super) struct DivergenceDetector {
     scans_begun: u64,
     /// How many entries the report log will have once every record so far is saved.
     appended: u64,
+    reports_per_turn: usize,
     hash_every: TurnNumber,
     window: TurnNumber,
     pruned_at: TurnNumber,
@@ -93,6 +94,7 @@ impl DivergenceDetector {
             scans: ScanSchedule::new(room.spec().period()),
             scans_begun: 0,
             appended: room.report_log.appended,
+            reports_per_turn: reports_per_turn(room.spec().period()),
             hash_every: room.spec().hash_every_turns,
             window: report_log::window_turns(room.spec()),
             pruned_at: room.turns(),
@@ -140,7 +142,7 @@ impl DivergenceDetector {
         for seat in self.reporting.iter() {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
-            for _ in 0..queued.len().min(REPORTS_PER_TURN) {
+            for _ in 0..queued.len().min(self.reports_per_turn) {
                 if let Some((turn, hash)) = self.reporters[seat.index()].queued.pop_front() {
                     self.record_report(seat, turn, hash, record);
                 }

@@ -1,7 +1,8 @@
 use crate::table::{COMPACT_EVERY_TICKS, TRUE, Table, seats, spec};
 use ironfield_protocol::client::Action;
+use ironfield_protocol::limits::WINDOW_REPORTS;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Seat, frame};
+use ironfield_protocol::{MatchSpec, Seat, frame};
 
 const WRONG: u64 = 666;
 
@@ -308,4 +309,18 @@ fn an_input_is_saved_only_once_every_report_before_it_is() {
     table.seat_everyone();
     table.run(200);
     assert_eq!(table.flags().len(), 1);
+}
+
+#[test]
+fn a_full_window_of_reports_holds_an_input_back_for_a_second_at_most() {
+    for turn_hz in [1, 2, 10, 60] {
+        let mut table = Table::playing(MatchSpec { turn_hz, ..spec(2) });
+        let window = WINDOW_REPORTS as u32;
+        table.run_through(window);
+        (0..window).for_each(|turn| table.report(1, turn, TRUE));
+        table.act(1, Action::Input { seq: 1, payload: b"zzzz" });
+        table.run(turn_hz.into());
+        let is_saved = table.turns.iter().any(|turn| turn.windows(4).any(|it| it == b"zzzz"));
+        assert!(is_saved, "at {turn_hz} turns a second");
+    }
 }
