@@ -147,6 +147,10 @@ impl Adversary {
         self.does(Misbehaviour::Slow) && now < self.plays_at
     }
 
+    pub fn has_desynced(&self) -> bool {
+        self.desynced
+    }
+
     pub fn is_silent(&self) -> bool {
         self.does(Misbehaviour::Silent)
     }

@@ -60,7 +60,9 @@ impl Bot {
 
     fn handle_notices(&mut self, now: Time, env: &mut BotEnv) {
         while let Some(notice) = self.session.next_notice() {
-            let trusts_snapshots = !self.match_plan.liars_can_win();
+            // The SDK blames its snapshot when it is outvoted, even if the bot spoilt its own state.
+            let is_spoilt = self.adversary.as_ref().is_some_and(|it| it.has_desynced());
+            let trusts_snapshots = !self.match_plan.liars_can_win() && !is_spoilt;
             match notice {
                 Notice::Connected { node, .. } => {
                     self.reconnecting = false;
