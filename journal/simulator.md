@@ -288,3 +288,16 @@ home too. That changed nothing in this seed, and a player behind a slow edge the
 
 The processor's time is still spread thin: no function has over 8%. The profile `sweep`, with full link-time optimisation, saves about a fifth.
 Larger first buffers in the host's outbox saved nothing that we could measure.
+
+## A whole sweep
+
+At f19fcc0, 300,000 new seeds from 9,000,000 ran in the eight modes, and 480 with `--overload`. **Six failed.** None gave a wrong turn or lost a saved one, and
+all but one had a fault that never heals.
+
+| Seed | What happened | Cure |
+|---|---|---|
+| 9012574 `--officials`, 9032040 `--snapshots` | A disk with syncs of 1.3 s seemed dead only now and then. Its leader added a learner each time, and removed it half a second later, for ever. | A replacement is abandoned only once every voter keeps up. |
+| 9032085 `--upgrade` | A seat lied about old turns seven times a second, and one flag came after 42 turns instead of 40. Scans are 20 turns apart, which probably left too little for a scan among several faults. | None. Halving that spacing broke the test that limits what a flood of reports may cost. |
+| 9022551 | A spectator never caught up. The simulator's jumps in time had left segments of four or five turns, a page never spans segments, and each took 585 ms on a slow link. | None. Real segments hold 30 s. |
+| 9015764 `--snapshots` | A spectator went home to an edge whose link was 793 ms slow, and was waiting to move again when it was checked. | None. A client judges its home by its own path, and cannot see the edge's path to the leader. |
+| 9025231 `--officials` | An empty group with two live voters, one with a slow disk, had no leader when it was checked. Its term had risen ten times, so they were probably handing it back and forth. | None. We did not confirm the cause. |
