@@ -231,9 +231,7 @@ impl Channel {
             self.path.on_report(header.flags & LOSSY != 0);
             self.sender.acknowledged(now, &header.ack)?;
             match self.side {
-                Side::Server => {
-                    self.losses.on_report(now, header, self.sender.round_trip.queueing.take())
-                }
+                Side::Server => self.losses.on_report(now, header, &mut self.sender.round_trip),
                 Side::Client if header.flags & CONGESTED != 0 => {
                     self.set_supply(now, Supply::Short)
                 }

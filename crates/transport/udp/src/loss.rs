@@ -1,5 +1,6 @@
 //! Counts the packets that one connection loses in each direction, for its server to add up.
 
+use crate::congestion::RoundTrip;
 use crate::wire::{MISSED_SHIFT, StreamHeader};
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -15,6 +16,8 @@ const REORDERED_MAX: u8 = 2;
 pub struct Loss {
     /// When the run before this one was accounted for.
     pub since: Time,
+    /// About when the last of them, which got through, left or reached this end.
+    pub passed_at: Time,
     pub packets: u32,
     /// This is negative if more packets of earlier runs turned up than this one missed.
     pub missed: i32,
@@ -46,7 +49,7 @@ impl LossCounter {
         let packets = number.saturating_sub(newest);
         let missed = packets.min(u8::MAX.into()) as i32 - 1;
         self.missed = self.missed.wrapping_add(missed as u8);
-        self.fresh.inbound = Loss { since: now, packets, missed, queueing: None };
+        self.fresh.inbound = Loss { since: now, passed_at: now, packets, missed, queueing: None };
     }
 
     /// The bits by which a client's flags report how many packets it has missed.
@@ -54,15 +57,17 @@ impl LossCounter {
         self.missed << MISSED_SHIFT
     }
 
-    /// Notes a client's header, and the queueing that its acknowledgement showed.
-    pub fn on_report(&mut self, now: Time, header: &StreamHeader, queueing: Option<Duration>) {
+    /// Notes a client's header, and takes the queueing that its acknowledgement showed.
+    pub fn on_report(&mut self, now: Time, header: &StreamHeader, round_trip: &mut RoundTrip) {
+        let age = round_trip.smoothed + Duration::from_millis(header.ack.delay_ms.into());
         let (missed, newest) = (header.flags >> MISSED_SHIFT, header.ack.newest);
         let change = missed.wrapping_sub(self.reported_missed).wrapping_add(REORDERED_MAX);
         self.fresh.outbound = Loss {
             since: self.reported_at,
+            passed_at: now - age,
             packets: newest.saturating_sub(self.reported_newest),
             missed: i32::from(change % MISSED_MODULUS) - i32::from(REORDERED_MAX),
-            queueing,
+            queueing: round_trip.queueing.take(),
         };
         (self.reported_missed, self.reported_newest, self.reported_at) = (missed, newest, now);
     }

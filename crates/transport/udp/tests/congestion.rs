@@ -45,6 +45,8 @@ struct Crowd {
     players: Vec<Player>,
     bottleneck: VecDeque<Packet>,
     under_way: BTreeMap<(Time, u64), Packet>,
+    /// Until when every packet is lost, in each direction.
+    dark_until: [Time; 2],
 }
 
 #[derive(Debug, Default)]
@@ -69,13 +71,15 @@ impl Crowd {
             players: (0..PLAYERS).map(player).collect(),
             bottleneck: VecDeque::new(),
             under_way: BTreeMap::new(),
+            dark_until: [Time::ZERO; 2],
         };
         crowd.play(0.1, 2);
         crowd
     }
 
     fn launch(&mut self, packet: Packet) {
-        if self.random.f64() >= self.players[packet.player].loss {
+        let is_dark = self.now < self.dark_until[packet.direction];
+        if !is_dark && self.random.f64() >= self.players[packet.player].loss {
             let arrival = self.now + ms(self.random.u64(40..50));
             self.under_way.insert((arrival, self.random.u64(..)), packet);
         }
@@ -199,5 +203,21 @@ fn neither_every_paths_own_loss_nor_a_few_terrible_paths_count_as_congestion() {
     for loss_of in losses {
         let outcome = Crowd::new(loss_of).play(0.1, 20);
         assert!(!outcome.was_limited && !outcome.was_congested);
+    }
+}
+
+#[test]
+fn an_outage_in_either_direction_or_both_is_not_congestion_and_hides_no_bottleneck() {
+    for (directions, loss) in
+        [(&[UP, DOWN][..], 0.0), (&[DOWN], 0.0), (&[UP], 0.0), (&[DOWN], 0.01)]
+    {
+        let mut crowd = Crowd::new(|_| loss);
+        for length in [100, 300, 450, 1500] {
+            directions.iter().for_each(|&it| crowd.dark_until[it] = crowd.now + ms(length));
+            let outcome = crowd.play(0.1, 3);
+            assert!(!outcome.was_limited && !outcome.was_congested, "{directions:?}, {length} ms");
+        }
+        directions.iter().for_each(|&it| crowd.dark_until[it] = crowd.now + ms(300));
+        assert!(crowd.play(2.0, 1).was_limited);
     }
 }

@@ -3,6 +3,7 @@
 mod alarms;
 mod half_open;
 mod incoming;
+mod outages;
 mod pacer;
 mod prefetch;
 mod shared_loss;

@@ -6,6 +6,7 @@
 //!
 //! `journal/congestion.md` has the measurements behind the constants.
 
+use super::outages::{LastPassed, Outages};
 use super::shared_loss::{Overload, SharedLoss, Witness};
 use crate::loss::Losses;
 use crate::redundancy::Supply;
@@ -55,6 +56,8 @@ pub struct Pacing {
 pub struct Witnesses {
     inbound: Witness,
     outbound: Witness,
+    passed_in: LastPassed,
+    passed_out: LastPassed,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +83,8 @@ pub struct Pacer {
     short_until: Time,
     inbound: SharedLoss,
     outbound: SharedLoss,
+    outages_in: Outages,
+    outages_out: Outages,
     /// How many packets may be sent now, under a limit.
     tokens: f64,
     refilled_at: Time,
@@ -104,9 +109,13 @@ impl Pacer {
     }
 
     pub fn note_losses(&mut self, now: Time, witnesses: &mut Witnesses, losses: Losses) {
-        self.inbound.note(now, &mut witnesses.inbound, losses.inbound);
-        if self.cut.is_none_or(|cut| losses.outbound.since >= cut.at + CUT_SHOWS_AFTER) {
-            self.outbound.note(now, &mut witnesses.outbound, losses.outbound);
+        if let Some(loss) = self.outages_in.sift(&mut witnesses.passed_in, losses.inbound) {
+            self.inbound.note(now, &mut witnesses.inbound, loss);
+        }
+        if let Some(loss) = self.outages_out.sift(&mut witnesses.passed_out, losses.outbound)
+            && self.cut.is_none_or(|cut| loss.since >= cut.at + CUT_SHOWS_AFTER)
+        {
+            self.outbound.note(now, &mut witnesses.outbound, loss);
         }
     }
 

@@ -159,12 +159,17 @@ mod tests {
     fn is_congested_with(liars: usize) -> bool {
         let (mut shared, now) = (SharedLoss::default(), Time::ZERO + SAMPLE_AGE_MIN);
         for index in 0..200 {
-            let loss =
-                Loss { since: now, packets: 5, missed: (index % 4 == 0).into(), queueing: None };
+            let loss = Loss {
+                since: now,
+                passed_at: now,
+                packets: 5,
+                missed: (index % 4 == 0).into(),
+                queueing: None,
+            };
             shared.note(now, &mut Witness::default(), loss);
         }
         for mut liar in std::iter::repeat_with(Witness::default).take(liars) {
-            let lie = Loss { since: now, packets: 13, missed: 13, queueing: None };
+            let lie = Loss { since: now, passed_at: now, packets: 13, missed: 13, queueing: None };
             (0..1000).for_each(|_| shared.note(now, &mut liar, lie));
         }
         shared.judge(now, false).is_some()
@@ -179,8 +184,20 @@ mod tests {
     fn is_queue_full_with(liars: usize, is_bottleneck_known: bool) -> bool {
         let mut shared = SharedLoss { usual_loss: 0.0, ..SharedLoss::default() };
         let now = Time::ZERO + SAMPLE_AGE_MIN;
-        let truth = Loss { since: now, packets: 2, missed: 0, queueing: Some(Duration::ZERO) };
-        let lie = Loss { since: now, packets: 12, missed: 12, queueing: Some(QUEUEING_MAX) };
+        let truth = Loss {
+            since: now,
+            passed_at: now,
+            packets: 2,
+            missed: 0,
+            queueing: Some(Duration::ZERO),
+        };
+        let lie = Loss {
+            since: now,
+            passed_at: now,
+            packets: 12,
+            missed: 12,
+            queueing: Some(QUEUEING_MAX),
+        };
         for loss in [truth; 300].into_iter().chain(vec![lie; liars]) {
             shared.note(now, &mut Witness::default(), loss);
         }
