@@ -40,6 +40,11 @@ impl Outages {
         (began >= self.last_ended_at).then_some(run)
     }
 
+    /// Notes that the server itself sends nothing until `end`, which is no outage.
+    pub fn note_pause(&mut self, end: Time) {
+        self.anybody.0 = self.anybody.0.max(end);
+    }
+
     fn note_passage(&mut self, at: Time) {
         if at <= self.anybody.0 {
             return;

@@ -182,10 +182,27 @@ impl Pacer {
         // Send nothing until the bottleneck's queue has drained. Turns would wait there anyway, and
         // here they can share packets and hold up nothing between hosts.
         self.tokens = -to * overload.queueing.as_secs_f64();
+        self.outages_out.note_pause(now + overload.queueing);
         self.note_shortage(now);
     }
 
     fn floor(&self) -> f64 {
         FLOOR.max(FLOOR_SHARE * self.pacing.demand)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::loss::Loss;
+
+    #[test]
+    fn the_pause_after_a_cut_is_not_an_outage() {
+        let (mut pacer, mut connection) = (Pacer::default(), LastPassed::default());
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let run = |ms| Loss { passed_at: at(ms), packets: 1, ..Loss::default() };
+        pacer.outages_out.sift(&mut connection, run(10));
+        pacer.cut(at(10), Overload { loss: 0.3, queueing: Duration::from_millis(150) });
+        assert!(pacer.outages_out.sift(&mut connection, run(170)).is_some());
     }
 }
