@@ -63,6 +63,23 @@ clients their duplicates for a few seconds.
 At first, loss counted as shared if a quarter of the clients in a sample had some. One client in six on a path that loses half
 passed that test, because clients that lose packets report more often. It is now 40%.
 
+## An outage is not congestion
+
+An independent audit cut hosts off for 0.3 to 0.45 s, six times in 75 s. Every client then reported a loss, and the pacer cut its
+limit, sometimes to the floor, so turns were late for seconds after the host was back. That broke P7, P8, P10 and P11, with 305
+violations in one run. The pacer now leaves out the reports that span a gap in which nobody's packets got through, and the
+same workload has no violations with either of two seeds.
+
+Waiting for later packets to confirm each loss would also work, but would delay every real cut by a round trip and a report.
+
+| `scripts/congestion`, three runs each | 1.1 | 1.4 | 2 |
+|---|---|---|---|
+| Before | 85, 82, 87 | 97, 95, 94 | 68, 51, 74 |
+| The pause after a cut could count as an outage | 84, 81, 83 | 99, 97, 97 | 35, 32, 76 |
+| Chosen: it cannot | 81, 85, 86 | 99, 95, 99 | 69, 35, 69 |
+
+The machine was very busy, and three runs cannot show whether anything was lost at twice capacity.
+
 ## Queues that served nobody
 
 | Queue | What went wrong | Cure |
@@ -95,4 +112,6 @@ Over TLS nothing is paced, and the scheduler alone bends the cell. With `scripts
 - A jump to 1.4 times capacity costs about three bad seconds, and a jump to twice capacity more than eight.
 - An edge learns of a bottleneck only by filling it, and forgets it about ten seconds after the load falls.
 - Many clients together can lie. That costs the thread's other clients at most two periods, because of the limit's floor.
+- An outage still counts as loss if it is under 50 ms, or spares some clients. One client that lies about its
+  acknowledgements can hide an outage of the outbound direction alone.
 - The limit counts packets. A link that is short of bytes gains less when turns share a packet, and was not measured.
