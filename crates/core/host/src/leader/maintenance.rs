@@ -205,9 +205,7 @@ impl Leading<'_> {
                 Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))
             }
             None => None,
-            Some(learner) if given_up(&learner) || is_whole => {
-                Some(Change::Remove(learner))
-            }
+            Some(learner) if given_up(&learner) || is_whole => Some(Change::Remove(learner)),
             Some(learner) if !self.consensus.keeps_up(learner, cx.now) => {
                 // A new incarnation cannot use the old one's invitation, and without one it would
                 // wait for the very voter that it is to replace.
