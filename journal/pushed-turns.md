@@ -90,6 +90,12 @@ overflowed and it began again, so that is now limited.
 can send turns in pairs, but nothing sheds a bot's load. Worse, the SDK added to it. It read its sockets before it took an edge for dead, but not before it
 hedged, so a busy program asked its standby for turns that were already waiting in its own socket. It now reads first.
 
+That was not enough. On a contended machine the TLS burst still collapses, with tens of thousands of extra reconnects, and we have not found what keeps that going. With only the
+servers short of time, a small TLS cell [bends and recovers](congestion.md). So the next place to look is what clients do when they and the edges are late together.
+
+Over UDP, a few spectators still see a gap of 0.4 to 0.8 s in some runs, while clients are returning home. One guess is that a spectator who has just moved needs a page of old turns, which is
+served in the lowest class. In the one history that we studied, though, whole edge threads seemed to stall.
+
 Two thirds of the bots' time is the kernel's TCP. We estimate that a record layer of our own would save another 9% on each side, and did not build it.
 [performance.md](../docs/performance.md#at-peak-load) has the runs.
 
