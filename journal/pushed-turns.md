@@ -75,7 +75,7 @@ without standbys just when they need them.
 | Every recent standby is dismissed | 25,906 | 85 | 5,952, 8,127 | 22,016 |
 | **Only those who are returning** | 0 | 0 | 406, 1,213 | 1,747 |
 
-The second run also had 20% cheaper bots, so the table overstates this one change. Neither the simulator nor the runs at a quarter of the
+The second run also had the prefetching of [cold-clients.md](cold-clients.md), so the table overstates this one change. Neither the simulator nor the runs at a quarter of the
 size found the storm, because their edges were never behind for long while standbys were being opened.
 
 **The move itself was the last peak.** All 20,000 clients took their edge for dead in the same period, and their `Hello`s filled both
