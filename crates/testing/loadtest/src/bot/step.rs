@@ -121,6 +121,16 @@ impl Bot {
         self.sockets.deadline(&self.session).min(sends_at).min(acts_at)
     }
 
+    /// Returns whether the run is over for this bot, so that its next step will close its sockets.
+    /// All bots leave together, which takes their thread long enough to delay the recorded ones.
+    pub fn is_leaving(&self, context: &ShardContext) -> bool {
+        if !self.timings.had_turn_since(context.window.end()) {
+            return false;
+        }
+        let now = clock::now();
+        now >= self.leaves_at(now, context).0
+    }
+
     /// Returns when and why the bot will stop if nothing changes and its match does not end first.
     fn leaves_at(&self, now: Time, context: &ShardContext) -> (Time, Exit) {
         let end = context.window.end();

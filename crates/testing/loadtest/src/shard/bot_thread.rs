@@ -2,8 +2,8 @@
 //!
 //! The thread sleeps for a tick and then handles everything that has arrived, because waking for
 //! each packet would cost more than the bots do. Bots that are playing come first. Bots that are
-//! reconnecting, and then bots that are replaying a log, wait in two queues, each of which gets a
-//! limited time in every iteration.
+//! reconnecting, bots that are replaying a log and bots that are leaving wait in three queues, each
+//! of which gets a limited time in every iteration.
 
 use crate::bot::{Bot, BotEnv, Next};
 use crate::clock;
@@ -53,7 +53,7 @@ pub struct BotThread<'a> {
     /// When each bot next needs a step, by its key in `bots`. Every turn moves a bot's deadline, so
     /// scanning them all costs less than keeping a heap.
     deadlines: Vec<Time>,
-    queues: [VecDeque<usize>; 2],
+    queues: [VecDeque<usize>; 3],
     tally: Tally,
 }
 
@@ -61,6 +61,7 @@ pub struct BotThread<'a> {
 enum Queue {
     Reconnecting,
     Replaying,
+    Leaving,
 }
 
 struct PolledBot {
@@ -123,6 +124,7 @@ impl<'a> BotThread<'a> {
                 unqueued_at = began;
             }
             let replaying = self.serve_queue(Queue::Replaying, playing / 16);
+            more |= self.serve_queue(Queue::Leaving, Duration::ZERO);
             if began >= status_at {
                 status_at = began + STATUS_EVERY;
                 self.context.progress.report_status(self.number, self.status(began));
@@ -198,10 +200,11 @@ impl<'a> BotThread<'a> {
         while let Some(key) = self.queues[queue as usize].pop_front() {
             if let Some(queued_at) = self.bots.get_mut(key).and_then(|it| it.queued_at.take()) {
                 let longest = match queue {
-                    Queue::Reconnecting => &mut self.tally.lag.reconnecting_max,
-                    Queue::Replaying => &mut self.tally.lag.replaying_max,
+                    Queue::Reconnecting => Some(&mut self.tally.lag.reconnecting_max),
+                    Queue::Replaying => Some(&mut self.tally.lag.replaying_max),
+                    Queue::Leaving => None,
                 };
-                if self.context.window.measures(queued_at) {
+                if let Some(longest) = longest.filter(|_| self.context.window.measures(queued_at)) {
                     *longest = tenths_of_ms(now - queued_at).max(*longest);
                 }
                 self.step(key, BACKLOG_REQUESTS_MAX);
@@ -216,7 +219,7 @@ impl<'a> BotThread<'a> {
 
     fn wake(&mut self, key: usize) {
         let Some(PolledBot { bot, .. }) = self.bots.get(key) else { return };
-        if bot.is_reconnecting() || bot.is_catching_up() {
+        if bot.is_reconnecting() || bot.is_catching_up() || bot.is_leaving(self.context) {
             self.defer(key)
         } else {
             self.step(key, LIVE_REQUESTS_MAX)
@@ -227,8 +230,11 @@ impl<'a> BotThread<'a> {
         let polled = &mut self.bots[key];
         if polled.queued_at.is_none() {
             polled.queued_at = Some(clock::now());
-            let queue =
-                if polled.bot.is_reconnecting() { Queue::Reconnecting } else { Queue::Replaying };
+            let queue = match &polled.bot {
+                bot if bot.is_reconnecting() => Queue::Reconnecting,
+                bot if bot.is_leaving(self.context) => Queue::Leaving,
+                _ => Queue::Replaying,
+            };
             self.queues[queue as usize].push_back(key);
         }
     }
