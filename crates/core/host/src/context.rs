@@ -28,7 +28,7 @@ use std::time::Duration;
 const BLOCK_CACHE_BYTES: usize = 32 << 20;
 
 /// A sync that takes this long marks the disk as slow; a healthy one takes a few milliseconds.
-const SLOW_SYNC: Duration = Duration::from_millis(300);
+pub const SLOW_SYNC: Duration = Duration::from_millis(300);
 
 /// How long a host stays degraded after the last sign of trouble. A slow disk looks healthy just
 /// after each sync, so the mark has to outlast that.

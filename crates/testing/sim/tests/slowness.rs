@@ -96,6 +96,21 @@ fn a_slow_disk_that_is_needed_for_a_majority_causes_no_loop() {
     });
 }
 
+/// With the third host dead, every turn waits for the home host, so it seems no slower than a quorum.
+/// But it marks itself degraded now and then, and would hand the group back.
+#[test]
+fn a_home_host_whose_disk_is_nearly_degraded_is_not_given_its_group_back() {
+    let tally = sweep(4, 12, |cell, step| {
+        (cell.config.compact_every, cell.config.replace_after) = (ms(2100), ms(3_600_000));
+        (cell.matches, cell.edges, cell.heal_at) = (vec![duel(1)], vec![4], ms(120_000));
+        cell.faults = vec![
+            fault(SLOW_FROM_MS, Fault::PowerLoss, FOLLOWER, 120_000),
+            fault(SLOW_FROM_MS, Fault::SlowSync(ms(145 + 3 * step)), LEADER, 120_000),
+        ];
+    });
+    assert!(tally.get("highest term") <= TERMS_MAX, "{tally}");
+}
+
 /// Between its stalls the disk looks well, so no measurement keeps the group from going home.
 #[test]
 fn a_disk_that_stalls_again_and_again_gets_its_group_back_ever_more_rarely() {

@@ -13,12 +13,17 @@
 
 use crate::api::call::Health;
 use crate::cell::{Cell, SETTLED_AFTER};
+use crate::context::SLOW_SYNC;
 use crate::leader::state::{Handover, Leading};
 use ironfield_protocol::NodeId;
 use std::time::Duration;
 
 /// Two hosts whose response times differ by less than this are equally good leaders.
 const NEGLIGIBLE: Duration = Duration::from_millis(50);
+
+/// A group is not returned to a host whose syncs take longer. A write can wait for two syncs, so
+/// that host would soon find itself degraded, and hand the group back.
+const HOME_SYNC_MAX: Duration = SLOW_SYNC.checked_div(3).unwrap();
 
 /// After a handover, a host waits this long for each room in it before it starts the next. Edges
 /// must reopen every room's feed, and should not have to do so for all groups at once.
@@ -27,7 +32,7 @@ const SPACING_PER_ROOM: Duration = Duration::from_micros(100);
 /// Returning groups to their preferred leader is not urgent, so it is spaced this many times wider.
 const REBALANCE_SLOWER: u32 = 10;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Reason {
     /// This host is draining, or has been given up.
     Leaving,
@@ -63,6 +68,7 @@ impl Leading<'_> {
         if self.leader.unsaved.len() > 1 {
             cov_mark::hit!(handover_begun_while_turns_overlap);
         }
+        tracing::debug!(group = %self.consensus.group, %successor, ?reason, "handing over");
         self.consensus.hand_over(successor);
         let expected = self.cx.cell.response_time(successor);
         self.leader.handover = Some(Handover { successor, began: now, expected });
@@ -91,7 +97,7 @@ impl Leading<'_> {
             |host| cell.response_time(host) > cell.quorum_response_time(now, members) + NEGLIGIBLE;
         if reason == Reason::Rebalance {
             let home = preferred_leader(&members.voters, cell).filter(is_ready)?;
-            if is_slow(home) {
+            if is_slow(home) || cell.sync_time(home) > HOME_SYNC_MAX {
                 cov_mark::hit!(home_is_too_slow_to_lead);
                 return None;
             }
