@@ -53,6 +53,19 @@ fn a_host_whose_disk_seems_dead_only_now_and_then_is_replaced_too() {
 }
 
 #[test]
+fn a_replacement_that_is_no_longer_needed_is_abandoned_though_neither_host_keeps_up() {
+    sweep(6, 18, |cell, step| {
+        (cell.matches, cell.edges) = (vec![duel(60)], vec![6]);
+        cell.config.replace_after = ms(4000);
+        cell.faults = vec![
+            lasting(2000, Fault::SlowLink(ms(190)), FOLLOWER),
+            lasting(2000, Fault::SlowLink(ms(190)), Target::Machine(step as usize % 6)),
+            fault(5000, Fault::IsolateFromServers, FOLLOWER, 5500),
+        ];
+    });
+}
+
+#[test]
 fn matches_are_created_while_one_host_of_three_is_out_for_good() {
     cov_mark::check!(founded_with_an_absent_voter);
     for out in [Fault::PowerLoss, Fault::DiskFull, Fault::Undiallable, Fault::IsolateFromServers] {

@@ -180,12 +180,16 @@ impl Leading<'_> {
                 && (cx.cell.health(cx.now, host) == Health::GivenUp || has_no_room(host))
         };
         let lost = members.voters.iter().copied().find(given_up);
-        let short = members.voters.len() < REPLICAS;
-        // A replacement is abandoned only for a voter that has caught up. One that is barely well
-        // enough would otherwise have a learner added and removed for ever.
-        let is_whole = !short
-            && lost.is_none()
-            && self.consensus.stragglers(cx).all(|host| members.learners.contains(&host));
+        let lacks_a_voter = members.voters.len() < REPLICAS || lost.is_some();
+        let last_lacked = &mut self.leader.maintenance.last_lacked_a_voter;
+        if lacks_a_voter {
+            *last_lacked = cx.now;
+        }
+        // A replacement is abandoned only for a voter that has caught up, or has stayed for long.
+        // One that is barely well enough would otherwise have a learner added and removed for ever.
+        let is_whole = !lacks_a_voter
+            && (cx.now - *last_lacked > cx.config.replace_after
+                || self.consensus.stragglers(cx).all(|host| members.learners.contains(&host)));
         match members.learners.first().copied() {
             _ if members.voters.len() > REPLICAS => {
                 // If the lost voter is back, there is no longer an obvious one to remove, so one
@@ -199,7 +203,7 @@ impl Leading<'_> {
                 }
                 lost.or(laggard).map(Change::Remove)
             }
-            None if short || lost.is_some() => {
+            None if lacks_a_voter => {
                 let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
                 let spare = placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())?;
                 Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))

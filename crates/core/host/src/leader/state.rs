@@ -87,6 +87,8 @@ pub struct Maintenance {
     pub unarchived: usize,
     /// When the group last had a room or an id given out, or else when this term began.
     pub(super) last_used: Time,
+    /// When the group last lacked a voter, or else when this term began.
+    pub(super) last_lacked_a_voter: Time,
     /// Whether a `Disband` has been proposed. If so, no more ids are given out.
     pub(super) disbanding: bool,
 }
@@ -102,6 +104,7 @@ impl Maintenance {
             compaction: 0,
             unarchived: 0,
             last_used: cx.now,
+            last_lacked_a_voter: cx.now,
             disbanding: false,
         }
     }
