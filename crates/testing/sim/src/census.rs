@@ -66,6 +66,11 @@ impl<'a> Census<'a> {
         self.memberships().any(|(_, host)| self.hosts[machine_of(host)].is_lost())
     }
 
+    /// The voters that have been removed once but not yet twice, and so are still asked by surveys.
+    pub fn leaving(&self) -> impl Iterator<Item = (GroupId, NodeId)> {
+        self.groups.iter().filter_map(|(&group, members)| Some((group, members.leaving?)))
+    }
+
     /// Whether this machine could go on in each of its groups with one other member's answer. It
     /// need not have heard of a group yet, so long as its invitation is still good.
     pub fn is_current(&self, at: usize) -> bool {

@@ -309,13 +309,15 @@ impl Sim<'_> {
             self.world.oracle.tally.add("faults that never heal", 1);
             let machine = &mut self.machines[at];
             machine.gone |= !machine.is_up() && matches!(undo[..], [Undo::Start(_)]);
-            machine.lasting_fault = Some(fault);
-            // Nobody can tell which end of one cut link is at fault, so either may be left behind.
             if let (Fault::CutOneLink, [Undo::Mend(links)]) = (fault, &undo[..]) {
-                links.iter().for_each(|&(_, far)| {
-                    _ = self.machines[far].lasting_fault.get_or_insert(fault)
-                });
+                // Nobody can tell which end of one cut link is at fault, so either may be left
+                // behind. An end that is mute or deaf already stays so.
+                for end in links.iter().flat_map(|&(near, far)| [near, far]) {
+                    self.machines[end].lasting_fault.get_or_insert(fault);
+                }
                 self.world.operator.cut_links.extend(links);
+            } else {
+                machine.lasting_fault = Some(fault);
             }
         } else {
             undo.into_iter().for_each(|undo| self.undo_after(lasts, undo));

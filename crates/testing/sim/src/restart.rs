@@ -9,7 +9,7 @@ use crate::census::Census;
 use crate::disk::Damage;
 use crate::event_queue::ms;
 use crate::fault::{DRAIN_TIME, Fault, Planned, Target, Undo};
-use crate::machine::{Machine, node};
+use crate::machine::{Machine, machine_of, node};
 use crate::net::MachineState;
 use crate::scenario::{FaultMode, Scenario};
 use crate::sim::Sim;
@@ -93,6 +93,7 @@ impl Sim<'_> {
             let census = Census::take(hosts);
             need.for_accept_loss |= now < need.last_reboot_at
                 || census.counts_on_a_lost_host()
+                || census.leaving().any(|(_, host)| hosts[machine_of(host)].is_lost())
                 || census.has_a_proposal() && !census.is_founded()
                 || census.missing_copy(|_| true).is_some();
         }

@@ -275,7 +275,9 @@ impl<'a> Sim<'a> {
         if is_repaired && census.is_founded() && !hosts.iter().any(Machine::has_a_double) {
             operator.damaged = None;
         }
-        census.missing_copy(Machine::is_healthy)
+        let leaving = census.leaving().next();
+        let unfinished = leaving.map(|(group, host)| format!("node {host} is leaving {group}"));
+        census.missing_copy(Machine::is_healthy).or(unfinished)
     }
 
     fn run_operator(&mut self) {

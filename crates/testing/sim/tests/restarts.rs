@@ -71,6 +71,35 @@ fn a_reboot_needs_no_operator_once_the_dead_host_has_been_replaced() {
     }
 }
 
+/// Until its second removal is saved, the dead host could have been elected, so it is waited for.
+#[test]
+fn a_power_cut_at_any_moment_of_a_replacement_needs_an_operator_only_until_it_is_finished() {
+    let needs_an_operator = |step: u64| {
+        let tally = sweep(4, 1, |cell, _| {
+            (cell.config.replace_after, cell.edges, cell.sync_time) = (ms(2000), vec![4], ms(40));
+            let cut = fault(4900 + 50 * step, Fault::PowerCutOfAll, A, 100);
+            cell.faults = vec![fault(3000, Fault::Destroy, FOLLOWER, 0), cut];
+            cell.heal_at = ms(9000);
+        });
+        tally.get("calls for an operator") > 0
+    };
+    let needs: Vec<_> = (0..40).map(needs_an_operator).collect();
+    assert!(needs[0] && !needs[39] && needs.is_sorted_by_key(|&need| !need), "{needs:?}");
+}
+
+#[test]
+fn a_mute_host_still_counts_as_lost_when_one_of_its_links_is_cut_too() {
+    let tally = sweep(5, 4, |cell, _| {
+        cell.edges = vec![5];
+        cell.faults = vec![
+            lasting(3000, Fault::Mute, A),
+            fault(4000, Fault::PowerCutOfAll, A, 100),
+            lasting(8000, Fault::CutOneLink, A),
+        ];
+    });
+    assert!(tally.get("calls for an operator") > 0);
+}
+
 #[test]
 fn both_survivors_restart_at_once_and_again_within_their_first_syncs() {
     cov_mark::check!(disk_was_proven_current);
