@@ -300,12 +300,26 @@ all but one had a fault that never heals.
 | 9032085 `--upgrade` | A seat lied about old turns seven times a second, and one flag came after 42 turns instead of 40. Scans are 20 turns apart, which probably left too little for a scan among several faults. | None. Halving that spacing broke the test that limits what a flood of reports may cost. |
 | 9022551 | A spectator never caught up. The simulator's jumps in time had left segments of four or five turns, a page never spans segments, and each took 585 ms on a slow link. | None. Real segments hold 30 s. |
 | 9015764 `--snapshots` | A spectator went home to an edge whose link was 793 ms slow, and was waiting to move again when it was checked. | None. A client judges its home by its own path, and cannot see the edge's path to the leader. |
-| 9025231 `--officials` | An empty group with two live voters, one with a slow disk, had no leader when it was checked. Its term had risen ten times, so they were probably handing it back and forth. | None. We did not confirm the cause. |
+| 9025231 `--officials` | An empty group with two live voters, one with a slow disk, had no leader when it was checked. Its term had risen ten times, so they were probably handing it back and forth. | Confirmed and cured [later](#groups-that-did-not-settle). |
 
-**The next sweep was worse.** At 3dd748f, from seed 11,000,000, 10 of 285,384 runs failed before we stopped it. None gave a wrong turn. None has been investigated.
+**The next sweep was worse.** At 3dd748f, from seed 11,000,000, 10 of 285,384 runs failed before we stopped it. None gave a wrong turn.
 
 | Seeds | What the check said |
 |---|---|
 | 11000127, 11000162, 11000193, 11000200, 11000229 and 11000318, with `--overload` | A player was 257 to 285 ms late, against P10's 250. That is 6 of 384, where the sweep before had none of 480. All six pass without the rule that [tells an outage from a bottleneck](congestion.md), so that rule is the likely cause. It stays, because without it a short outage breaks promises for seconds. |
 | 11015322, plain and with `--officials` and `--snapshots` | A group had no leader after the faults had healed. |
 | 11014461 `--officials` | A match could not be created, because a group with four replicas was still recovering. |
+
+## Groups that did not settle
+
+We had blamed 11015322 and 11014461 on the new rule for abandoning a replacement. That was wrong: in both, the hosts rightly waited
+for an operator, and the simulator sent none. The rule did have a flaw, which no seed had shown.
+
+| Seed | What really happened | Cure |
+|---|---|---|
+| 9025231 `--officials` | With the third host dead, a home with syncs of 159 ms was no slower than the quorum, so it was given its group. A write that waited for two syncs made it degraded, and it handed the group back. | A group is not returned to a host whose syncs take over 100 ms. Links with a round trip near 400 ms showed no such loop. |
+| None; a script | A voter on a slow link came back during its replacement, and the learner was as slow. Neither ever kept up, so the group kept four replicas. | A replacement is also abandoned once no voter has been lost for `replace_after`. |
+| 11015322 | A host was mute for good, and another lost power. A link of the mute host was then cut too, and that fault overwrote the first in the simulator's record. So the host no longer counted as lost. | The simulator keeps the graver fault. |
+| 11014461 `--officials` | The power failed 17 ms after a dead voter's second removal was proposed. Until that is saved, surveys must ask the voter, but the census already called it replaced. | The census allows an operator in that moment. So that this excuses nothing else, a cell is no longer whole while any removal is unfinished. |
+
+A learner that never keeps up is still not exchanged for another while a voter is lost. Such a group runs on two voters.
