@@ -323,3 +323,6 @@ for an operator, and the simulator sent none. The rule did have a flaw, which no
 | 11014461 `--officials` | The power failed 17 ms after a dead voter's second removal was proposed. Until that is saved, surveys must ask the voter, but the census already called it replaced. | The census allows an operator in that moment. So that this excuses nothing else, a cell is no longer whole while any removal is unfinished. |
 
 A learner that never keeps up is still not exchanged for another while a voter is lost. Such a group runs on two voters.
+
+With the second removal taken out of the leader, the new check failed all four seeds that we tried. With the cures, 2,000 seeds from 12,200,000
+passed in each of five modes. So did the 17,124 plain seeds, of 200,000 from 12,300,000, that have a lasting fault and at least two others.
