@@ -29,6 +29,9 @@ const USUAL_LOSS_MAX: f64 = 0.06;
 /// A queue is filling if packets wait this much longer than usual. It fills before it drops
 /// anything, and a turn crosses it three times: twice between hosts, and once to the player.
 const QUEUE_FILLING: Duration = Duration::from_millis(20);
+/// This many timed packets show that a known bottleneck's queue is filling. A limit can pass the
+/// capacity so quickly that the queue would overflow before a whole sample had been taken.
+const QUEUE_PACKETS: f64 = 200.0;
 /// A wait this much longer than usual shows that a rise in loss is an overflowing queue.
 const QUEUE_FULL: Duration = Duration::from_millis(50);
 /// A queue is shared only if [`HIT_SHARE_MIN`] of the clients wait this much longer than usual.
@@ -61,6 +64,20 @@ struct Sample {
     /// The clients whose queueing is known, and those of them that felt a queue.
     clients_timed: u32,
     clients_delayed: u32,
+}
+
+impl Sample {
+    fn mean_queueing(&self) -> f64 {
+        self.queueing / self.timed.max(1.0)
+    }
+
+    /// How much longer than `usual` seconds packets wait in a queue that the clients share.
+    fn extra_wait(&self, usual: f64) -> Duration {
+        let is_shared =
+            f64::from(self.clients_delayed) >= HIT_SHARE_MIN * f64::from(self.clients_timed);
+        let extra = if is_shared { self.mean_queueing() - usual } else { 0.0 };
+        Duration::from_secs_f64(extra.max(0.0))
+    }
 }
 
 /// What a common bottleneck is doing to packets, beyond what the clients' paths do.
@@ -117,30 +134,30 @@ impl SharedLoss {
     /// Returns the overload that a complete sample shows. Weaker signs will do where a bottleneck
     /// is known already.
     pub fn judge(&mut self, now: Time, is_bottleneck_known: bool) -> Option<Overload> {
-        let (age, is_full) = (now - self.sample.began, self.sample.packets >= SAMPLE_PACKETS);
-        if age < if is_full { SAMPLE_AGE_MIN } else { SAMPLE_AGE_MAX } {
+        let is_filling = is_bottleneck_known
+            && self.sample.timed >= QUEUE_PACKETS
+            && self.sample.extra_wait(self.usual_queueing) >= QUEUE_FILLING;
+        let is_complete = is_filling || self.sample.packets >= SAMPLE_PACKETS;
+        if now - self.sample.began < if is_complete { SAMPLE_AGE_MIN } else { SAMPLE_AGE_MAX } {
             return None;
         }
         let sample =
             std::mem::replace(&mut self.sample, Sample { began: now, ..Sample::default() });
-        let loss = is_full.then(|| (sample.missed / sample.packets).clamp(0.0, 1.0))?;
-        let queueing = sample.queueing / sample.timed.max(1.0);
+        let loss =
+            is_complete.then(|| (sample.missed / sample.packets.max(1.0)).clamp(0.0, 1.0))?;
         let is_shared = f64::from(sample.clients_hit) >= HIT_SHARE_MIN * f64::from(sample.clients);
-        let is_queue_shared =
-            f64::from(sample.clients_delayed) >= HIT_SHARE_MIN * f64::from(sample.clients_timed);
-        let extra_wait = if is_queue_shared { queueing - self.usual_queueing } else { 0.0 };
         let has_loss_risen = loss >= 1.5 * self.usual_loss + LOSS_RISE;
         let overload = Overload {
             loss: if is_shared { (loss - self.usual_loss).max(0.0) } else { 0.0 },
-            queueing: Duration::from_secs_f64(extra_wait.max(0.0)),
+            queueing: sample.extra_wait(self.usual_queueing),
         };
         let is_overloaded = if is_bottleneck_known {
-            is_shared && has_loss_risen || overload.queueing >= QUEUE_FILLING
+            is_shared && has_loss_risen || is_filling
         } else {
             is_shared && loss >= LOSS_SURE || has_loss_risen && overload.queueing >= QUEUE_FULL
         };
         learn(&mut self.usual_loss, loss.min(USUAL_LOSS_MAX));
-        learn(&mut self.usual_queueing, queueing);
+        learn(&mut self.usual_queueing, sample.mean_queueing());
         is_overloaded.then_some(overload)
     }
 }
@@ -209,5 +226,13 @@ mod tests {
         for is_known in [false, true] {
             assert!(!is_queue_full_with(30, is_known) && is_queue_full_with(300, is_known));
         }
+    }
+
+    #[test]
+    fn a_known_bottlenecks_filling_queue_does_not_wait_for_a_whole_sample() {
+        let (mut shared, now) = (SharedLoss::default(), Time::ZERO + SAMPLE_AGE_MIN);
+        let run = Loss { packets: 5, queueing: Some(2 * QUEUE_FILLING), ..Loss::default() };
+        (0..50).for_each(|_| shared.note(now, &mut Witness::default(), run));
+        assert!(shared.judge(now, false).is_none() && shared.judge(now, true).is_some());
     }
 }
