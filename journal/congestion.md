@@ -80,6 +80,24 @@ Waiting for later packets to confirm each loss would also work, but would delay 
 
 The machine was very busy, and three runs cannot show whether anything was lost at twice capacity.
 
+**That rule at first saw outages that never were.** Six of 384 simulated overloads then broke P10. In each, an edge had taken over
+other edges' clients and stayed near its capacity, so its limit crept past that capacity every few seconds. A client reports only its newest
+packet, and some report much later than others, so gaps of 50 to 125 ms appeared several times a second. Each discarded every client's next
+report. A sample took up to 1.9 s instead of 0.4, and the queue was nearly full before the cut. Later reports now fill such a gap.
+
+The simulator's hardest seeds are those short of packets whose usual load is 0.7. These are the 60 worst of 339, against P10's 250 ms.
+
+| Design | Failed | Furthest behind, ms |
+|---|--:|--:|
+| Later reports fill a gap | 0 | 210 |
+| A cut is also deeper when the queue is longer | 8 | 330 |
+| **Instead, a filling queue is judged from 200 packets (chosen)** | 0 | 145 |
+| Both | 0 | 147 |
+
+I expected the deeper cut to help, since a first cut often left the limit above the capacity. Probably a lower limit just comes back to the capacity
+on a steeper part of its curve. About 110 ms cannot be avoided, because an edge that is just over capacity sends two turns in one packet now and then.
+`scripts/congestion` was not run again after these two changes.
+
 ## Queues that served nobody
 
 | Queue | What went wrong | Cure |

@@ -302,10 +302,10 @@ all but one had a fault that never heals.
 | 9015764 `--snapshots` | A spectator went home to an edge whose link was 793 ms slow, and was waiting to move again when it was checked. | None. A client judges its home by its own path, and cannot see the edge's path to the leader. |
 | 9025231 `--officials` | An empty group with two live voters, one with a slow disk, had no leader when it was checked. Its term had risen ten times, so they were probably handing it back and forth. | None. We did not confirm the cause. |
 
-**The next sweep was worse.** At 3dd748f, from seed 11,000,000, 10 of 285,384 runs failed before we stopped it. None gave a wrong turn. None has been investigated.
+**The next sweep was worse.** At 3dd748f, from seed 11,000,000, 10 of 285,384 runs failed before we stopped it. None gave a wrong turn.
 
-| Seeds | What the check said |
+| Seeds | What the check said, and the cause where it is known |
 |---|---|
-| 11000127, 11000162, 11000193, 11000200, 11000229 and 11000318, with `--overload` | A player was 257 to 285 ms late, against P10's 250. That is 6 of 384, where the sweep before had none of 480. All six pass without the rule that [tells an outage from a bottleneck](congestion.md), so that rule is the likely cause. It stays, because without it a short outage breaks promises for seconds. |
+| 11000127, 11000162, 11000193, 11000200, 11000229 and 11000318, with `--overload` | A player was 257 to 285 ms late, against P10's 250. That is 6 of 384, where the sweep before had none of 480. The pacer [took late reports for outages](congestion.md#an-outage-is-not-congestion), and so saw a filling queue too late. With that cured, all six pass. So did 1,492 new seeds from 12,100,000, of which 492 were picked from the hardest kind, and no player was over 154 ms behind. |
 | 11015322, plain and with `--officials` and `--snapshots` | A group had no leader after the faults had healed. |
 | 11014461 `--officials` | A match could not be created, because a group with four replicas was still recovering. |
