@@ -304,9 +304,9 @@ all but one had a fault that never heals.
 
 **The next sweep was worse.** At 3dd748f, from seed 11,000,000, 10 of 285,384 runs failed before we stopped it. None gave a wrong turn.
 
-| Seeds | What the check said |
+| Seeds | What the check said, and the cause where it is known |
 |---|---|
-| 11000127, 11000162, 11000193, 11000200, 11000229 and 11000318, with `--overload` | A player was 257 to 285 ms late, against P10's 250. That is 6 of 384, where the sweep before had none of 480. All six pass without the rule that [tells an outage from a bottleneck](congestion.md), so that rule is the likely cause. It stays, because without it a short outage breaks promises for seconds. |
+| 11000127, 11000162, 11000193, 11000200, 11000229 and 11000318, with `--overload` | A player was 257 to 285 ms late, against P10's 250. That is 6 of 384, where the sweep before had none of 480. The pacer [took late reports for outages](congestion.md#an-outage-is-not-congestion), and so saw a filling queue too late. With that cured, all six pass. So did 1,492 new seeds from 12,100,000, of which 492 were picked from the hardest kind, and no player was over 154 ms behind. |
 | 11015322, plain and with `--officials` and `--snapshots` | A group had no leader after the faults had healed. |
 | 11014461 `--officials` | A match could not be created, because a group with four replicas was still recovering. |
 
