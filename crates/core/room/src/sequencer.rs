@@ -312,8 +312,8 @@ impl Sequencer {
     }
 
     /// Takes the answer to a [`RoomEffect::ScanReports`].
-    pub fn scan_finished(&mut self, _now: Time, answer: ScanResult) {
-        self.detector.scan_finished(answer, self.record.state.turns);
+    pub fn scan_finished(&mut self, now: Time, answer: ScanResult) {
+        self.detector.scan_finished(now, answer, self.record.state.turns);
     }
 
     /// Notes that a scan met a damaged segment, which the host is now fetching from a peer.

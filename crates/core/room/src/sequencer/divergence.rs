@@ -17,7 +17,7 @@ use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::limits::{WINDOW_REPORTS, reports_per_turn};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
+use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber, frame};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How many turns a flag waits for more reports, so that it can name the minority. Even with hashes
@@ -40,6 +40,10 @@ const READ_AHEAD_REPORTS: TurnNumber = 128;
 /// take 200 KB.
 const TURNS_ADDED_MAX: usize = 2048;
 
+/// How much space for unsaved entries is kept after a burst, so that an ordinary turn allocates
+/// nothing.
+const UNSAVED_CAPACITY: usize = 64;
+
 #[derive(Debug)]
 pub(super) struct DivergenceDetector {
     reporters: Vec<Reporter>,
@@ -59,6 +63,9 @@ pub(super) struct DivergenceDetector {
     scans_begun: u64,
     /// How many entries the report log will have once every record so far is saved.
     appended: u64,
+    /// The last of those entries, which may not be saved yet. A scan is given these too, because
+    /// turns go on closing while nothing can be saved, and a flag's deadline is counted in turns.
+    unsaved: Vec<ReportEntry>,
     reports_per_turn: usize,
     hash_every: TurnNumber,
     window: TurnNumber,
@@ -94,6 +101,7 @@ impl DivergenceDetector {
             scans: ScanSchedule::new(room.spec().period()),
             scans_begun: 0,
             appended: room.report_log.appended,
+            unsaved: Vec::new(),
             reports_per_turn: reports_per_turn(room.spec().period()),
             hash_every: room.spec().hash_every_turns,
             window: report_log::window_turns(room.spec()),
@@ -168,7 +176,7 @@ impl DivergenceDetector {
         record: &mut RecordBuilder,
     ) {
         let is_late = !self.knows_around(turn);
-        let reporter = &mut self.reporters[seat.index()];
+        let reporter = &self.reporters[seat.index()];
         if is_late
             && reporter.late_recorded >= record.state.turns.saturating_add(WINDOW_REPORTS as u32)
         {
@@ -178,14 +186,28 @@ impl DivergenceDetector {
         if !self.reports.entry(turn).or_default().add(entry) {
             return;
         }
-        self.appended += 1;
-        record.note(Note::Reported(entry));
+        self.append(entry, record);
         if is_late {
+            let reporter = &mut self.reporters[seat.index()];
             reporter.late_recorded += 1;
             reporter.newest_late = Some(turn);
             self.uncompared.insert(turn..=turn);
         } else {
             self.compare(turn..=turn);
+        }
+    }
+
+    fn append(&mut self, entry: ReportEntry, record: &mut RecordBuilder) {
+        self.appended += 1;
+        self.unsaved.push(entry);
+        record.note(Note::Reported(entry));
+    }
+
+    fn forget_saved(&mut self, room: &Room) {
+        if !self.unsaved.is_empty() {
+            let unsaved = self.appended.saturating_sub(room.report_log.appended) as usize;
+            self.unsaved.drain(..self.unsaved.len().saturating_sub(unsaved));
+            self.unsaved.shrink_to(UNSAVED_CAPACITY.max(2 * unsaved));
         }
     }
 
@@ -219,9 +241,9 @@ impl DivergenceDetector {
             let reported = self.reports.entry(turn).or_default();
             let entry = ReportEntry::Flagged { turn, suspects: reported.suspects() };
             reported.add(entry);
-            self.appended += 1;
-            record.note(Note::Reported(entry));
-            record.event(Event::Diverged(reported.divergence(turn)));
+            let divergence = reported.divergence(turn);
+            self.append(entry, record);
+            record.event(Event::Diverged(divergence));
         }
     }
 
@@ -236,6 +258,7 @@ impl DivergenceDetector {
     }
 
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
+        self.forget_saved(room);
         if self.scans.is_idle() && self.uncompared.first().is_none() {
             return None;
         }
@@ -244,14 +267,16 @@ impl DivergenceDetector {
             self.prune(self.pruned_at.max(room.turns()));
         }
         if self.scans.may_begin(now) {
-            let request = self.next_request();
-            self.scans.begin(request, self.appended);
+            let request = self.next_request(room);
+            self.scans.begin(now, request);
         }
-        self.scans.poll(now, room).map(RoomEffect::ScanReports)
+        self.scans.poll(now).map(RoomEffect::ScanReports)
     }
 
     /// Hands every uncompared turn over to a new scan.
-    fn next_request(&mut self) -> ReportScan {
+    fn next_request(&mut self, room: &Room) -> ReportScan {
+        let mut uncompacted = room.uncompacted_reports().to_vec();
+        self.unsaved.iter().for_each(|entry| frame::put_value(&mut uncompacted, entry));
         let hash_every = self.hash_every;
         let read_ahead = (0..).map(Seat).zip(&mut self.reporters).filter_map(|(seat, reporter)| {
             let turn = reporter.newest_late.take()?;
@@ -264,12 +289,14 @@ impl DivergenceDetector {
             hash_every,
             uncompared: std::mem::take(&mut self.uncompared),
             read_ahead: read_ahead.collect(),
-            uncompacted: Vec::new(),
+            uncompacted,
         }
     }
 
-    pub fn scan_finished(&mut self, answer: ScanResult, turns: TurnNumber) {
-        let Some(request) = self.scans.finish(answer.serial) else { return };
+    pub fn scan_finished(&mut self, now: Time, answer: ScanResult, turns: TurnNumber) {
+        let Some(request) = self.scans.finish(answer.serial) else {
+            return self.scans.ask_again(now);
+        };
         for (turn, mut reported) in answer.reports {
             let held = self.reports.entry(turn).or_default();
             reported.merge(turn, held);

@@ -65,7 +65,7 @@ pub struct ReportScan {
     /// memory.
     pub(super) read_ahead: Vec<(Seat, Turns)>,
     /// A copy of the reports that were not yet compacted, since a compaction may move them before
-    /// the scan runs.
+    /// the scan runs. Those that the leader has not yet saved come last.
     #[serde(with = "serde_bytes")]
     pub(super) uncompacted: Vec<u8>,
 }

@@ -1,7 +1,6 @@
 //! Decides when to scan the reports on disk: one scan at a time, and at a limited rate.
 
 use super::report_scan::ReportScan;
-use crate::Room;
 use ironfield_protocol::{Time, TurnNumber};
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,15 +32,16 @@ pub(super) struct ScanSchedule {
     held_since: Option<Time>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 enum ScanState {
-    #[default]
     Idle,
-    /// The scan waits until the report log has `appended` entries saved, because the detector may
-    /// have forgotten any of those.
-    Wanted { appended: u64, request: ReportScan },
-    /// The host has been asked to run the scan. It is asked again at `again`, and until `until`.
-    Asked { request: Arc<ReportScan>, again: Time, until: Time, failures: u32 },
+    /// The host is asked to run the scan at `again`, and repeatedly until `until`.
+    Asked {
+        request: Arc<ReportScan>,
+        again: Time,
+        until: Time,
+        failures: u32,
+    },
 }
 
 impl ScanSchedule {
@@ -69,43 +69,36 @@ impl ScanSchedule {
         self.is_idle() && is_allowed
     }
 
-    /// Begins a scan. `appended` is the number of entries that the detector has written so far.
-    pub fn begin(&mut self, request: ReportScan, appended: u64) {
-        self.state = ScanState::Wanted { appended, request };
+    /// Begins a scan, which the next poll asks for.
+    pub fn begin(&mut self, now: Time, request: ReportScan) {
+        self.next_due = self.next_due.max(now) + self.spacing;
+        let (request, until) = (Arc::new(request), now + TIMEOUT);
+        self.state = ScanState::Asked { request, again: now, until, failures: 0 };
     }
 
     /// The oldest turn that the scan under way will compare.
     pub fn first_uncompared(&self) -> Option<TurnNumber> {
         match &self.state {
             ScanState::Idle => None,
-            ScanState::Wanted { request, .. } => request.uncompared.first(),
             ScanState::Asked { request, .. } => request.uncompared.first(),
         }
     }
 
     /// Returns the request if it should be made, or made again, now.
-    pub fn poll(&mut self, now: Time, room: &Room) -> Option<Arc<ReportScan>> {
-        let (request, until, failures) = match std::mem::take(&mut self.state) {
-            ScanState::Wanted { appended, mut request } if room.report_log.appended >= appended => {
-                request.uncompacted = room.uncompacted_reports().to_vec();
-                self.next_due = self.next_due.max(now) + self.spacing;
-                (Arc::new(request), now + TIMEOUT, 0)
-            }
-            ScanState::Asked { request, again, until, failures } if now >= again => {
-                (request, until, failures)
-            }
-            unchanged => {
-                self.state = unchanged;
-                return None;
-            }
-        };
-        self.state = ScanState::Asked {
-            request: request.clone(),
-            again: now + self.spacing,
-            until,
-            failures,
-        };
-        Some(request)
+    pub fn poll(&mut self, now: Time) -> Option<Arc<ReportScan>> {
+        let ScanState::Asked { request, again, .. } = &mut self.state else { return None };
+        (now >= *again).then(|| {
+            *again = now + self.spacing;
+            request.clone()
+        })
+    }
+
+    /// Repeats the request at once. The job of an earlier scan has ended, and the host passes over
+    /// a request while it has such a job.
+    pub fn ask_again(&mut self, now: Time) {
+        if let ScanState::Asked { again, .. } = &mut self.state {
+            *again = now;
+        }
     }
 
     /// Brings the next attempt forward. The last one met a damaged segment, whose repair is now

@@ -97,6 +97,42 @@ fn a_late_report_is_compared_even_if_the_disk_and_then_the_leader_fail() {
     assert_eq!(table.flagged(), [10]);
 }
 
+/// The turns that a leader closes without a majority count once they are saved.
+#[test]
+fn late_reports_are_flagged_in_time_while_nothing_can_be_saved() {
+    let mut table = all_but_the_last_report(3);
+    table.run_through(4000);
+    table.is_majority_lost = true;
+    // The detector has forgotten the second report by the time that the last contradicts it.
+    for (seat, turn, hash) in [(2, 10, WRONG), (2, 35, TRUE), (2, 2000, TRUE), (1, 35, WRONG)] {
+        table.report(seat, turn, hash);
+        table.run(1);
+    }
+    table.run(50);
+    table.is_majority_lost = false;
+    table.run(2);
+    let flags: Vec<_> = table.flags().iter().map(|(at, flag)| (flag.turn, *at)).collect();
+    assert_eq!(flags, [(10, 4002), (35, 4005)]);
+}
+
+/// A host runs one job for a room at a time, and a follower may have answered before that job ends.
+#[test]
+fn a_scan_that_the_host_passed_over_is_asked_for_again_when_the_job_before_it_ends() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(4000);
+    table.disk_answers = false;
+    table.report(1, 10, TRUE);
+    table.run(1);
+    let first = table.unanswered.take().unwrap();
+    table.answer(&first);
+    table.report(1, 2000, WRONG);
+    table.run(1);
+    table.disk_answers = true;
+    table.answer(&first);
+    table.run(2);
+    assert_eq!(table.flagged(), [2000]);
+}
+
 #[test]
 fn turns_wait_for_a_scan_that_keeps_failing_but_not_for_ever() {
     for is_repaired in [true, false] {

@@ -27,6 +27,9 @@ pub struct Table {
     ticks: u32,
     pub scans: u32,
     pub disk_answers: bool,
+    /// While this is set, records are closed but not saved.
+    pub is_majority_lost: bool,
+    unsaved: Vec<Vec<u8>>,
     /// The last request that was made while the disk did not answer.
     pub unanswered: Option<Arc<ReportScan>>,
     /// A measure of the most that one scan has given the sequencer to do.
@@ -65,6 +68,8 @@ impl Table {
             ticks: 0,
             scans: 0,
             disk_answers: true,
+            is_majority_lost: false,
+            unsaved: Vec::new(),
             unanswered: None,
             answer_size_max: 0,
             upload_len_max: u32::MAX,
@@ -151,20 +156,26 @@ impl Table {
             self.now += self.room.spec().period();
             let mut record = Vec::new();
             let unix_s = EPOCH_S + (self.now - Time::ZERO).as_secs();
-            if self.format.scope(|| self.sequencer.close(self.now, unix_s, &mut record))
-                && let Some(turn) = self.format.scope(|| self.room.apply(&record)).unwrap()
-            {
-                self.turns.push(turn.to_vec());
-                let turn = self.room.turns() - 1;
-                if turn.is_multiple_of(self.room.spec().hash_every_turns) {
-                    self.reporting.iter().for_each(|seat| self.report(seat.0, turn, TRUE));
-                }
+            if self.format.scope(|| self.sequencer.close(self.now, unix_s, &mut record)) {
+                self.unsaved.push(record);
+            }
+            if !self.is_majority_lost {
+                std::mem::take(&mut self.unsaved).iter().for_each(|record| self.save(record));
             }
             self.ticks += 1;
             if self.ticks.is_multiple_of(COMPACT_EVERY_TICKS) {
                 self.compacted.push((self.room.turns(), self.room.take_reports()));
             }
             self.perform_effects();
+        }
+    }
+
+    fn save(&mut self, record: &[u8]) {
+        let Some(turn) = self.format.scope(|| self.room.apply(record)).unwrap() else { return };
+        self.turns.push(turn.to_vec());
+        let turn = self.room.turns() - 1;
+        if turn.is_multiple_of(self.room.spec().hash_every_turns) {
+            self.reporting.iter().for_each(|seat| self.report(seat.0, turn, TRUE));
         }
     }
 
