@@ -1,11 +1,9 @@
 //! The feeds that are open at this host. A feed is one edge's subscription to one room.
 
 use crate::group::command::Slot;
-use crate::group::history;
 use crate::ids::EdgeId;
-use crate::outbox::Outbox;
-use ironfield_protocol::upstream::{FeedId, ToEdge};
-use ironfield_protocol::{GroupId, NodeId, TurnNumber};
+use ironfield_protocol::upstream::FeedId;
+use ironfield_protocol::{GroupId, NodeId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -56,12 +54,4 @@ impl Feeds {
     pub fn find(&self, edge: EdgeId, id: FeedId) -> Option<(GroupId, Slot)> {
         self.rooms.get(&Feed { edge, id }).copied()
     }
-}
-
-/// Sends an edge one page from the start of these framed turns.
-pub fn send_page(feed: Feed, from: TurnNumber, turns: &[u8], out: &mut Outbox) {
-    out.edge(
-        feed.edge,
-        &ToEdge::Page { feed: feed.id, from, turns: history::page(turns, PAGE_BYTES) },
-    );
 }

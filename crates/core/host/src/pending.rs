@@ -1,8 +1,8 @@
 //! The jobs that leaders have given to other threads, and the limits on their number.
 
-use crate::feeds::Feed;
 use crate::ids::SegmentNumber;
 use crate::interface::Job;
+use crate::leader::pages::Page;
 use crate::outbox::Outbox;
 use crate::storage::late_reports_job::LateReportsJob;
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const READS_FOR_SPECTATORS_MAX: usize = 128;
 const READS_MAX: usize = 1024;
 
-/// The most feeds that may wait for one read.
+/// The most pages that may wait for one read.
 const READERS_MAX: usize = 256;
 
 const ARCHIVING_MAX: usize = 16;
@@ -57,7 +57,7 @@ pub enum Purpose {
 pub struct Pending {
     next_token: u64,
     purposes: BTreeMap<u64, Purpose>,
-    readers: BTreeMap<(MatchId, SegmentNumber), Vec<(Feed, TurnNumber)>>,
+    readers: BTreeMap<(MatchId, SegmentNumber), Vec<Page>>,
     archiving: BTreeSet<MatchId>,
 }
 
@@ -97,36 +97,26 @@ impl Pending {
         }
     }
 
-    /// Makes a feed wait for a block, and starts the read unless another feed has. Returns false if
-    /// too many feeds or reads are waiting already.
-    pub fn wait_for_block(
-        &mut self,
-        feed: Feed,
-        room: MatchId,
-        number: SegmentNumber,
-        from: TurnNumber,
-        urgency: Urgency,
-        out: &mut Outbox,
-    ) -> bool {
-        let has_room = self.has_room(urgency);
-        match self.readers.get_mut(&(room, number)) {
-            Some(readers) if readers.len() < READERS_MAX => readers.push((feed, from)),
-            None if has_room => {
-                self.readers.insert((room, number), vec![(feed, from)]);
-                let token = self.begin(Purpose::Page { room, number });
-                out.job(Job::Read { token, room, segments: vec![number], urgency });
-            }
-            _ => return false,
+    /// Whether a page may wait for a block, which it may not if too many pages or reads are waiting.
+    pub fn may_wait(&self, page: &Page, number: SegmentNumber) -> bool {
+        match self.readers.get(&(page.room, number)) {
+            Some(readers) => readers.len() < READERS_MAX,
+            None => self.has_room(page.urgency),
         }
-        true
     }
 
-    /// The feeds that waited for this block, each with the first turn that it wants.
-    pub fn take_readers(
-        &mut self,
-        room: MatchId,
-        number: SegmentNumber,
-    ) -> Vec<(Feed, TurnNumber)> {
+    /// Makes a page wait for a block, and starts the read unless another page has.
+    pub fn wait_for_block(&mut self, page: Page, number: SegmentNumber, out: &mut Outbox) {
+        let Page { room, urgency, .. } = page;
+        if !self.readers.contains_key(&(room, number)) {
+            let token = self.begin(Purpose::Page { room, number });
+            out.job(Job::Read { token, room, segments: vec![number], urgency });
+        }
+        self.readers.entry((room, number)).or_default().push(page);
+    }
+
+    /// The pages that waited for this block.
+    pub fn take_readers(&mut self, room: MatchId, number: SegmentNumber) -> Vec<Page> {
         self.readers.remove(&(room, number)).unwrap_or_default()
     }
 

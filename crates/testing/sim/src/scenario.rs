@@ -272,8 +272,7 @@ impl Scenario {
             let (at, lasts) = (some_time(rng, self.heal_at), Planned::FOR_EVER);
             let (target, fault) = (self.draw_host(rng), draw_gray_failure(rng, &LASTING));
             if let Fault::SlowLink(lag) = fault {
-                // A late joiner gets one segment's turns in each round trip. It could never catch
-                // up if compactions, which come every 30 s in production, came that often here.
+                // Compactions come every 30 s in production, which is many round trips on any link.
                 self.config.compact_every = self.config.compact_every.max(10 * lag);
             }
             self.faults.push(Planned { at, lasts, target, fault });

@@ -4,7 +4,7 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Done};
-use crate::leader::pages::page_read;
+use crate::leader::pages::block_read;
 use crate::pending::Purpose;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::{MatchId, PackedDigest, Time};
@@ -74,7 +74,9 @@ impl Host {
         match (purpose, blocks) {
             (Purpose::Page { room, number }, blocks) => {
                 let block = blocks.ok().and_then(|mut read| read.pop());
-                page_read(room, number, block, &mut self.cx);
+                let group = self.replicas.get(room.group()).and_then(Replica::active);
+                let history = group.and_then(|it| Some(&it.state.find(room).ok()?.1.history));
+                block_read(room, number, block, history, &mut self.cx);
             }
             (Purpose::Probe { room, number }, Ok(_)) => {
                 self.cx.segments.on_read(room, number, true)

@@ -1,10 +1,10 @@
 //! The leader's side of feeds: opening and closing them, and acting on what edges send through them.
 
-use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, PAGE_BYTES, send_page};
+use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, PAGE_BYTES};
 use crate::group::command::Slot;
-use crate::group::history::{Found, History, turns_in_memory};
+use crate::group::history::turns_in_memory;
 use crate::ids::EdgeId;
-use crate::leader::pages::read_page;
+use crate::leader::pages::Page;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
 use ironfield_protocol::client::Action;
@@ -128,7 +128,7 @@ impl Leading<'_> {
                 }
             }
             ToHost::Fetch { from, urgency, .. } => {
-                self.fetch(feed, hosted.id, &hosted.history, from, urgency)
+                Page::new(now, feed, hosted.id, from, urgency).fill(&hosted.history, self.cx);
             }
             ToHost::FindSnapshot { before, .. } => {
                 if let Some(&(_, name)) = subscribers.feeds.iter().find(|(other, _)| *other == feed)
@@ -189,19 +189,5 @@ impl Leading<'_> {
         // attach.
         cov_mark::hit!(displacement_waits_for_the_welcome);
         self.tell_once_confirmed(feed, slot, ToEdge::Displaced { feed: feed.id, seat, conn });
-    }
-
-    fn fetch(
-        &mut self,
-        feed: Feed,
-        room: MatchId,
-        history: &History,
-        from: TurnNumber,
-        urgency: Urgency,
-    ) {
-        match history.find(from) {
-            Found::Memory(turns) => send_page(feed, from, turns, &mut self.cx.out),
-            Found::Segment(number) => read_page(feed, room, number, from, urgency, self.cx),
-        }
     }
 }

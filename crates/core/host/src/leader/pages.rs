@@ -1,43 +1,87 @@
-//! Sending feeds pages of old turns from segments. Feeds that want the same block share one read.
+//! Sending feeds pages of old turns. Feeds that want the same block share one read.
+//!
+//! A page runs on from one block into the next. An edge asks for a page only when it has the last,
+//! so on a slow link a client would never catch up with small blocks that came one at a time.
 
 use crate::context::Context;
-use crate::feeds::{Feed, send_page};
-use crate::group::history;
+use crate::feeds::{Feed, PAGE_BYTES};
+use crate::group::history::{self, Found, History};
 use crate::ids::SegmentNumber;
 use crate::interface::Block;
-use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{MatchId, TurnNumber};
+use ironfield_protocol::upstream::{ToEdge, Urgency};
+use ironfield_protocol::{MatchId, Time, TurnNumber, frame};
+use std::time::Duration;
 
-/// Sends a feed a page of turns from a segment, from the cache or after a read. If too many reads
-/// are waiting, the page is empty and the edge asks again.
-pub fn read_page(
+/// A page that has some turns starts no read after this long, so that a slow disk still answers
+/// well before the edge gives up.
+const FILL_FOR: Duration = Duration::from_millis(200);
+
+/// A page that is being filled.
+pub struct Page {
     feed: Feed,
-    room: MatchId,
-    number: SegmentNumber,
+    pub room: MatchId,
+    pub urgency: Urgency,
     from: TurnNumber,
-    urgency: Urgency,
-    cx: &mut Context,
-) {
-    if let Some(block) = cx.blocks.get((room, number)) {
-        return send_page(feed, from, turns_from(block, from), &mut cx.out);
+    next: TurnNumber,
+    turns: Vec<u8>,
+    due: Time,
+}
+
+impl Page {
+    pub fn new(now: Time, feed: Feed, room: MatchId, from: TurnNumber, urgency: Urgency) -> Page {
+        Page { feed, room, urgency, from, next: from, turns: Vec::new(), due: now + FILL_FOR }
     }
-    if !cx.pending.wait_for_block(feed, room, number, from, urgency, &mut cx.out) {
-        send_page(feed, from, &[], &mut cx.out);
+
+    /// Adds the turns that are in memory or in the cache, and then waits for a read or sends the
+    /// page. If too many reads are waiting, the page may be empty, and the edge asks again.
+    pub fn fill(mut self, history: &History, cx: &mut Context) {
+        while self.turns.len() < PAGE_BYTES {
+            let rest = match history.find(self.next) {
+                Found::Memory(turns) => turns,
+                Found::Segment(number) => match cx.blocks.get((self.room, number)) {
+                    Some(block) => turns_from(block, self.next),
+                    None if cx.now < self.due && cx.pending.may_wait(&self, number) => {
+                        return cx.pending.wait_for_block(self, number, &mut cx.out);
+                    }
+                    None => break,
+                },
+            };
+            if rest.is_empty() {
+                break;
+            }
+            let added = history::page(rest, PAGE_BYTES - self.turns.len());
+            self.next += frame::each(added).count() as TurnNumber;
+            self.turns.extend_from_slice(added);
+        }
+        self.send(cx);
+    }
+
+    fn send(self, cx: &mut Context) {
+        let Page { feed, from, turns, .. } = &self;
+        cx.out.edge(feed.edge, &ToEdge::Page { feed: feed.id, from: *from, turns });
     }
 }
 
-/// Sends their pages to the feeds that waited for this block. Saved turns are the same under any
-/// leader, so the term is not checked.
-pub fn page_read(room: MatchId, number: SegmentNumber, block: Option<Block>, cx: &mut Context) {
-    for (feed, from) in cx.pending.take_readers(room, number) {
-        if cx.feeds.find(feed.edge, feed.id).is_some() {
-            let turns = block.as_ref().map_or(&[][..], |block| turns_from(block, from));
-            send_page(feed, from, turns, &mut cx.out);
-        }
-    }
+/// Goes on with the pages that waited for this block, or sends them as they are if it could not be
+/// read. Saved turns are the same under any leader, so the term is not checked.
+pub fn block_read(
+    room: MatchId,
+    number: SegmentNumber,
+    block: Option<Block>,
+    history: Option<&History>,
+    cx: &mut Context,
+) {
+    let history = history.filter(|_| block.is_some());
     if let Some(block) = block {
         let bytes = block.turns.len() + block.reports.len() + size_of::<Block>();
         cx.blocks.insert((room, number), block, bytes);
+    }
+    for page in cx.pending.take_readers(room, number) {
+        match history {
+            _ if cx.feeds.find(page.feed.edge, page.feed.id).is_none() => {}
+            Some(history) => page.fill(history, cx),
+            None => page.send(cx),
+        }
     }
 }
 

@@ -66,6 +66,8 @@ pub struct Cell {
     pub turns: Vec<(Time, Vec<u8>)>,
     /// Each relayed turn, and when it came.
     pub relayed: Vec<(Time, Vec<u8>)>,
+    /// The turns of each page.
+    pub pages: Vec<Vec<Vec<u8>>>,
     /// For each feed that was opened, how many old turns came with it.
     pub backlogs: Vec<u32>,
     /// The feeds that hosts have closed or refused.
@@ -350,6 +352,9 @@ impl Cell {
                 assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
             }
             ToEdge::Opened { head, from, .. } => self.backlogs.push(head - from),
+            ToEdge::Page { turns, .. } => {
+                self.pages.push(frame::each(turns).flatten().map(Vec::from).collect());
+            }
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
             ToEdge::Attached { feed, first_seq, .. } => {
                 self.attached.push(feed);
@@ -404,7 +409,16 @@ impl Cell {
             Job::Read { token, ref segments, .. } if self.repairs_fail => {
                 Done::Read { token, blocks: Err(segments[0]) }
             }
-            Job::Read { .. } | Job::ScanReports { .. } | Job::CheckSnapshot { .. } => {
+            Job::Read { token, room, segments: numbers, .. } => {
+                let read = |number| {
+                    let blocks = segments.get(&SegmentId { group: room.group(), number });
+                    blocks
+                        .and_then(|all| all.iter().find(|it| it.room == room).cloned())
+                        .ok_or(number)
+                };
+                Done::Read { token, blocks: numbers.into_iter().map(read).collect() }
+            }
+            Job::ScanReports { .. } | Job::CheckSnapshot { .. } => {
                 panic!("no story needs {job:?}")
             }
         };

@@ -89,6 +89,28 @@ fn a_feed_is_sent_the_turns_of_a_failover_at_once_and_must_fetch_those_of_a_long
     }
 }
 
+#[test]
+fn a_page_spans_small_segments_and_ends_before_one_that_cannot_be_read() {
+    for is_damaged in [false, true] {
+        let mut cell = Cell::new(3);
+        let (match_id, [leader, ..]) = cell.play();
+        cell.run_ms(20_000);
+        let mut until = cell.turns.len();
+        if is_damaged {
+            let segments = &mut cell.disks.get_mut(&leader).unwrap().segments;
+            let fourth = segments.keys().filter(|id| id.group == match_id.group()).nth(3).copied();
+            until = segments.remove(&fourth.unwrap()).unwrap()[0].first as usize;
+        }
+        let (feed, urgency) = (FeedId(1000), Urgency::Spectator);
+        cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
+        cell.tell(leader, &ToHost::Fetch { feed, from: 3, urgency });
+        let wanted: Vec<_> = cell.turns[3..until].iter().map(|turn| turn.1.clone()).collect();
+        cell.run_ms(20);
+        assert!(cell.pages[0].starts_with(&wanted), "it has {} turns", cell.pages[0].len());
+        assert!(!is_damaged || cell.pages == [wanted]);
+    }
+}
+
 /// Each leader dies as soon as it has welcomed the player, and so before its next turn.
 #[test]
 fn no_leader_gives_out_input_numbers_that_an_earlier_one_has() {
