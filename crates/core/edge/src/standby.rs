@@ -109,7 +109,8 @@ impl Edge {
     ) -> Result<(), Disconnect> {
         let Ticket { match_id, grant, generation, .. } = self.authenticate(now, id, ticket)?;
         if intent == Intent::Return {
-            self.check_keeps_up()?;
+            self.check_knows_leader(match_id)?;
+            self.check_keeps_up(now, match_id, Duration::ZERO)?;
         }
         if let Some(&older) = self.standbys.get(&(match_id, grant, generation)) {
             self.disconnect(now, older, CloseReason::Displaced, "");
@@ -137,10 +138,31 @@ impl Edge {
         Ok(())
     }
 
-    /// Fails while this edge is not keeping up, so that no client returns to it.
-    fn check_keeps_up(&self) -> Result<(), Disconnect> {
+    /// Fails while this edge is not keeping up, or its path to the match's leader has been slow for
+    /// `patience`, so that no client returns to it. The client's own pings cannot show either.
+    fn check_keeps_up(
+        &self,
+        now: Time,
+        match_id: MatchId,
+        patience: Duration,
+    ) -> Result<(), Disconnect> {
         if self.strain.is_behind() {
             return Err((CloseReason::Overloaded, "this edge is not keeping up"));
+        }
+        let leader = self.leaders.get(&(match_id.cell(), match_id.group()));
+        let slow_since = leader.and_then(|leader| self.upstreams[&leader.host].slow_since(now));
+        if slow_since.is_some_and(|since| now - since >= patience) {
+            return Err((CloseReason::Overloaded, "this edge is far from the match's leader"));
+        }
+        Ok(())
+    }
+
+    /// Fails if this edge has heard of no leader of the match. That is no sign of trouble in another
+    /// cell, to which the edge connects only on demand.
+    fn check_knows_leader(&self, match_id: MatchId) -> Result<(), Disconnect> {
+        let cell = match_id.cell();
+        if cell == self.settings.cell && !self.leaders.contains_key(&(cell, match_id.group())) {
+            return Err((CloseReason::Overloaded, "this edge hears from no leader of the match"));
         }
         Ok(())
     }
@@ -295,7 +317,8 @@ impl Edge {
         // A standby that would be of no use is closed, so that its player finds a better one.
         self.check_can_serve(now, match_id)?;
         if is_returning {
-            self.check_keeps_up()?;
+            // A leader that has just died is slow too, and the player may then need this standby.
+            self.check_keeps_up(now, match_id, FAILOVER_MAX)?;
         }
         if is_check_due { self.check_standbys_pass(now, id) } else { Ok(()) }
     }

@@ -22,6 +22,9 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(500);
 /// and would then deliver stale messages.
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A round trip of this length is slow. It is all the lateness that P10 (keeps the rate) allows.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(250);
+
 /// A batch of this length has room for about thirty full windows of reports. One for every seat could
 /// overflow the connection, which would then be dialled again and sent the same.
 const CROWDED_BYTES: usize = 4 << 20;
@@ -37,6 +40,8 @@ pub struct Upstream {
     flushed_at: Time,
     pinged_at: Time,
     awaits_pong: bool,
+    /// When the first of an unbroken run of slowly answered pings was sent.
+    slow_since: Option<Time>,
     heartbeat_at: Time,
     /// Since when the host has been reporting that it hears no other host.
     cut_off_since: Option<Time>,
@@ -54,6 +59,7 @@ impl Upstream {
             flushed_at: now,
             pinged_at: now,
             awaits_pong: true,
+            slow_since: None,
             heartbeat_at: now,
             cut_off_since: None,
         };
@@ -102,6 +108,7 @@ impl Upstream {
     }
 
     pub fn pong(&mut self, now: Time, connected: bool) {
+        self.slow_since = self.slow_since(now).filter(|_| self.is_pong_late(now));
         self.awaits_pong = false;
         self.cut_off_since = if connected { None } else { self.cut_off_since.or(Some(now)) };
     }
@@ -112,6 +119,15 @@ impl Upstream {
     pub fn failing_since(&self, now: Time) -> Option<Time> {
         let silent = self.awaits_pong && now - self.pinged_at >= SILENT_AFTER;
         self.cut_off_since.or(silent.then_some(self.pinged_at))
+    }
+
+    /// Since when no ping has been answered promptly, if the last was not.
+    pub fn slow_since(&self, now: Time) -> Option<Time> {
+        self.slow_since.or(self.is_pong_late(now).then_some(self.pinged_at))
+    }
+
+    fn is_pong_late(&self, now: Time) -> bool {
+        self.awaits_pong && now - self.pinged_at >= SLOW_ROUND_TRIP
     }
 
     /// Whether the host may hold a replica of `match_id`, and so be able to relay its turns.

@@ -306,6 +306,42 @@ fn an_edge_whose_turns_stay_overdue_gives_no_other_standby_a_reason_to_dial_agai
     assert_eq!(byes, [None, None, Some(CloseReason::Overloaded)]);
 }
 
+/// Lets time pass while the leader takes this long to answer each ping.
+fn ping_slowly(rig: &mut Rig, ms: u64, pings: usize) {
+    rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Ping));
+    rig.wait_ms(150);
+    for _ in 0..pings {
+        rig.host_says(0, &ToEdge::Pong { connected: true });
+        rig.wait_ms(ms);
+    }
+}
+
+#[test]
+fn an_edge_far_from_a_matchs_leader_turns_returning_clients_away_until_the_leader_is_near() {
+    let mut rig = Rig::new();
+    let (recent, other) = (returning(&mut rig, seat(1)), standby(&mut rig, seat(2)));
+    ping_slowly(&mut rig, 200, 15);
+    ping_slowly(&mut rig, 1000, 1);
+    assert_eq!(rig.clients[recent].bye(), None, "a player needs its standby in a failover");
+
+    ping_slowly(&mut rig, 400, 6);
+    rig.host_says(0, &ToEdge::Pong { connected: true });
+    let new = returning(&mut rig, Grant::View { serial: 1 });
+    rig.elect(1);
+    let later = returning(&mut rig, seat(3));
+    let refused = Some(CloseReason::Overloaded);
+    let byes = [recent, new, other, later].map(|it| rig.clients[it].bye());
+    assert_eq!(byes, [refused, refused, None, None]);
+}
+
+#[test]
+fn an_edge_that_hears_from_no_leader_of_a_match_takes_no_returning_clients() {
+    let mut rig = Rig::new();
+    rig.edge.upstream_closed(rig.now, node(0));
+    let client = returning(&mut rig, seat(1));
+    assert_eq!(rig.clients[client].bye(), Some(CloseReason::Overloaded));
+}
+
 #[test]
 fn an_edge_that_has_just_found_its_cell_again_takes_players_but_no_returning_clients() {
     let mut rig = Rig::new();
