@@ -309,3 +309,19 @@ all but one had a fault that never heals.
 | 11000127, 11000162, 11000193, 11000200, 11000229 and 11000318, with `--overload` | A player was 257 to 285 ms late, against P10's 250. That is 6 of 384, where the sweep before had none of 480. All six pass without the rule that [tells an outage from a bottleneck](congestion.md), so that rule is the likely cause. It stays, because without it a short outage breaks promises for seconds. |
 | 11015322, plain and with `--officials` and `--snapshots` | A group had no leader after the faults had healed. |
 | 11014461 `--officials` | A match could not be created, because a group with four replicas was still recovering. |
+
+## Curing that sweep's failures of clients
+
+Each seed still failed at f19fcc0, and passes there with these cures. No check was changed.
+
+| Seed | What really happened | Cure |
+|---|---|---|
+| 9032085 `--upgrade` | The spacing of scans took only 18 of the 40 turns. A scan then waited until every report was saved, but the group had just lost its majority. Its leader closed 29 more turns, which the next term saved. | A scan is given the unsaved reports too, and waits for nothing. The spacing is unchanged. |
+| 9022551 | As we thought, a page never spanned segments. | A page is filled from one block after another, until it has 64 KiB or 200 ms have passed. |
+| 9015764 `--snapshots` | As we thought, an edge judged itself only by its own writes. | It refuses a `Return` while its round trip to the match's leader is 250 ms or more, or it knows no leader. The SDKs are unchanged. |
+
+A `Return` that was accepted is dismissed only after 2 s of slow answers. A leader that has just died is slow too, and its players need their standbys then.
+
+We considered holding turns back whenever a late report has waited too long, and did not build it. A busy disk would then
+make turns late instead of flags. Reading the code showed one more way to lose 20 turns: a host passes over a scan while the job of the one
+before is running. The request is now repeated when that job ends.
