@@ -13,7 +13,8 @@ use std::time::Duration;
 
 /// How long after it was forwarded a report or a vouch is taken to be saved. No turn acknowledges
 /// either. But if the leader's turns have kept coming for this long without a stall, it has saved
-/// them too.
+/// them too. An unsaved input casts doubt on that, since turns may flow steadily and yet be seconds
+/// old. A report is then kept until an input that followed it is saved.
 const REPORT_SAVED_WITHIN: Duration = Duration::from_secs(1);
 
 // A delay that is too short to count as a stall must not make a report look saved.
@@ -53,8 +54,9 @@ pub struct Unsaved {
     /// The generation of the player's pass, which limits its input numbers.
     generation: PassGeneration,
 
-    /// Each report, with the time at which the room should have come to it.
-    reports: VecDeque<(Time, TurnNumber, StateHash)>,
+    /// Each report, with the time at which the room should have come to it, and the number of
+    /// the last input before it.
+    reports: VecDeque<(Time, InputSeq, TurnNumber, StateHash)>,
     vouch: Option<(Time, SnapshotClaim)>,
 
     ready: bool,
@@ -104,7 +106,8 @@ impl Unsaved {
         if self.reports.len() == WINDOW_REPORTS {
             self.reports.pop_front();
         }
-        self.reports.push_back((seen.reached_at(now, self.reports.len()), turn, hash));
+        let after = self.newest_taken.max(self.newest_saved).unwrap_or(0);
+        self.reports.push_back((seen.reached_at(now, self.reports.len()), after, turn, hash));
     }
 
     fn take_input(&mut self, seq: InputSeq, payload: &[u8]) -> Result<bool, Refusal> {
@@ -151,7 +154,12 @@ impl Unsaved {
         }
         let is_saved =
             |sent: Time| seen.last_turn_at - sent.max(seen.flowing_since) > REPORT_SAVED_WITHIN;
-        while self.reports.front().is_some_and(|&(sent, ..)| is_saved(sent)) {
+        let is_in_doubt = |after| !self.inputs.is_empty() && self.newest_saved <= Some(after);
+        while self
+            .reports
+            .front()
+            .is_some_and(|&(sent, after, ..)| is_saved(sent) && !is_in_doubt(after))
+        {
             self.reports.pop_front();
         }
         if self.reports.len() <= REPORTS_CAPACITY_KEPT / 2 {
@@ -167,25 +175,25 @@ impl Unsaved {
     }
 
     /// Passes every action that is still kept to `send`, with the inputs in their order and `Leave`
-    /// last.
+    /// last. Reports come before inputs, so that no input is saved ahead of a report before it.
     pub fn resend(&mut self, now: Time, seen: FeedProgress, mut send: impl FnMut(Action)) {
         self.forget(seen);
         if self.ready {
             send(Action::Ready);
         }
-        let mut payloads = &self.payloads[..];
-        for &(seq, len) in &self.inputs {
-            let (payload, rest) = payloads.split_at(len.into());
-            payloads = rest;
-            send(Action::Input { seq, payload });
-        }
-        for (ahead, (reached_at, turn, hash)) in self.reports.iter_mut().enumerate() {
+        for (ahead, (reached_at, _, turn, hash)) in self.reports.iter_mut().enumerate() {
             *reached_at = seen.reached_at(now, ahead);
             send(Action::Report { turn: *turn, hash: *hash });
         }
         if let Some((sent, claim)) = &mut self.vouch {
             *sent = now;
             send(Action::Vouch(*claim));
+        }
+        let mut payloads = &self.payloads[..];
+        for &(seq, len) in &self.inputs {
+            let (payload, rest) = payloads.split_at(len.into());
+            payloads = rest;
+            send(Action::Input { seq, payload });
         }
         let pause = self.pause.map(|(wants_pause, _)| Action::WantPause(wants_pause));
         let last =
@@ -222,6 +230,22 @@ mod tests {
         let mut resent = 0;
         unsaved.resend(seen.last_turn_at, seen, |_| resent += 1);
         assert_eq!(resent, 2 * reports_per_turn(period));
+    }
+
+    #[test]
+    fn a_report_is_kept_while_the_input_after_it_is_unsaved_and_is_resent_ahead_of_it() {
+        let period = Duration::from_millis(100);
+        let (mut unsaved, mut seen) =
+            (Unsaved::default(), FeedProgress { period, ..FeedProgress::default() });
+        let report = |turn| Action::Report { turn, hash: 7.into() };
+        let input = |seq| Action::Input { seq, payload: b"" };
+        for action in [report(10), input(1), report(20), input(2)] {
+            unsaved.take(Time::ZERO, seen, action).unwrap();
+        }
+        (seen.input, seen.last_turn_at) = (Some(1), Time::ZERO + 2 * REPORT_SAVED_WITHIN);
+        let mut expected = [report(20), input(2)].into_iter();
+        unsaved.resend(seen.last_turn_at, seen, |it| assert_eq!(Some(it), expected.next()));
+        assert_eq!(expected.next(), None);
     }
 
     #[test]

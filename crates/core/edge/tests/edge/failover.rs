@@ -26,7 +26,7 @@ fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
     rig.elect(1);
     rig.wait_ms(20);
 
-    let resent = [Action::Ready, input(2), input(3), report(20), Action::Leave];
+    let resent = [Action::Ready, report(20), input(2), input(3), Action::Leave];
     assert_eq!(rig.hosts[1].actions(), resent);
     let first = Some(Epoch { term: 1, count: 0 });
     let has_first = |m: &ToHost| matches!(m, ToHost::Attach { epoch, .. } if *epoch == first);
