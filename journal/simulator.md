@@ -325,3 +325,11 @@ A `Return` that was accepted is dismissed only after 2 s of slow answers. A lead
 We considered holding turns back whenever a late report has waited too long, and did not build it. A busy disk would then
 make turns late instead of flags. Reading the code showed one more way to lose 20 turns: a host passes over a scan while the job of the one
 before is running. The request is now repeated when that job ends.
+
+To search the whole class, we gave two matches of every seed 60 turns a second and a seat that lies about old turns. P17 failed in 3 of 700 such
+seeds before these cures, and in 3 of 3,200 after them. Those three showed two more flaws.
+
+| What happened | Cure |
+|---|---|
+| A report never reached a leader, though the input after it did. Turns from a leader behind a slow link flowed steadily, so the edge probably took the report for saved. | While an input is unsaved, the edge keeps a report until a later input is saved. It resends reports ahead of inputs. |
+| A seat reconnected every half second, and its resent reports used up its allowance of late ones. | The leader remembers up to 1,024 of a seat's late reports, and ignores their repeats. |

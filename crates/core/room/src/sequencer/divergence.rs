@@ -40,6 +40,9 @@ const READ_AHEAD_REPORTS: TurnNumber = 128;
 /// take 200 KB.
 const TURNS_ADDED_MAX: usize = 2048;
 
+/// How many of a seat's late reports are remembered. The SDKs resend about a quarter as many.
+const RECENT_LATE_MAX: usize = 1024;
+
 /// How much space for unsaved entries is kept after a burst, so that an ordinary turn allocates
 /// nothing.
 const UNSAVED_CAPACITY: usize = 64;
@@ -78,10 +81,12 @@ pub(super) struct DivergenceDetector {
 struct Reporter {
     queued: VecDeque<(TurnNumber, StateHash)>,
     early: Vec<(TurnNumber, StateHash)>,
-    /// How many late reports the seat has had saved. A late report cannot be told from a repeat, so
-    /// a seat may have only one for each turn of the match, plus a full queue. Otherwise it could
-    /// fill the disk.
+    /// How many late reports the seat has had saved. A late report cannot always be told from a
+    /// repeat, so a seat may have only one for each turn of the match, plus a full queue. Otherwise
+    /// it could fill the disk.
     late_recorded: u32,
+    /// The last of those, so that resending them after each reconnect does not use up that allowance.
+    recent_late: BTreeSet<(TurnNumber, StateHash)>,
     newest_late: Option<TurnNumber>,
     /// The old turns whose reports a scan has loaded into memory, because this seat is catching up
     /// and will report on them next.
@@ -177,8 +182,9 @@ impl DivergenceDetector {
     ) {
         let is_late = !self.knows_around(turn);
         let reporter = &self.reporters[seat.index()];
+        let allowance = record.state.turns.saturating_add(WINDOW_REPORTS as u32);
         if is_late
-            && reporter.late_recorded >= record.state.turns.saturating_add(WINDOW_REPORTS as u32)
+            && (reporter.late_recorded >= allowance || reporter.recent_late.contains(&(turn, hash)))
         {
             return;
         }
@@ -190,6 +196,10 @@ impl DivergenceDetector {
         if is_late {
             let reporter = &mut self.reporters[seat.index()];
             reporter.late_recorded += 1;
+            if reporter.recent_late.len() == RECENT_LATE_MAX {
+                reporter.recent_late.clear();
+            }
+            reporter.recent_late.insert((turn, hash));
             reporter.newest_late = Some(turn);
             self.uncompared.insert(turn..=turn);
         } else {

@@ -235,6 +235,20 @@ fn a_flood_of_reports_neither_fills_the_disk_nor_hides_a_divergence() {
 }
 
 #[test]
+fn a_seat_that_resends_its_late_reports_at_every_reconnect_is_still_heard() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(10_000);
+    for _ in 0..200 {
+        (0..256).for_each(|n| table.report(1, 30 * n, TRUE));
+        table.run(20);
+    }
+    (0..256).for_each(|n| table.report(1, 30 * n, TRUE));
+    table.report(1, 10, WRONG);
+    table.run(40);
+    assert_eq!(table.flagged(), [10]);
+}
+
+#[test]
 fn a_room_is_no_larger_after_two_hours_than_after_six_minutes() {
     let mut table = all_but_the_last_report(8);
     let mut size_at = |turn| {
