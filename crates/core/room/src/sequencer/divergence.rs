@@ -40,9 +40,6 @@ const READ_AHEAD_REPORTS: TurnNumber = 128;
 /// take 200 KB.
 const TURNS_ADDED_MAX: usize = 2048;
 
-/// How many of a seat's late reports are remembered. The SDKs resend about a quarter as many.
-const RECENT_LATE_MAX: usize = 1024;
-
 /// How much space for unsaved entries is kept after a burst, so that an ordinary turn allocates
 /// nothing.
 const UNSAVED_CAPACITY: usize = 64;
@@ -196,7 +193,7 @@ impl DivergenceDetector {
         if is_late {
             let reporter = &mut self.reporters[seat.index()];
             reporter.late_recorded += 1;
-            if reporter.recent_late.len() == RECENT_LATE_MAX {
+            if reporter.recent_late.len() == WINDOW_REPORTS {
                 reporter.recent_late.clear();
             }
             reporter.recent_late.insert((turn, hash));
