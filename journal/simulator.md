@@ -333,3 +333,6 @@ seeds before these cures, and in 3 of 3,200 after them. Those three showed two m
 |---|---|
 | A report never reached a leader, though the input after it did. Turns from a leader behind a slow link flowed steadily, so the edge probably took the report for saved. | While an input is unsaved, the edge keeps a report until a later input is saved. It resends reports ahead of inputs. |
 | A seat reconnected every half second, and its resent reports used up its allowance of late ones. | The leader remembers up to 8,192 of a seat's late reports, and ignores their repeats. |
+
+**One of 2,500 more such seeds still fails.** In a run of reconnects every half second, an honest seat's report arrived 90 turns after the input
+that followed it, and the flag came with it. The SDKs resend inputs ahead of reports, so a connection that soon breaks probably delivered only the inputs.
