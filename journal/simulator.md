@@ -326,3 +326,30 @@ A learner that never keeps up is still not exchanged for another while a voter i
 
 With the second removal taken out of the leader, the new check failed all four seeds that we tried. With the cures, 2,000 seeds from 12,200,000
 passed in each of five modes. So did the 17,124 plain seeds, of 200,000 from 12,300,000, that have a lasting fault and at least two others.
+
+## Curing that sweep's failures of clients
+
+Each seed still failed at f19fcc0, and passes there with these cures. No check was changed.
+
+| Seed | What really happened | Cure |
+|---|---|---|
+| 9032085 `--upgrade` | The spacing of scans took only 18 of the 40 turns. A scan then waited until every report was saved, but the group had just lost its majority. Its leader closed 29 more turns, which the next term saved. | A scan is given the unsaved reports too, and waits for nothing. The spacing is unchanged. |
+| 9022551 | As we thought, a page never spanned segments. | A page is filled from one block after another, until it has 64 KiB or 200 ms have passed. |
+| 9015764 `--snapshots` | As we thought, an edge judged itself only by its own writes. | It refuses a `Return` while its round trip to the match's leader is 250 ms or more, or it knows no leader. The SDKs are unchanged. |
+
+A `Return` that was accepted is dismissed only after 2 s of slow answers. A leader that has just died is slow too, and its players need their standbys then.
+
+We considered holding turns back whenever a late report has waited too long, and did not build it. A busy disk would then
+make turns late instead of flags. Reading the code showed one more way to lose 20 turns: a host passes over a scan while the job of the one
+before is running. The request is now repeated when that job ends.
+
+To search the whole class, we gave two matches of every seed 60 turns a second and a seat that lies about old turns. P17 failed in 3 of 700 such
+seeds before these cures, and in 3 of 3,200 after them. Those three showed two more flaws.
+
+| What happened | Cure |
+|---|---|
+| A report never reached a leader, though the input after it did. Turns from a leader behind a slow link flowed steadily, so the edge probably took the report for saved. | While an input is unsaved, the edge keeps a report until a later input is saved. It resends reports ahead of inputs. |
+| A seat reconnected every half second, and its resent reports used up its allowance of late ones. | The leader remembers up to 8,192 of a seat's late reports, and ignores their repeats. |
+
+**One of 2,500 more such seeds still fails.** In a run of reconnects every half second, an honest seat's report arrived 90 turns after the input
+that followed it, and the flag came with it. The SDKs resend inputs ahead of reports, so a connection that soon breaks probably delivered only the inputs.
