@@ -350,6 +350,5 @@ seeds before these cures, and in 3 of 3,200 after them. Those three showed two m
 |---|---|
 | A report never reached a leader, though the input after it did. Turns from a leader behind a slow link flowed steadily, so the edge probably took the report for saved. | While an input is unsaved, the edge keeps a report until a later input is saved. It resends reports ahead of inputs. |
 | A seat reconnected every half second, and its resent reports used up its allowance of late ones. | The leader remembers up to 8,192 of a seat's late reports, and ignores their repeats. |
-
-**One of 2,500 more such seeds still fails.** In a run of reconnects every half second, an honest seat's report arrived 90 turns after the input
-that followed it, and the flag came with it. The SDKs resend inputs ahead of reports, so a connection that soon breaks probably delivered only the inputs.
+| In a run of reconnects every half second, an honest seat's report arrived 90 turns after the input that followed it. This was one of 2,500 more such seeds. | Both SDKs resend reports ahead of inputs. That seed and 2,000 others then passed. |
+| No seed showed this one. The report of a player who sends no inputs could still be forgotten too soon, beside a distant leader. | The edge waits longer by a period and its round trip to the leader. |

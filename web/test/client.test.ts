@@ -34,7 +34,7 @@ test("a new edge is asked for the next turn, and gets what was not saved, in ord
   assert.equal(second.url, "b");
   assert.deepEqual(
     second.heard(),
-    framed(from(1), input(6, 11), input(7, 12), report, { kind: "ready" }),
+    framed(from(1), report, input(6, 11), input(7, 12), { kind: "ready" }),
   );
   second.turns(log.turns[0]!, log.add(items.input(0, 7, [12])), log.add(items.ended));
   assert.deepEqual(play("input_saved", "input_lost", "ended"), [

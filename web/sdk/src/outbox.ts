@@ -1,7 +1,7 @@
 // The messages that a player has to send, each kept until it can no longer need resending.
 //
 // There are three kinds: inputs, hash reports, and intents such as "I am ready". A new connection
-// is sent every unsaved input in order, the recent reports and all intents. The room ignores
+// is sent the recent reports, every unsaved input in order and all intents. The room ignores
 // duplicates.
 
 import { INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS } from "./limits.js";
@@ -180,14 +180,14 @@ export class Outbox {
 
   flush(now: number, send: Send): void {
     if (this.retryAt !== null && now >= this.retryAt) this.takeBackRefused();
+    // Reports that are due go first. A connection that soon breaks might otherwise deliver only the
+    // inputs, again and again, and a divergence would be flagged late.
+    if (this.reports.some(({ sentAt, due }) => sentAt === null && now >= due))
+      this.flushReports(now, send);
     const sentInput = this.retryAt === null && this.flushInputs(now, send);
     const intents = [...this.intents.values()].filter(({ sent }) => !sent);
-    const reports = this.reports.filter(({ sentAt }) => sentAt === null);
-    if (!sentInput && intents.length === 0 && reports.every(({ due }) => now < due)) return;
-    for (const report of reports) {
-      send(report.action);
-      [report.sentAt, report.nextSeq] = [now, this.nextSeq];
-    }
+    if (!sentInput && intents.length === 0) return;
+    this.flushReports(now, send);
     const inputsHeld = this.inputs.at(-1)?.state === "unsent";
     for (const intent of intents) {
       // `finish` and `leave` may end the seat's play, so they must not overtake an input.
@@ -224,6 +224,13 @@ export class Outbox {
     this.retryAt = null;
     const lastSent = this.inputs.findLastIndex(({ state }) => state === "sent");
     for (const input of this.inputs.slice(lastSent + 1)) input.state = "unsent";
+  }
+
+  private flushReports(now: number, send: Send): void {
+    for (const report of this.reports.filter(({ sentAt }) => sentAt === null)) {
+      send(report.action);
+      [report.sentAt, report.nextSeq] = [now, this.nextSeq];
+    }
   }
 
   private flushInputs(now: number, send: Send): boolean {

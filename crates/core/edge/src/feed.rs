@@ -96,6 +96,8 @@ pub struct Feed {
     relayed_at: Option<Time>,
     /// Since when turns have come from the leader without a stall.
     flowing_since: Time,
+    /// The round trip to the leader when its last turn came.
+    pub round_trip: Duration,
     /// How many times the match has been seen to pause or resume.
     pause_changes: u32,
     /// Whether a new turn has arrived and the match has not paused since. Old turns do not count,
@@ -138,6 +140,7 @@ impl Feed {
             last_turn_at: None,
             relayed_at: None,
             flowing_since: Time::ZERO,
+            round_trip: Duration::ZERO,
             pause_changes: 0,
             running: false,
             lateness: Duration::ZERO,
@@ -159,6 +162,7 @@ impl Feed {
         prefetch::value(&self.saved_inputs);
         prefetch::value(&self.last_turn_at);
         prefetch::value(&self.flowing_since);
+        prefetch::value(&self.round_trip);
         prefetch::value(&self.pause_changes);
     }
 
@@ -247,6 +251,7 @@ impl Feed {
             period: self.period(),
             last_turn_at,
             flowing_since,
+            hidden_delay: self.period() + self.round_trip,
             pause_changes,
         }
     }

@@ -93,7 +93,10 @@ impl Edge {
             _ if self.feeds[key].state != FeedState::Open(route) => {
                 return Err(Malformed::BadMessage);
             }
-            ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
+            ToEdge::Turn { bytes, .. } => {
+                self.feeds[key].round_trip = self.upstream(route).round_trip(now);
+                self.on_turn(now, key, Turn::parse(bytes)?)?;
+            }
             ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
                 if let Some((id, client)) = self.seated(key, seat, conn) {
                     let player = client.role.player().expect("only players are seated");

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 /// How long after it was forwarded a report or a vouch is taken to be saved. No turn acknowledges
 /// either. But if the leader's turns have kept coming for this long without a stall, it has saved
-/// them too. An unsaved input casts doubt on that, since turns may flow steadily and yet be seconds
-/// old. A report is then kept until an input that followed it is saved.
+/// them too: a leader stops closing turns when it cannot save them, so slow saves show as stalls.
+/// A report that an unsaved input follows is kept in any case, until that input is saved.
 const REPORT_SAVED_WITHIN: Duration = Duration::from_secs(1);
 
 // A delay that is too short to count as a stall must not make a report look saved.
@@ -32,6 +32,9 @@ pub struct FeedProgress {
     pub last_turn_at: Time,
     /// Since when turns have come from the leader without a stall.
     pub flowing_since: Time,
+    /// How much older than the saves allow its turns may be, without any stall to show for it. That
+    /// is a period and the round trip to the leader.
+    pub hidden_delay: Duration,
     /// How many times the match has paused or resumed. Either one cancels all earlier requests to
     /// do so.
     pub pause_changes: u32,
@@ -152,8 +155,8 @@ impl Unsaved {
         if let Some(seq) = seen.input {
             self.saved(seq);
         }
-        let is_saved =
-            |sent: Time| seen.last_turn_at - sent.max(seen.flowing_since) > REPORT_SAVED_WITHIN;
+        let wait = REPORT_SAVED_WITHIN + seen.hidden_delay;
+        let is_saved = |sent: Time| seen.last_turn_at - sent.max(seen.flowing_since) > wait;
         let is_in_doubt = |after| !self.inputs.is_empty() && self.newest_saved <= Some(after);
         while self
             .reports

@@ -40,6 +40,7 @@ pub struct Upstream {
     flushed_at: Time,
     pinged_at: Time,
     awaits_pong: bool,
+    last_round_trip: Duration,
     /// When the first of an unbroken run of slowly answered pings was sent.
     slow_since: Option<Time>,
     heartbeat_at: Time,
@@ -59,6 +60,7 @@ impl Upstream {
             flushed_at: now,
             pinged_at: now,
             awaits_pong: true,
+            last_round_trip: Duration::ZERO,
             slow_since: None,
             heartbeat_at: now,
             cut_off_since: None,
@@ -109,7 +111,7 @@ impl Upstream {
 
     pub fn pong(&mut self, now: Time, connected: bool) {
         self.slow_since = self.slow_since(now).filter(|_| self.is_pong_late(now));
-        self.awaits_pong = false;
+        (self.awaits_pong, self.last_round_trip) = (false, now - self.pinged_at);
         self.cut_off_since = if connected { None } else { self.cut_off_since.or(Some(now)) };
     }
 
@@ -119,6 +121,12 @@ impl Upstream {
     pub fn failing_since(&self, now: Time) -> Option<Time> {
         let silent = self.awaits_pong && now - self.pinged_at >= SILENT_AFTER;
         self.cut_off_since.or(silent.then_some(self.pinged_at))
+    }
+
+    /// How long the last ping took to be answered, or the present one has taken, if that is longer.
+    pub fn round_trip(&self, now: Time) -> Duration {
+        let so_far = if self.awaits_pong { now - self.pinged_at } else { Duration::ZERO };
+        self.last_round_trip.max(so_far)
     }
 
     /// Since when no ping has been answered promptly, if the last was not.

@@ -1,7 +1,7 @@
 //! The messages that a player has to send, each kept until it can no longer need resending.
 //!
 //! There are three kinds: inputs, hash reports, and intents such as "I am ready". A new connection
-//! is sent every unsaved input in order, the recent reports and all intents. The room ignores
+//! is sent the recent reports, every unsaved input in order and all intents. The room ignores
 //! duplicates.
 
 use crate::output::{ConnId, Output};
@@ -268,8 +268,13 @@ impl Outbox {
         if now >= self.retry_at {
             self.take_back_refused();
         }
+        // Reports that are due go first. A connection that soon breaks might otherwise deliver only
+        // the inputs, again and again, and a divergence would be flagged late.
+        if now >= self.reports_due {
+            self.flush_reports(now, conn, out);
+        }
         let sent_input = self.flush_inputs(now, conn, out);
-        if sent_input || now >= self.reports_due || self.intents != self.intents_sent {
+        if sent_input || self.intents != self.intents_sent {
             self.flush_reports(now, conn, out);
             self.flush_intents(now, conn, out);
         }

@@ -34,6 +34,25 @@ fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
 }
 
 #[test]
+fn a_report_is_kept_for_longer_if_the_leader_is_far_away() {
+    for (turns_for_each_pong, is_resent) in [(1, false), (4, true)] {
+        let (mut rig, player) = playing();
+        let report = Action::Report { turn: 1, hash: 9.into() };
+        rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Ping));
+        rig.acts(player, report);
+        for turn in 1..=14 {
+            rig.play(1);
+            if turn % turns_for_each_pong == 0 {
+                rig.host_says(0, &ToEdge::Pong { connected: true });
+            }
+        }
+        rig.elect(1);
+        rig.wait_ms(20);
+        assert_eq!(rig.hosts[1].actions().contains(&report), is_resent);
+    }
+}
+
+#[test]
 fn the_next_leader_gets_every_report_of_a_long_catch_up() {
     let (mut rig, player) = playing();
     let reports = || (0..1000).map(|turn| Action::Report { turn, hash: 9.into() });

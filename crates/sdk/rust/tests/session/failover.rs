@@ -21,6 +21,7 @@ fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
     assert!(!rig.conns[0].open);
     assert_eq!(rig.conns[1].input_seqs(), seqs[1..]);
     assert_eq!(rig.conns[1].reported_turns(), [70, 80, 90, 100]);
+    assert!(matches!(rig.conns[1].actions()[0], Action::Report { .. }), "no input overtakes one");
     assert!(rig.conns[1].actions().ends_with(&[Action::Ready, Action::WantPause(true)]));
 }
 
