@@ -46,10 +46,10 @@ impl Page {
                     None => break,
                 },
             };
-            if rest.is_empty() {
+            let added = history::page(rest, PAGE_BYTES - self.turns.len());
+            if added.is_empty() {
                 break;
             }
-            let added = history::page(rest, PAGE_BYTES - self.turns.len());
             self.next += frame::each(added).count() as TurnNumber;
             self.turns.extend_from_slice(added);
         }

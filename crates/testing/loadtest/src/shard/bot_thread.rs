@@ -142,7 +142,8 @@ impl<'a> BotThread<'a> {
 
     fn record_lag(&mut self, since: Time, now: Time) {
         let window = &self.context.window;
-        if window.measures(since) {
+        // The history goes on after the measured time, so a lag there can break a promise too.
+        if since >= window.start() {
             self.tally.lag.record_playing(window.run_ms(now), now - since);
         }
     }
