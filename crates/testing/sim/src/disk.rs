@@ -7,7 +7,7 @@ use fastrand::Rng;
 use ironfield_core_host::{
     BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber,
 };
-use ironfield_protocol::{GroupId, MatchId, frame};
+use ironfield_protocol::{FoundingId, GroupId, MatchId, frame};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -89,6 +89,8 @@ fn is_damaged(segment: &Segment) -> bool {
 
 #[derive(Clone, Default)]
 pub struct Files {
+    /// The founding that the directory's owner file names. It outlives any damage to the log.
+    pub founding: Option<FoundingId>,
     pub log: VecDeque<Batch>,
     pub segments: BTreeMap<SegmentId, Segment>,
 }

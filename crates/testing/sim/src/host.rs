@@ -65,7 +65,8 @@ impl HostDriver {
     pub fn start(process: Process, disk: &mut Disk, world: &mut World) -> HostDriver {
         let (id, seed) = (node(process.machine), world.events.rng.u64(..));
         let format_max = world.builds.of(process.machine);
-        let config = Config { id, seed, format_max, ..world.scenario.config.clone() };
+        let founding = disk.files.founding;
+        let config = Config { id, seed, format_max, founding, ..world.scenario.config.clone() };
         let now = process.now(world);
         let restored = disk.restore();
         world.builds.on_restored(process.machine, restored.adopted_format());
@@ -253,6 +254,7 @@ impl HostDriver {
         if let Some(unreadable) = self.core.halted() {
             return world.builds.on_halted(self.process.machine, unreadable, &mut world.oracle);
         }
+        disk.files.founding = self.core.founding();
         while let Some(effect) = self.core.poll() {
             self.carry_out(effect, disk, world);
         }
