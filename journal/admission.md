@@ -94,6 +94,10 @@ admission does not see. As recorded, both histories broke P10, by up to 57 ms. B
 history's format asks. With that written into a copy, the first run holds. In the second, two matches then remain, which had "3 turns in 3 s". The one that we read was admitted after the
 run's end, and was still waiting for its players. Shards now take `--added-delay-ms`.
 
+At ffafd13, on yet other VMs, the cell stopped at 22,050 seats and the gap's p99 was 403 ms. After the fault it put its own limit at 17,386, so the estimate moves by a
+fifth with how the load is spread. Two of the 16 sampled matches were refused, which makes the history malformed. Without them, every promise held except P10.
+The breaches that we read were at turn 0, in matches that were admitted late and had to wait for the bots of other shards.
+
 Packets count only while a pacer is short of them, which it learns by losing some. So the first overload of a network is not prevented.
 An independent review then found three ways to make a healthy cell refuse matches, and all are mended. Junk packets counted as the cost of matches. One
 limited thread stood for its whole node. And a low limit from before a fault went on binding a cell that had gone idle.

@@ -61,3 +61,14 @@ Hosts are never short of anything in these seeds. `scripts/congestion` covers th
 After an imitated power cut, some hosts reported dozens of saved batches as lost, one at the end of each log file. That looked like a bug in the
 log. It was the imitation, which took a sync to cover only the writes made through the same handle. An unsynced receipt from before a file was recycled
 was undone at the cut, and that shortened the file. The hosts had mended the damage from their peers, so no check had failed.
+
+## A stampede at the end
+
+Some UDP bursts broke P10 for a few spectators, about half a minute after the dead host had returned. We had blamed going home, and then stalls of edge
+threads. Both guesses were wrong. No leader had moved, and in a run that timed every pass of the edges and replicas, none took 70 ms.
+
+The times in one such report were those of the run's end. Recorded matches are ended 1.2 s after the measured time, and all other bots leave together at 1.5 s.
+Closing their sockets stalled every thread of bots for 130 to 230 ms, which made any last turn that was still on its way seem late. The tester reported its
+own lag only during the measured time, so it did not show this. Leaving bots now wait in a queue, and no thread then stalled for 60 ms. The lag is reported to the end.
+
+We did not reproduce the longest such gap, of 541 ms. An independent review found the changed tester as strict as before.
