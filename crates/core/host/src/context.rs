@@ -12,6 +12,7 @@ use crate::interface::{Block, Config, Job, Stats};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
 use crate::raft::catch_up::CatchUpBudget;
+use crate::recovery::transfers::Transfers;
 use crate::schedule::cohorts::Cohorts;
 use crate::storage::cache::Cache;
 use crate::storage::notes::FoundNotes;
@@ -19,7 +20,7 @@ use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
 use bytes::Bytes;
 use fastrand::Rng;
-use ironfield_protocol::{MatchId, NodeId, PackedDigest, Time};
+use ironfield_protocol::{GroupId, MatchId, NodeId, PackedDigest, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -37,10 +38,6 @@ const DEGRADED_FOR: Duration = Duration::from_secs(1);
 /// How long a degraded host waits before it hands its groups over. Hosts that share a disk all
 /// stall together, and this gives it time to hear that the others are no better.
 const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
-
-/// How many logs this host copies from its peers at once. Each is a megabyte or two, and the peer
-/// that sends it has turns to close.
-const TRANSFERS_MAX: usize = 3;
 
 /// The state that all of a host's replicas share. It is passed to nearly every function as `cx`.
 pub struct Context {
@@ -63,8 +60,7 @@ pub struct Context {
     pub stats: Stats,
     /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.
     pub uploading: u32,
-    /// The groups whose logs are being copied from a peer right now.
-    pub transfers: BTreeSet<ironfield_protocol::GroupId>,
+    pub transfers: Transfers,
     pub catch_up: BTreeMap<NodeId, CatchUpBudget>,
     /// The earliest time at which this host may begin another handover.
     pub next_handover: Time,
@@ -95,7 +91,7 @@ impl Context {
             cohorts: Cohorts::new(config.cohort_seats_max),
             stats: Stats::default(),
             uploading: 0,
-            transfers: BTreeSet::new(),
+            transfers: Transfers::default(),
             catch_up: BTreeMap::new(),
             next_handover: now,
             unsure_until: now,
@@ -137,9 +133,9 @@ impl Context {
         self.wal.set_incarnation(incarnation);
     }
 
-    /// Whether another replica may start to copy a log from a peer.
-    pub fn may_start_transfer(&self) -> bool {
-        self.transfers.len() < TRANSFERS_MAX && !self.wal.is_backed_up()
+    /// Lets a replica fetch a log from its peers until `until`. Returns false if it must wait.
+    pub fn start_transfer(&mut self, group: GroupId, until: Time) -> bool {
+        !self.wal.is_backed_up() && self.transfers.acquire(group, self.now, until)
     }
 
     /// Marks this host as degraded if its disk is failing or slow, and clears a mark that has run

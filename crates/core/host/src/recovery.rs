@@ -15,6 +15,7 @@ pub mod damage;
 pub mod lost_majority;
 pub mod repair;
 pub mod survey;
+pub mod transfers;
 
 use crate::context::Context;
 use crate::raft::log::{Image, Log};
@@ -357,12 +358,11 @@ impl Recovery {
         }
         if is_late && is_alive && self.only_fell_behind && self.timeout < TRANSFER_TIMEOUT_MAX {
             // The source is the leader, so there is nobody better to ask. Try it again.
-            cx.transfers.remove(&self.group);
+            cx.transfers.release(self.group);
             *until = None;
         } else if is_late || !is_alive {
             self.give_up_transfer(cx);
-        } else if until.is_none() && cx.may_start_transfer() {
-            cx.transfers.insert(self.group);
+        } else if until.is_none() && cx.start_transfer(self.group, cx.now + self.timeout) {
             *until = Some(cx.now + self.timeout);
             self.timeout = TRANSFER_TIMEOUT_MAX.min(2 * self.timeout);
             cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce: self.nonce });
@@ -370,7 +370,7 @@ impl Recovery {
     }
 
     fn give_up_transfer(&mut self, cx: &mut Context) {
-        cx.transfers.remove(&self.group);
+        cx.transfers.release(self.group);
         if self.only_fell_behind {
             // This replica's own log is still safe to vote with, and the group may need that vote.
             self.step = Step::Fetching;
@@ -394,14 +394,14 @@ impl Recovery {
     }
 
     fn ask_again(&mut self, at: Time, cx: &mut Context) {
-        cx.transfers.remove(&self.group);
+        cx.transfers.release(self.group);
         self.repair.forget_answers();
         self.nonce = cx.rng.u64(..);
         self.step = Step::asking(at);
     }
 
     fn adopt(&mut self, mut log: Log, cx: &mut Context) {
-        cx.transfers.remove(&self.group);
+        cx.transfers.release(self.group);
         self.repair = Repair::default();
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.

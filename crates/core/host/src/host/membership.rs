@@ -67,7 +67,7 @@ impl Host {
         if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
             group.resign(cx);
         }
-        cx.transfers.remove(&id);
+        cx.transfers.release(id);
         cx.wal.forget(id);
         cx.segments.delete(id, &mut cx.out, |_| true);
     }

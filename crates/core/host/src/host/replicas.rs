@@ -98,7 +98,7 @@ impl Replicas {
         if let Replica::Active(group) = &mut replica {
             group.resign(cx);
         }
-        cx.transfers.remove(&id);
+        cx.transfers.release(id);
         let recovery = Recovery::new(id, replica.log().cloned(), replica.damage().cloned(), cx);
         self.insert(id, Replica::Recovering(recovery));
     }
@@ -183,7 +183,7 @@ impl Replicas {
                     if cx.wal.holds(id) {
                         cx.wal.forget(id);
                     }
-                    cx.transfers.remove(&id);
+                    cx.transfers.release(id);
                     return drop(self.remove(id));
                 }
             },

@@ -184,7 +184,9 @@ impl Repair {
         cx: &mut Context,
     ) -> Option<Verdict> {
         let Some(gathering) = &self.gathering else {
-            if cx.may_start_transfer() {
+            let timeout = (2 * self.timeout).clamp(GATHER_TIMEOUT_MIN, GATHER_TIMEOUT_MAX);
+            if cx.start_transfer(findings.group, cx.now + timeout) {
+                self.timeout = timeout;
                 self.begin_gathering(findings, cx);
             }
             return Some(Verdict::Wait);
@@ -193,7 +195,7 @@ impl Repair {
         if !is_complete && cx.now < gathering.until {
             return Some(Verdict::Wait);
         }
-        cx.transfers.remove(&findings.group);
+        cx.transfers.release(findings.group);
         if !is_complete {
             return Some(Verdict::AskAgain { at: cx.now });
         }
@@ -218,8 +220,6 @@ impl Repair {
         for &host in &awaited {
             cx.out.group(host, findings.group, GroupMessage::Gather { nonce: findings.nonce });
         }
-        cx.transfers.insert(findings.group);
-        self.timeout = (2 * self.timeout).clamp(GATHER_TIMEOUT_MIN, GATHER_TIMEOUT_MAX);
         let (logs, pieces, extents) = Default::default();
         let mut gathering =
             Gathering { awaited, until: cx.now + self.timeout, logs, pieces, extents };

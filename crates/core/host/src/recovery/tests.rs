@@ -7,8 +7,10 @@ use crate::raft::log::Log;
 use crate::raft::position::Position;
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Extent};
+use crate::recovery::transfers::TRANSFERS_MAX;
 use crate::recovery::{Progress, Recovery, Step};
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{GroupId, NodeId};
+use std::time::Duration;
 
 /// The answer of a host that knows nothing, and is not the incarnation that was invited.
 fn restarted() -> Answer {
@@ -134,4 +136,43 @@ fn a_learner_fetches_again_the_segments_that_are_left_from_an_earlier_stay() {
         Recovery::new(GROUP, None, None, cx).adopt(held, cx);
         assert_eq!(cx.segments.is_fetching(GROUP, &cx.cell), is_learner);
     }
+}
+
+/// As many replicas as may transfer at once. Each has begun to gather pieces, because host 2 has
+/// lost an entry that follows the log `intact`.
+fn gathering(intact: &Log, cx: &mut Context) -> Vec<Recovery> {
+    let damage = Some(Extent { last: at(2, intact.last().index + 1), ..Extent::of(intact) });
+    let begin = |number| {
+        let mut recovery = Recovery::new(GroupId([number; 6]), Some(intact.clone()), None, cx);
+        recovery.on_answer(NodeId(2), recovery.nonce, Answer { damage, ..restarted() });
+        recovery.on_answer(NodeId(3), recovery.nonce, restarted());
+        recovery.tick(cx);
+        *recovery
+    };
+    (2..).take(TRANSFERS_MAX).map(begin).collect()
+}
+
+#[test]
+fn replicas_that_were_gathering_pieces_copy_the_log_that_a_peer_has_repaired_meanwhile() {
+    let (cx, repaired) = (&mut context(1), log(Position::FOUNDING, &[2, 2]));
+    for mut recovery in gathering(&log(Position::FOUNDING, &[2]), cx) {
+        let nonce = recovery.nonce;
+        answer(&mut recovery, 2, nonce, &repaired, cx);
+        assert!(source(&recovery) == Some(2) && !recovery.waits_for_transfer());
+    }
+}
+
+#[test]
+fn replicas_that_lose_a_peer_while_gathering_pieces_hold_others_up_only_until_their_timeout() {
+    let (cx, held) = (&mut context(1), log(Position::FOUNDING, &[2]));
+    let mut stranded = gathering(&held, cx);
+    let mut other = queried([&held, &held], cx);
+    assert!(other.waits_for_transfer());
+
+    cx.cell.register.incarnations.merge([(NodeId(2), restarted().incarnation.successor(0))]);
+    cx.now += Duration::from_millis(500);
+    cx.cell.on_status(cx.now, NodeId(3), Default::default());
+    stranded.iter_mut().for_each(|recovery| _ = recovery.tick(cx));
+    other.tick(cx);
+    assert!(source(&other) == Some(3) && !other.waits_for_transfer());
 }
