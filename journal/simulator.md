@@ -352,3 +352,13 @@ seeds before these cures, and in 3 of 3,200 after them. Those three showed two m
 | A seat reconnected every half second, and its resent reports used up its allowance of late ones. | The leader remembers up to 8,192 of a seat's late reports, and ignores their repeats. |
 | In a run of reconnects every half second, an honest seat's report arrived 90 turns after the input that followed it. This was one of 2,500 more such seeds. | Both SDKs resend reports ahead of inputs. That seed and 2,000 others then passed. |
 | No seed showed this one. The report of a player who sends no inputs could still be forgotten too soon, beside a distant leader. | The edge waits longer by a period and its round trip to the leader. |
+
+## The sweep from 13,000,000
+
+| Seed | What really happened | Cure |
+|---|---|---|
+| 13019397 `--damage` | A host fetches at most three logs at once, and three of its replicas were gathering pieces. Late answers to their surveys showed that a peer had repaired all three logs, so each turned to copying. Each then waited for a place, while it still held the one that it had gathered in. | A replica exchanges the place that it holds for the new one. |
+| None; a unit test | A replica whose survey lost an answer while it gathered kept its place until that host answered again. Three of them stopped every other copy to their host. | A place is a lease, which ends with the transfer's timeout. |
+| 13018711 `--damage` | Every disk lost the start of its log, and no host answered a survey again, as in 13010443. | The simulator's disks have the owner file that real ones have. |
+
+The leases decide only when a log is fetched, and not which, so the model checker is unchanged. With these cures, 3,000 seeds of `--damage` from 13,500,000 passed.
