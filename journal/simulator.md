@@ -360,6 +360,5 @@ seeds before these cures, and in 3 of 3,200 after them. Those three showed two m
 | 13019397 `--damage` | A host fetches at most three logs at once, and three of its replicas were gathering pieces. Late answers to their surveys showed that a peer had repaired all three logs, so each turned to copying. Each then waited for a place, while it still held the one that it had gathered in. | A replica exchanges the place that it holds for the new one. |
 | None; a unit test | A replica whose survey lost an answer while it gathered kept its place until that host answered again. Three of them stopped every other copy to their host. | A place is a lease, which ends with the transfer's timeout. |
 | 13018711 `--damage` | Every disk lost the start of its log, and no host answered a survey again, as in 13010443. | The simulator's disks have the owner file that real ones have. |
-| 13032714 `--officials` | An edge on a lossy link never heard the answer for a connection that its player had abandoned. It attached that connection again over each new link, and one leader gave it three epochs. The player excuses one displacement for each abandoned `Hello`, and so gave up. | A leader remembers the epochs that it gave to a seat's last eight connections, and gives each the same one again. Each new leader may still give it one. |
 
 The leases decide only when a log is fetched, and not which, so the model checker is unchanged. With these cures, 3,000 seeds of `--damage` from 13,500,000 passed.

@@ -157,13 +157,12 @@ impl Leading<'_> {
     fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
         self.leader.serial += 1;
         let is_new = epoch.is_none();
-        let fresh = Epoch { term: self.leader.term, count: self.leader.serial };
+        let epoch = epoch.unwrap_or(Epoch { term: self.leader.term, count: self.leader.serial });
         let mut welcome = None;
         let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
         else {
             return;
         };
-        let epoch = epoch.unwrap_or_else(|| subscribers.epoch_for(seat, holder.conn, fresh));
         let place = &mut subscribers.places[seat.index()];
         // A connection may be attached through two feeds, both before and after it has an epoch.
         // Its edge has given up the feed with the lower id, even if that one's `Attach` arrives last.

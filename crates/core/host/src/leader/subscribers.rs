@@ -8,18 +8,12 @@ use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
 use ironfield_protocol::{PassGeneration, Seat};
 
-/// How many of a seat's latest connections keep their epochs here. A client counts as many
-/// abandoned attempts.
-const EPOCHS_PER_SEAT_MAX: usize = 8;
-
 /// The feeds of one room, and the holders of its seats.
 #[derive(Default)]
 pub struct Subscribers {
     /// Each feed, with a number by which the sequencer can refer to it.
     pub(super) feeds: Vec<(Feed, u64)>,
     pub(super) places: [Place; SEATS_MAX as usize],
-    /// The epochs that this leader has given to connections, oldest first.
-    epochs: Vec<(Seat, u64, Epoch)>,
 }
 
 impl Subscribers {
@@ -57,21 +51,6 @@ impl Subscribers {
 
     pub fn feeds(&self) -> impl Iterator<Item = Feed> {
         self.feeds.iter().map(|&(feed, _)| feed)
-    }
-
-    /// The epoch of a connection that presents none: `fresh`, unless it has been given one already.
-    /// An edge that missed the answer asks again, and that must not make an old connection the
-    /// newest.
-    pub(super) fn epoch_for(&mut self, seat: Seat, conn: u64, fresh: Epoch) -> Epoch {
-        if let Some(&(.., given)) = self.epochs.iter().find(|it| (it.0, it.1) == (seat, conn)) {
-            return given;
-        }
-        let mut newest_first = self.epochs.iter().enumerate().rev().filter(|(_, it)| it.0 == seat);
-        if let Some((oldest, _)) = newest_first.nth(EPOCHS_PER_SEAT_MAX - 1) {
-            self.epochs.remove(oldest);
-        }
-        self.epochs.push((seat, conn, fresh));
-        fresh
     }
 
     /// Takes the seat from the connection that holds it, because its pass is revoked.

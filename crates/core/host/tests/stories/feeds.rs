@@ -54,21 +54,6 @@ fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given
     }
 }
 
-/// The player has given connection 7 up, but its edge does not know that. The edge never hears the
-/// answer to its `Attach`, and so asks again without an epoch.
-#[test]
-fn an_abandoned_connection_that_attaches_again_does_not_displace_a_later_one() {
-    let mut cell = Cell::new(3);
-    let (match_id, [leader, ..]) = cell.play();
-    let (seat, urgency, generation) = (Seat(0), Urgency::Player, Default::default());
-    for (feed, conn) in [(FeedId(1000), 7), (FeedId(2000), 8), (FeedId(1001), 7)] {
-        cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
-        cell.tell(leader, &ToHost::Attach { feed, seat, conn, epoch: None, generation });
-        cell.run_ms(200);
-    }
-    assert_eq!(cell.displaced, [1000, 1001].map(FeedId));
-}
-
 /// An edge asks only once, and ignores a player's inputs until it has the answer.
 #[test]
 fn a_seat_that_moves_while_its_leader_applies_nothing_is_confirmed_however_late() {
