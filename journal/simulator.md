@@ -355,10 +355,17 @@ seeds before these cures, and in 3 of 3,200 after them. Those three showed two m
 
 ## The sweep from 13,000,000
 
+At ffafd13, with all those cures, 300,000 new seeds ran in the eight modes, and 480 with `--overload`. **Four failed,** and none gave a wrong turn or lost a saved one.
+Two were faults of the system and two of the simulator. All are cured, and no check was changed.
+
 | Seed | What really happened | Cure |
 |---|---|---|
 | 13019397 `--damage` | A host fetches at most three logs at once, and three of its replicas were gathering pieces. Late answers to their surveys showed that a peer had repaired all three logs, so each turned to copying. Each then waited for a place, while it still held the one that it had gathered in. | A replica exchanges the place that it holds for the new one. |
 | None; a unit test | A replica whose survey lost an answer while it gathered kept its place until that host answered again. Three of them stopped every other copy to their host. | A place is a lease, which ends with the transfer's timeout. |
-| 13018711 `--damage` | Every disk lost the start of its log, and no host answered a survey again, as in 13010443. | The simulator's disks have the owner file that real ones have. |
+| 13010443 and 13018711, `--damage` | Every disk lost the start of its log, and with it the cell's founding, so no host answered a survey again. A real host reads that from its owner file. | The simulator's disks have that file too. The hosts now report the loss, as they should. |
+| 13032714 `--officials` | An edge on a lossy link never heard the answer for a connection that its player had given up. It asked for the seat again over each new link, and displaced the player three times. A client allows for once. | Each `Hello` asks only once. If the answer is lost, the edge closes the connection, and a client that is still there dials again. |
 
 The leases decide only when a log is fetched, and not which, so the model checker is unchanged. With these cures, 3,000 seeds of `--damage` from 13,500,000 passed.
+
+We first cured 13032714 by having a leader give the same connection the same epoch again (3c9bb9e). That costs no redial, but each new leader could still displace the player once more.
+Having the SDKs allow for more displacements would have left other clients exposed. The chosen cure costs a redial only when a leader is lost between a `Hello` and its answer.

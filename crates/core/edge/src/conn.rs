@@ -82,6 +82,8 @@ pub struct Player {
     pub seat: Seat,
     /// The epoch with which a leader gave it the seat, or `None` until one has.
     pub epoch: Option<Epoch>,
+    /// Whether a leader may have received a request for the seat from this connection.
+    pub has_claimed_seat: bool,
     /// How much more of a snapshot it may upload without being charged for the bytes.
     pub upload_bytes: usize,
     pub unsaved: Unsaved,

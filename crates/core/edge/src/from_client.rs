@@ -227,6 +227,7 @@ impl Edge {
                 Role::Player(Box::new(Player {
                     seat,
                     epoch: None,
+                    has_claimed_seat: false,
                     upload_bytes: 0,
                     unsaved,
                     outcome: None,

@@ -1,7 +1,7 @@
 //! Handles the messages that hosts send to an edge.
 
 use crate::conn::{Client, Cursor};
-use crate::feed::{FeedKey, FeedState, Route};
+use crate::feed::{Feed, FeedKey, FeedState, Route};
 use crate::fetch_queue::Fetch;
 use crate::scheduler::{Class, Work};
 use crate::snapshots::Added;
@@ -180,6 +180,14 @@ impl Edge {
             }
             FeedCloseReason::Overloaded => FeedState::Refused(CloseReason::Overloaded),
         };
+        // A host that never opened the feed has ignored the requests for seats that followed.
+        if let Feed { state: FeedState::Opening(_), players, .. } = self.feeds[key] {
+            for conn in players.into_iter().flatten() {
+                if let Some(player) = self.conns.client(conn).and_then(|it| it.role.player()) {
+                    player.has_claimed_seat = false;
+                }
+            }
+        }
         self.feeds.unroute(now, key, state);
     }
 

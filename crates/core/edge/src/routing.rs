@@ -4,6 +4,7 @@ use crate::feed::{FeedKey, FeedState, Route};
 use crate::second_path::RelayRequest;
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, UpstreamEffect};
+use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
@@ -116,10 +117,17 @@ impl Edge {
 
     /// Asks the leader for a player's seat, and resends every action of the player that is not
     /// known to be saved.
+    ///
+    /// A request without an epoch displaces whoever has the seat, so each `Hello` makes only one. Its
+    /// client may have given it up unnoticed, and allows for being displaced by it only once.
     pub(crate) fn attach(&mut self, now: Time, conn: ConnId) {
         let Some(client) = self.conns.client(conn) else { return };
         let feed = &self.feeds[client.feed];
         let (Some(player), Some(route)) = (client.role.player(), feed.route()) else { return };
+        if std::mem::replace(&mut player.has_claimed_seat, true) && player.epoch.is_none() {
+            let detail = "the match's leader was lost before it had answered";
+            return self.disconnect(now, conn, CloseReason::Unreachable, detail);
+        }
         let upstream =
             self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
         let (seat, epoch) = (player.seat, player.epoch);

@@ -34,6 +34,18 @@ fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
 }
 
 #[test]
+fn one_hello_asks_for_its_seat_only_once() {
+    let (mut rig, _) = playing();
+    rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Attach { .. }));
+    let unanswered = rig.player(1, 3);
+    rig.wait_ms(20);
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert_eq!(rig.hosts[1].count(|it| matches!(it, ToHost::Attach { epoch: None, .. })), 0);
+    assert_eq!(rig.clients[unanswered].bye(), Some(CloseReason::Unreachable));
+}
+
+#[test]
 fn a_report_is_kept_for_longer_if_the_leader_is_far_away() {
     for (turns_for_each_pong, is_resent) in [(1, false), (4, true)] {
         let (mut rig, player) = playing();
