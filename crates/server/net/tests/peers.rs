@@ -2,10 +2,11 @@
 
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Identity, NodeId, NodeInfo, frame};
-use ironfield_server_membership::Membership;
+use ironfield_server_membership::{Member, Membership, Status};
 use ironfield_server_net::keys::{self, Kind, RotationStep};
 use ironfield_server_net::*;
 use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::time::Duration;
 
 struct Node {
@@ -312,4 +313,62 @@ fn unauthenticated_peers_get_one_handshake_in_each_pass() {
     }
     // On a busy machine one answer may be seen a pass late, together with the next.
     assert!(passes_with_an_answer >= 3, "six were answered in {passes_with_an_answer} passes");
+}
+
+/// A node of cell 0 that dials a host of `cell`, and a bare listener at that host's address.
+fn dialing_into(cell: u16) -> ([Node; 1], TcpListener) {
+    let (mut node, listener) = (host(1, None), TcpListener::bind("127.0.0.1:0").unwrap());
+    listener.set_nonblocking(true).unwrap();
+    let (cell, peer_address) = (CellId(cell), Some(listener.local_addr().unwrap().to_string()));
+    let info = NodeInfo { id: NodeId(2), cell, peer_address, ..NodeInfo::default() };
+    if cell == CellId(0) {
+        node.membership.update(|view| view.add_seed(info));
+    } else {
+        let members = [Member { info, status: Status::default() }];
+        node.membership.update(|view| view.set_members_of_other_cell(cell, members.into()));
+        node.peer_connections.dial_cells([cell].into_iter());
+    }
+    ([node], listener)
+}
+
+#[test]
+fn a_dead_host_is_dialed_rarely_if_it_is_foreign_and_nothing_waits_for_it() {
+    let late_dials = |cell, is_awaited: bool| {
+        let (mut nodes, listener) = dialing_into(cell);
+        let mut dials = 0;
+        run(&mut nodes, 60.0, |_| {
+            dials += listener.accept().iter().count();
+            dials == 8
+        });
+        let (end, mut dials) = (clock::now() + Duration::from_secs(2), 0);
+        while clock::now() < end {
+            if is_awaited {
+                nodes[0].peer_connections.hurry(CellId(cell));
+            }
+            nodes[0].step();
+            dials += listener.accept().iter().count();
+        }
+        dials
+    };
+    assert_eq!(late_dials(3, false), 0);
+    for (cell, is_awaited) in [(3, true), (0, false)] {
+        let dials = late_dials(cell, is_awaited);
+        assert!((4..=8).contains(&dials), "cell {cell} was dialed {dials} times in 2 s");
+    }
+}
+
+#[test]
+fn only_the_first_handshake_with_another_cell_may_take_seconds() {
+    let mut unanswered = Vec::new();
+    let mut is_dialed_within = |seconds, (nodes, listener): &mut ([Node; 1], TcpListener)| {
+        run(nodes, seconds, |_| listener.accept().map(|it| unanswered.push(it)).is_ok())
+    };
+    let mut foreign = dialing_into(3);
+    assert!(is_dialed_within(30.0, &mut foreign));
+    assert!(!is_dialed_within(5.0, &mut foreign), "a slow first handshake was abandoned");
+    assert!(is_dialed_within(30.0, &mut foreign));
+    assert!(is_dialed_within(5.0, &mut foreign));
+    let mut own = dialing_into(0);
+    assert!(is_dialed_within(30.0, &mut own));
+    assert!(is_dialed_within(5.0, &mut own));
 }

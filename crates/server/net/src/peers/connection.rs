@@ -11,6 +11,7 @@ use ironfield_protocol::{Identity, NodeId, Time, frame};
 use ironfield_server_membership::{Entry, Rejection};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
+use std::time::Duration;
 
 /// The largest frame between two hosts. The largest messages are a group's log and a segment.
 pub const PEER_FRAME_MAX: usize = 256 << 20;
@@ -81,6 +82,7 @@ pub(super) struct Connection {
     /// cells' nodes.
     pub is_foreign: bool,
     pub opened: Time,
+    pub handshake_timeout: Duration,
     pub heard: Time,
     /// When the connection was last read from, whether or not that gave anything.
     pub read_at: Time,
@@ -104,6 +106,7 @@ impl Connection {
             format: Format::FIRST,
             is_foreign: false,
             opened: now,
+            handshake_timeout: super::HANDSHAKE_TIMEOUT,
             heard: now,
             read_at: now,
             last_sent: now,

@@ -1,8 +1,8 @@
-//! Decides when to dial one host again. The first retry comes soon, since a failover may be waiting
-//! for the connection. Retries slow down to four a second, which costs little even if the host is
-//! dead.
+//! Decides when to dial one host again, and how long to wait for it. The first retry comes soon,
+//! since a failover may be waiting for the connection. Retries slow down to four a second within a
+//! cell, and much further between cells, because any number of other cells' edges may be dialing.
 
-use super::ConnectionId;
+use super::{ConnectionId, HANDSHAKE_TIMEOUT};
 use crate::Lookup;
 use ironfield_protocol::{Identity, Time};
 use mio::net::TcpStream;
@@ -11,21 +11,38 @@ use std::time::Duration;
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
+/// The longest pause for a host of another cell. It is short enough to keep the path in use.
+const FOREIGN_PAUSE_MAX: Duration = Duration::from_secs(4);
 const LOOKUP_POLL: Duration = Duration::from_millis(5);
+
+const FIRST_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The time between an outage's first two warnings. Each later interval is six times the last, up
+/// to 36 minutes.
+const SECOND_WARNING_AFTER: Duration = Duration::from_secs(10);
+
+/// What has happened since the connection was last up.
+#[derive(Default)]
+struct Outage {
+    failures: u32,
+    warnings: u32,
+    warning_due: Time,
+}
 
 #[derive(Default)]
 pub(super) struct Dialer {
     address: String,
     /// Who must answer there.
     pub meant: Identity,
+    /// Whether the host is in another cell.
+    pub is_foreign: bool,
     /// The connection that is being made, or that is up.
     pub connection: Option<ConnectionId>,
     lookup: Option<Lookup>,
     due: Time,
-    /// How many attempts have failed since the connection was last up.
-    failures: u32,
-    /// The last error that was logged, so that a repeated error is logged once.
-    last_error: String,
+    /// When an attempt or a connection last failed, if any has.
+    failed_at: Option<Time>,
+    outage: Outage,
 }
 
 impl Dialer {
@@ -52,22 +69,62 @@ impl Dialer {
             return None;
         };
         self.lookup = None;
-        Some(found.and_then(|all| TcpStream::connect(all[self.failures as usize % all.len()])))
+        let attempt = self.outage.failures as usize;
+        Some(found.and_then(|all| TcpStream::connect(all[attempt % all.len()])))
+    }
+
+    /// How long the handshake that is starting may take.
+    ///
+    /// A network may hold the first packet to a new peer for seconds, so the first attempt at
+    /// another cell's host waits that out. Retries keep the path in use, and are given up sooner,
+    /// because TCP backs off within an attempt and would be slow to find a host that has returned.
+    pub fn handshake_timeout(&self) -> Duration {
+        let is_first = self.is_foreign && self.failed_at.is_none();
+        if is_first { FIRST_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT }
+    }
+
+    /// Makes the next attempt no later than it would be within a cell.
+    pub fn hurry(&mut self) {
+        self.due = self.due.min(self.failed_at.unwrap_or_default() + PAUSE_MAX);
     }
 
     pub fn succeeded(&mut self) {
-        self.failures = 0;
-        self.last_error.clear();
+        self.outage = Outage::default();
     }
 
     pub fn failed(&mut self, now: Time, error: &io::Error) {
-        let last_error = error.to_string();
-        if last_error != self.last_error {
+        let Outage { failures, warnings, warning_due } = &mut self.outage;
+        if now >= *warning_due {
             tracing::warn!(address = self.address, %error, "cannot connect to this host; still trying");
-            self.last_error = last_error;
+            *warning_due = now + SECOND_WARNING_AFTER * 6u32.pow((*warnings).min(3));
+            *warnings += 1;
         }
-        self.connection = None;
-        self.due = now + (PAUSE_MIN * (1 << self.failures.min(8))).min(PAUSE_MAX);
-        self.failures = self.failures.wrapping_add(1);
+        let pause_max = if self.is_foreign { FOREIGN_PAUSE_MAX } else { PAUSE_MAX };
+        self.due = now + (PAUSE_MIN * (1 << (*failures).min(8))).min(pause_max);
+        *failures = failures.wrapping_add(1);
+        (self.connection, self.failed_at) = (None, Some(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_is_logged_once_and_then_rarely_whatever_its_errors() {
+        let mut dialer = Dialer::default();
+        let errors = [io::ErrorKind::TimedOut, io::ErrorKind::HostUnreachable];
+        let mut warned_at = Vec::new();
+        for second in 0..3000 {
+            let before = dialer.outage.warnings;
+            let now = Time::ZERO + Duration::from_secs(second);
+            dialer.failed(now, &errors[second as usize % 2].into());
+            warned_at.extend((dialer.outage.warnings > before).then_some(second));
+        }
+        assert_eq!(warned_at, [0, 10, 70, 430, 2590]);
+
+        dialer.succeeded();
+        dialer.failed(Time::ZERO + Duration::from_secs(3000), &errors[0].into());
+        assert_eq!(dialer.outage.warnings, 1);
     }
 }

@@ -236,6 +236,15 @@ impl PeerConnections {
         }
     }
 
+    /// Cuts short the pauses before the unconnected hosts of `cell` are dialed again. Call it for
+    /// as long as something waits for one of them.
+    pub fn hurry(&mut self, cell: CellId) {
+        for dialer in self.dialers.values_mut().filter(|dialer| dialer.meant.cell == cell) {
+            dialer.hurry();
+            self.deadline = self.deadline.min(dialer.deadline());
+        }
+    }
+
     /// When [`poll`](Self::poll) is next needed, if no event comes first.
     pub fn deadline(&self) -> Time {
         self.deadline
@@ -385,6 +394,7 @@ impl PeerConnections {
                 let mut dialer = old.remove(&remote).unwrap_or_default();
                 let address = host.peer_address.clone().unwrap_or_default();
                 dialer.aim(address, view.identity_of(host.cell, Some(host.id)));
+                dialer.is_foreign = host.cell != self.config.membership.me().cell;
                 self.dialers.insert(remote, dialer);
             }
         }
@@ -421,7 +431,7 @@ impl PeerConnections {
                 .then(|| Control::Nodes(self.config.membership.view().connected()));
             for (_, connection) in &mut self.connections {
                 let (since, limit) = match connection.remote {
-                    None => (connection.opened, HANDSHAKE_TIMEOUT),
+                    None => (connection.opened, connection.handshake_timeout),
                     Some(_) => (connection.heard, SILENCE_MAX),
                 };
                 let is_too_old = connection.format < self.config.membership.versions().in_use();
@@ -459,6 +469,7 @@ impl PeerConnections {
                         handshake::hello(&self.config.membership, remote.purpose, dialer.meant);
                     let connection = &mut self.connections[id.slot()];
                     connection.send_control(&hello);
+                    connection.handshake_timeout = dialer.handshake_timeout();
                     (connection.meant, dialer.connection) = (Some(dialer.meant), Some(id));
                 }
                 Some(Err(error)) => dialer.failed(now, &error),
