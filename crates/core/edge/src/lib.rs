@@ -91,6 +91,8 @@ pub struct Edge {
     followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
     /// Other cells that this edge has served a match of, and when it last did.
     foreign_cells: BTreeMap<CellId, Time>,
+    /// Other cells in which a feed has lacked a leader since the driver last asked.
+    awaited_cells: BTreeSet<CellId>,
 
     /// How far the current sweep has got.
     sweep: sweep::Sweep,
@@ -129,6 +131,7 @@ impl Edge {
             leaderless: BTreeSet::new(),
             followers_ahead: BTreeMap::new(),
             foreign_cells: BTreeMap::new(),
+            awaited_cells: BTreeSet::new(),
             sweep: sweep::Sweep::default(),
             is_cell_reachable: false,
             strain: strain::Strain::default(),
@@ -159,6 +162,12 @@ impl Edge {
     /// The cells whose hosts the driver should keep upstream connections to.
     pub fn cells(&self) -> impl Iterator<Item = CellId> {
         std::iter::once(self.settings.cell).chain(self.foreign_cells.keys().copied())
+    }
+
+    /// The other cells in which a feed has lacked a leader since the last call. The leader may be a
+    /// host that has just returned, so the driver should not put off dialing their hosts.
+    pub fn take_awaited_cells(&mut self) -> BTreeSet<CellId> {
+        std::mem::take(&mut self.awaited_cells)
     }
 
     pub fn stats(&self) -> Stats {

@@ -52,6 +52,7 @@ impl Edge {
             if self.capacity.all.players > 0 && upstream.cell == self.settings.cell {
                 upstream.beat(now);
             }
+            upstream.ping(now, self.settings.cell);
             if upstream.flush(now, self.settings.upstream_batch, out) {
                 return Some((host, UpstreamEffect::Send));
             }

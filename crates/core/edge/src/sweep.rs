@@ -131,13 +131,31 @@ impl Edge {
         }
         feed.lift_delay();
         if feed.match_id.cell() != self.settings.cell {
-            self.foreign_cells.insert(feed.match_id.cell(), now);
+            self.note_foreign_feed(now, key);
         }
-        if matches!(feed.state, FeedState::Unrouted { retry_at } if retry_at <= now) {
+        if matches!(self.feeds[key].state, FeedState::Unrouted { retry_at } if retry_at <= now) {
             self.open_feed(now, key);
             self.note_if_leaderless(now, key);
         }
         self.seek_overdue_turn(now, key);
+    }
+
+    /// Records what a feed from another cell needs of the connections to that cell.
+    fn note_foreign_feed(&mut self, now: Time, key: FeedKey) {
+        let feed = &self.feeds[key];
+        let (cell, route) = (feed.match_id.cell(), feed.route());
+        self.foreign_cells.insert(cell, now);
+        let lacks_leader = match route {
+            Some(route) => {
+                let upstream = self.upstream(route);
+                upstream.fed_at = now;
+                upstream.failing_since(now).is_some()
+            }
+            None => !matches!(feed.state, FeedState::Refused(_)),
+        };
+        if lacks_leader {
+            self.awaited_cells.insert(cell);
+        }
     }
 
     fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {

@@ -9,6 +9,10 @@ use std::time::Duration;
 
 pub const PING_EVERY: Duration = Duration::from_millis(150);
 
+/// The same for another cell's host that carries no feed. That connection is kept only so that a new
+/// leader or a relay need not wait for a handshake, and its pings are nearly all that it costs.
+const SPARE_PING_EVERY: Duration = Duration::from_millis(700);
+
 /// How long a ping may go unanswered, or a turn be late, before the connection counts as stalled.
 /// The host may be dead, or unable to hear this edge.
 ///
@@ -35,6 +39,8 @@ pub struct Upstream {
     pub format: Format,
     pub fetches: FetchQueue,
     pub heard_at: Time,
+    /// When it was last seen to carry a feed, if its host is in another cell.
+    pub fed_at: Time,
     out: Vec<u8>,
     urgent: bool,
     flushed_at: Time,
@@ -55,6 +61,7 @@ impl Upstream {
             format,
             fetches: FetchQueue::default(),
             heard_at: now,
+            fed_at: now,
             out: Vec::new(),
             urgent: false,
             flushed_at: now,
@@ -93,12 +100,21 @@ impl Upstream {
         }
     }
 
-    /// Replaces `out` with the batch and returns true, if the batch is due to be sent.
-    pub fn flush(&mut self, now: Time, batch: Duration, out: &mut Vec<u8>) -> bool {
-        if !self.awaits_pong && now - self.pinged_at >= PING_EVERY {
+    /// Sends a ping with the next batch, if one is due. `home` is the edge's own cell.
+    pub fn ping(&mut self, now: Time, home: CellId) {
+        // No feed is opened at a host that is cut off, so its recovery must be heard of promptly.
+        let is_spare = self.cell != home
+            && now - self.fed_at >= SPARE_PING_EVERY
+            && self.cut_off_since.is_none();
+        let interval = if is_spare { SPARE_PING_EVERY } else { PING_EVERY };
+        if !self.awaits_pong && now - self.pinged_at >= interval {
             (self.pinged_at, self.awaits_pong) = (now, true);
             self.send(&ToHost::Ping);
         }
+    }
+
+    /// Replaces `out` with the batch and returns true, if the batch is due to be sent.
+    pub fn flush(&mut self, now: Time, batch: Duration, out: &mut Vec<u8>) -> bool {
         if self.out.is_empty() || !(self.urgent || now - self.flushed_at >= batch) {
             return false;
         }

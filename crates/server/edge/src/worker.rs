@@ -276,6 +276,7 @@ impl Worker {
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
         self.upstreams.dial_cells(self.edge.cells().skip(1));
+        self.edge.take_awaited_cells().into_iter().for_each(|cell| self.upstreams.hurry(cell));
         self.shared.report(stats, self.edge.cells().skip(1).collect());
         match self.shared.take_command() {
             Some(Command::Drain(edges)) => self.edge.drain(now, edges),

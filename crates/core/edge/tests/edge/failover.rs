@@ -213,3 +213,49 @@ fn a_players_first_outcome_goes_to_every_leader_ahead_of_its_finish() {
         assert_eq!(said.collect::<Vec<_>>(), [&b"0 won"[..], b"finish"]);
     }
 }
+
+/// An edge of cell 9 with a spectator of the usual match, which is in cell 0.
+fn foreign_edge() -> (Rig, usize) {
+    let mut rig = Rig::with(Settings { cell: CellId(9), ..Settings::default() });
+    let spectator = rig.spectator(Start::Turn(0));
+    rig.wait_ms(100);
+    (rig, spectator)
+}
+
+#[test]
+fn a_foreign_host_without_a_feed_is_pinged_rarely_and_can_take_over_at_once() {
+    let (mut rig, spectator) = foreign_edge();
+    let pings_in_7_s = |rig: &mut Rig| {
+        let pings = |rig: &Rig, host: usize| rig.hosts[host].count(|it| matches!(it, ToHost::Ping));
+        rig.play(10);
+        let before = [0, 1].map(|host| pings(rig, host));
+        rig.play(70);
+        [0, 1].map(|host| pings(rig, host) - before[host])
+    };
+    assert!(matches!(pings_in_7_s(&mut rig), [46 | 47, 10]));
+
+    rig.hosts[0].silent = true;
+    rig.elect(1);
+    rig.wait_ms(5);
+    assert!(rig.hosts[1].feed.is_some());
+    assert!(matches!(pings_in_7_s(&mut rig), [0, 46 | 47]));
+    assert_eq!(rig.clients[spectator].bye(), None);
+}
+
+#[test]
+fn a_foreign_cell_is_awaited_only_while_a_feed_lacks_its_leader() {
+    let (mut rig, _) = foreign_edge();
+    let is_awaited = |rig: &mut Rig| {
+        rig.edge.take_awaited_cells();
+        rig.wait_ms(100);
+        rig.edge.take_awaited_cells().contains(&CellId(0))
+    };
+    assert!(!is_awaited(&mut rig));
+    rig.hosts[0].silent = true;
+    rig.wait_ms(650);
+    assert!(is_awaited(&mut rig));
+    rig.elect(1);
+    assert!(!is_awaited(&mut rig));
+    rig.edge.upstream_closed(rig.now, node(1));
+    assert!(is_awaited(&mut rig));
+}

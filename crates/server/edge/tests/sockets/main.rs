@@ -179,6 +179,24 @@ fn a_match_of_another_cell_is_served_over_a_peer_made_for_it() {
 }
 
 #[test]
+fn a_foreign_host_is_dialed_often_while_spectators_wait_for_a_leader() {
+    let (site, cell) = (site(|config| config.threads = 1), CellId(3));
+    let dead = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_address = Some(dead.local_addr().unwrap().to_string());
+    let info = NodeInfo { id: NodeId(7), cell, peer_address, ..NodeInfo::default() };
+    let members = [Member { info, status: Status::default() }];
+    site.config.membership.update(|view| view.set_members_of_other_cell(cell, members.into()));
+    // Left alone, the dialer would take over 45 s to make this many attempts.
+    let dials = std::thread::spawn(move || dead.incoming().take(20).for_each(drop));
+    let match_id = MatchId::new(cell, site.host.match_id().group(), 1);
+    until("dialed 20 times", || {
+        let mut viewer = site.join(site.tcp(), match_id, Grant::View { serial: 0 }, 0);
+        assert_eq!(viewer.get(), Got::Bye(CloseReason::Unreachable));
+        dials.is_finished()
+    });
+}
+
+#[test]
 fn an_edge_cut_off_from_its_hosts_sends_its_clients_elsewhere() {
     let site = site(|_| {});
     let mut player = site.player(site.tcp(), 0, OLD_TURNS);
