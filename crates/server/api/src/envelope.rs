@@ -29,6 +29,15 @@ pub struct Target {
     /// The base URL of an API.
     pub url: String,
     pub meant: Identity,
+    /// How many other hosts have just failed to answer the same call. The time allowed for
+    /// connecting grows with it.
+    pub unanswered: u32,
+}
+
+impl Target {
+    pub fn new(url: String, meant: Identity) -> Target {
+        Target { url, meant, unanswered: 0 }
+    }
 }
 
 /// Like a hello, these headers are always in the first format.
@@ -58,7 +67,7 @@ impl Node {
     /// The target for a call to one node of any cell.
     pub(crate) fn target(&self, node: &NodeInfo) -> Result<Target> {
         let url = node.api.clone().ok_or_else(|| Error::unavailable("that node has no API"))?;
-        Ok(Target { url, meant: self.membership.view().identity_of(node.cell, Some(node.id)) })
+        Ok(Target::new(url, self.membership.view().identity_of(node.cell, Some(node.id))))
     }
 
     pub(crate) fn is_me(&self, node: &NodeInfo) -> bool {
@@ -77,7 +86,8 @@ impl Node {
             tokio::time::sleep(Duration::from_secs(1)).await;
             anyhow::bail!("timed out");
         }
-        let request = (self.peer_client.get(&self.keys)?.post(format!("{}{path}", to.url)))
+        let client = self.peer_client.get(&self.keys, to.connect_timeout())?;
+        let request = (client.post(format!("{}{path}", to.url)))
             .bearer_auth(self.keys.peer_key())
             .header(FROM, encode(self.membership.view().me()))
             .header(TO, encode(&to.meant));

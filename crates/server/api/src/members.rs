@@ -4,14 +4,17 @@
 use crate::envelope::Target;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
-use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{CellId, Identity, MatchId, NodeId, NodeInfo};
 use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
 use ironfield_server_membership::{Load, Member, Status};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::MissedTickBehavior;
 
 /// The first spectator of another cell's match waits at most this long for a lookup to begin.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
@@ -96,9 +99,28 @@ impl Node {
 
     /// Keeps the members of other cells fresh, for as long as clients here watch their matches.
     pub(crate) async fn keep_looking_up_cells(&self) {
-        loop {
-            join_all(self.edge.foreign_cells().into_iter().map(|cell| self.members(cell))).await;
-            tokio::time::sleep(LOOKUP_INTERVAL).await;
+        keep_looking_up(|| self.edge.foreign_cells(), |cell| self.members(cell)).await
+    }
+}
+
+/// Looks up each wanted cell again and again, one lookup at a time for each. A cell that is slow to
+/// answer holds up no other.
+async fn keep_looking_up<F: Future>(
+    wanted: impl Fn() -> BTreeSet<CellId>,
+    look_up: impl Fn(CellId) -> F,
+) {
+    let (mut asked, mut lookups) = (BTreeSet::new(), FuturesUnordered::new());
+    let mut ticks = tokio::time::interval(LOOKUP_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some(cell) = lookups.next() => {
+                asked.remove(&cell);
+            }
+            _ = ticks.tick() => {
+                let due = wanted().into_iter().filter(|&cell| asked.insert(cell));
+                lookups.extend(due.map(|cell| look_up(cell).map(move |_| cell)));
+            }
         }
     }
 }
@@ -115,7 +137,7 @@ impl LocalNode for Node {
     }
 
     async fn send(&self, url: &str, meant: Identity, gossip: &Gossip) -> Result<GossipReply> {
-        self.call_at(&Target { url: url.into(), meant }, gossip).await
+        self.call_at(&Target::new(url.into(), meant), gossip).await
     }
 }
 
@@ -138,5 +160,27 @@ impl Rpc for ListMembers {
 
     async fn handle(self, node: &Node) -> Result<Vec<Member>> {
         Ok(node.membership.members(node.status()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::RefCell;
+
+    #[tokio::test]
+    async fn a_cell_that_does_not_answer_is_asked_once_and_holds_up_no_other() {
+        let (silent, prompt, asked) = (CellId(1), CellId(2), RefCell::new(Vec::new()));
+        let look_up = async |cell| {
+            asked.borrow_mut().push(cell);
+            if cell == silent {
+                std::future::pending::<()>().await;
+            }
+        };
+        let lookups = keep_looking_up(|| [silent, prompt].into(), &look_up);
+        tokio::time::timeout(Duration::from_secs(1), lookups).await.unwrap_err();
+        let times = |cell| asked.borrow().iter().filter(|&&it| it == cell).count();
+        assert_eq!(times(silent), 1);
+        assert!(times(prompt) > 1);
     }
 }

@@ -14,10 +14,12 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::format::{Format, Inexpressible};
-use ironfield_protocol::{CellId, NodeInfo};
+use ironfield_protocol::{CellId, Identity, NodeInfo};
+use ironfield_server_membership::Liveness;
 use ironfield_server_net::Keys;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -27,7 +29,7 @@ pub const FAILOVER_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A connection with a call outstanding is pinged after this much silence.
 const PING_AFTER: Duration = Duration::from_millis(400);
-/// A peer that does not answer a ping, or a connection attempt, in this time is taken for dead.
+/// A peer that does not answer a ping in this time is taken for dead.
 const PING_TIMEOUT: Duration = Duration::from_millis(1100);
 
 /// This is longer than the interval between gossip messages, so only connections to other cells
@@ -56,14 +58,30 @@ pub fn path<R: Rpc>() -> String {
     format!("{PATH}{}", R::NAME)
 }
 
-/// The pool of connections to other nodes. It is replaced when the keys change.
+impl Target {
+    /// One host that does not answer has probably died, and is passed over as soon as if it had
+    /// missed a ping. If the next is silent too, the network is more likely to be slow with first
+    /// packets. So the time doubles, twice, and the three attempts fit in [`FAILOVER_TIMEOUT`].
+    /// After that the cell is probably out of reach, and is given little more time.
+    pub fn connect_timeout(&self) -> Duration {
+        match self.unanswered {
+            1 | 2 => PING_TIMEOUT * (1 << self.unanswered),
+            _ => PING_TIMEOUT,
+        }
+    }
+}
+
+/// The pools of connections to other nodes, one for each limit on connecting. A pool is replaced
+/// when the keys change.
 #[derive(Default)]
-pub struct PeerClient(Mutex<Option<(u64, reqwest::Client)>>);
+pub struct PeerClient(Mutex<BTreeMap<Duration, (u64, reqwest::Client)>>);
 
 impl PeerClient {
-    pub fn get(&self, keys: &Keys) -> reqwest::Result<reqwest::Client> {
+    pub fn get(&self, keys: &Keys, connect_timeout: Duration) -> reqwest::Result<reqwest::Client> {
         let (mut made, version) = (self.0.lock().unwrap(), keys.version());
-        if let Some((_, client)) = made.as_ref().filter(|(made_for, _)| *made_for == version) {
+        if let Some((_, client)) =
+            made.get(&connect_timeout).filter(|(made_for, _)| *made_for == version)
+        {
             return Ok(client.clone());
         }
         let mut tls = (*keys.trust().tls()).clone();
@@ -72,12 +90,13 @@ impl PeerClient {
             .tls_backend_preconfigured(tls)
             .no_proxy()
             .http2_prior_knowledge()
-            .connect_timeout(PING_TIMEOUT)
+            .connect_timeout(connect_timeout)
             .http2_keep_alive_interval(PING_AFTER)
             .http2_keep_alive_timeout(PING_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;
-        Ok(made.insert((version, client)).1.clone())
+        made.insert(connect_timeout, (version, client.clone()));
+        Ok(client)
     }
 }
 
@@ -169,18 +188,7 @@ impl Node {
     ) -> Result<T> {
         self.ensure_cell_exists(cell)?;
         let meant = self.membership.view().identity_of(cell, None);
-        let deadline = Instant::now() + FAILOVER_TIMEOUT;
-        let mut last = Error::unavailable(format_args!("no host of cell {cell} is known here"));
-        for url in self.entry_points_of(cell) {
-            match call(Target { url, meant }).await {
-                Err(error) if error.code() == ProblemCode::Unavailable => last = error,
-                answer => return answer,
-            }
-            if Instant::now() > deadline {
-                break;
-            }
-        }
-        Err(last)
+        call_in_turn(self.entry_points_of(cell), meant, self.membership.liveness(), call).await
     }
 
     /// The URLs of the hosts of `cell`, in the order in which to try them. Each node has a stable
@@ -201,8 +209,62 @@ impl Node {
     }
 }
 
+/// Makes `call` to each of one cell's `urls` in turn, until one of them is available.
+async fn call_in_turn<T, F: Future<Output = Result<T>>>(
+    urls: Vec<String>,
+    meant: Identity,
+    liveness: &Liveness,
+    call: impl Fn(Target) -> F,
+) -> Result<T> {
+    let (deadline, mut unanswered) = (Instant::now() + FAILOVER_TIMEOUT, 0);
+    let mut last = Error::unavailable(format_args!("no host of cell {} is known here", meant.cell));
+    for url in urls {
+        match call(Target { url: url.clone(), meant, unanswered }).await {
+            Err(error) if error.code() == ProblemCode::Unavailable => last = error,
+            answer => return answer,
+        }
+        unanswered += u32::from(liveness.suspects_url(&url));
+        if Instant::now() > deadline {
+            break;
+        }
+    }
+    Err(last)
+}
+
 /// Rendezvous hashing. Sorting candidates by this gives each subject an order of its own, which
 /// stays the same when other candidates come and go.
 pub fn rendezvous(subject: &[u8], candidate: &[u8]) -> [u8; 32] {
     blake3::Hasher::new().update(subject).update(candidate).finalize().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_time_to_connect_grows_only_with_hosts_that_do_not_answer() {
+        let (liveness, allowed_ms) = (&Liveness::default(), &Mutex::new(Vec::new()));
+        let call = |to: Target| async move {
+            allowed_ms.lock().unwrap().push(to.connect_timeout().as_millis());
+            let is_reached = to.url == "busy" || to.connect_timeout() > Duration::from_secs(3);
+            liveness.on_call(&to.url, is_reached);
+            (is_reached && to.url != "busy").then_some(()).ok_or(Error::unavailable("no answer"))
+        };
+        let urls = ["busy", "slow 1", "slow 2", "slow 3"].map(String::from).into();
+        assert!(call_in_turn(urls, Identity::default(), liveness, call).await.is_ok());
+        assert_eq!(*allowed_ms.lock().unwrap(), [1100, 1100, 2200, 4400]);
+    }
+
+    #[tokio::test]
+    async fn each_call_gets_its_own_time_to_connect() {
+        let dir = tempfile::tempdir().unwrap();
+        let (keys, pools) = (Keys::generate(dir.path(), &[]).unwrap(), PeerClient::default());
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("https://{}", silent.local_addr().unwrap());
+        for allowed in [50, 1500].map(Duration::from_millis) {
+            let (client, began) = (pools.get(&keys, allowed).unwrap(), Instant::now());
+            assert!(client.get(&url).send().await.unwrap_err().is_timeout());
+            assert!(began.elapsed() >= allowed);
+        }
+    }
 }
