@@ -51,6 +51,46 @@ cells, back to 36 within 35 s of the last request. A node that is asked about ev
 one connection to each, and gets as many. A matchmaker that names the cell and asks one of that cell's
 hosts causes none.
 
+## An edge's connections to another cell
+
+An independent review found that an edge pings every host of a cell that it watches, and dials a dead one four times
+a second for ever. It proposed to dial only leaders. We kept the connections and made them cheap instead.
+
+| Option (only the last was built) | Trouble |
+|---|---|
+| Dial only leaders | A new leader announces itself on a connection that is already open, and followers relay late turns on theirs. On a network that holds a first packet for seconds, dialing after the failure breaks P8 and P10. |
+| Dial the group's three replicas | The edge would have to be told who they are, and again whenever one moves. It saves two connections in five, and none once the edge watches a few groups. |
+| **Dial every host, ping those without a feed every 700 ms, and back off to 4 s** | A host that has just returned may lead before it is dialed. So the edge dials four times a second while one of its feeds there has no leader. |
+
+Within a cell nothing has changed. The figures are from loopback, one run each, at a load average of 50 to 150 on 32
+cores, so the counts are firmer than the CPU times. The first four rows are from 201 hosts in cells of three, with 320
+edge threads of one cell watching a match of another.
+
+| | Before | After |
+|---|---|---|
+| A host with no feed: packets a second; CPU | 2,364; 149 ms/s | 669; 70 ms/s |
+| That host killed: dials a second, from 6 to 14 s later | 1,235 | 102 |
+| An edge that watches 16 other cells: packets a second | 1,015 | 620 |
+| A cell's first spectator at that edge waits (median) | 98 ms | 97 ms |
+| `scripts/many-cells`, 200 idle hosts: connections; bytes a second | 36; 9,850 | 36; 9,239 |
+| A foreign spectator's longest gap at 10 turns a second, when its leader is killed | 102 ms | 107 ms |
+| The same, when that host returns after 10 s and the leader freezes 1 s later | 173 ms | 282 ms |
+
+The last row is the price of backing off. It is paid only if a host leads within 4 s of its return.
+
+**Slow first packets.** Beyond 256 VMs, the first packet to a peer can take seconds. We could not reproduce that on
+one machine, so these rules are tested only against listeners that do not answer.
+
+- The first handshake with another cell's host may take 8 s, and later ones 2 s. Retries keep the path in use, and a
+  long attempt would be slow to find a host that has returned, because TCP backs off within it.
+- A call to any host of a cell allows 1.1 s for connecting, then 2.2 s at the next host and 4.4 s at the third. One
+  dead host costs what it did. A cell of five that is wholly silent now takes 8.8 s to fail, against 5.5 s.
+- Lookups of different cells no longer wait for each other.
+- A spectator is still sent elsewhere after 1.1 s without a leader. The edge goes on connecting, so a retry finds it ready.
+
+A dialer used to warn whenever its error changed, and on the VMs two errors alternated. It now warns when an outage
+begins, 10 s later, and then at intervals that grow to 36 minutes.
+
 ## A wrong answer that we nearly shipped
 
 An idempotency key's home cell is chosen by hashing the key against the list of cells. A host that
