@@ -2,7 +2,7 @@
 
 use crate::run_options::RunOptions;
 use crate::workload::Workload;
-use crate::{local, merge, remote};
+use crate::{local, merge, remote, witness};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -40,6 +40,8 @@ pub struct Args {
 enum Command {
     /// Makes one report and one history from the shards' folders
     Merge(merge::Options),
+    /// Records this machine's stalls and its peers' silences, for `merge` to judge
+    Witness(witness::Options),
     /// Plays one part of a run on this machine, for the process that started it
     #[command(hide = true)]
     Worker,
@@ -60,6 +62,7 @@ pub fn run(args: Args) -> ExitCode {
 fn dispatch(args: Args) -> anyhow::Result<bool> {
     let (file, out) = match (args.command, args.file, args.out) {
         (Some(Command::Merge(options)), ..) => return merge::run(&options),
+        (Some(Command::Witness(options)), ..) => return witness::run(options).map(|()| true),
         (Some(Command::Worker), ..) => return local::work().map(|()| true),
         (None, Some(file), Some(out)) => (file, out),
         _ => anyhow::bail!("a workload and --out are required"),

@@ -7,6 +7,7 @@ use crate::cluster::disk;
 use crate::lock;
 use crate::tally::{GroupObservation, ServerLog};
 use crate::traffic::Traffic;
+use crate::witness::cpu::Ticks;
 use ironfield_protocol::api::{Cluster, NodeState};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::HashMap;
@@ -85,13 +86,13 @@ impl ServerMonitor<'_> {
     fn sample_until_the_end(&self) -> Option<f64> {
         let at_start = (self.pids)().into_iter().filter_map(|pid| Some((pid, usage(pid)?.0)));
         lock(&self.seen).cpu_s = at_start.collect();
-        let machine_before = machine_ticks();
+        let machine_before = Ticks::read();
         while clock::now() < self.window.end() {
             clock::sleep_until((clock::now() + Duration::from_secs(1)).min(self.window.end()));
             self.sample_usage();
         }
-        let ((idle_before, all_before), (idle, all)) = (machine_before?, machine_ticks()?);
-        Some(1.0 - (idle - idle_before) / (all - all_before))
+        let (before, after) = (machine_before?, Ticks::read()?);
+        Some(1.0 - (after.idle - before.idle) / (after.all - before.all))
     }
 
     /// Adds the CPU time that the servers have used since the last call. Call it before killing a
@@ -142,14 +143,6 @@ pub fn usage(pid: u32) -> Option<(f64, u64)> {
     // SAFETY: no pointer is passed.
     let page = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
     Some(((field(14)? + field(15)?) as f64 / TICKS_PER_S, field(24)? * page))
-}
-
-/// Returns the idle ticks and the total ticks of all cores.
-fn machine_ticks() -> Option<(f64, f64)> {
-    let stat = std::fs::read_to_string("/proc/stat").ok()?;
-    let words = stat.split_whitespace().skip(1).take(8);
-    let ticks: Vec<f64> = words.map(|word| word.parse().ok()).collect::<Option<_>>()?;
-    Some((ticks.get(3)? + ticks.get(4)?, ticks.iter().sum()))
 }
 
 /// Each bucket's upper bound in seconds, and the fsyncs up to it.

@@ -1,0 +1,111 @@
+//! The witness, `ironfield league witness`: a small process that records what its machine and its
+//! network did to a run, independently of the server and of the bots.
+//!
+//! Its threads run at real-time priority, so the run's own load cannot delay them. Whatever does
+//! delay them is the machine's doing. They pass their entries to the main thread, which alone
+//! touches the file, so that a slow disk never looks like a stall.
+
+mod beats;
+pub mod cpu;
+pub mod entry;
+mod probes;
+
+use anyhow::{Context, Result};
+use crossbeam_channel::Sender;
+use entry::{Entry, LOG_FILE};
+use std::fs::File;
+use std::io::Write;
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
+use std::thread::spawn;
+use std::time::{Duration, Instant, SystemTime};
+
+/// The rule: a machine that stood still for longer than this had a fault.
+pub const STALL: Duration = Duration::from_millis(100);
+/// The rule: a path that was silent for longer than this had a fault.
+pub const SILENCE: Duration = Duration::from_millis(200);
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// This machine's place in the list of machines, from 0
+    #[arg(long, value_name = "K")]
+    machine: u32,
+    /// The UDP address at which the other witnesses reach this one
+    #[arg(long, value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// The witness of another machine in this cell
+    #[arg(long, value_name = "K@ADDRESS", value_parser = parse_peer)]
+    peer: Vec<(u32, SocketAddr)>,
+    /// A folder on the disk that is under test
+    #[arg(long, value_name = "DIR")]
+    disk: PathBuf,
+    /// This machine's folder of results. The record is added to any that is there
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+/// Takes entries from any thread, and gives them their times.
+#[derive(Clone)]
+struct Log {
+    began: Instant,
+    entries: Sender<Entry>,
+}
+
+impl Log {
+    fn ms(&self, moment: Instant) -> i64 {
+        (moment - self.began).as_millis() as i64
+    }
+
+    fn add(&self, entry: Entry) {
+        // Sending fails only while the process is ending.
+        let _ = self.entries.send(entry);
+    }
+}
+
+fn parse_peer(text: &str) -> Result<(u32, SocketAddr)> {
+    let (machine, address) = text.split_once('@').context("expected K@ADDRESS")?;
+    Ok((machine.parse()?, address.to_socket_addrs()?.next().context("no such address")?))
+}
+
+fn unix_us() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+}
+
+/// Gives real-time priority to this thread and to those that it starts, if the system allows that.
+fn become_real_time() -> bool {
+    // SAFETY: `sched_param` holds only integers, and the pointer is to a live one.
+    unsafe {
+        let priority = libc::sched_param { sched_priority: 50, ..std::mem::zeroed() };
+        libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_FIFO, &priority) == 0
+    }
+}
+
+/// Records until the process is killed.
+pub fn run(options: Options) -> Result<()> {
+    let Options { machine, listen, peer: peers, disk, out } = options;
+    let socket = UdpSocket::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+    let probe = File::create(disk.join("witness.probe"))
+        .with_context(|| format!("cannot write to {}", disk.display()))?;
+    let mut file = std::fs::create_dir_all(&out)
+        .and_then(|()| File::options().create(true).append(true).open(out.join(LOG_FILE)))
+        .with_context(|| format!("cannot write to {}", out.display()))?;
+    let is_real_time = become_real_time();
+    if !is_real_time {
+        eprintln!("warning: without real-time priority, what this witness sees excuses nothing");
+    }
+    let (sender, entries) = crossbeam_channel::unbounded();
+    let log = Log { began: Instant::now(), entries: sender };
+    log.add(Entry::Begin { machine, unix_ms: unix_us() / 1000, is_real_time });
+    for core in probes::cores()? {
+        let log = log.clone();
+        spawn(move || probes::watch_core(core, &log));
+    }
+    let (disk_log, cpu_log) = (log.clone(), log.clone());
+    spawn(move || probes::watch_disk(&probe, &disk_log));
+    spawn(move || cpu::watch(&cpu_log));
+    spawn(move || beats::exchange(machine, &socket, &peers, &log));
+    for entry in entries {
+        file.write_all(entry.line().as_bytes())?;
+    }
+    Ok(())
+}
