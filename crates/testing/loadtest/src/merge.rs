@@ -1,12 +1,18 @@
 //! `ironfield league merge` makes one report and one history from the results of many shards, and
-//! from a list of the faults that the user injected.
+//! from a list of the faults that the user injected. If the machines had witnesses, it makes a second
+//! report and history, in which the stalls and silences that they saw are faults too.
 
 use crate::history::Clock;
 use crate::placement::{Layout, Placement};
 use crate::plan::{MatchKey, Plan};
 use crate::remote::{HISTORY_FILE, ShardFile, TALLY_FILE};
-use crate::report::{self, InjectedFault, Machines, RunResults, Shard, returned};
+use crate::report::{
+    self, InjectedFault, Machines, RunResults, Shard, Source, Witnesses, returned,
+};
 use crate::tally::{self, Violations};
+use crate::witness::entry::LOG_FILE;
+use crate::witness::record::Record;
+use crate::witness::rule::{Testimony, host_of};
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::NodeId;
@@ -15,6 +21,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
+
+/// The folder, within the output, for the report that applies the witnesses' rule.
+const RULE_FOLDER: &str = "rule";
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -62,7 +71,10 @@ impl Default for Faults {
 pub fn run(options: &Options) -> Result<bool> {
     let faults = options.faults.as_deref().map(read_faults).transpose()?.unwrap_or_default();
     let mut found = BTreeMap::new();
-    options.shards.iter().try_for_each(|folder| find_shards(folder, &mut found))?;
+    for file in find_files(&options.shards, TALLY_FILE)? {
+        let shard: ShardFile = tally::read_packed(&file)?;
+        found.insert(shard.index, (file.with_file_name(HISTORY_FILE), shard));
+    }
     let (_, first) = found.values().next().context("no shard's tally was found")?;
     let (layout, start_unix_s) = (first.layout.clone(), first.start_unix_s);
     let same_run = |it: &ShardFile| (&it.layout, it.start_unix_s) == (&layout, start_unix_s);
@@ -79,9 +91,9 @@ pub fn run(options: &Options) -> Result<bool> {
     let (mut machines, excluded) = losses(&workload, &layout, &failed)?;
     report::clear(&options.out)?;
     let (mut shards, mut history_files) = (Vec::new(), 1);
-    for (index, (folder, ShardFile { mut tally, .. })) in found {
+    for (index, (history, ShardFile { mut tally, .. })) in found {
         let copy = options.out.join(format!("history/shard-{index}.jsonl"));
-        history_files += u32::from(unpack_history(&folder.join(HISTORY_FILE), &copy, &excluded)?);
+        history_files += u32::from(unpack_history(&history, &copy, &excluded)?);
         tally.rooms.retain(|(key, _)| !excluded.contains(&key.to_string()));
         shards.push(Shard { index, tally, is_lost: failed.contains(&index) });
     }
@@ -94,20 +106,55 @@ pub fn run(options: &Options) -> Result<bool> {
         clock: Clock { name: "faults".into(), err_ms: faults.err_ms, origin_ns: 0 },
         start_t: 0.0,
         machines: None,
+        witnesses: None,
         workload,
         shards,
         violations,
         history_files,
     };
+    let testimony = Testimony { layout, records: read_records(&options.shards, start_unix_s)? };
+    testimony.correct_times(&mut results.injected_faults);
     for position in 0..results.shards.len() {
-        let index = results.shards[position].index;
-        if let Some(back_unix_s) = faults.last_return_of(index) {
-            returned::count_from(&mut results, position, (back_unix_s - start_unix_s) * 1e3);
+        let Shard { index, is_lost, .. } = results.shards[position];
+        if let Some(back_ms) = last_return_of(index, &results.injected_faults).filter(|_| is_lost) {
+            returned::count_from(&mut results, position, back_ms);
             machines.returned.push(index);
         }
     }
     results.machines = Some(machines);
-    report::publish(&results, &options.out)
+    if testimony.records.is_empty() {
+        return report::publish(&results, &options.out);
+    }
+    publish_both(results, &testimony, &options.out)
+}
+
+/// Publishes a report without the rule and one with it, and returns the verdict of the second.
+fn publish_both(mut results: RunResults, testimony: &Testimony, out: &Path) -> Result<bool> {
+    let under_rule = out.join(RULE_FOLDER);
+    report::clear(&under_rule)?;
+    for entry in std::fs::read_dir(out.join("history"))? {
+        let entry = entry?;
+        std::fs::hard_link(entry.path(), under_rule.join("history").join(entry.file_name()))?;
+    }
+    let witnessed = testimony.faults(&results.injected_faults, results.clock.err_ms);
+    let witnesses = Witnesses::new(&results, testimony, &witnessed);
+    println!("With only the injected faults:");
+    results.witnesses = Some(witnesses.clone());
+    report::publish(&results, out)?;
+    println!("\nUnder the rule:");
+    results.witnesses = Some(Witnesses { rule_applied: true, ..witnesses });
+    results.injected_faults.extend(witnessed);
+    report::publish(&results, &under_rule)
+}
+
+fn read_records(folders: &[PathBuf], start_unix_s: f64) -> Result<BTreeMap<u32, Record>> {
+    let mut records = BTreeMap::new();
+    for file in find_files(folders, LOG_FILE)? {
+        let bytes =
+            std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        records.extend(Record::parse(&String::from_utf8_lossy(&bytes), start_unix_s));
+    }
+    Ok(records)
 }
 
 fn read_faults(file: &Path) -> Result<Faults> {
@@ -115,13 +162,11 @@ fn read_faults(file: &Path) -> Result<Faults> {
     read().with_context(|| format!("cannot use the faults in {}", file.display()))
 }
 
-impl Faults {
-    /// Returns when a machine came back for good, or `None` if it never failed or never came back.
-    fn last_return_of(&self, machine: u32) -> Option<f64> {
-        let its = self.fault.iter().filter(|fault| fault.machines.contains(&machine));
-        let returns: Option<Vec<_>> = its.map(|fault| fault.until_unix_s).collect();
-        returns?.into_iter().reduce(f64::max)
-    }
+/// Returns when a machine came back for good, or `None` if it never failed or never came back.
+fn last_return_of(machine: u32, faults: &[InjectedFault]) -> Option<f64> {
+    let its = faults.iter().filter(|fault| fault.nodes.contains(&host_of(machine)));
+    let returns: Option<Vec<_>> = its.map(|fault| fault.until_ms).collect();
+    returns?.into_iter().reduce(f64::max)
 }
 
 impl Fault {
@@ -138,33 +183,33 @@ impl Fault {
             until_ms: self.until_unix_s.map(run_ms),
             certain_ms: None,
             counts_as_down: true,
+            source: Source::Injector,
         };
         match (&self.machines[..], &self.nodes[..]) {
             ([], []) => vec![injected("no server".into(), Vec::new())],
             (_, [_, ..]) => vec![injected("a machine".into(), self.nodes.clone())],
             (machines, []) => machines
                 .iter()
-                .map(|it| injected(format!("machine {it}"), vec![NodeId(it + 1)]))
+                .map(|it| injected(format!("machine {it}"), vec![host_of(*it)]))
                 .collect(),
         }
     }
 }
 
-fn find_shards(folder: &Path, found: &mut BTreeMap<u32, (PathBuf, ShardFile)>) -> Result<()> {
-    if folder.join(TALLY_FILE).exists() {
-        let shard: ShardFile = tally::read_packed(&folder.join(TALLY_FILE))?;
-        found.insert(shard.index, (folder.into(), shard));
-        return Ok(());
-    }
-    for entry in
-        std::fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))?
-    {
-        let path = entry?.path();
-        if path.is_dir() {
-            find_shards(&path, found)?;
+/// Returns the files with this name, at any depth in these folders.
+fn find_files(folders: &[PathBuf], name: &str) -> Result<Vec<PathBuf>> {
+    let (mut files, mut folders) = (Vec::new(), folders.to_vec());
+    while let Some(folder) = folders.pop() {
+        let entries = std::fs::read_dir(&folder);
+        for entry in entries.with_context(|| format!("cannot read {}", folder.display()))? {
+            match entry?.path() {
+                path if path.is_dir() => folders.push(path),
+                path if path.ends_with(name) => files.push(path),
+                _ => {}
+            }
         }
     }
-    Ok(())
+    Ok(files)
 }
 
 /// Works out from the plan how many bots were lost with the failed machines. It also returns the

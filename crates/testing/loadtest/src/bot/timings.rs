@@ -14,7 +14,7 @@ use ironfield_protocol::{MatchId, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
 /// A wait for a turn is a stall if it exceeds the match's period by more than this.
-const STALL_OVER_PERIOD: Duration = Duration::from_millis(150);
+pub const STALL_OVER_PERIOD: Duration = Duration::from_millis(150);
 /// A disruption lasts at least this long from the start of a stall, which covers the 5 s in which
 /// bystanders of a fault are judged.
 const DISRUPTION_FROM_STALL: Duration = Duration::from_secs(6);

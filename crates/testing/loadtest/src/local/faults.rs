@@ -8,7 +8,7 @@ use crate::clock;
 use crate::cluster::{Cluster, Node, Role};
 use crate::monitor::ServerMonitor;
 use crate::plan::{self, Plan, RandomStream};
-use crate::report::InjectedFault;
+use crate::report::{InjectedFault, Source};
 use crate::tally::Violations;
 use crate::workload::{Fault, FaultKind, Target, word};
 use anyhow::{Context, Result};
@@ -247,6 +247,7 @@ impl<'a> Injector<'a> {
             until_ms: None,
             certain_ms: fault.kind.stops_saving().then_some((sure_from_ms, f64::INFINITY)),
             counts_as_down: fault.kind != FaultKind::ClockJump,
+            source: Source::Injector,
         };
         eprintln!("{:6.1} s: {}", from_ms / 1e3, injected.title());
         self.injected_faults[index] = Some(injected);

@@ -106,6 +106,7 @@ fn play(
         violations,
         clock,
         machines: None,
+        witnesses: None,
     })
 }
 

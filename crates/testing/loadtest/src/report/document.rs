@@ -2,6 +2,7 @@
 
 use super::failover::FaultMetrics;
 use super::results::Machines;
+use super::witnesses::Witnesses;
 use super::{audit, chains, scope};
 use crate::metrics::Metrics;
 use serde::Serialize;
@@ -20,6 +21,7 @@ pub struct Report {
     pub populations: BTreeMap<String, Metrics>,
     pub first_violations: Vec<String>,
     pub bounds: Vec<BoundCheck>,
+    /// The injected faults, and then the witnessed ones with the longest gaps.
     pub faults: Vec<FaultMetrics>,
     pub chains: chains::Coverage,
     /// The verdict of `check-history` on the history, or why it could not be run.
@@ -27,6 +29,8 @@ pub struct Report {
     pub worst_match: Option<scope::WorstMatch>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub machines: Option<MachineReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub witnesses: Option<Witnesses>,
 }
 
 #[derive(Serialize)]
@@ -46,6 +50,8 @@ pub struct MachineReport {
     pub spread: BTreeMap<&'static str, [f64; 3]>,
     /// The machine with the highest p99 of command latency.
     pub worst: Option<u32>,
+    /// The machine with the median p99.
+    pub median: Option<u32>,
     pub each: BTreeMap<u32, BTreeMap<&'static str, f64>>,
 }
 
@@ -75,6 +81,7 @@ impl Report {
             }
         }
         println!("{}", audit::summary(&self.history_check));
+        self.witnesses.iter().flat_map(Witnesses::sentences).for_each(|it| println!("{it}"));
         self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));
         if let Some(lag) = self.metrics.bot_lag_max_ms.filter(|&lag| lag > BOT_LAG_NOTED_MS) {
             println!("The bots themselves ran up to {lag} ms late, which the times above include.");

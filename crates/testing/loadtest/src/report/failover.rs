@@ -1,13 +1,18 @@
 //! Attributes the players' stalls to faults.
 //!
 //! A player is *hit* by a fault that takes its match's leader or its own edge. Every other player
-//! is a *bystander*. The two are measured separately.
+//! is a *bystander*. The two are measured separately. A witnessed fault also hits the bots on its
+//! machine, and only the clients that depended on that machine stand by.
 
 use super::injected_faults::Groups;
-use super::results::{InjectedFault, RunResults};
+use super::reach::{self, Dependants, Placed};
+use super::results::{FAILOVER_MS, InjectedFault, RunResults, Source};
 use crate::histogram::Histogram;
+use crate::lag::Lag;
 use crate::late_turns::ON_TIME_OVER_PERIOD_MS;
 use crate::tally::{ClientLog, Counts};
+use ironfield_protocol::NodeId;
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 use std::ops::Range;
 
@@ -16,8 +21,6 @@ const AFTERMATH_MS: f64 = 5000.0;
 /// How long before its fault a stall can begin. It begins at the last turn received, and a period
 /// can be a second long.
 const STALL_LEAD_MS: f64 = 1000.0;
-/// The longest wait, on top of one period, that P8 (failover in 2 s) allows.
-const FAILOVER_MS: f64 = 2000.0;
 /// How long after a fault is undone an election is still attributed to it.
 const ELECTIONS_EXPLAINED_MS: f64 = 5000.0;
 /// The same, for a fault that cost a group its majority.
@@ -30,6 +33,12 @@ pub struct FaultMetrics {
     pub fault: String,
     pub at_s: f64,
     pub until_s: Option<f64>,
+    /// When the injector said that it began, if `at_s` and `until_s` come from witnesses instead.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub injector_at_s: Option<f64>,
+    /// Whether it is a stall or a silence that nobody injected.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub witnessed: bool,
     pub majority: bool,
     pub players_hit: u64,
     pub gap_p99_ms: Option<f64>,
@@ -48,6 +57,8 @@ pub struct FaultMetrics {
 struct FaultImpact<'a> {
     injected: &'a InjectedFault,
     majority: bool,
+    /// The hosts that share a group with its nodes.
+    neighbours: FxHashSet<NodeId>,
     /// The span in which hit players are measured. It runs from the earliest moment at which the
     /// fault can have begun until a while after it is undone, or until the next fault nearby.
     span: Range<f64>,
@@ -57,29 +68,58 @@ struct FaultImpact<'a> {
 
 impl<'a> FaultImpact<'a> {
     fn new(injected: &'a InjectedFault, results: &RunResults, groups: &Groups) -> FaultImpact<'a> {
-        let from = injected.from_ms - 2.0 * results.clock.err_ms;
-        let over = injected.until_ms.unwrap_or(f64::INFINITY) + AFTERMATH_MS;
+        let from = injected.from_ms - 2.0 * injected.err_ms(results.clock.err_ms);
+        let until = injected.until_ms.unwrap_or(f64::INFINITY);
         let neighbours = groups.neighbours(&injected.nodes);
         let nearby = results
             .injected_faults
             .iter()
-            .filter(|it| it.nodes.iter().any(|id| neighbours.contains(id)));
+            .filter(|it| !it.is_witnessed() && it.nodes.iter().any(|id| neighbours.contains(id)));
         let next = nearby
             .map(|it| it.from_ms - STALL_LEAD_MS)
             .filter(|&at| at > injected.from_ms + FAILOVER_MS);
+        let (span_end, aftermath_end) = match injected.source {
+            Source::Rule => (until + FAILOVER_MS, until + FAILOVER_MS),
+            _ => (next.fold(until + AFTERMATH_MS, f64::min), injected.from_ms + AFTERMATH_MS),
+        };
         FaultImpact {
             injected,
             majority: injected.leaves_majority(results, groups),
-            span: from..next.fold(over, f64::min),
-            aftermath: from..injected.from_ms + AFTERMATH_MS,
+            neighbours,
+            span: from..span_end,
+            aftermath: from..aftermath_end,
         }
     }
 
-    fn hit(&self, client: &ClientLog, groups: &Groups) -> bool {
-        let leader = groups.at(client.group, self.span.start).map(|group| group.leader);
-        let edge = client.edge_at(self.span.start.max(0.0) as u32);
-        leader.into_iter().chain(edge).any(|node| self.injected.nodes.contains(&node))
+    fn hit(&self, client: Placed, groups: &Groups) -> bool {
+        let leader = groups.at(client.log.group, self.span.start).map(|group| group.leader);
+        let edge = client.log.edge_at(self.span.start.max(0.0) as u32);
+        let is_witnessed = self.injected.is_witnessed();
+        let own = is_witnessed.then_some(client.beside);
+        leader.into_iter().chain(edge).chain(own).any(|node| self.injected.nodes.contains(&node))
+            && (!is_witnessed || reach::touches(self.injected, &[client], groups))
     }
+
+    /// Whether `other` can have lengthened this fault's failover, so that P8 does not bound it. One
+    /// that took no server cannot, nor one among other groups, and a witnessed one is not let to.
+    fn is_compounded_by(&self, other: &FaultImpact) -> bool {
+        let (ours, theirs) = (&self.neighbours, &other.neighbours);
+        let is_elsewhere = !ours.is_empty() && !theirs.is_empty() && ours.is_disjoint(theirs);
+        overlaps(&other.span, self.span.start, self.span.end)
+            && !(is_elsewhere || other.injected.nodes.is_empty() || other.injected.is_witnessed())
+    }
+}
+
+/// What the judging of each fault needs.
+struct Evidence<'a> {
+    results: &'a RunResults,
+    clients: &'a [Placed<'a>],
+    counts: &'a Counts,
+    lag: Lag,
+    impacts: Vec<FaultImpact<'a>>,
+    dependants: Dependants,
+    /// For each client, the positions in `impacts` of the faults that hit it.
+    hits: Vec<Vec<usize>>,
 }
 
 /// Returns the longest wait that any player began after `injected` was undone, and before the next
@@ -87,13 +127,14 @@ impl<'a> FaultImpact<'a> {
 fn return_gap(
     injected: &InjectedFault,
     results: &RunResults,
-    clients: &[&ClientLog],
+    clients: &[Placed],
     counts: &Counts,
 ) -> Option<u32> {
-    let from = injected.until_ms?;
-    let later = results.injected_faults.iter().map(|it| it.from_ms).filter(|&at| at > from);
+    let from = injected.until_ms.filter(|_| !injected.is_witnessed())?;
+    let others = results.injected_faults.iter().filter(|it| !it.is_witnessed());
+    let later = others.map(|it| it.from_ms).filter(|&at| at > from);
     let span = from..later.map(|at| at - STALL_LEAD_MS).fold(from + RETURN_MS, f64::min);
-    let waits = clients.iter().flat_map(|it| it.stalls().chain(it.late_turns.iter()));
+    let waits = clients.iter().flat_map(|it| it.log.stalls().chain(it.log.late_turns.iter()));
     let late = waits.filter(|&(at, _)| span.contains(&at.into())).map(|(_, gap)| gap);
     let seconds = counts.seconds.iter().take(span.end as usize / 1000);
     late.chain(seconds.skip(from as usize / 1000 + 1).map(|second| second.gap_max_ms)).max()
@@ -113,30 +154,31 @@ fn longest_late_gap(client: &ClientLog, span: &Range<f64>) -> Option<u32> {
 pub fn judge(
     results: &RunResults,
     groups: &Groups,
-    clients: &[&ClientLog],
+    clients: &[Placed],
     counts: &Counts,
 ) -> Vec<FaultMetrics> {
     let impacts: Vec<_> =
         results.injected_faults.iter().map(|it| FaultImpact::new(it, results, groups)).collect();
-    impacts
-        .iter()
-        .map(|impact| judge_one(impact, &impacts, results, groups, clients, counts))
-        .collect()
+    let dependants = Dependants::new(&results.injected_faults, clients, groups);
+    let mut hits = vec![Vec::new(); clients.len()];
+    for (index, impact) in impacts.iter().enumerate() {
+        let near = dependants.of(impact.injected).into_iter();
+        near.filter(|&it| impact.hit(clients[it], groups)).for_each(|it| hits[it].push(index));
+    }
+    let evidence =
+        Evidence { results, clients, counts, lag: results.lag(), impacts, dependants, hits };
+    (0..evidence.impacts.len()).map(|index| judge_one(index, &evidence)).collect()
 }
 
-fn judge_one(
-    impact: &FaultImpact,
-    impacts: &[FaultImpact],
-    results: &RunResults,
-    groups: &Groups,
-    clients: &[&ClientLog],
-    counts: &Counts,
-) -> FaultMetrics {
-    let FaultImpact { injected, span, aftermath, .. } = impact;
-    let concurrent: Vec<_> = impacts
-        .iter()
-        .filter(|it| overlaps(&it.aftermath, span.start, aftermath.end + STALL_LEAD_MS))
-        .collect();
+fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
+    let Evidence { results, clients, counts, lag, impacts, dependants, hits } = evidence;
+    let impact @ FaultImpact { injected, span, aftermath, .. } = &impacts[index];
+    let is_concurrent = |other: usize| {
+        other != index
+            && overlaps(&impacts[other].aftermath, span.start, aftermath.end + STALL_LEAD_MS)
+    };
+    let witnessed = injected.is_witnessed();
+    let judged = if witnessed { dependants.of(injected) } else { (0..clients.len()).collect() };
     // Latencies are kept by the second, so take the whole seconds that cover the span, short of at
     // most a tenth of a second at either end.
     let watched =
@@ -156,7 +198,8 @@ fn judge_one(
         (Histogram::default(), Histogram::default(), None);
     seconds.for_each(|second| commands.add(&second.commands));
     let mut metrics = FaultMetrics::default();
-    for client in clients.iter().filter(|client| client.honest) {
+    let judged = judged.into_iter().map(|it| (clients[it].log, &hits[it]));
+    for (client, hits) in judged.filter(|(client, _)| client.honest) {
         let mut welcomes = client.edges.iter().skip(1);
         metrics.reconnects += u64::from(welcomes.any(|(at, _)| span.contains(&f64::from(*at))));
         if client.seat.is_none()
@@ -164,27 +207,29 @@ fn judge_one(
         {
             continue;
         }
-        if f64::from(client.from_ms) <= injected.from_ms && impact.hit(client, groups) {
+        if f64::from(client.from_ms) <= injected.from_ms && hits.contains(&index) {
             let gap = longest_gap(client, span).unwrap_or(0);
             gaps.record(gap);
             metrics.gap_max_ms = Some(metrics.gap_max_ms.unwrap_or(0.0).max(gap.into()));
             metrics.players_late +=
                 u64::from(f64::from(gap) > results.period_ms(client.key) + FAILOVER_MS);
-        } else if !concurrent
-            .iter()
-            .any(|other| !std::ptr::eq(*other, impact) && other.hit(client, groups))
-        {
+        } else if !hits.iter().copied().any(is_concurrent) {
             bystander_gap = bystander_gap.max(longest_gap(client, aftermath));
             let disturbed = client.disruptions.iter().flat_map(|disruption| &disruption.commands);
             let disturbed = disturbed.filter(|(at, _)| watched.contains(&(*at as usize / 1000)));
             disturbed.for_each(|(_, wait_ms)| commands.record(wait_ms * 10));
         }
     }
-    let alone = impacts.iter().filter(|it| overlaps(&it.span, span.start, span.end)).count() == 1;
+    let alone = (0..impacts.len()).all(|it| it == index || !impact.is_compounded_by(&impacts[it]));
     FaultMetrics {
         fault: injected.title(),
         at_s: injected.from_ms.round() / 1e3,
         until_s: injected.until_ms.map(|ms| ms.round() / 1e3),
+        injector_at_s: match injected.source {
+            Source::Peers { injected_ms } => Some(injected_ms.round() / 1e3),
+            _ => None,
+        },
+        witnessed,
         majority: impact.majority,
         players_hit: gaps.count(),
         gap_p99_ms: gaps.quantile(0.99).zip(metrics.gap_max_ms).map(|(p99, max)| p99.min(max)),
@@ -194,9 +239,11 @@ fn judge_one(
             0
         },
         bystander_gap_max_ms: bystander_gap.map(f64::from),
-        bystander_command_p99_ms: bystander_gap.and(commands.quantile_ms(0.99)),
+        bystander_command_p99_ms: bystander_gap
+            .and(commands.quantile_ms(0.99))
+            .filter(|_| !witnessed),
         return_gap_max_ms: return_gap(injected, results, clients, counts).map(f64::from),
-        bot_lag_max_ms: results.lag().playing_max(watched).map(|tenths| f64::from(tenths) / 10.0),
+        bot_lag_max_ms: lag.playing_max(watched).map(|tenths| f64::from(tenths) / 10.0),
         ..metrics
     }
 }
@@ -207,7 +254,7 @@ pub fn unplanned_elections(results: &RunResults, groups: &Groups) -> u64 {
     let excuse = |injected: &InjectedFault| {
         let kept = injected.leaves_majority(results, groups);
         let grace = if kept { ELECTIONS_EXPLAINED_MS } else { RECOVERY_MS };
-        let span = injected.from_ms - results.clock.err_ms
+        let span = injected.from_ms - injected.err_ms(results.clock.err_ms)
             ..injected.until_ms.unwrap_or(f64::INFINITY) + grace;
         (span, groups.neighbours(&injected.nodes))
     };

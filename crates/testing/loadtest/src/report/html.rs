@@ -36,6 +36,7 @@ pub fn page(report: &Report, scope: &Scope) -> String {
         Series { name: "p99", colour: "#1f5fd0", values: quantile(0.99) },
     ];
     let gaps = [Series { name: "longest", colour: "#1f5fd0", values: gaps }];
+    let witnessed = report.witnesses.iter().flat_map(|it| it.sentences());
     let violations =
         report.first_violations.iter().map(|it| format!("<li class=bad>{}", escape(it)));
     [
@@ -44,6 +45,7 @@ pub fn page(report: &Report, scope: &Scope) -> String {
         ),
         format!("<h1>League report: <span class={class}>{verdict}</span></h1>"),
         format!("<p>{}</p>", escape(&audit::summary(&report.history_check))),
+        witnessed.map(|it| format!("<p>{}</p>", escape(&it))).collect(),
         format!("<ul>{}</ul>", violations.collect::<String>()),
         format!("<h2>From command to turn, each second</h2>{}", chart(&latency, scope)),
         format!(
@@ -51,6 +53,7 @@ pub fn page(report: &Report, scope: &Scope) -> String {
             chart(&gaps, scope)
         ),
         faults(report),
+        unexplained(report),
         metrics(report),
         machines(report),
     ]
@@ -87,7 +90,7 @@ fn chart(series: &[Series], scope: &Scope) -> String {
     let x = |run_s: f64| LEFT + (run_s / duration_s).min(1.0) * (WIDTH - LEFT - 20.0);
     let y = |ms: f64| TOP + (high / ms.max(low)).ln() / (high / low).ln() * (HEIGHT - TOP - BOTTOM);
     let mut svg = format!("<svg viewBox='0 0 {WIDTH} {HEIGHT}'>");
-    for (index, fault) in scope.faults.iter().enumerate() {
+    for (index, fault) in scope.faults.iter().filter(|it| !it.witnessed).enumerate() {
         let (from, until) = (x(fault.at_s), x(fault.until_s.unwrap_or(duration_s)));
         let (width, height, title) =
             ((until - from).max(2.0), HEIGHT - TOP - BOTTOM, escape(&fault.fault));
@@ -163,6 +166,15 @@ fn faults(report: &Report) -> String {
         [name, format!("{:.1}", it.at_s), majority].into_iter().chain(numbers.map(cell)).collect()
     });
     table("Faults (times in ms)", &heads, rows)
+}
+
+fn unexplained(report: &Report) -> String {
+    let seconds = report.witnesses.iter().flat_map(|it| &it.late_turns.unexplained);
+    let rows = seconds.map(|it| {
+        let numbers = [it.machine.into(), it.at_s.into(), it.turns, it.gap_max_ms.into()];
+        numbers.map(|number| number.to_string()).to_vec()
+    });
+    table("Unexplained late turns", &["Machine", "At (s)", "Turns", "Longest (ms)"], rows)
 }
 
 fn metrics(report: &Report) -> String {

@@ -1,15 +1,13 @@
 //! Works out what each injected fault did to the replica groups, and writes the faults into the
 //! history.
 
-use super::results::{InjectedFault, RunResults};
-use crate::history::{History, Line};
-use crate::tally::GroupObservation;
+use super::reach;
+use super::results::{FAILOVER_MS, InjectedFault, RunResults, Source, WITNESS_ERR_MS};
+use crate::history::{Clock, History, Line};
+use crate::tally::{ClientLog, GroupObservation};
 use ironfield_protocol::{GroupId, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::path::Path;
-
-/// How long after a machine fails or returns the promises allow a match to be disturbed.
-const FAILOVER_MS: f64 = 2000.0;
 
 /// The observed leaders and replicas of each group, oldest first.
 pub struct Groups(FxHashMap<GroupId, Vec<GroupObservation>>);
@@ -33,6 +31,10 @@ impl Groups {
         past.iter().rfind(|it| f64::from(it.at_ms) <= at_ms).or(past.first())
     }
 
+    pub fn replicas_ever(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        self.0.get(&group).into_iter().flatten().flat_map(|it| it.replicas.iter().copied())
+    }
+
     fn all_at(&self, at_ms: f64) -> impl Iterator<Item = &GroupObservation> {
         self.0.keys().filter_map(move |&group| self.at(group, at_ms))
     }
@@ -50,12 +52,23 @@ fn lacks_majority(group: &GroupObservation, down: &[NodeId]) -> bool {
 }
 
 impl InjectedFault {
-    /// Whether every group keeps a majority, with the faults that are still in force.
+    /// Whether every group keeps a majority, with the faults that are still in force. A witnessed
+    /// fault is always judged as if they did, so that it never earns the 30 s of a lost majority.
     pub fn leaves_majority(&self, results: &RunResults, groups: &Groups) -> bool {
+        if self.is_witnessed() {
+            return true;
+        }
         let others = results.injected_faults.iter().filter(|it| it.is_in_force(self.from_ms));
         let down = others.chain([self]).filter(|it| it.counts_as_down).flat_map(|it| &it.nodes);
         let down: Vec<_> = down.copied().collect();
         !groups.all_at(self.from_ms).any(|group| lacks_majority(group, &down))
+    }
+
+    /// Whether the client was connected to these machines while the fault was in force.
+    fn holds_edge_of(&self, client: &ClientLog) -> bool {
+        let during = client.edges.iter().filter(|it| self.is_in_force(it.0.into()));
+        let mut edges = during.map(|it| it.1).chain(client.edge_at(self.from_ms as u32));
+        edges.any(|edge| self.nodes.contains(&edge))
     }
 
     /// Whether the group had a replica on these machines while they failed or came back.
@@ -68,34 +81,42 @@ impl InjectedFault {
     }
 }
 
-/// Writes the history's `fault` and `outage` lines.
-pub fn record(results: &RunResults, groups: &Groups, file: &Path) -> std::io::Result<()> {
-    let (history, writer) = History::create(file, &results.clock, results.history_files)?;
+/// Writes the history's `fault` and `outage` lines into `folder`. The faults that witnesses timed go
+/// into a file of their own, so that the injector's error does not widen what they excuse.
+pub fn record(results: &RunResults, groups: &Groups, folder: &Path) -> std::io::Result<()> {
+    let (noted, seen): (Vec<_>, Vec<_>) =
+        results.injected_faults.iter().partition(|it| it.source == Source::Injector);
+    let files = results.history_files + u32::from(!seen.is_empty());
     let rooms: Vec<_> = results.shards.iter().flat_map(|shard| &shard.tally.rooms).collect();
-    let clients = results.shards.iter().flat_map(|shard| &shard.tally.clients);
-    let sampled: Vec<_> =
-        clients.filter(|it| rooms.iter().any(|(key, _)| *key == it.key)).collect();
-    for injected in &results.injected_faults {
-        let last_ms = injected.until_ms.unwrap_or(f64::INFINITY);
-        let connected = sampled.iter().filter(|client| {
-            let during =
-                client.edges.iter().filter(|it| (injected.from_ms..last_ms).contains(&it.0.into()));
-            let mut edges = during.map(|it| it.1).chain(client.edge_at(injected.from_ms as u32));
-            edges.any(|edge| injected.nodes.contains(&edge))
-        });
-        let connected: FxHashSet<_> = connected.map(|client| client.key).collect();
-        let touched = rooms.iter().filter(|(key, group)| {
-            connected.contains(key) || injected.holds_replica_of(*group, groups)
+    let mut sampled: FxHashMap<_, _> = rooms.iter().map(|(key, _)| (*key, Vec::new())).collect();
+    for client in results.shards.iter().flat_map(|shard| shard.clients()) {
+        sampled.entry(client.log.key).and_modify(|clients| clients.push(client));
+    }
+    let write = |history: &History, fault: &InjectedFault| {
+        let touched = rooms.iter().filter(|(key, group)| match &sampled[key] {
+            clients if fault.is_witnessed() => reach::touches(fault, clients, groups),
+            clients => {
+                clients.iter().any(|it| fault.holds_edge_of(it.log))
+                    || fault.holds_replica_of(*group, groups)
+            }
         });
         history.write(&Line::Fault {
-            t: results.start_t + injected.from_ms,
-            until: results.start_t + injected.until_ms.unwrap_or(injected.from_ms),
-            machines: injected.machines,
-            majority: injected.leaves_majority(results, groups),
+            t: results.start_t + fault.from_ms,
+            until: results.start_t + fault.until_ms.unwrap_or(fault.from_ms),
+            machines: fault.machines,
+            majority: fault.leaves_majority(results, groups),
             rooms: touched.map(|(key, _)| key.to_string()).collect(),
-            kind: &injected.kind,
+            kind: &fault.kind,
         });
+    };
+    if !seen.is_empty() {
+        let clock = Clock { name: "witnesses".into(), err_ms: WITNESS_ERR_MS, origin_ns: 0 };
+        let (history, writer) = History::create(&folder.join("witnesses.jsonl"), &clock, files)?;
+        seen.into_iter().for_each(|fault| write(&history, fault));
+        writer.finish()?;
     }
+    let (history, writer) = History::create(&folder.join("faults.jsonl"), &results.clock, files)?;
+    noted.into_iter().for_each(|fault| write(&history, fault));
     for (from_ms, until_ms, down) in certainly_down(results) {
         let lost = |group| groups.at(group, from_ms).is_some_and(|it| lacks_majority(it, &down));
         for (key, _) in rooms.iter().filter(|(_, group)| lost(*group)) {

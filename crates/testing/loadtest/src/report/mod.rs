@@ -4,26 +4,34 @@
 mod audit;
 mod chains;
 mod document;
+mod explanations;
 mod failover;
 mod html;
 mod injected_faults;
+mod reach;
 mod results;
 pub mod returned;
 mod scope;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
-pub use results::{InjectedFault, Machines, RunResults, Shard};
+pub use results::{InjectedFault, Machines, RunResults, Shard, Source};
+pub use witnesses::Witnesses;
 
 use crate::cluster::disk;
 use crate::metrics::Metrics;
 use crate::tally::Violations;
 use anyhow::{Context, Result};
 use document::{BoundCheck, MachineReport, Report};
+use failover::FaultMetrics;
 use injected_faults::Groups;
 use scope::Scope;
 use std::collections::BTreeMap;
 use std::path::Path;
+
+/// The most witnessed faults that a report lists. Its figures count them all.
+const WITNESSED_LISTED_MAX: usize = 100;
 
 /// Makes `out` ready for a run, removing only what an earlier run wrote there.
 pub fn clear(out: &Path) -> Result<()> {
@@ -40,7 +48,7 @@ pub fn clear(out: &Path) -> Result<()> {
 /// Writes the report into `out`, prints it, and returns whether every promise and bound held.
 pub fn publish(results: &RunResults, out: &Path) -> Result<bool> {
     let groups = Groups::new(results);
-    injected_faults::record(results, &groups, &out.join("history/faults.jsonl"))?;
+    injected_faults::record(results, &groups, &out.join("history"))?;
     let mut late = vec![Violations::default(); results.workload.matches.len()];
     let chains = chains::compare(results, &mut late);
     let (history_check, mut violations) = audit::run(&out.join("history"));
@@ -62,9 +70,10 @@ pub fn publish(results: &RunResults, out: &Path) -> Result<bool> {
         ok: violations.count == 0 && bounds.iter().all(|bound| bound.held),
         populations: populations.collect(),
         first_violations: violations.first,
-        faults: whole.faults.clone(),
+        faults: listed(&whole.faults),
         worst_match: whole.worst_match(),
         machines: results.machines.clone().map(|summary| machine_report(results, summary)),
+        witnesses: results.witnesses.clone(),
         metrics,
         bounds,
         chains,
@@ -82,11 +91,24 @@ fn machine_report(results: &RunResults, summary: Machines) -> MachineReport {
         working.map(|it| (it.index, scope::of_machine(results, it))).collect();
     let mut values: BTreeMap<_, Vec<f64>> = BTreeMap::new();
     each.values().flatten().for_each(|(key, value)| values.entry(*key).or_default().push(*value));
-    let spread = values.into_iter().map(|(key, mut all)| {
-        all.sort_by(f64::total_cmp);
-        (key, [all[0], all[all.len() / 2], all[all.len() - 1]])
-    });
+    let spread = values.into_iter().filter_map(|(key, all)| Some((key, spread(all)?)));
     let p99s = each.iter().filter_map(|(index, it)| Some((*index, *it.get("command_p99_ms")?)));
-    let worst = p99s.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index);
-    MachineReport { summary, spread: spread.collect(), worst, each }
+    let mut p99s: Vec<_> = p99s.collect();
+    p99s.sort_by(|a, b| a.1.total_cmp(&b.1));
+    let [worst, median] = [p99s.last(), p99s.get(p99s.len() / 2)].map(|it| Some(it?.0));
+    MachineReport { summary, spread: spread.collect(), worst, median, each }
+}
+
+/// Returns the least, the median and the greatest.
+fn spread(mut all: Vec<f64>) -> Option<[f64; 3]> {
+    all.sort_by(f64::total_cmp);
+    Some([*all.first()?, all[all.len() / 2], all[all.len() - 1]])
+}
+
+fn listed(faults: &[FaultMetrics]) -> Vec<FaultMetrics> {
+    let (mut witnessed, injected): (Vec<_>, Vec<_>) = faults.iter().partition(|it| it.witnessed);
+    let gap = |it: &FaultMetrics| it.gap_max_ms.unwrap_or(0.0);
+    witnessed.sort_by(|a, b| gap(b).total_cmp(&gap(a)));
+    witnessed.truncate(WITNESSED_LISTED_MAX);
+    injected.into_iter().chain(witnessed).cloned().collect()
 }

@@ -1,12 +1,21 @@
 //! The input of a report: every shard's tally, and the faults that were injected.
 
+use super::reach::Placed;
+use super::witnesses::Witnesses;
 use crate::history::Clock;
 use crate::lag::Lag;
 use crate::plan::MatchKey;
 use crate::tally::{Tally, Violations};
+use crate::witness::record::Span;
+use crate::witness::rule::host_of;
 use crate::workload::Workload;
 use ironfield_protocol::NodeId;
 use serde::Serialize;
+
+/// How long after a machine fails or returns P8 (failover in 2 s) allows a match to be disturbed.
+pub const FAILOVER_MS: f64 = 2000.0;
+/// The most by which a witness's times can be wrong.
+pub const WITNESS_ERR_MS: f64 = 50.0;
 
 /// Everything that was measured in a run, and the faults that were injected.
 pub struct RunResults {
@@ -22,6 +31,8 @@ pub struct RunResults {
     pub history_files: u32,
     /// A summary of the machines, or `None` if the run was on one machine.
     pub machines: Option<Machines>,
+    /// What the machines' witnesses saw, if there were any.
+    pub witnesses: Option<Witnesses>,
 }
 
 pub struct Shard {
@@ -61,6 +72,25 @@ pub struct InjectedFault {
     pub certain_ms: Option<(f64, f64)>,
     /// Whether its hosts count as down when deciding if a group kept its majority.
     pub counts_as_down: bool,
+    pub source: Source,
+}
+
+/// How a fault and its times are known.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Source {
+    Injector,
+    /// The injector noted it at `injected_ms`, and the witnesses of the machine's peers timed it.
+    Peers {
+        injected_ms: f64,
+    },
+    /// Nobody injected it. It is a *witnessed* fault: a stall or a silence that the rule counts.
+    Rule,
+}
+
+impl Shard {
+    pub fn clients(&self) -> impl Iterator<Item = Placed<'_>> {
+        self.tally.clients.iter().map(|log| Placed { beside: host_of(self.index), log })
+    }
 }
 
 impl RunResults {
@@ -92,6 +122,22 @@ impl InjectedFault {
             1 => format!("{} of {} (node {})", self.kind, self.target, nodes[0]),
             _ => format!("{} of {} (nodes {})", self.kind, self.target, nodes.join(", ")),
         }
+    }
+
+    pub fn is_witnessed(&self) -> bool {
+        self.source == Source::Rule
+    }
+
+    /// Returns the most by which its times can be wrong.
+    pub fn err_ms(&self, injector_err_ms: f64) -> f64 {
+        if self.source == Source::Injector { injector_err_ms } else { WITNESS_ERR_MS }
+    }
+
+    /// Returns the spans that P8 excuses: one from the failure, and one from the return.
+    pub fn excused(&self, injector_err_ms: f64) -> impl Iterator<Item = Span> {
+        let err = self.err_ms(injector_err_ms);
+        let edges = [self.from_ms].into_iter().chain(self.until_ms);
+        edges.map(move |edge| edge - err..edge + FAILOVER_MS + err)
     }
 
     pub fn is_in_force(&self, at_ms: f64) -> bool {

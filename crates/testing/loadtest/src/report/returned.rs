@@ -4,7 +4,7 @@
 //! measure afterwards does, and nobody else may see it: a host that returns and then collapses stalls
 //! only its own clients.
 
-use super::results::RunResults;
+use super::results::{FAILOVER_MS, RunResults};
 use crate::bot::timings::NEVER_ARRIVED;
 use crate::clock::RunMs;
 use crate::histogram::tenths_of_ms;
@@ -12,8 +12,6 @@ use crate::tally::{ClientLog, Counts, Second, Violations};
 
 /// How long the bots get to reconnect and catch up before they count again.
 const SETTLE_MS: f64 = 5000.0;
-/// The longest wait, on top of one period, that P8 (failover in 2 s) allows.
-const FAILOVER_MS: f64 = 2000.0;
 
 /// Makes shard `position` count from soon after `back_ms`, and notes each of its players that still
 /// stalls for longer than P8 allows before any other fault begins.

@@ -69,11 +69,10 @@ impl<'a> Scope<'a> {
             }
         }
         for shard in results.shards.iter().filter(|shard| !shard.is_lost) {
-            clients.extend(
-                shard.tally.clients.iter().filter(|it| wanted(&results.population_of(it.key))),
-            );
+            clients.extend(shard.clients().filter(|it| wanted(&results.population_of(it.log.key))));
         }
         let faults = failover::judge(results, groups, &clients, &counts);
+        let clients = clients.into_iter().map(|it| it.log).collect();
         for it in faults.iter().filter(|fault| fault.players_late > 0) {
             let first = vec![format!(
                 "P8: {} players waited too long after the {}",

@@ -9,6 +9,8 @@ mod beats;
 pub mod cpu;
 pub mod entry;
 mod probes;
+pub mod record;
+pub mod rule;
 
 use anyhow::{Context, Result};
 use crossbeam_channel::Sender;

@@ -1,5 +1,7 @@
 //! Feeds made-up results to the report, to show that each metric and check can come out badly.
 
+mod witnessed;
+
 use super::*;
 use crate::history::Clock;
 use crate::plan::MatchKey;
@@ -34,6 +36,7 @@ fn results(clients: Vec<ClientLog>, injected_faults: Vec<InjectedFault>) -> RunR
         start_t: 0.0,
         history_files: 1,
         machines: None,
+        witnesses: None,
     }
 }
 
@@ -65,6 +68,7 @@ fn kill(node: u32, from_ms: f64, until_ms: f64) -> InjectedFault {
         until_ms: Some(until_ms),
         certain_ms: Some((from_ms, until_ms)),
         counts_as_down: true,
+        source: Source::Injector,
     }
 }
 
@@ -115,9 +119,9 @@ fn a_slow_failover_is_a_violation_unless_the_majority_was_lost() {
 
     let results = results(slow(), vec![kill(2, 1000.0, 12_000.0), kill(1, 10_000.0, 15_000.0)]);
     assert_eq!((metrics(&results).violations, metrics(&results).failover_gap_max_ms), (0, None));
-    let file = tempfile::NamedTempFile::new().unwrap();
-    injected_faults::record(&results, &Groups::new(&results), file.path()).unwrap();
-    let record = std::fs::read_to_string(file).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    injected_faults::record(&results, &Groups::new(&results), folder.path()).unwrap();
+    let record = std::fs::read_to_string(folder.path().join("faults.jsonl")).unwrap();
     let outages: Vec<_> = record.lines().filter(|line| line.contains("outage")).collect();
     assert_eq!(outages, [r#"{"e":"outage","t":10000.0,"until":12000.0,"room":"1.0"}"#]);
     assert!(record.contains(r#""majority":true,"rooms":["1.0","2.0"]"#));
@@ -189,4 +193,17 @@ fn a_return_is_judged_by_everybody_until_the_next_fault() {
     let clients = vec![player(3, 3, &[(9950, 900), (27_000, 400), (39_950, 800)])];
     let faults = vec![kill(1, 10_000.0, 15_000.0), kill(1, 40_000.0, 45_000.0)];
     assert_eq!(metrics(&results(clients, faults)).return_gap_max_ms, Some(400.0));
+}
+
+#[test]
+fn a_fault_in_another_cell_or_of_no_server_does_not_lift_the_bound_on_a_failover() {
+    let no_server = InjectedFault { nodes: Vec::new(), until_ms: None, ..kill(0, 5000.0, 0.0) };
+    for other in [no_server, kill(11, 10_000.0, 15_000.0)] {
+        let slow = vec![player(1, 1, &[(9950, 2101)])];
+        let mut results = results(slow, vec![kill(1, 10_000.0, 15_000.0), other]);
+        let groups = &mut results.shards[0].tally.servers.groups;
+        let (group, replicas) = (GroupId([11; 6]), (11..14).map(NodeId).collect());
+        groups.push(GroupObservation { group, leader: NodeId(11), replicas, ..groups[0] });
+        assert_eq!(metrics(&results).violations, 1);
+    }
 }

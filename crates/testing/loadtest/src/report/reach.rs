@@ -1,0 +1,54 @@
+//! Finds the clients and matches that a fault can have reached, without looking at all of them for
+//! each fault. A large run has a million clients, and may have thousands of witnessed faults.
+
+use super::injected_faults::Groups;
+use super::results::InjectedFault;
+use crate::tally::ClientLog;
+use ironfield_protocol::NodeId;
+use rustc_hash::FxHashMap;
+
+/// A client, and the host that shares its machine.
+#[derive(Clone, Copy)]
+pub struct Placed<'a> {
+    pub beside: NodeId,
+    pub log: &'a ClientLog,
+}
+
+/// For each node that had a fault, the positions of the clients that ever depended on it.
+pub struct Dependants(FxHashMap<NodeId, Vec<usize>>);
+
+impl Dependants {
+    pub fn new(faults: &[InjectedFault], clients: &[Placed], groups: &Groups) -> Dependants {
+        let failed = faults.iter().flat_map(|fault| &fault.nodes);
+        let mut lists: FxHashMap<_, _> = failed.map(|&node| (node, Vec::new())).collect();
+        for (position, Placed { beside, log }) in clients.iter().enumerate() {
+            let edges = log.edges.iter().map(|it| it.1);
+            for node in groups.replicas_ever(log.group).chain(edges).chain([*beside]) {
+                if let Some(list) = lists.get_mut(&node).filter(|it| it.last() != Some(&position)) {
+                    list.push(position);
+                }
+            }
+        }
+        Dependants(lists)
+    }
+
+    pub fn of(&self, fault: &InjectedFault) -> Vec<usize> {
+        let mut all: Vec<_> = fault.nodes.iter().flat_map(|node| &self.0[node]).copied().collect();
+        all.sort();
+        all.dedup();
+        all
+    }
+}
+
+/// Returns whether a witnessed fault touched the match of these clients: whether the match had a
+/// replica, an edge or a bot on the machine, or at both ends of the path.
+pub fn touches(fault: &InjectedFault, clients: &[Placed], groups: &Groups) -> bool {
+    let at_ms = fault.from_ms;
+    let group = clients.first().and_then(|it| groups.at(it.log.group, at_ms));
+    fault.nodes.iter().all(|&node| {
+        group.is_some_and(|it| it.replicas.contains(&node))
+            || clients
+                .iter()
+                .any(|it| it.beside == node || it.log.edge_at(at_ms as u32) == Some(node))
+    })
+}
