@@ -101,6 +101,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [readability](readability.md) | A new reader checked the tree, the comments and the size of a turn's path. |
 | [fuzzing](fuzzing.md) | Fuzz targets corrupt real traffic instead of sending random bytes. |
 | [league](league.md) | How the load tester measures, and checks the promises. |
+| [witnesses](witnesses.md) | Each machine records its own stalls, and a rule fixed beforehand makes them faults. |
 | [instruments](instruments.md) | The load tester reports its own lag, and the simulator runs UDP and fills edges. |
 | [reference-game](reference-game.md) | The demo game is cheap to run, yet exposes any wrong byte. |
 | [audit](audit.md) | What an independent client and checker found under faults. |
