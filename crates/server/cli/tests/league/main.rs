@@ -142,3 +142,39 @@ fn shards_meet_through_the_api_and_go_on_when_one_dies() {
     assert!(report["machines"]["bots_left_out"].as_u64() > Some(5));
     assert_eq!(report["machines"]["each"].as_object().unwrap().len(), 3);
 }
+
+#[test]
+fn a_frozen_witness_records_its_stall_and_its_peer_the_silence() {
+    let dir = tempdir().unwrap();
+    let free = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
+    let addresses = free.map(|socket| socket.local_addr().unwrap());
+    let folder = |machine: usize| dir.path().join(machine.to_string());
+    let mut witnesses = [0, 1].map(|machine| {
+        let (own, peer) =
+            (addresses[machine], format!("{}@{}", 1 - machine, addresses[1 - machine]));
+        let arguments = format!("witness --machine {machine} --listen {own} --peer {peer}");
+        league(&arguments, &folder(machine)).arg("--disk").arg(dir.path()).spawn().unwrap()
+    });
+    let comes = |machine, start: &str| {
+        (0..300).any(|_| {
+            std::thread::sleep(Duration::from_millis(50));
+            let log = std::fs::read_to_string(folder(machine).join("witness.log"));
+            log.is_ok_and(|log| log.contains(start))
+        })
+    };
+    let pid = witnesses[1].id().to_string();
+    let signal = |name| {
+        Command::new("sh").args(["-c", &format!("kill {name} {pid}")]).status().unwrap().success()
+    };
+    let seen = [
+        comes(0, "offset 1 ") && signal("-STOP"),
+        comes(0, "lost 1 ") && signal("-CONT"),
+        comes(0, "silence 1 "),
+        comes(1, "stall "),
+        comes(1, "cpu "),
+    ];
+    for witness in &mut witnesses {
+        witness.kill().and_then(|()| witness.wait()).unwrap();
+    }
+    assert_eq!(seen, [true; 5]);
+}
