@@ -77,7 +77,8 @@ fn unix_us() -> i64 {
 fn become_real_time() -> bool {
     // SAFETY: `sched_param` holds only integers, and the pointer is to a live one.
     unsafe {
-        let priority = libc::sched_param { sched_priority: 50, ..std::mem::zeroed() };
+        let mut priority: libc::sched_param = std::mem::zeroed();
+        priority.sched_priority = 50;
         libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_FIFO, &priority) == 0
     }
 }
