@@ -3,7 +3,7 @@ set -euo pipefail
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
 : "${IRONFIELD:=$root/target/release/ironfield}" "${KEYS:?set KEYS to the folder made by: ironfield keys new}"
 : "${STATE:?set STATE to a folder on the disk that is under test}"
-: "${CELL_SIZE:=10}" "${PORT:=7000}" "${TRANSPORT:=tcp}" "${ETCD:=}"
+: "${CELL_SIZE:=5}" "${PORT:=7000}" "${TRANSPORT:=udp}" "${ETCD:=}" "${PLAINTEXT:=}"
 
 mapfile -t addresses < <(grep -v '^\s*$' "${1:?give a file with one address to a line}")
 index=${2:?give the place of this machine in that list, from 0}

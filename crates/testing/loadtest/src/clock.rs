@@ -57,8 +57,9 @@ impl MeasuredWindow {
         self.start() + self.duration
     }
 
+    /// A negative `run_s` is before the start.
     pub fn at(&self, run_s: f64) -> Time {
-        self.start() + seconds(run_s)
+        self.start() + seconds(run_s) - seconds(-run_s)
     }
 
     pub fn measures(&self, time: Time) -> bool {

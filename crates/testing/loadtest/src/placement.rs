@@ -29,6 +29,9 @@ pub struct Layout {
     pub failing: Vec<u32>,
     /// How many matches are recorded in the history.
     pub sample: usize,
+    /// The share of the players that *roam*: they dial their leader's machine and keep a standby,
+    /// even if the others use only their own machine's edge.
+    pub roaming_percent: u32,
 }
 
 pub struct Placement {
@@ -38,6 +41,7 @@ pub struct Placement {
     homes: Vec<u32>,
     sampled: BTreeSet<u32>,
     generations_sampled: u32,
+    roaming: BTreeSet<u32>,
 }
 
 impl Layout {
@@ -78,8 +82,10 @@ impl Placement {
             homes,
             sampled: BTreeSet::new(),
             generations_sampled: spare.max(1),
+            roaming: BTreeSet::new(),
         };
         placement.sampled = placement.choose_sample(plan, spectators);
+        placement.roaming = placement.choose_roaming(plan);
         placement
     }
 
@@ -111,6 +117,11 @@ impl Placement {
         key.generation < self.generations_sampled && self.sampled.contains(&key.slot)
     }
 
+    /// Returns whether the slot's players roam. They do so together, as real players would.
+    pub fn roams(&self, slot: u32) -> bool {
+        self.roaming.contains(&slot)
+    }
+
     pub fn sampled_slots(&self) -> impl Iterator<Item = u32> {
         self.sampled.iter().copied()
     }
@@ -129,6 +140,24 @@ impl Placement {
     /// Returns the shard of each seat in the slot, in order of seat.
     pub fn players_of(&self, plan: &Plan, slot: u32) -> impl Iterator<Item = u32> {
         (0..plan.seats(slot)).map(move |seat| self.of_seat(plan, slot, Seat(seat)))
+    }
+
+    /// Takes every other sampled slot, and then just enough of each home shard's slots to reach the
+    /// share of its seats.
+    fn choose_roaming(&self, plan: &Plan) -> BTreeSet<u32> {
+        let percent = i64::from(self.layout.roaming_percent);
+        let mut roaming: BTreeSet<_> =
+            self.sampled_slots().step_by(2).filter(|_| percent > 0).collect();
+        let mut owed = vec![0; self.homes.len()];
+        for slot in 0..plan.slot_count() {
+            let (owed, seats) = (&mut owed[self.home(slot) as usize], i64::from(plan.seats(slot)));
+            *owed += percent * seats;
+            if roaming.contains(&slot) || (*owed > 0 && !self.sampled.contains(&slot)) {
+                roaming.insert(slot);
+                *owed -= 100 * seats;
+            }
+        }
+        roaming
     }
 
     fn choose_sample(&self, plan: &Plan, spectators: &[Spectator]) -> BTreeSet<u32> {
@@ -176,8 +205,14 @@ mod tests {
             "matches = [{ name = 'ladder', count = 5000, players = { 5 = 1 } }, { name = 'few' }]
              spectators = [{ count = 5000 }]",
         );
-        let layout =
-            Layout { shards: 53, cells: 5, scattered: true, failing: vec![44], sample: 40 };
+        let layout = Layout {
+            shards: 53,
+            cells: 5,
+            scattered: true,
+            failing: vec![44],
+            sample: 40,
+            roaming_percent: 0,
+        };
         let spectators = plan.spectators();
         let placement = Placement::new(layout.clone(), &plan, &spectators);
         for slot in 0..5000 {
@@ -191,5 +226,31 @@ mod tests {
         assert!(placement.sampled_slots().any(|slot| layout.cell_of(placement.home(slot)) == 4));
         let recorded = spectators.iter().filter(|it| it.slot == 0 && placement.records(it)).count();
         assert!((15..=20).contains(&recorded));
+        assert!(placement.roaming.is_empty());
+    }
+
+    #[test]
+    fn just_over_a_tenth_of_the_players_roam_with_some_on_every_shard_and_in_the_sample() {
+        let plan = plan("matches = [{ name = 'a', count = 30000, players = { 2 = 1, 8 = 1 } }]");
+        let layout = Layout {
+            shards: 100,
+            cells: 20,
+            scattered: true,
+            failing: vec![44],
+            sample: 16,
+            roaming_percent: 10,
+        };
+        let placement = Placement::new(layout, &plan, &[]);
+        let (mut players, mut roaming) = (0, [0; 100]);
+        for slot in 0..30_000 {
+            for shard in placement.players_of(&plan, slot) {
+                players += 1;
+                roaming[shard as usize] += u32::from(placement.roams(slot));
+            }
+        }
+        let per_mille = 1000 * roaming.iter().sum::<u32>() / players;
+        assert!((100..105).contains(&per_mille), "{per_mille}");
+        assert!(roaming.iter().all(|count| (120..190).contains(count)), "{roaming:?}");
+        assert_eq!(placement.sampled_slots().filter(|&slot| placement.roams(slot)).count(), 8);
     }
 }

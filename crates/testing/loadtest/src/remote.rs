@@ -58,6 +58,10 @@ pub struct Options {
     /// Which edge bots dial first
     #[arg(long, value_enum, default_value_t = Edges::Leader)]
     edges: Edges,
+    /// With `--edges local`, at least this share of the players dial their leader's machine all the
+    /// same, and keep a standby
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
+    roaming_percent: u32,
     /// Shards whose machines will be made to fail. Sampled matches are near them but have no bot
     /// there
     #[arg(long, value_name = "K,K", value_delimiter = ',')]
@@ -123,7 +127,8 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
     // Wait as long as possible, because the hosts may still be starting and the shard reads the
     // cell's membership only once.
     clock::sleep_until(start - clock::seconds(options.ramp_s + 2.0));
-    let layout = Layout { shards, cells, scattered: true, failing, sample };
+    let roaming_percent = options.roaming_percent;
+    let layout = Layout { shards, cells, scattered: true, failing, sample, roaming_percent };
     let workload = serde_json::to_string(&run.workload)?;
     let (context, history) = shard::prepare(Assignment {
         workload: run.workload,

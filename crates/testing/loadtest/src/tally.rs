@@ -74,6 +74,8 @@ pub struct ClientLog {
     pub seat: Option<Seat>,
     pub honest: bool,
     pub dropped: bool,
+    /// Whether it was a player that could choose between edges, and was set to keep a standby.
+    pub roams: bool,
     /// From this time until `until_ms`, within the measured time, the bot was caught up with a
     /// running match.
     pub from_ms: RunMs,

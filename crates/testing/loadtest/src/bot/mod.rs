@@ -72,11 +72,12 @@ impl Bot {
             standby: context.plan.workload.cluster.standby,
             trace: recorder.is_some(),
         };
+        let roams = seat.is_some() && config.standby && pass.edges.len() > 1;
         Bot {
             sockets: Sockets::new(token),
             session: Session::new(now, pass, config),
             sender: seat.map(|seat| InputSender::new(&match_plan, seat, incarnation, context)),
-            timings: Timings::new(&match_plan, id, seat, adversary.is_none()),
+            timings: Timings::new(&match_plan, id, seat, adversary.is_none(), roams),
             checker: TurnChecker::new(&match_plan, seat, incarnation, context),
             world: None,
             caught_up: false,

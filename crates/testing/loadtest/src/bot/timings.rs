@@ -49,13 +49,20 @@ pub struct Timings {
 }
 
 impl Timings {
-    pub fn new(match_plan: &MatchPlan, id: MatchId, seat: Option<Seat>, honest: bool) -> Timings {
+    pub fn new(
+        match_plan: &MatchPlan,
+        id: MatchId,
+        seat: Option<Seat>,
+        honest: bool,
+        roams: bool,
+    ) -> Timings {
         let log = ClientLog {
             key: match_plan.key,
             group: id.group(),
             seat,
             honest,
             dropped: false,
+            roams,
             from_ms: 0,
             until_ms: 0,
             pace: (0, 0),

@@ -3,7 +3,7 @@
 use crate::api::{self, Api};
 use anyhow::Context;
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, NodeId, NodeInfo, alternate_machines};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, NodeInfo, alternate_machines};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +20,8 @@ pub enum Edges {
     Gateways,
     /// The host on the bot's own machine, and no other. The two stall and fail together, and a bot
     /// that moved away during a brief stall would then cost its machine a packet across the network
-    /// every turn.
+    /// every turn. Roaming players dial their leader all the same, and a spectator of another cell's
+    /// match follows its pass.
     Local,
 }
 
@@ -30,8 +31,6 @@ pub struct EdgeSelector {
     /// The nodes of the shard's own cell.
     nodes: Vec<NodeInfo>,
     edge_threads: BTreeMap<NodeId, usize>,
-    /// The cells that the shard's nearest host can reach.
-    cells: Vec<CellId>,
 }
 
 impl EdgeSelector {
@@ -41,20 +40,26 @@ impl EdgeSelector {
         let (own, cell) = api::retry_for(timeout, ask).context("the nearest host is not ready")?;
         let edge_threads = cell.nodes.iter().map(|it| (it.info.id, it.edge_threads)).collect();
         let nodes = cell.nodes.into_iter().map(|node| node.info).collect();
-        Ok(EdgeSelector { edges, own, nodes, edge_threads, cells: cell.cells })
+        Ok(EdgeSelector { edges, own, nodes, edge_threads })
     }
 
     /// Puts the chosen edge first. The fallbacks are shuffled as the API shuffles them, so that the
     /// clients of a dead edge spread evenly over the other edges' threads. Recorded players each
     /// get an order of their own, so that the history compares what different edges sent.
-    pub fn select(&self, mut pass: Pass, is_recorded: bool) -> Pass {
+    pub fn select(&self, mut pass: Pass, is_recorded: bool, roams: bool) -> Pass {
+        let is_in_own_cell = pass.match_id.cell() == self.own.cell;
+        let wanted = match self.edges {
+            Edges::Local if !is_in_own_cell => return pass,
+            Edges::Local if roams => Edges::Leader,
+            edges => edges,
+        };
         let order = match pass.seat {
             Some(_) if !is_recorded => EdgeOrder::for_players_of(pass.match_id),
             _ => EdgeOrder::drawn(fastrand::u128(..)),
         };
         let leader = pass.edges.first().map(|edge| edge.node);
         let mut edges = std::mem::take(&mut pass.edges);
-        if pass.match_id.cell() == self.own.cell {
+        if is_in_own_cell {
             let unlisted =
                 self.nodes.iter().filter(|it| edges.iter().all(|edge| edge.node != it.id));
             edges.extend(unlisted.map(|it| it.edge.clone()).collect::<Vec<_>>());
@@ -64,7 +69,7 @@ impl EdgeSelector {
         edges.sort_by_cached_key(|edge| order.rank(edge.node, threads(edge.node)));
         let info = |id| self.nodes.iter().find(|node| node.id == id);
         let machine = |id| info(id).map(|node| &node.machine);
-        let first = match self.edges {
+        let first = match wanted {
             Edges::Leader => edges.iter().find(|edge| {
                 Some(edge.node) == leader
                     || machine(edge.node).is_some_and(|it| Some(it) == leader.and_then(machine))
@@ -78,7 +83,7 @@ impl EdgeSelector {
                 });
                 edges.first()
             }
-            Edges::Local => self.cells.contains(&pass.match_id.cell()).then_some(&self.own.edge),
+            Edges::Local => Some(&self.own.edge),
         };
         if let Some(first) = first.cloned() {
             edges.retain(|edge| edge.node != first.node);
@@ -86,10 +91,40 @@ impl EdgeSelector {
             // go.
             edges.sort_by_key(|edge| machine(edge.node) == machine(first.node));
             edges.insert(0, first);
-            edges.truncate(if self.edges == Edges::Local { 1 } else { EDGES_MAX });
+            edges.truncate(if wanted == Edges::Local { 1 } else { EDGES_MAX });
         }
         edges.truncate(EDGES_MAX);
         alternate_machines(&mut pass.edges, edges, |edge| machine(edge.node));
         pass
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::{CellId, GroupId, MatchId, Seat};
+
+    fn host(id: u32) -> NodeInfo {
+        let edge = EdgeAddress { node: NodeId(id), udp: Some("a".into()), ..Default::default() };
+        NodeInfo { id: edge.node, machine: id.to_string(), edge, ..NodeInfo::default() }
+    }
+
+    #[test]
+    fn a_local_bot_leaves_its_machine_only_to_roam_or_to_watch_another_cell() {
+        let selector = EdgeSelector {
+            edges: Edges::Local,
+            own: host(1),
+            nodes: (1..=3).map(host).collect(),
+            edge_threads: BTreeMap::new(),
+        };
+        let select = |cell, seat, listed: &[u32], roams| -> Vec<u32> {
+            let match_id = MatchId::new(CellId(cell), GroupId([1; 6]), 1);
+            let edges = listed.iter().map(|&id| host(id).edge).collect();
+            let pass = Pass { match_id, seat, ticket: String::new(), edges };
+            selector.select(pass, false, roams).edges.iter().map(|edge| edge.node.0).collect()
+        };
+        assert_eq!(select(0, Some(Seat(0)), &[3, 2, 1], false), [1]);
+        assert!(matches!(select(0, Some(Seat(0)), &[3, 2, 1], true)[..], [3, _, _]));
+        assert_eq!(select(7, None, &[52, 40, 36, 38], false), [52, 40, 36, 38]);
     }
 }

@@ -12,8 +12,8 @@ use std::sync::Arc;
 pub enum Job {
     /// Puts this shard's players into the match, and creates the match if need be.
     Enter(MatchKey),
-    /// Finds out which match is in this slot, for a spectator that will soon ask to watch it.
-    Locate(u32),
+    /// Gets ready for a spectator that will soon ask to watch the match in this slot.
+    Prepare(u32),
     /// Starts a spectator.
     Watch(Spectator),
     /// Asks the API to end the match.
@@ -70,6 +70,8 @@ pub struct KnownMatches {
     /// For each slot, the match to send spectators to, and the time until which it cannot have
     /// ended.
     pub spectated: FxHashMap<u32, (Arc<MatchPlan>, MatchId, Time)>,
+    /// When each other cell was last called only to open a connection to it.
+    pub cells_called: FxHashMap<u32, Time>,
     /// This shard's sampled matches that are still to be ended.
     pub sampled: BTreeMap<MatchKey, Sampled>,
     pub finished: VecDeque<Finished>,

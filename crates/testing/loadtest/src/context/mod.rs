@@ -125,8 +125,9 @@ impl ShardContext {
     }
 
     pub fn admit(&self, bot_spec: BotSpec) {
+        let roams = bot_spec.visit.is_none() && self.placement.roams(bot_spec.match_plan.key.slot);
         let bot_spec = BotSpec {
-            pass: self.edge_selector.select(bot_spec.pass, bot_spec.recorded),
+            pass: self.edge_selector.select(bot_spec.pass, bot_spec.recorded, roams),
             ..bot_spec
         };
         self.progress.bot_came();

@@ -116,7 +116,14 @@ fn assignments(
     clock: &Clock,
     shards: u32,
 ) -> Vec<Assignment> {
-    let layout = Layout { shards, cells: 1, scattered: false, failing: vec![], sample: SAMPLE_MAX };
+    let layout = Layout {
+        shards,
+        cells: 1,
+        scattered: false,
+        failing: vec![],
+        sample: SAMPLE_MAX,
+        roaming_percent: 0,
+    };
     let length = clock::seconds(f64::from(plan.slot_count()) / MATCHES_CREATED_PER_S);
     let assignment = |index| Assignment {
         workload: run.workload.clone(),

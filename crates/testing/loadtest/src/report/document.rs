@@ -17,6 +17,9 @@ pub struct Report {
     pub ok: bool,
     #[serde(flatten)]
     pub metrics: Metrics,
+    /// The players that dialled the edge of their choice and kept a standby, and their share of all.
+    pub roaming_players: u64,
+    pub roaming_share: f64,
     pub populations: BTreeMap<String, Metrics>,
     pub first_violations: Vec<String>,
     pub bounds: Vec<BoundCheck>,
@@ -63,6 +66,12 @@ impl BoundCheck {
 }
 
 impl Report {
+    pub fn roaming(&self) -> String {
+        let (count, percent) = (self.roaming_players, 100.0 * self.roaming_share);
+        let hit: Vec<_> = self.faults.iter().map(|it| it.roaming_players_hit).collect();
+        format!("{count} players ({percent:.2}%) roamed. The faults hit {hit:?} of them, in order.")
+    }
+
     pub fn print(&self, out: &Path) {
         for (key, value) in self.metrics.list() {
             match self.bounds.iter().find(|bound| bound.key == key) {
@@ -73,6 +82,9 @@ impl Report {
                 None if value.is_some() => println!("{key:30}{:>12}", show(value)),
                 None => {}
             }
+        }
+        if self.machines.is_some() {
+            println!("{}", self.roaming());
         }
         println!("{}", audit::summary(&self.history_check));
         self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));

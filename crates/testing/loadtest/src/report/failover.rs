@@ -32,6 +32,9 @@ pub struct FaultMetrics {
     pub until_s: Option<f64>,
     pub majority: bool,
     pub players_hit: u64,
+    /// Those of them that could move to another edge, and their longest wait.
+    pub roaming_players_hit: u64,
+    pub roaming_gap_max_ms: Option<f64>,
     pub gap_p99_ms: Option<f64>,
     pub gap_max_ms: Option<f64>,
     /// Players that waited longer than P8 allows for one machine's failure.
@@ -167,6 +170,11 @@ fn judge_one(
         if f64::from(client.from_ms) <= injected.from_ms && impact.hit(client, groups) {
             let gap = longest_gap(client, span).unwrap_or(0);
             gaps.record(gap);
+            if client.roams {
+                metrics.roaming_players_hit += 1;
+                metrics.roaming_gap_max_ms =
+                    Some(metrics.roaming_gap_max_ms.unwrap_or(0.0).max(gap.into()));
+            }
             metrics.gap_max_ms = Some(metrics.gap_max_ms.unwrap_or(0.0).max(gap.into()));
             metrics.players_late +=
                 u64::from(f64::from(gap) > results.period_ms(client.key) + FAILOVER_MS);

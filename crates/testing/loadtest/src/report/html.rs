@@ -51,6 +51,7 @@ pub fn page(report: &Report, scope: &Scope) -> String {
             chart(&gaps, scope)
         ),
         faults(report),
+        report.machines.iter().map(|_| format!("<p>{}</p>", report.roaming())).collect(),
         metrics(report),
         machines(report),
     ]

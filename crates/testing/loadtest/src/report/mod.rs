@@ -58,7 +58,10 @@ pub fn publish(results: &RunResults, out: &Path) -> Result<bool> {
         BoundCheck { key: key.clone(), min, max, value, held: value.is_some_and(within) }
     });
     let bounds: Vec<_> = bounds.collect();
+    let roaming_players = whole.roaming_players();
     let report = Report {
+        roaming_players,
+        roaming_share: roaming_players as f64 / metrics.players.max(1) as f64,
         ok: violations.count == 0 && bounds.iter().all(|bound| bound.held),
         populations: populations.collect(),
         first_violations: violations.first,

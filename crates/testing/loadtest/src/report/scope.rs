@@ -181,6 +181,11 @@ impl<'a> Scope<'a> {
         }
     }
 
+    /// Returns the most roaming players that were in their matches at once.
+    pub fn roaming_players(&self) -> u64 {
+        most_at_once(self.clients.iter().filter(|it| it.roams).map(|it| (it.from_ms, it.until_ms)))
+    }
+
     pub fn worst_match(&self) -> Option<WorstMatch> {
         let stalls = self.clients.iter().flat_map(|it| it.stalls().map(|stall| (it.key, stall)));
         let (key, (at_ms, gap_ms)) = stalls.max_by_key(|(_, (_, gap_ms))| *gap_ms)?;

@@ -45,6 +45,7 @@ fn player(group: u8, edge: u32, stalls: &[(u32, u32)]) -> ClientLog {
         seat: Some(Seat(0)),
         honest: true,
         dropped: false,
+        roams: false,
         from_ms: 0,
         until_ms: 120_000,
         pace: (1200, 120_000),
@@ -85,6 +86,20 @@ fn a_fault_hits_those_whose_leader_or_edge_it_took_and_the_rest_stand_by() {
     assert_eq!(metrics.bystander_command_p99_ms, Some(300.0));
     assert_eq!((metrics.smooth_share, metrics.violations), (Some(0.5), 0));
     assert_eq!((metrics.matches, metrics.players), (3, 4));
+}
+
+#[test]
+fn the_roaming_players_that_a_fault_hit_are_counted_and_timed_apart() {
+    let roaming = |client| ClientLog { roams: true, ..client };
+    let (hit, bystander) = (roaming(player(1, 1, &[(9950, 300)])), roaming(player(3, 3, &[])));
+    let clients = vec![hit, bystander, player(1, 4, &[(9950, 700)]), player(3, 3, &[])];
+    let results = results(clients, vec![kill(1, 10_000.0, 15_000.0)]);
+    let groups = Groups::new(&results);
+    let scope = Scope::new(&results, &groups, None, &[Violations::default()]);
+    let fault = &scope.faults[0];
+    assert_eq!((fault.players_hit, fault.roaming_players_hit), (2, 1));
+    assert_eq!(fault.roaming_gap_max_ms, Some(300.0));
+    assert_eq!(scope.roaming_players(), 2);
 }
 
 #[test]

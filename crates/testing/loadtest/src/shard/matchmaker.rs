@@ -9,7 +9,9 @@
 use super::replays;
 use crate::bot;
 use crate::clock::{self, seconds};
-use crate::context::{Attempt, BotSpec, Finished, Job, RetryReason, Sampled, ShardContext, Visit};
+use crate::context::{
+    Assignment, Attempt, BotSpec, Finished, Job, RetryReason, Sampled, ShardContext, Visit,
+};
 use crate::history::Line;
 use crate::plan::{MatchKey, MatchPlan, RandomStream, Spectator};
 use crate::{lock, synthetic_log};
@@ -29,9 +31,12 @@ const HOME_HEAD_START: Duration = Duration::from_secs(2);
 /// About how long the other shards look for it before they create it themselves. Later seats wait
 /// longer.
 const HOME_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long before a spectator asks the shard looks up its match. A real matchmaker knows its own
-/// matches, whereas a search asks every host, and waits over a second for one that has just died.
-const LOCATE_AHEAD_S: f64 = 3.0;
+/// How long before a spectator asks the shard prepares for it. A real matchmaker knows its own
+/// matches and is connected to their cells, whereas a search asks every host, and a first packet to
+/// a machine can take seconds. The second time is recent enough for its connection to stay open.
+pub const PREPARE_AHEAD_S: [f64; 2] = [12.0, 3.0];
+/// A cell is called for that purpose at most this often, since every shard calls the most watched.
+const WARM_FOR: Duration = Duration::from_secs(8);
 const FINISHED_KEPT_MAX: usize = 1000;
 
 fn label(run: &str, key: MatchKey) -> String {
@@ -56,12 +61,20 @@ pub fn plan_first_matches(context: &ShardContext) {
     }
 }
 
+pub fn plan_preparations(context: &ShardContext) {
+    for spectator in &context.spectators {
+        for ahead_s in PREPARE_AHEAD_S {
+            let due = context.window.at(spectator.join_s - ahead_s);
+            if due > clock::now() {
+                context.jobs.post(due, Attempt::first(Job::Prepare(spectator.slot)));
+            }
+        }
+    }
+}
+
 pub fn plan_measured_time(context: &ShardContext) {
     let post = |run_s, job| context.jobs.post(context.window.at(run_s), Attempt::first(job));
     for spectator in &context.spectators {
-        if spectator.join_s > LOCATE_AHEAD_S {
-            post(spectator.join_s - LOCATE_AHEAD_S, Job::Locate(spectator.slot));
-        }
         post(spectator.join_s, Job::Watch(*spectator));
     }
     let (workload, layout) = (&context.plan.workload, &context.assignment.layout);
@@ -85,8 +98,7 @@ pub fn serve(context: &ShardContext) {
         let since = since.min(clock::now());
         let outcome = match job {
             Job::Enter(key) => enter(context, key, since, failures),
-            // If this fails, the spectator's own job looks again.
-            Job::Locate(slot) => return drop(locate(context, slot)),
+            Job::Prepare(slot) => return prepare(context, slot),
             Job::Watch(spectator) => watch(context, &spectator),
             Job::End(key, id) => end(context, key, id),
             Job::Replace(finished) => replace(context, finished),
@@ -258,9 +270,24 @@ fn remember_for_spectators(
         .insert(match_plan.key.slot, (match_plan.clone(), status.id, until));
 }
 
+/// Finds the slot's match, and opens a connection to its cell. If this fails, the spectator's own
+/// job does both.
+fn prepare(context: &ShardContext, slot: u32) {
+    let Assignment { layout, index, .. } = &context.assignment;
+    let (cell, now) = (layout.cell_of(context.placement.home(slot)), clock::now());
+    let called = lock(&context.known_matches).cells_called.get(&cell).copied();
+    if cell != layout.cell_of(*index) && called.is_none_or(|at| now > at + WARM_FOR) {
+        lock(&context.known_matches).cells_called.insert(cell, now);
+        let _ = context.api_for(slot).node();
+    }
+    let _ = locate(context, slot);
+}
+
 fn watch(context: &ShardContext, spectator: &Spectator) -> Result<(), RetryReason> {
     let (match_plan, id) = locate(context, spectator.slot)?;
-    let request = PassRequest { spectators: 1, ..PassRequest::default() };
+    // A league knows which of its matches will draw a crowd.
+    let request =
+        PassRequest { spectators: 1, audience: spectator.audience, ..PassRequest::default() };
     let pass =
         context.api_for(spectator.slot).passes(id, &request)?.pop().ok_or(RetryReason::NotYet)?;
     let asked_at = context.window.at(spectator.join_s);
