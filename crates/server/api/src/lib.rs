@@ -19,6 +19,7 @@ mod leader;
 mod matches;
 mod members;
 mod officials;
+mod overflow;
 mod passes;
 mod recorded;
 mod replays;

@@ -3,17 +3,14 @@
 use crate::admission::Demand;
 use crate::edge_list::edges;
 use crate::matches::Inspect;
-use crate::rpc::rendezvous;
+use crate::overflow::{Sharing, cells_to_ask};
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
-use ironfield_protocol::{
-    CellId, EdgeAddress, EdgeOrder, MatchId, NodeInfo, PassGeneration, Seat, SeatResult,
-};
-use ironfield_server_membership::Member;
+use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
 use ironfield_server_net::clock;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -21,15 +18,6 @@ use tokio::time::timeout;
 const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
 const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
 const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
-
-/// How many spectators of one match each edge should get. A larger audience overflows to the
-/// gateways of other cells, because the match's own cell has its other matches to carry.
-const SPECTATORS_PER_EDGE: u32 = 1000;
-
-/// The limits on that overflow. Each edge thread that serves a match is one more feed for the
-/// match's leader to write.
-const OVERFLOW_CELLS_MAX: usize = 8;
-const OVERFLOW_GATEWAYS_PER_CELL_MAX: usize = 4;
 
 /// Another cell that takes longer than this to admit spectators gets none of them.
 const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(1);
@@ -135,61 +123,22 @@ impl Node {
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
         let members = self.members(id.cell()).await?;
-        let at_home = members.iter().filter(|member| member.status.serving).count();
-        let wanted = (audience.div_ceil(SPECTATORS_PER_EDGE) as usize).saturating_sub(at_home);
-        let gateways = self.overflow_gateways(id, wanted).await;
-        let draw = |_| gateways.get(fastrand::usize(..(gateways.len() + at_home).max(1)));
-        let overflow = self.admit_overflow((0..count).filter_map(draw).collect()).await;
-        let staying = count - overflow.len() as u32;
-        if staying > 0 {
-            self.admit(id.cell(), Demand::Spectators(staying)).await?;
-        }
-        let mut first_edges: Vec<_> = overflow.into_iter().map(Some).collect();
-        first_edges.resize(count as usize, None);
-        fastrand::shuffle(&mut first_edges);
-        let pass = |first: Option<&NodeInfo>| {
-            // Many spectators on the leader's machine would slow the match, so that machine is not
-            // preferred.
-            let own = edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
-            let edges = first.map(|gateway| gateway.edge.clone()).into_iter().chain(own).collect();
+        let others = cells_to_ask(id, self.membership.view().cells(), &members, audience);
+        let others = join_all(others.into_iter().map(|cell| self.members(cell))).await;
+        let others: Vec<_> = others.into_iter().flatten().collect();
+        let mut sharing = Sharing::new(id, &members, &others, audience);
+        let admit = async |cell, count| {
+            let decision = self.admit(cell, Demand::Spectators(count));
+            if cell == id.cell() {
+                return decision.await;
+            }
+            timeout(OVERFLOW_TIMEOUT, decision).await.map_err(Error::unavailable)?
+        };
+        let pass = |edges| {
             let grant = Grant::View { serial: fastrand::u64(..) };
             self.pass(id, grant, PassGeneration::default(), lifetime, edges)
         };
-        Ok(first_edges.into_iter().map(pass).collect())
-    }
-
-    /// Takes one gateway of another cell for each spectator, and keeps those whose cells have room.
-    async fn admit_overflow<'a>(&self, mut gateways: Vec<&'a NodeInfo>) -> Vec<&'a NodeInfo> {
-        let mut counts = BTreeMap::<CellId, u32>::new();
-        gateways.iter().for_each(|gateway| *counts.entry(gateway.cell).or_default() += 1);
-        let admit = async |(cell, count)| {
-            let decision = timeout(OVERFLOW_TIMEOUT, self.admit(cell, Demand::Spectators(count)));
-            matches!(decision.await, Ok(Ok(()))).then_some(cell)
-        };
-        let willing = join_all(counts.into_iter().map(admit)).await;
-        gateways.retain(|gateway| willing.contains(&Some(gateway.cell)));
-        gateways
-    }
-
-    /// Up to `wanted` gateways of other cells, to share a large audience. Every node picks the same
-    /// ones for a match, so their number stays bounded.
-    async fn overflow_gateways(&self, id: MatchId, wanted: usize) -> Vec<NodeInfo> {
-        if wanted == 0 {
-            return Vec::new();
-        }
-        let mut cells = self.membership.view().cells();
-        cells.retain(|&cell| cell != id.cell());
-        cells.sort_by_cached_key(|cell| rendezvous(&id.0, &cell.0.to_be_bytes()));
-        cells.truncate(wanted.div_ceil(OVERFLOW_GATEWAYS_PER_CELL_MAX).min(OVERFLOW_CELLS_MAX));
-        let cells = join_all(cells.into_iter().map(|cell| self.members(cell))).await;
-        let of_cell = |members: &[Member]| {
-            let gateways =
-                members.iter().filter(|m| m.status.serving && m.info.peer_address.is_none());
-            let mut gateways: Vec<_> = gateways.map(|member| member.info.clone()).collect();
-            gateways.sort_by_cached_key(|gateway| rendezvous(&id.0, &gateway.id.0.to_be_bytes()));
-            gateways.into_iter().take(OVERFLOW_GATEWAYS_PER_CELL_MAX)
-        };
-        cells.iter().flatten().flat_map(|members| of_cell(members)).take(wanted).collect()
+        Ok(sharing.place(count, admit).await?.into_iter().map(pass).collect())
     }
 
     fn pass(
