@@ -60,7 +60,9 @@ fn a_league_of_a_thousand_small_hosts_stays_within_every_limit() {
                 passes(&cells, (home, (matches + rank) as u64), audience, |_| false).unwrap();
             let listed: BTreeSet<_> = passes.iter().flatten().copied().collect();
             assert!(listed.len() <= 80, "{} feeds", listed.len());
-            listed.into_iter().for_each(|edge| drop(watched.entry(edge).or_default().insert(home)));
+            for edge in listed {
+                watched.entry(edge).or_default().insert(home);
+            }
             assert!(
                 passes.iter().all(|it| it.len() >= 5 && it.len() == BTreeSet::from_iter(it).len())
             );
