@@ -53,6 +53,7 @@ pub fn page(report: &Report, scope: &Scope) -> String {
             chart(&gaps, scope)
         ),
         faults(report),
+        report.machines.iter().map(|_| format!("<p>{}</p>", report.roaming())).collect(),
         unexplained(report),
         metrics(report),
         machines(report),

@@ -13,7 +13,14 @@ fn testimony(lines: [&str; 5]) -> Testimony {
         Record::parse(&text, 1000.0)
     };
     Testimony {
-        layout: Layout { shards: 5, cells: 1, scattered: true, failing: Vec::new(), sample: 1 },
+        layout: Layout {
+            shards: 5,
+            cells: 1,
+            scattered: true,
+            failing: Vec::new(),
+            sample: 1,
+            roaming_percent: 0,
+        },
         records: lines.into_iter().enumerate().filter_map(file).collect(),
     }
 }
