@@ -2,6 +2,7 @@
 
 use super::failover::FaultMetrics;
 use super::results::Machines;
+use super::witnesses::Witnesses;
 use super::{audit, chains, scope};
 use crate::metrics::Metrics;
 use serde::Serialize;
@@ -17,9 +18,13 @@ pub struct Report {
     pub ok: bool,
     #[serde(flatten)]
     pub metrics: Metrics,
+    /// The players that dialled the edge of their choice and kept a standby, and their share of all.
+    pub roaming_players: u64,
+    pub roaming_share: f64,
     pub populations: BTreeMap<String, Metrics>,
     pub first_violations: Vec<String>,
     pub bounds: Vec<BoundCheck>,
+    /// The injected faults, and then the witnessed ones with the longest gaps.
     pub faults: Vec<FaultMetrics>,
     pub chains: chains::Coverage,
     /// The verdict of `check-history` on the history, or why it could not be run.
@@ -27,6 +32,8 @@ pub struct Report {
     pub worst_match: Option<scope::WorstMatch>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub machines: Option<MachineReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub witnesses: Option<Witnesses>,
 }
 
 #[derive(Serialize)]
@@ -46,6 +53,8 @@ pub struct MachineReport {
     pub spread: BTreeMap<&'static str, [f64; 3]>,
     /// The machine with the highest p99 of command latency.
     pub worst: Option<u32>,
+    /// The machine with the median p99.
+    pub median: Option<u32>,
     pub each: BTreeMap<u32, BTreeMap<&'static str, f64>>,
 }
 
@@ -63,6 +72,12 @@ impl BoundCheck {
 }
 
 impl Report {
+    pub fn roaming(&self) -> String {
+        let (count, percent) = (self.roaming_players, 100.0 * self.roaming_share);
+        let hit: Vec<_> = self.faults.iter().map(|it| it.roaming_players_hit).collect();
+        format!("{count} players ({percent:.2}%) roamed. The faults hit {hit:?} of them, in order.")
+    }
+
     pub fn print(&self, out: &Path) {
         for (key, value) in self.metrics.list() {
             match self.bounds.iter().find(|bound| bound.key == key) {
@@ -74,7 +89,11 @@ impl Report {
                 None => {}
             }
         }
+        if self.machines.is_some() {
+            println!("{}", self.roaming());
+        }
         println!("{}", audit::summary(&self.history_check));
+        self.witnesses.iter().flat_map(Witnesses::sentences).for_each(|it| println!("{it}"));
         self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));
         if let Some(lag) = self.metrics.bot_lag_max_ms.filter(|&lag| lag > BOT_LAG_NOTED_MS) {
             println!("The bots themselves ran up to {lag} ms late, which the times above include.");

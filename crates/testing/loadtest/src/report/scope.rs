@@ -69,11 +69,10 @@ impl<'a> Scope<'a> {
             }
         }
         for shard in results.shards.iter().filter(|shard| !shard.is_lost) {
-            clients.extend(
-                shard.tally.clients.iter().filter(|it| wanted(&results.population_of(it.key))),
-            );
+            clients.extend(shard.clients().filter(|it| wanted(&results.population_of(it.log.key))));
         }
         let faults = failover::judge(results, groups, &clients, &counts);
+        let clients = clients.into_iter().map(|it| it.log).collect();
         for it in faults.iter().filter(|fault| fault.players_late > 0) {
             let first = vec![format!(
                 "P8: {} players waited too long after the {}",
@@ -179,6 +178,11 @@ impl<'a> Scope<'a> {
             bot_replay_lag_max_ms: Some(f64::from(lag.replaying_max) / 10.0),
             ..Metrics::default()
         }
+    }
+
+    /// Returns the most roaming players that were in their matches at once.
+    pub fn roaming_players(&self) -> u64 {
+        most_at_once(self.clients.iter().filter(|it| it.roams).map(|it| (it.from_ms, it.until_ms)))
     }
 
     pub fn worst_match(&self) -> Option<WorstMatch> {
