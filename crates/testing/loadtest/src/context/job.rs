@@ -70,8 +70,8 @@ pub struct KnownMatches {
     /// For each slot, the match to send spectators to, and the time until which it cannot have
     /// ended.
     pub spectated: FxHashMap<u32, (Arc<MatchPlan>, MatchId, Time)>,
-    /// When each other cell was last called only to open a connection to it.
-    pub cells_called: FxHashMap<u32, Time>,
+    /// For each slot, when the shard last prepared for its spectators.
+    pub prepared: FxHashMap<u32, Time>,
     /// This shard's sampled matches that are still to be ended.
     pub sampled: BTreeMap<MatchKey, Sampled>,
     pub finished: VecDeque<Finished>,

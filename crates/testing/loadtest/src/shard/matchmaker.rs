@@ -17,6 +17,7 @@ use crate::plan::{MatchKey, MatchPlan, RandomStream, Spectator};
 use crate::{lock, synthetic_log};
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Phase};
 use ironfield_protocol::{MatchId, Seat, Time};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,10 +34,13 @@ const HOME_HEAD_START: Duration = Duration::from_secs(2);
 const HOME_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long before a spectator asks the shard prepares for it. A real matchmaker knows its own
 /// matches and is connected to their cells, whereas a search asks every host, and a first packet to
-/// a machine can take seconds. The second time is recent enough for its connection to stay open.
-pub const PREPARE_AHEAD_S: [f64; 2] = [12.0, 3.0];
-/// A cell is called for that purpose at most this often, since every shard calls the most watched.
-const WARM_FOR: Duration = Duration::from_secs(8);
+/// a machine can take seconds. The time is drawn from this range, so that the shards do not all
+/// search for a famous match at once.
+pub const PREPARE_AHEAD_S: Range<u32> = 12..27;
+/// It prepares again this long before, which is recent enough for its connection to stay open.
+const PREPARE_AGAIN_AHEAD_S: u32 = 3;
+/// It prepares for one slot at most this often, or a large audience would swamp that slot's cell.
+const PREPARED_FOR: Duration = Duration::from_secs(8);
 const FINISHED_KEPT_MAX: usize = 1000;
 
 fn label(run: &str, key: MatchKey) -> String {
@@ -63,8 +67,8 @@ pub fn plan_first_matches(context: &ShardContext) {
 
 pub fn plan_preparations(context: &ShardContext) {
     for spectator in &context.spectators {
-        for ahead_s in PREPARE_AHEAD_S {
-            let due = context.window.at(spectator.join_s - ahead_s);
+        for ahead_s in [fastrand::u32(PREPARE_AHEAD_S), PREPARE_AGAIN_AHEAD_S] {
+            let due = context.window.at(spectator.join_s - f64::from(ahead_s));
             if due > clock::now() {
                 context.jobs.post(due, Attempt::first(Job::Prepare(spectator.slot)));
             }
@@ -274,10 +278,14 @@ fn remember_for_spectators(
 /// job does both.
 fn prepare(context: &ShardContext, slot: u32) {
     let Assignment { layout, index, .. } = &context.assignment;
-    let (cell, now) = (layout.cell_of(context.placement.home(slot)), clock::now());
-    let called = lock(&context.known_matches).cells_called.get(&cell).copied();
-    if cell != layout.cell_of(*index) && called.is_none_or(|at| now > at + WARM_FOR) {
-        lock(&context.known_matches).cells_called.insert(cell, now);
+    {
+        let (now, prepared) = (clock::now(), &mut lock(&context.known_matches).prepared);
+        if prepared.get(&slot).is_some_and(|&at| now < at + PREPARED_FOR) {
+            return;
+        }
+        prepared.insert(slot, now);
+    }
+    if layout.cell_of(context.placement.home(slot)) != layout.cell_of(*index) {
         let _ = context.api_for(slot).node();
     }
     let _ = locate(context, slot);

@@ -60,7 +60,7 @@ pub fn run(context: &ShardContext, history: WriterThread) -> Result<Tally> {
 /// seconds that this process used in the measured time.
 fn supervise(context: &ShardContext) -> f64 {
     let cpu_s = || monitor::usage(std::process::id()).map_or(0.0, |(cpu_s, _)| cpu_s);
-    context.window.wait_for(-matchmaker::PREPARE_AHEAD_S[0]);
+    context.window.wait_for(-f64::from(matchmaker::PREPARE_AHEAD_S.end));
     matchmaker::plan_preparations(context);
     context.window.wait_for(0.0);
     let before = cpu_s();
