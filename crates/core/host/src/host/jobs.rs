@@ -54,7 +54,7 @@ impl Host {
     }
 
     /// Marks a segment as damaged, and starts to fetch it from the group's other replicas if it is
-    /// still needed.
+    /// still needed. If it is not, it is deleted, since an idle group may never compact again.
     pub(super) fn on_segment_damaged(&mut self, id: SegmentId) {
         self.cx.segments.on_damaged(id);
         if let Some(log) = self.replicas.get(id.group).and_then(Replica::log)
@@ -62,6 +62,10 @@ impl Host {
         {
             let holders: Vec<_> = log.possible_members().all().collect();
             self.cx.segments.require(id.group, &[id.number], &holders);
+        } else if let Some(group) = self.replicas.get(id.group).and_then(Replica::active)
+            && group.state.is_done_with(id.number)
+        {
+            self.cx.segments.delete(id.group, &mut self.cx.out, |number| number == id.number);
         }
     }
 

@@ -41,6 +41,20 @@ fn is_dropped(log: Log, damage: Option<Damage>, dismissed_at: Position) -> bool 
 }
 
 #[test]
+fn a_damaged_segment_that_the_group_is_done_with_is_deleted() {
+    let mut host = blank_host();
+    host.on_register(of_cell(1));
+    assert!(joins(&mut host));
+    host.replicas.each_active(|group| group.state.skip_to_segment(1));
+    for (number, is_kept) in [(0, false), (1, true)] {
+        let id = crate::SegmentId { group: GROUP, number };
+        host.cx.segments.on_stored(id);
+        host.on_segment_damaged(id);
+        assert_eq!(host.cx.segments.groups().contains(&GROUP), is_kept);
+    }
+}
+
+#[test]
 fn a_dismissal_counts_only_if_it_is_later_than_the_invitation_and_of_no_earlier_era() {
     let in_term = |term| log(Position::FOUNDING, &[term]);
     assert!(is_dropped(in_term(2), None, at(2, 5)));
