@@ -14,6 +14,10 @@ use std::collections::BTreeMap;
 const LISTED_MAX: usize = 300;
 /// How long before the witness's own sync the disk can have stopped.
 const SYNC_MARGIN_MS: f64 = 250.0;
+/// A machine is starved in a second if this share of its time is stolen, and full if this share is
+/// stolen or busy. Either delays its threads again and again, though never long enough for a stall.
+const STARVED_SHARE: f64 = 0.2;
+const FULL_SHARE: f64 = 0.9;
 
 /// The number of late turns with each explanation. A turn counts under the first that fits.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -22,6 +26,8 @@ pub struct Explanations {
     pub silence: u64,
     pub slow_sync: u64,
     pub bot_lag: u64,
+    pub starved: u64,
+    pub full: u64,
     pub none: u64,
     /// The seconds with the longest unexplained waits, in order of time.
     pub unexplained: Vec<Unexplained>,
@@ -55,6 +61,13 @@ pub fn find(
         let [stalls, silences] = ["stall", "silence"].map(|kind| excused(witnessed, Some(kind)));
         let syncs = testimony.of_cell(cell).flat_map(|(_, record)| &record.syncs);
         let syncs: Vec<_> = syncs.map(|it| it.start - SYNC_MARGIN_MS..it.end).collect();
+        let seconds = |is: fn(f64, f64) -> bool| -> Vec<Span> {
+            let all = testimony.of_cell(cell).flat_map(|(_, record)| &record.seconds);
+            let picked = all.filter(|&&(_, [busy, stolen])| is(busy, stolen));
+            picked.map(|&(end, _)| end - 1000.0..end).collect()
+        };
+        let starved = seconds(|_, stolen| stolen >= STARVED_SHARE);
+        let full = seconds(|busy, stolen| busy + stolen >= FULL_SHARE);
         for client in &shard.tally.clients {
             for (at_ms, gap_ms) in client.stalls() {
                 let wait = f64::from(at_ms)..f64::from(at_ms) + f64::from(gap_ms);
@@ -68,6 +81,8 @@ pub fn find(
                     _ if during(&silences) => &mut found.silence,
                     _ if during(&syncs) => &mut found.slow_sync,
                     _ if 2.0 * lag_ms(shard, wait.end) >= excess_ms => &mut found.bot_lag,
+                    _ if during(&starved) => &mut found.starved,
+                    _ if during(&full) => &mut found.full,
                     _ => {
                         let (turns, longest): &mut (u64, u32) =
                             unexplained.entry((at_ms / 1000, shard.index)).or_default();

@@ -82,7 +82,8 @@ impl Witnesses {
 
     /// Says the same in a few sentences.
     pub fn sentences(&self) -> Vec<String> {
-        let Explanations { stall, silence, slow_sync, bot_lag, none, .. } = self.late_turns;
+        let Explanations { stall, silence, slow_sync, bot_lag, starved, full, none, .. } =
+            self.late_turns;
         let show = |spread: Option<[f64; 3]>| {
             let percent = |[_, median, most]: [f64; 3]| (median * 100.0, most * 100.0);
             spread.map(percent).map_or("unknown".into(), |(a, b)| format!("{a:.1}% and {b:.1}%"))
@@ -102,7 +103,8 @@ impl Witnesses {
             ),
             format!(
                 "Late turns outside injected faults: {stall} at a stall, {silence} at a silence, \
-                 {slow_sync} at a slow sync, {bot_lag} from the bots' lag, and {none} unexplained."
+                 {slow_sync} at a slow sync, {bot_lag} from the bots' lag, {starved} beside a \
+                 starved machine, {full} beside a full one, and {none} unexplained."
             ),
             format!(
                 "The median and the worst machine were busy for {}, and had {} stolen. Clocks \

@@ -110,10 +110,10 @@ fn each_late_turn_is_counted_under_its_explanation() {
         "cpu 1000 80 0;cpu 2000 60 20;cpu 130000 0 0;offset 1 -2500",
         "silence 2 30000 30300",
         "sync 40100 40400",
-        "",
+        "cpu 61000 70 19;cpu 91000 40 20;cpu 101000 85 10",
         "stall 20000 20300",
     ]);
-    let late = [10, 20, 30, 40, 50, 60, 70].map(|second| (second * 1000, 400));
+    let late = [10, 20, 30, 40, 50, 60, 70, 90, 100].map(|second| (second * 1000, 400));
     let clients = vec![player(1, 1, &late), player(3, 3, &[(60_500, 500), (80_000, 250)])];
     let mut results = results(clients, vec![kill(2, 10_000.0, 12_000.0)]);
     let lag = &mut results.shards[0].tally.lag;
@@ -123,8 +123,16 @@ fn each_late_turn_is_counted_under_its_explanation() {
     let seen = Witnesses::new(&results, &testimony, &faults);
     let late = &seen.late_turns;
     assert_eq!(
-        [late.stall, late.silence, late.slow_sync, late.bot_lag, late.none],
-        [1, 1, 1, 1, 3]
+        [
+            late.stall,
+            late.silence,
+            late.slow_sync,
+            late.bot_lag,
+            late.starved,
+            late.full,
+            late.none
+        ],
+        [1, 1, 1, 1, 1, 1, 3]
     );
     let listed = late.unexplained.iter().map(|it| (it.at_s, it.turns, it.gap_max_ms));
     assert!(listed.eq([(60, 2, 500), (70, 1, 400)]));
