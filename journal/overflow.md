@@ -53,3 +53,11 @@ watched cells took over 3 s and were abandoned, and the matchmakers' retries kep
 to two searches until one had succeeded. The last run had the limit on those searches, but also a quieter machine, so it does not show
 which of the two mattered. **A cell whose API has fallen behind a crowd may not catch up.** At 125 passes a second, which is the rate of
 the league's largest match, each of five hosts spent about 4% of a core on its API.
+
+## Looking up the other cells
+
+At first each request for passes asked every cell whose list it lacked, and waited for the slowest. An independent review worked out that, with slow first packets, the most
+watched match would start 3,000 lookups a second. One task now looks each cell up. A request waits only in the first second after a cell came to be wanted, and then leaves it out.
+
+We have not shown that an API which has fallen behind a crowd recovers. These may each ask more of it: the load tester's second request after 200 ms and its retries without
+back-off, a late answer to a ping being taken for death, calls to a leader that are repeated every 50 ms, and room that an abandoned request has reserved.

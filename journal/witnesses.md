@@ -45,3 +45,12 @@ two injected faults were within 45 ms of the injector's.
 
 Made-up results of 1,000 machines, with 1.7 million clients, 13 injected faults and 3,000 stalls, merged into both
 reports in 17 s and 0.8 GB. The larger `report.json` had 533 KB.
+
+## What the run on 100 showed
+
+- **Stolen time hides below the rule.** No core stood still for 100 ms, though one machine had 39% of its time stolen, and 5,893 late turns had no explanation. They came in 15 episodes.
+  In 14, a machine of the cell had 22% to 48% stolen in that second, where only 5% of all machine-seconds had 20%. In the other, one was 94% busy or stolen.
+  So `starved` and `full` became explanations. We chose their thresholds after seeing that run, and they excuse nothing.
+- **Spectators spread a fault.** An independent review found that every silence excused the two most watched matches, which had a spectator on every machine.
+  Only replicas and players count now.
+- That review also noted that silences from one machine to two others become a fault of that whole machine, which we left. Nor do unexplained turns fail the report.

@@ -28,6 +28,7 @@ mod rpc;
 mod seed;
 pub mod telemetry;
 mod transfer;
+mod wanted_cells;
 
 pub use client::{Client, ClientError};
 pub use error::Error;
@@ -92,6 +93,7 @@ pub struct Node {
     /// Limits the rate at which recorded turns reach this host's core.
     preloading: Pacer,
     audiences: passes::Audiences,
+    wanted_cells: wanted_cells::WantedCells,
     reservations: Mutex<admission::Reservations>,
     effort: Mutex<admission::EffortMeter>,
     ratchet: Mutex<admission::Ratchet>,
@@ -144,6 +146,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         leaders: Default::default(),
         preloading: Default::default(),
         audiences: Default::default(),
+        wanted_cells: Default::default(),
         reservations: Default::default(),
         effort: Default::default(),
         ratchet: Default::default(),

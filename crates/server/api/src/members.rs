@@ -97,9 +97,11 @@ impl Node {
         }
     }
 
-    /// Keeps the members of other cells fresh, for as long as clients here watch their matches.
+    /// Keeps the members of other cells fresh, for as long as clients here watch their matches or
+    /// passes lead to their edges.
     pub(crate) async fn keep_looking_up_cells(&self) {
-        keep_looking_up(|| self.edge.foreign_cells(), |cell| self.members(cell)).await
+        let wanted = || &self.edge.foreign_cells() | &self.wanted_cells.all();
+        keep_looking_up(wanted, |cell| self.members(cell)).await
     }
 }
 

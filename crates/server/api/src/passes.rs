@@ -5,7 +5,6 @@ use crate::edge_list::edges;
 use crate::matches::Inspect;
 use crate::overflow::{Sharing, cells_to_ask};
 use crate::{Error, Node, Result};
-use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
@@ -124,8 +123,8 @@ impl Node {
     ) -> Result<Vec<Pass>> {
         let members = self.members(id.cell()).await?;
         let others = cells_to_ask(id, self.membership.view().cells(), &members, audience);
-        let others = join_all(others.into_iter().map(|cell| self.members(cell))).await;
-        let others: Vec<_> = others.into_iter().flatten().collect();
+        let cached = |cell| self.membership.view().members_of_other_cell(cell);
+        let others = self.wanted_cells.get(&others, cached).await;
         let mut sharing = Sharing::new(id, &members, &others, audience);
         let admit = async |cell, count| {
             let decision = self.admit(cell, Demand::Spectators(count));

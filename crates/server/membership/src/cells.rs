@@ -89,7 +89,7 @@ impl View {
         true
     }
 
-    pub(crate) fn members_of_other_cell(&self, cell: CellId) -> Option<Arc<[Member]>> {
+    pub fn members_of_other_cell(&self, cell: CellId) -> Option<Arc<[Member]>> {
         self.other_cells.get(&cell).cloned()
     }
 

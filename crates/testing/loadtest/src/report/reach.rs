@@ -41,14 +41,17 @@ impl Dependants {
 }
 
 /// Returns whether a witnessed fault touched the match of these clients: whether the match had a
-/// replica, an edge or a bot on the machine, or at both ends of the path.
+/// replica, a player or a player's edge on the machine, or at both ends of the path. Spectators do not
+/// count, since a famous match has some on every machine and would be excused for every fault.
 pub fn touches(fault: &InjectedFault, clients: &[Placed], groups: &Groups) -> bool {
     let at_ms = fault.from_ms;
     let group = clients.first().and_then(|it| groups.at(it.log.group, at_ms));
+    let is_playing = |it: &&Placed| {
+        it.log.seat.is_some() && (it.log.from_ms..=it.log.until_ms).contains(&(at_ms as u32))
+    };
     fault.nodes.iter().all(|&node| {
+        let is_at = |it: &Placed| it.beside == node || it.log.edge_at(at_ms as u32) == Some(node);
         group.is_some_and(|it| it.replicas.contains(&node))
-            || clients
-                .iter()
-                .any(|it| it.beside == node || it.log.edge_at(at_ms as u32) == Some(node))
+            || clients.iter().filter(is_playing).any(is_at)
     })
 }

@@ -98,6 +98,18 @@ fn a_witnessed_fault_excuses_only_one_failover_in_the_matches_that_it_touched() 
 }
 
 #[test]
+fn a_spectator_or_an_absent_player_does_not_bring_a_fault_to_its_match() {
+    let faults = testimony(["stall 10000 10300", "", "", "", ""]).faults(&[], 0.0);
+    let mut clients = vec![player(3, 3, &[]), player(3, 3, &[]), player(3, 3, &[])];
+    (clients[1].seat, clients[2].from_ms) = (None, 20_000);
+    let results = results(clients, faults);
+    let (fault, groups) = (&results.injected_faults[0], Groups::new(&results));
+    let touched =
+        results.shards[0].clients().map(|it| crate::report::reach::touches(fault, &[it], &groups));
+    assert!(touched.eq([true, false, false]));
+}
+
+#[test]
 fn a_stall_hits_the_bots_of_its_machine_wherever_their_edge_is() {
     let faults = testimony(["stall 10000 10300", "", "", "", ""]).faults(&[], 0.0);
     let results = results(vec![player(3, 3, &[(9950, 400)])], faults);
