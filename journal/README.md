@@ -89,6 +89,7 @@ things work today, read [docs/architecture.md](../docs/architecture.md). Older e
 | [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
+| [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
 | [build](build.md) | One quick build for trying Ironfield, and one for production. |
 

@@ -1,7 +1,7 @@
 # A second path for a turn
 
 **Problem.** Between VMs, single paths stall for 240 to 1,040 ms and lose nothing, while both machines and all other paths
-run on ([docs/league.md](../docs/league.md)). If it is the path from a leader to an edge, that edge's turns are late, and P10
+run on ([one-core-runs.md](one-core-runs.md)). If it is the path from a leader to an edge, that edge's turns are late, and P10
 allows 250 ms. A follower has the same turns, and another path.
 
 ## Options
@@ -46,7 +46,7 @@ It raised 40 alarms, one for each end of each stall. The simulator's `--stalls` 
 
 With no stalls, a match's turn cost 176 and 173 µs with it, and 173 and 169 without, on a machine where other runs varied
 by far more. With everything on one full core, there was one alarm in three runs of 20 s. A leader's power cut, at 300
-matches, cost 502 and 511 ms with it and 499 and 487 without. Later, 20 VMs ran [without a violation](../docs/league.md),
+matches, cost 502 and 511 ms with it and 499 and 487 without. Later, 20 VMs ran [without a violation](one-core-runs.md),
 and an independent review had none with stalls of 1,075 to 1,290 ms.
 
 ## Wrong guesses

@@ -369,3 +369,6 @@ The leases decide only when a log is fetched, and not which, so the model checke
 
 We first cured 13032714 by having a leader give the same connection the same epoch again (3c9bb9e). That costs no redial, but each new leader could still displace the player once more.
 Having the SDKs allow for more displacements would have left other clients exposed. The chosen cure costs a redial only when a leader is lost between a `Hello` and its answer.
+
+**The next sweep, from 15,000,000 at 54fb2d7, had one failure in 300,480.** In 15002770 `--upgrade`, a restart or an old disk had left a segment that its group was done with, and that file was then damaged. Such files were
+deleted only at a compaction, which an idle group never makes. No turn was at risk. A damaged segment that is no longer needed is now deleted at once.

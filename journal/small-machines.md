@@ -1,7 +1,7 @@
 # The league on one-core machines
 
 **Problem.** Each machine's share is 300 matches led, 600 followed and 1,700 bots, all on one core, with CPU at
-75% or less as measured from outside. The runs are in [docs/league.md](../docs/league.md); this is how we tuned.
+75% or less as measured from outside. The runs are in [one-core-runs.md](one-core-runs.md); this is how we tuned.
 
 All on ten VMs, one run each, with commits in between. "Outside" is the median over the machines, and "inside" the
 range of busy time that they saw themselves. Processors differ by up to a factor of two, so read these loosely.
@@ -46,7 +46,7 @@ So the likeliest cause is that a larger cluster gets more crowded real machines,
 ## What is left
 
 - **A second path for a turn.** Paths between these VMs stall for up to a second while both ends run on
-  ([docs/league.md](../docs/league.md)). Quicker resending cannot help with that ([failover.md](failover.md)). An edge that misses
+  ([one-core-runs.md](one-core-runs.md)). Quicker resending cannot help with that ([failover.md](failover.md)). An edge that misses
   a turn now asks a follower for it ([second-path.md](second-path.md)), but that has been run on only 20 of these VMs.
 - **Load by speed.** Every machine gets the same share, though one may be 2.4 times as fast as another. Most of that share is
   the bots and their edge, which this experiment fixes to their machine, so moving leaders would not be enough.
