@@ -2,8 +2,8 @@
 
 use crate::group::command::Slot;
 use crate::ids::EdgeId;
-use ironfield_protocol::upstream::FeedId;
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::upstream::{FeedId, Urgency};
+use ironfield_protocol::{GroupId, MatchId, NodeId, Time, TurnNumber};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -25,6 +25,17 @@ pub struct Feed {
 pub struct Feeds {
     edges: BTreeMap<EdgeId, NodeId>,
     pub rooms: FxHashMap<Feed, (GroupId, Slot)>,
+}
+
+/// A page that is being filled.
+pub struct Page {
+    pub feed: Feed,
+    pub room: MatchId,
+    pub urgency: Urgency,
+    pub from: TurnNumber,
+    pub next: TurnNumber,
+    pub turns: Vec<u8>,
+    pub due: Time,
 }
 
 impl Feeds {

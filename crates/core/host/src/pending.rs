@@ -1,8 +1,8 @@
 //! The jobs that leaders have given to other threads, and the limits on their number.
 
+use crate::feeds::Page;
 use crate::ids::SegmentNumber;
 use crate::interface::Job;
-use crate::leader::pages::Page;
 use crate::outbox::Outbox;
 use crate::storage::late_reports_job::LateReportsJob;
 use bytes::Bytes;

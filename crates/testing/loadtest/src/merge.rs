@@ -3,7 +3,7 @@
 //! report and history, in which the stalls and silences that they saw are faults too.
 
 use crate::history::Clock;
-use crate::placement::{Layout, Placement};
+use crate::placement::{Layout, Placement, host_of};
 use crate::plan::{MatchKey, Plan};
 use crate::remote::{HISTORY_FILE, ShardFile, TALLY_FILE};
 use crate::report::{
@@ -12,7 +12,7 @@ use crate::report::{
 use crate::tally::{self, Violations};
 use crate::witness::entry::LOG_FILE;
 use crate::witness::record::Record;
-use crate::witness::rule::{Testimony, host_of};
+use crate::witness::rule::Testimony;
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::NodeId;
@@ -106,7 +106,6 @@ pub fn run(options: &Options) -> Result<bool> {
         clock: Clock { name: "faults".into(), err_ms: faults.err_ms, origin_ns: 0 },
         start_t: 0.0,
         machines: None,
-        witnesses: None,
         workload,
         shards,
         violations,
@@ -123,7 +122,7 @@ pub fn run(options: &Options) -> Result<bool> {
     }
     results.machines = Some(machines);
     if testimony.records.is_empty() {
-        return report::publish(&results, &options.out);
+        return report::publish(&results, None, &options.out);
     }
     publish_both(results, &testimony, &options.out)
 }
@@ -139,12 +138,10 @@ fn publish_both(mut results: RunResults, testimony: &Testimony, out: &Path) -> R
     let witnessed = testimony.faults(&results.injected_faults, results.clock.err_ms);
     let witnesses = Witnesses::new(&results, testimony, &witnessed);
     println!("With only the injected faults:");
-    results.witnesses = Some(witnesses.clone());
-    report::publish(&results, out)?;
+    report::publish(&results, Some(witnesses.clone()), out)?;
     println!("\nUnder the rule:");
-    results.witnesses = Some(Witnesses { rule_applied: true, ..witnesses });
     results.injected_faults.extend(witnessed);
-    report::publish(&results, &under_rule)
+    report::publish(&results, Some(Witnesses { rule_applied: true, ..witnesses }), &under_rule)
 }
 
 fn read_records(folders: &[PathBuf], start_unix_s: f64) -> Result<BTreeMap<u32, Record>> {

@@ -70,3 +70,9 @@ impl Metrics {
         self.list().into_iter().find(|(name, _)| *name == key)?.1
     }
 }
+
+/// Returns the least, the median and the greatest.
+pub fn spread(mut all: Vec<f64>) -> Option<[f64; 3]> {
+    all.sort_by(f64::total_cmp);
+    Some([*all.first()?, all[all.len() / 2], all[all.len() - 1]])
+}

@@ -2,7 +2,7 @@
 //! history. Like the plan, it is deterministic, so every shard works out the same answers.
 
 use crate::plan::{self, MatchKey, Plan, RandomStream, Spectator};
-use ironfield_protocol::Seat;
+use ironfield_protocol::{NodeId, Seat};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -42,6 +42,15 @@ pub struct Placement {
     sampled: BTreeSet<u32>,
     generations_sampled: u32,
     roaming: BTreeSet<u32>,
+}
+
+/// Returns the id of a machine's host.
+pub fn host_of(machine: u32) -> NodeId {
+    NodeId(machine + 1)
+}
+
+pub fn machine_of(host: NodeId) -> u32 {
+    host.0.saturating_sub(1)
 }
 
 impl Layout {

@@ -1,10 +1,9 @@
 //! The leader's side of feeds: opening and closing them, and acting on what edges send through them.
 
-use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, PAGE_BYTES};
+use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, PAGE_BYTES, Page};
 use crate::group::command::Slot;
 use crate::group::history::turns_in_memory;
 use crate::ids::EdgeId;
-use crate::leader::pages::Page;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
 use ironfield_protocol::client::Action;

@@ -4,7 +4,7 @@
 //! so on a slow link a client would never catch up with small blocks that came one at a time.
 
 use crate::context::Context;
-use crate::feeds::{Feed, PAGE_BYTES};
+use crate::feeds::{Feed, PAGE_BYTES, Page};
 use crate::group::history::{self, Found, History};
 use crate::ids::SegmentNumber;
 use crate::interface::Block;
@@ -15,17 +15,6 @@ use std::time::Duration;
 /// A page that has some turns starts no read after this long, so that a slow disk still answers
 /// well before the edge gives up.
 const FILL_FOR: Duration = Duration::from_millis(200);
-
-/// A page that is being filled.
-pub struct Page {
-    feed: Feed,
-    pub room: MatchId,
-    pub urgency: Urgency,
-    from: TurnNumber,
-    next: TurnNumber,
-    turns: Vec<u8>,
-    due: Time,
-}
 
 impl Page {
     pub fn new(now: Time, feed: Feed, room: MatchId, from: TurnNumber, urgency: Urgency) -> Page {

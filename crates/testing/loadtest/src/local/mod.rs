@@ -77,7 +77,7 @@ pub fn run(run: &RunOptions, options: &Options) -> Result<bool> {
         launch.clean()?;
     }
     disk::wipe(&run.out.join(workers::FOLDER))?;
-    report::publish(&results?, &run.out)
+    report::publish(&results?, None, &run.out)
 }
 
 fn play(
@@ -106,7 +106,6 @@ fn play(
         violations,
         clock,
         machines: None,
-        witnesses: None,
     })
 }
 

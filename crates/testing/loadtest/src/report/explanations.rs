@@ -5,8 +5,9 @@
 
 use super::results::{InjectedFault, RunResults, Shard};
 use crate::bot::timings::STALL_OVER_PERIOD;
+use crate::placement::machine_of;
 use crate::witness::record::{Span, overlap};
-use crate::witness::rule::{Testimony, machine_of};
+use crate::witness::rule::Testimony;
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

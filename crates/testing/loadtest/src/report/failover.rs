@@ -4,9 +4,9 @@
 //! is a *bystander*. The two are measured separately. A witnessed fault also hits the bots on its
 //! machine, and only the clients that depended on that machine stand by.
 
-use super::injected_faults::Groups;
-use super::reach::{self, Dependants, Placed};
-use super::results::{FAILOVER_MS, InjectedFault, RunResults, Source};
+use super::groups::Groups;
+use super::reach::{self, Dependants};
+use super::results::{FAILOVER_MS, InjectedFault, Placed, RunResults, Source};
 use crate::histogram::Histogram;
 use crate::lag::Lag;
 use crate::late_turns::ON_TIME_OVER_PERIOD_MS;

@@ -6,10 +6,11 @@ mod chains;
 mod document;
 mod explanations;
 mod failover;
+mod groups;
 mod html;
 mod injected_faults;
 mod reach;
-mod results;
+pub mod results;
 pub mod returned;
 mod scope;
 #[cfg(test)]
@@ -20,12 +21,12 @@ pub use results::{InjectedFault, Machines, RunResults, Shard, Source};
 pub use witnesses::Witnesses;
 
 use crate::cluster::disk;
-use crate::metrics::Metrics;
+use crate::metrics::{Metrics, spread};
 use crate::tally::Violations;
 use anyhow::{Context, Result};
 use document::{BoundCheck, MachineReport, Report};
 use failover::FaultMetrics;
-use injected_faults::Groups;
+use groups::Groups;
 use scope::Scope;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -46,7 +47,7 @@ pub fn clear(out: &Path) -> Result<()> {
 }
 
 /// Writes the report into `out`, prints it, and returns whether every promise and bound held.
-pub fn publish(results: &RunResults, out: &Path) -> Result<bool> {
+pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -> Result<bool> {
     let groups = Groups::new(results);
     injected_faults::record(results, &groups, &out.join("history"))?;
     let mut late = vec![Violations::default(); results.workload.matches.len()];
@@ -76,7 +77,7 @@ pub fn publish(results: &RunResults, out: &Path) -> Result<bool> {
         faults: listed(&whole.faults),
         worst_match: whole.worst_match(),
         machines: results.machines.clone().map(|summary| machine_report(results, summary)),
-        witnesses: results.witnesses.clone(),
+        witnesses,
         metrics,
         bounds,
         chains,
@@ -100,12 +101,6 @@ fn machine_report(results: &RunResults, summary: Machines) -> MachineReport {
     p99s.sort_by(|a, b| a.1.total_cmp(&b.1));
     let [worst, median] = [p99s.last(), p99s.get(p99s.len() / 2)].map(|it| Some(it?.0));
     MachineReport { summary, spread: spread.collect(), worst, median, each }
-}
-
-/// Returns the least, the median and the greatest.
-fn spread(mut all: Vec<f64>) -> Option<[f64; 3]> {
-    all.sort_by(f64::total_cmp);
-    Some([*all.first()?, all[all.len() / 2], all[all.len() - 1]])
 }
 
 fn listed(faults: &[FaultMetrics]) -> Vec<FaultMetrics> {

@@ -1,18 +1,10 @@
 //! Finds the clients and matches that a fault can have reached, without looking at all of them for
 //! each fault. A large run has a million clients, and may have thousands of witnessed faults.
 
-use super::injected_faults::Groups;
-use super::results::InjectedFault;
-use crate::tally::ClientLog;
+use super::groups::Groups;
+use super::results::{InjectedFault, Placed};
 use ironfield_protocol::NodeId;
 use rustc_hash::FxHashMap;
-
-/// A client, and the host that shares its machine.
-#[derive(Clone, Copy)]
-pub struct Placed<'a> {
-    pub beside: NodeId,
-    pub log: &'a ClientLog,
-}
 
 /// For each node that had a fault, the positions of the clients that ever depended on it.
 pub struct Dependants(FxHashMap<NodeId, Vec<usize>>);

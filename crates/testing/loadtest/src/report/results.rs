@@ -1,13 +1,11 @@
 //! The input of a report: every shard's tally, and the faults that were injected.
 
-use super::reach::Placed;
-use super::witnesses::Witnesses;
 use crate::history::Clock;
 use crate::lag::Lag;
+use crate::placement::host_of;
 use crate::plan::MatchKey;
-use crate::tally::{Tally, Violations};
+use crate::tally::{ClientLog, Tally, Violations};
 use crate::witness::record::Span;
-use crate::witness::rule::host_of;
 use crate::workload::Workload;
 use ironfield_protocol::NodeId;
 use serde::Serialize;
@@ -31,8 +29,6 @@ pub struct RunResults {
     pub history_files: u32,
     /// A summary of the machines, or `None` if the run was on one machine.
     pub machines: Option<Machines>,
-    /// What the machines' witnesses saw, if there were any.
-    pub witnesses: Option<Witnesses>,
 }
 
 pub struct Shard {
@@ -143,4 +139,11 @@ impl InjectedFault {
     pub fn is_in_force(&self, at_ms: f64) -> bool {
         self.from_ms <= at_ms && self.until_ms.is_none_or(|until| at_ms < until)
     }
+}
+
+/// A client, and the host that shares its machine.
+#[derive(Clone, Copy)]
+pub struct Placed<'a> {
+    pub beside: NodeId,
+    pub log: &'a ClientLog,
 }

@@ -1,7 +1,7 @@
 //! Computes the report's metrics, for the whole run or for one population.
 
 use super::failover::{self, FaultMetrics};
-use super::injected_faults::Groups;
+use super::groups::Groups;
 use super::results::{RunResults, Shard};
 use crate::clock::RunMs;
 use crate::histogram::Histogram;

@@ -1,11 +1,13 @@
 //! The part of a report that says what the machines' witnesses saw.
 
 use super::explanations::{self, Explanations};
-use super::injected_faults::Groups;
-use super::reach::{self, Placed};
-use super::results::{InjectedFault, RunResults, Source};
+use super::groups::Groups;
+use super::reach;
+use super::results::{InjectedFault, Placed, RunResults, Source};
+use crate::metrics::spread;
+use crate::placement::machine_of;
 use crate::witness::record::{Record, Span, overlap};
-use crate::witness::rule::{Testimony, machine_of};
+use crate::witness::rule::Testimony;
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -74,8 +76,8 @@ impl Witnesses {
             records_missing: those(&|k| !records.contains_key(k)),
             records_partial: those(&|k| records.contains_key(k) && seconds(k) < 0.9 * duration_s),
             not_real_time: those(&|k| records.get(k).is_some_and(|it| it.was_ordinary)),
-            busy: super::spread(each.values().map(|it| it.busy).collect()),
-            stolen: super::spread(each.values().map(|it| it.stolen).collect()),
+            busy: spread(each.values().map(|it| it.busy).collect()),
+            stolen: spread(each.values().map(|it| it.stolen).collect()),
             each,
         }
     }
@@ -111,7 +113,7 @@ impl Witnesses {
                  differed by up to {} ms.",
                 show(self.busy),
                 show(self.stolen),
-                super::document::show(self.clock_offset_max_ms),
+                self.clock_offset_max_ms.map_or("null".into(), |ms| ms.to_string()),
             ),
             format!(
                 "Machines with no tally: {:?}; with no witness's record: {:?}; with a partial one: \

@@ -3,8 +3,8 @@
 //! A beat is never answered. It carries the apparent delay of the last beat that came the other
 //! way, and the two delays give the offset as in NTP.
 
-use super::entry::Entry;
-use super::{Log, SILENCE, unix_us};
+use super::entry::{Entry, SILENCE};
+use super::log::{Log, unix_us};
 use serde::{Deserialize, Serialize};
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};

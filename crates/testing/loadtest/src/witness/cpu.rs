@@ -1,7 +1,7 @@
 //! Reads how the machine's cores have spent their time.
 
-use super::Log;
 use super::entry::Entry;
+use super::log::Log;
 use std::time::{Duration, Instant};
 
 /// The ticks of all cores since the machine started.

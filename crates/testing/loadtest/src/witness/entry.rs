@@ -1,6 +1,13 @@
 //! The lines of a witness's file. They are short, because a thousand files must be collected.
 
+use std::time::Duration;
+
 pub const LOG_FILE: &str = "witness.log";
+
+/// The rule: a machine that stood still for longer than this had a fault.
+pub const STALL: Duration = Duration::from_millis(100);
+/// The rule: a path that was silent for longer than this had a fault.
+pub const SILENCE: Duration = Duration::from_millis(200);
 
 /// One thing that a witness saw. Its times are in milliseconds since the last `Begin`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

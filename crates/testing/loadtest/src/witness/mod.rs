@@ -8,24 +8,20 @@
 mod beats;
 pub mod cpu;
 pub mod entry;
+mod log;
 mod probes;
 pub mod record;
 pub mod rule;
 
 use anyhow::{Context, Result};
-use crossbeam_channel::Sender;
 use entry::{Entry, LOG_FILE};
+use log::{Log, unix_us};
 use std::fs::File;
 use std::io::Write;
 use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 use std::thread::spawn;
-use std::time::{Duration, Instant, SystemTime};
-
-/// The rule: a machine that stood still for longer than this had a fault.
-pub const STALL: Duration = Duration::from_millis(100);
-/// The rule: a path that was silent for longer than this had a fault.
-pub const SILENCE: Duration = Duration::from_millis(200);
+use std::time::Instant;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -46,31 +42,9 @@ pub struct Options {
     out: PathBuf,
 }
 
-/// Takes entries from any thread, and gives them their times.
-#[derive(Clone)]
-struct Log {
-    began: Instant,
-    entries: Sender<Entry>,
-}
-
-impl Log {
-    fn ms(&self, moment: Instant) -> i64 {
-        (moment - self.began).as_millis() as i64
-    }
-
-    fn add(&self, entry: Entry) {
-        // Sending fails only while the process is ending.
-        let _ = self.entries.send(entry);
-    }
-}
-
 fn parse_peer(text: &str) -> Result<(u32, SocketAddr)> {
     let (machine, address) = text.split_once('@').context("expected K@ADDRESS")?;
     Ok((machine.parse()?, address.to_socket_addrs()?.next().context("no such address")?))
-}
-
-fn unix_us() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
 
 /// Gives real-time priority to this thread and to those that it starts, if the system allows that.

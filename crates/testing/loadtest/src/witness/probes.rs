@@ -1,7 +1,7 @@
 //! Finds the moments at which a core or the disk stood still.
 
-use super::entry::Entry;
-use super::{Log, STALL};
+use super::entry::{Entry, STALL};
+use super::log::Log;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::fs::File;
 use std::os::unix::fs::FileExt;

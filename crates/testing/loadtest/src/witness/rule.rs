@@ -2,9 +2,8 @@
 //! stalls and silences that nobody injected. `deploy/league/README.md` states the rule.
 
 use super::record::{Record, Span, overlap};
-use crate::placement::Layout;
-use crate::report::{InjectedFault, Source};
-use ironfield_protocol::NodeId;
+use crate::placement::{Layout, host_of, machine_of};
+use crate::report::results::{InjectedFault, Source};
 use std::collections::BTreeMap;
 
 /// How far from the injector's time a fault can really have begun.
@@ -27,15 +26,6 @@ struct Incident {
     /// The machine to blame, or the two ends of a path.
     ends: Vec<u32>,
     span: Span,
-}
-
-/// Returns the id of a machine's host.
-pub fn host_of(machine: u32) -> NodeId {
-    NodeId(machine + 1)
-}
-
-pub fn machine_of(host: NodeId) -> u32 {
-    host.0.saturating_sub(1)
 }
 
 impl Testimony {

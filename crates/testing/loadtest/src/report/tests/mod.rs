@@ -36,7 +36,6 @@ fn results(clients: Vec<ClientLog>, injected_faults: Vec<InjectedFault>) -> RunR
         start_t: 0.0,
         history_files: 1,
         machines: None,
-        witnesses: None,
     }
 }
 
