@@ -59,5 +59,8 @@ the league's largest match, each of five hosts spent about 4% of a core on its A
 At first each request for passes asked every cell whose list it lacked, and waited for the slowest. An independent review worked out that, with slow first packets, the most
 watched match would start 3,000 lookups a second. One task now looks each cell up. A request waits only in the first second after a cell came to be wanted, and then leaves it out.
 
+With that change, 40 two-core VMs at full load had nearly 4,000 spectators join one match in 30 s, which is about the league's highest rate. Meanwhile a host of that cell lost power, and one of
+another cell was frozen. No join failed, their p99 was 203 ms, and every promise held. The shards were given `--set spectators.1.zipf=5 --set 'spectators.1.join_s=[0,30]' --set 'spectators.0.join_s=[0,60]' --set duration_s=70`.
+
 We have not shown that an API which has fallen behind a crowd recovers. These may each ask more of it: the load tester's second request after 200 ms and its retries without
 back-off, a late answer to a ping being taken for death, calls to a leader that are repeated every 50 ms, and room that an abandoned request has reserved.

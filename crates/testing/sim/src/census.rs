@@ -104,8 +104,11 @@ impl<'a> Census<'a> {
     }
 
     /// The incarnation that the host's next start would inherit, unless a later one has been seen.
+    /// What only a destroyed machine saw can never supersede it.
     fn incarnation(&self, host: NodeId) -> Option<Incarnation> {
-        let latest = self.disks.iter().map(|disk| disk.register.incarnations.of(host)).max();
+        let disks = self.disks.iter().zip(self.hosts).enumerate();
+        let readable = disks.filter(|&(at, (_, it))| !it.gone || at == machine_of(host));
+        let latest = readable.map(|(_, (disk, _))| disk.register.incarnations.of(host)).max();
         self.disks[machine_of(host)].proven.filter(|&own| Some(own) == latest)
     }
 
