@@ -372,3 +372,4 @@ Having the SDKs allow for more displacements would have left other clients expos
 
 **The next sweep, from 15,000,000 at 54fb2d7, had one failure in 300,480.** In 15002770 `--upgrade`, a restart or an old disk had left a segment that its group was done with, and that file was then damaged. Such files were
 deleted only at a compaction, which an idle group never makes. No turn was at risk. A damaged segment that is no longer needed is now deleted at once.
+An independent review found that the first form of that cure could void a segment's write and stop a replica, so it now waits while a compaction is writing.

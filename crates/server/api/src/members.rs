@@ -101,7 +101,9 @@ impl Node {
     /// passes lead to their edges.
     pub(crate) async fn keep_looking_up_cells(&self) {
         let wanted = || &self.edge.foreign_cells() | &self.wanted_cells.all();
-        keep_looking_up(wanted, |cell| self.members(cell)).await
+        let look_up =
+            |cell| self.members(cell).map(move |_| self.wanted_cells.note_looked_up(cell));
+        keep_looking_up(wanted, look_up).await
     }
 }
 

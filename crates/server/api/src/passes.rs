@@ -123,8 +123,9 @@ impl Node {
     ) -> Result<Vec<Pass>> {
         let members = self.members(id.cell()).await?;
         let others = cells_to_ask(id, self.membership.view().cells(), &members, audience);
+        self.wanted_cells.want(&others).await;
         let cached = |cell| self.membership.view().members_of_other_cell(cell);
-        let others = self.wanted_cells.get(&others, cached).await;
+        let others: Vec<_> = others.into_iter().filter_map(cached).collect();
         let mut sharing = Sharing::new(id, &members, &others, audience);
         let admit = async |cell, count| {
             let decision = self.admit(cell, Demand::Spectators(count));

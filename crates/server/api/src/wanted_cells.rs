@@ -18,6 +18,8 @@ const WANTED_FOR: Duration = Duration::from_secs(30);
 struct Wanted {
     since: Instant,
     last: Instant,
+    /// Whether a lookup has ended since then. What is cached from before may be hours old.
+    is_looked_up: bool,
 }
 
 #[derive(Default)]
@@ -31,25 +33,27 @@ impl WantedCells {
         cells.keys().copied().collect()
     }
 
-    /// Wants these cells, and returns in order what `cached` has of them.
-    pub async fn get<T>(&self, cells: &[CellId], cached: impl Fn(CellId) -> Option<T>) -> Vec<T> {
-        let deadlines: Vec<_> = cells.iter().map(|&cell| (cell, self.want(cell))).collect();
-        let mut found = Vec::new();
-        for (cell, deadline) in deadlines {
-            while cached(cell).is_none() && Instant::now() < deadline {
-                sleep(CHECK_EVERY).await;
-            }
-            found.extend(cached(cell));
-        }
-        found
+    pub fn note_looked_up(&self, cell: CellId) {
+        self.0.lock().unwrap().entry(cell).and_modify(|wanted| wanted.is_looked_up = true);
     }
 
-    /// Returns until when the cell's members may be waited for.
-    fn want(&self, cell: CellId) -> Instant {
-        let (now, mut cells) = (Instant::now(), self.0.lock().unwrap());
-        let wanted = cells.entry(cell).or_insert(Wanted { since: now, last: now });
-        wanted.last = now;
-        wanted.since + AWAITED_FOR
+    /// Wants these cells, and returns once each has been looked up or has had its time.
+    pub async fn want(&self, cells: &[CellId]) {
+        while self.renew(cells) {
+            sleep(CHECK_EVERY).await;
+        }
+    }
+
+    /// Notes that the cells are wanted now, and returns whether any is worth waiting for.
+    fn renew(&self, cells: &[CellId]) -> bool {
+        let (now, mut all, mut is_awaited) = (Instant::now(), self.0.lock().unwrap(), false);
+        for &cell in cells {
+            let wanted =
+                all.entry(cell).or_insert(Wanted { since: now, last: now, is_looked_up: false });
+            wanted.last = now;
+            is_awaited |= !wanted.is_looked_up && now < wanted.since + AWAITED_FOR;
+        }
+        is_awaited
     }
 }
 
@@ -59,14 +63,13 @@ mod tests {
     use futures_util::FutureExt;
 
     #[tokio::test]
-    async fn a_silent_cell_is_waited_for_once_and_then_left_out() {
-        let (wanted, began, cells) =
-            (WantedCells::default(), Instant::now(), [1, 2, 3].map(CellId));
-        let cached = |CellId(cell)| {
-            (cell == 3 || cell == 1 && began.elapsed() >= CHECK_EVERY).then_some(cell)
-        };
-        assert_eq!(wanted.get(&cells, cached).await, [1, 3]);
-        assert_eq!(wanted.get(&cells, cached).now_or_never(), Some(vec![1, 3]));
+    async fn a_cell_is_waited_for_until_it_is_looked_up_and_a_silent_one_only_once() {
+        let (wanted, cells) = (WantedCells::default(), [1, 2].map(CellId));
+        assert!(wanted.want(&cells[..1]).now_or_never().is_none());
+        wanted.note_looked_up(cells[0]);
+        assert!(wanted.want(&cells[..1]).now_or_never().is_some());
+        wanted.want(&cells).await;
+        assert!(wanted.want(&cells).now_or_never().is_some());
         assert_eq!(wanted.all(), cells.into());
     }
 }

@@ -54,7 +54,8 @@ impl Host {
     }
 
     /// Marks a segment as damaged, and starts to fetch it from the group's other replicas if it is
-    /// still needed. If it is not, it is deleted, since an idle group may never compact again.
+    /// still needed. If it is not, it is deleted, since an idle group may never compact again. That
+    /// waits for the next report of the damage while a compaction may be writing or naming the file.
     pub(super) fn on_segment_damaged(&mut self, id: SegmentId) {
         self.cx.segments.on_damaged(id);
         if let Some(log) = self.replicas.get(id.group).and_then(Replica::log)
@@ -63,6 +64,7 @@ impl Host {
             let holders: Vec<_> = log.possible_members().all().collect();
             self.cx.segments.require(id.group, &[id.number], &holders);
         } else if let Some(group) = self.replicas.get(id.group).and_then(Replica::active)
+            && group.compaction.has_written_all()
             && group.state.is_done_with(id.number)
         {
             self.cx.segments.delete(id.group, &mut self.cx.out, |number| number == id.number);

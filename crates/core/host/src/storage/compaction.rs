@@ -58,6 +58,11 @@ impl Compaction {
         self.writing.len() >= WRITING_MAX
     }
 
+    /// Whether no segment is being written, and no checkpoint waits for one.
+    pub fn has_written_all(&self) -> bool {
+        self.writing.is_empty()
+    }
+
     /// Takes a checkpoint at `at`, and starts to write the segment with these blocks.
     pub fn begin(
         &mut self,

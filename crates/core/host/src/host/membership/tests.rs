@@ -54,6 +54,23 @@ fn a_damaged_segment_that_the_group_is_done_with_is_deleted() {
     }
 }
 
+/// Deleting it would void the write, and the compaction would wait for that for ever.
+#[test]
+fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
+    let (mut host, id) = (blank_host(), crate::SegmentId { group: GROUP, number: 0 });
+    host.on_register(of_cell(1));
+    assert!(joins(&mut host));
+    let (format, cx) = (host.format(), &mut host.cx);
+    host.replicas.each_active(|group| {
+        group.state.skip_to_segment(1);
+        let (consensus, state) = (&group.consensus, &group.state);
+        group.compaction.begin(Position::FOUNDING, (0, Vec::new()), consensus, state, format, cx);
+    });
+    host.cx.segments.on_stored(id);
+    host.on_segment_damaged(id);
+    assert!(host.cx.segments.groups().contains(&GROUP));
+}
+
 #[test]
 fn a_dismissal_counts_only_if_it_is_later_than_the_invitation_and_of_no_earlier_era() {
     let in_term = |term| log(Position::FOUNDING, &[term]);
