@@ -30,8 +30,7 @@ A spectator of another cell's match follows its pass. A tenth of the players roa
 share an edge. Each home shard rounds up to a whole match, so the share is 10 to 10.5% at the full load and more at a small one.
 
 A shard calls another cell 12 to 26 s, and again 3 s, before a spectator asks, but at most once in 8 s for a match. The path to the API is then warm.
-The path to the
-spectator's edge is not warmed, since only the pass names it.
+The path to the spectator's edge is not warmed, since only the pass names it.
 
 Planning for 1,000 shards takes a shard 0.2 s of CPU and 36 MB. It connects to an API only when it calls it. Replays are fetched from
 the shard's own cell, so they need no shared archive.

@@ -373,3 +373,8 @@ Having the SDKs allow for more displacements would have left other clients expos
 **The next sweep, from 15,000,000 at 54fb2d7, had one failure in 300,480.** In 15002770 `--upgrade`, a restart or an old disk had left a segment that its group was done with, and that file was then damaged. Such files were
 deleted only at a compaction, which an idle group never makes. No turn was at risk. A damaged segment that is no longer needed is now deleted at once.
 An independent review found that the first form of that cure could void a segment's write and stop a replica, so it now waits while a compaction is writing.
+
+**The one after it, from 16,000,000 at 2d5e7e7, also had one failure in 300,480,** and that was the check's. In 16000624 `--snapshots` the census said that a host lacked a group which it was leading.
+A later incarnation of that host had apparently been saved only by a machine that was then destroyed. The census now ignores what only destroyed machines saw, and an independent review found it as strict.
+
+So no sweep has been clean at the first attempt. The failures have fallen from one in 11,000 seeds to one in 300,000, and those of the last five sweeps are all cured.
