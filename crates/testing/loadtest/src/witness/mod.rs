@@ -13,6 +13,7 @@ mod probes;
 pub mod record;
 pub mod rule;
 
+use crate::cluster::Cores;
 use anyhow::{Context, Result};
 use entry::{Entry, LOG_FILE};
 use log::{Log, unix_us};
@@ -73,7 +74,7 @@ pub fn run(options: Options) -> Result<()> {
     let (sender, entries) = crossbeam_channel::unbounded();
     let log = Log { began: Instant::now(), entries: sender };
     log.add(Entry::Begin { machine, unix_ms: unix_us() / 1000, is_real_time });
-    for core in probes::cores()? {
+    for core in Cores::allowed()?.0 {
         let log = log.clone();
         spawn(move || probes::watch_core(core, &log));
     }

@@ -2,7 +2,7 @@
 
 use super::entry::{Entry, STALL};
 use super::log::Log;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
@@ -12,12 +12,6 @@ use std::time::{Duration, Instant};
 const TICK: Duration = Duration::from_millis(10);
 const SYNC_EVERY: Duration = Duration::from_millis(200);
 const SLOW_SYNC: Duration = Duration::from_millis(100);
-
-/// Returns the cores that this process may use.
-pub fn cores() -> std::io::Result<impl Iterator<Item = usize>> {
-    let allowed = sched_getaffinity(None)?;
-    Ok((0..CpuSet::MAX_CPU).filter(move |&core| allowed.is_set(core)))
-}
 
 /// Watches one core, because a hypervisor can take one and leave the others running.
 pub fn watch_core(core: usize, log: &Log) {
