@@ -4,7 +4,7 @@ use crate::MatchResult;
 use crate::format::Format;
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
-use crate::{CellId, GroupId, MatchId, NodeId, Seat, StateHash, TurnNumber};
+use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
 use crate::{MatchSpec, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,9 @@ pub struct RoomStatus {
     pub final_hashes: Vec<(Seat, StateHash)>,
     /// Why the match is paused, while it is.
     pub paused_by: Option<PauseCause>,
+    /// How many orders to pause or resume the match has had.
+    #[serde(default)]
+    pub pause_orders: u32,
 }
 
 /// Why a match is paused.
@@ -203,12 +206,30 @@ pub struct Passes {
 pub struct PauseRequest {
     /// After this many seconds the match resumes by itself, so a forgotten one still ends.
     pub limit_s: u32,
+    /// If this is given, the order is carried out only while the status shows the same number.
+    pub pause_orders: Option<u32>,
 }
 
 impl Default for PauseRequest {
     fn default() -> PauseRequest {
-        PauseRequest { limit_s: 3600 }
+        PauseRequest { limit_s: 3600, pause_orders: None }
     }
+}
+
+/// The body of `POST /v1/matches/{id}/resume`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct EndPauseRequest {
+    /// If this is given, the order is carried out only while the status shows the same number.
+    pub pause_orders: Option<u32>,
+}
+
+/// The body of `POST /v1/matches/{id}/seats/{seat}/remove`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RemoveRequest {
+    /// If this is given, the order is carried out only while the result shows the same for the seat.
+    pub pass_generation: Option<PassGeneration>,
 }
 
 /// The body of `POST /v1/matches/{id}/seats/{seat}/reissue`.
@@ -219,6 +240,8 @@ pub struct ReissueRequest {
     pub player: Option<String>,
     /// For how many seconds the new pass can be used to connect.
     pub ticket_ttl_s: Option<u32>,
+    /// If this is given, the order is carried out only while the result shows the same for the seat.
+    pub pass_generation: Option<PassGeneration>,
 }
 
 /// The answer to a [`ReissueRequest`].

@@ -27,6 +27,7 @@ export interface MatchStatus {
     end_reason: string | null;
     final_hashes: [seat: number, hash: string][];
     paused_by: "players" | "official" | "disconnection" | null;
+    pause_orders: number;
   };
   /** It is `null` for a match that an older server archived. */
   result: {

@@ -21,6 +21,7 @@ fn archiver() -> Archiver<()> {
 fn status(id: u8) -> MatchStatus {
     let room = RoomStatus {
         paused_by: None,
+        pause_orders: 0,
         phase: Phase::Ended,
         turns: 10,
         seats: vec![],

@@ -8,18 +8,22 @@ use ironfield_protocol::registration::RegistrationError;
 use ironfield_protocol::{PassGeneration, Seat, SeatSet};
 use serde::{Deserialize, Serialize};
 
-/// An official's order about one match. Repeating one is harmless.
+/// An official's order about one match.
+///
+/// A copy of an order can be held up in the network until long after another copy was answered. So
+/// each order names the state that it is meant for, and is not carried out in any later one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     /// Pause the match until `Resume`, or for `limit_s` at most. The players cannot end this pause.
-    Pause { limit_s: u32 },
+    /// `after` is how many orders to pause or resume the match has had.
+    Pause { limit_s: u32, after: u32 },
     /// End the present pause, whatever its cause.
-    Resume,
-    /// Take this seat out of the match for good, and revoke its passes.
-    Remove(Seat),
+    Resume { after: u32 },
+    /// Take this seat out of the match for good, and revoke its passes, which are of this generation.
+    Remove(Seat, PassGeneration),
     /// Revoke the seat's passes below `generation`, and name its new player if there is one. The
-    /// order names the generation so that a late copy of it cannot revoke the new pass.
-    Reissue { seat: Seat, generation: PassGeneration, player: Option<String> },
+    /// random `token` tells a copy of this order from another order that names the same generation.
+    Reissue { seat: Seat, generation: PassGeneration, player: Option<String>, token: u64 },
 }
 
 /// Why an [`Order`] was not carried out.
@@ -40,6 +44,9 @@ pub enum OrderError {
     /// The seat cannot be given to anyone.
     #[error("seat {0} has left the match for good")]
     SeatGone(Seat),
+    /// The match is no longer in the state that the order was meant for.
+    #[error("another order came first: look at the match again before you repeat this one")]
+    Overtaken,
 }
 
 /// A pause that the players did not ask for. Its time does not count against `pause_limit_s`.
@@ -57,7 +64,13 @@ pub(crate) struct Officials {
     /// The pause that is under way, or that the next turn will begin.
     pub pause: Option<ImposedPause>,
     pub removed: SeatSet,
+    /// How many orders to pause or resume there have been, even if they changed nothing.
+    pub pause_orders: u32,
+    /// The limit that the last of those gave, if it was to pause.
+    pub last_limit_s: Option<u32>,
     pass_generations: [PassGeneration; SEATS],
+    /// For each seat, the token of its last reissue.
+    pub reissue_tokens: [u64; SEATS],
     /// For each seat, how much of its `disconnect_pause_s` is used up.
     waited_for_ms: [u32; SEATS],
 }

@@ -53,7 +53,9 @@ pub(crate) enum LeagueNote {
     /// An official removed this seat.
     Removed(Seat),
     /// An official revoked the seat's passes below `generation`, perhaps for a new player.
-    Reissued { seat: Seat, generation: PassGeneration, player: Option<String> },
+    Reissued { seat: Seat, generation: PassGeneration, player: Option<String>, token: u64 },
+    /// An official ordered a pause with this limit, or else the end of a pause.
+    PauseOrdered { limit_s: Option<u32> },
 }
 
 /// An entry of the report log. Entries are kept for as long as the match, so that a report can be

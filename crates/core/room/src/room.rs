@@ -258,6 +258,7 @@ impl Room {
                 Some(ImposedPause::Official { .. }) => PauseCause::Official,
                 Some(ImposedPause::Disconnection(_)) => PauseCause::Disconnection,
             }),
+            pause_orders: state.officials.pause_orders,
         }
     }
 }

@@ -140,6 +140,10 @@ impl MatchState {
             LeagueNote::Outcome(seat, outcome) => {
                 results.outcomes.insert(seat, GivenOutcome { outcome, turns: self.turns });
             }
+            LeagueNote::PauseOrdered { limit_s } => {
+                officials.pause_orders = officials.pause_orders.wrapping_add(1);
+                officials.last_limit_s = limit_s;
+            }
             LeagueNote::Pause(pause) => officials.pause = pause,
             LeagueNote::NoLongerAwaited(seats) => officials.charge(seats, u32::MAX),
             LeagueNote::Removed(seat) => {
@@ -149,8 +153,9 @@ impl MatchState {
                 snapshot_votes.bar(seat);
                 results.outcomes.remove(&seat);
             }
-            LeagueNote::Reissued { seat, generation, player } => {
+            LeagueNote::Reissued { seat, generation, player, token } => {
                 officials.revoke_passes_below(seat, generation);
+                officials.reissue_tokens[seat.index()] = token;
                 snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
                 results.outcomes.remove(&seat);

@@ -1,11 +1,18 @@
-//! An official's orders: pause or resume a match, remove a player, or reissue a seat.
+//! An official's orders: pause or resume a match, remove a player, or reissue a seat, or end the
+//! match.
+//!
+//! A call between nodes may arrive twice, and one copy long after the other was answered. So the node
+//! that takes a request first reads the match's status, and names that state in the order. It refuses
+//! an order that is too early by itself: once sent, a copy could arrive when it no longer is.
 
 use crate::leader::{AtLeader, status_in};
-use crate::matches::Inspect;
+use crate::matches::{End, Inspect};
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, passes};
-use ironfield_core_host::{Call, Order, Refusal};
-use ironfield_protocol::api::{MatchStatus, ReissueRequest, Reissued};
+use ironfield_core_host::{Call, Order, OrderError, Refusal};
+use ironfield_protocol::api::{
+    EndPauseRequest, MatchStatus, PauseRequest, Phase, ReissueRequest, Reissued, RemoveRequest,
+};
 use ironfield_protocol::{MatchId, PassGeneration, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +38,28 @@ impl Rpc for Officiate {
 }
 
 impl Node {
-    pub(crate) async fn officiate(&self, id: MatchId, order: Order) -> Result<MatchStatus> {
-        self.call_cell(id.cell(), &Officiate(id, order)).await
+    pub(crate) async fn pause(&self, id: MatchId, request: PauseRequest) -> Result<MatchStatus> {
+        let after = self.pause_orders(id, request.pause_orders).await?;
+        self.officiate(id, Order::Pause { limit_s: request.limit_s, after }).await
+    }
+
+    pub(crate) async fn end_pause(
+        &self,
+        id: MatchId,
+        request: EndPauseRequest,
+    ) -> Result<MatchStatus> {
+        let after = self.pause_orders(id, request.pause_orders).await?;
+        self.officiate(id, Order::Resume { after }).await
+    }
+
+    pub(crate) async fn remove_seat(
+        &self,
+        id: MatchId,
+        seat: Seat,
+        request: RemoveRequest,
+    ) -> Result<MatchStatus> {
+        let generation = self.pass_generation(id, seat, request.pass_generation).await?;
+        self.officiate(id, Order::Remove(seat, generation)).await
     }
 
     /// Revokes a seat's passes, and then issues one of the next generation.
@@ -42,21 +69,61 @@ impl Node {
         seat: Seat,
         request: ReissueRequest,
     ) -> Result<Reissued> {
-        let ReissueRequest { player, ticket_ttl_s } = request;
+        let ReissueRequest { player, ticket_ttl_s, pass_generation } = request;
         let lifetime = passes::lifetime(ticket_ttl_s)?;
-        let before = self.call_cell(id.cell(), &Inspect(id)).await?;
-        let generation = PassGeneration(passes::generation(&before, seat).0.saturating_add(1));
-        let order = Order::Reissue { seat, generation, player: player.clone() };
+        let before = self.pass_generation(id, seat, pass_generation).await?;
+        let generation = PassGeneration(before.0.saturating_add(1));
+        let order = Order::Reissue { seat, generation, player, token: fastrand::u64(1..) };
         let status = self.officiate(id, order).await?;
-        let is_ours = passes::seat_result(&status, seat).is_some_and(|now| {
-            now.pass_generation == generation
-                && !now.removed
-                && (player.is_none() || now.player == player)
-        });
-        if !is_ours {
+        if passes::generation(&status, seat) != generation {
             return Err(Error::conflict("another order about that seat came at the same time"));
         }
         let pass = self.seat_passes(&status, [(seat, generation)], lifetime).await?.remove(0);
         Ok(Reissued { status, pass })
     }
+
+    pub(crate) async fn end(&self, id: MatchId) -> Result<MatchStatus> {
+        if self.call_cell(id.cell(), &Inspect(id)).await?.room.phase == Phase::Loading {
+            return Err(Error::bad_request("the match is still loading"));
+        }
+        self.call_cell(id.cell(), &End(id)).await
+    }
+
+    async fn officiate(&self, id: MatchId, order: Order) -> Result<MatchStatus> {
+        self.call_cell(id.cell(), &Officiate(id, order)).await
+    }
+
+    /// The count that an order to pause or resume must name: the caller's, or else the present one.
+    async fn pause_orders(&self, id: MatchId, given: Option<u32>) -> Result<u32> {
+        let status = self.status_past(id, &[Phase::Loading, Phase::Waiting]).await?;
+        ensure_reached(given, status.room.pause_orders)
+    }
+
+    /// The same for an order about a seat.
+    async fn pass_generation(
+        &self,
+        id: MatchId,
+        seat: Seat,
+        given: Option<PassGeneration>,
+    ) -> Result<PassGeneration> {
+        let status = self.status_past(id, &[Phase::Loading]).await?;
+        ensure_reached(given, passes::generation(&status, seat))
+    }
+
+    /// The status of a match that is past the phases in which an order would be too early.
+    async fn status_past(&self, id: MatchId, too_early: &[Phase]) -> Result<MatchStatus> {
+        let status = self.call_cell(id.cell(), &Inspect(id)).await?;
+        if too_early.contains(&status.room.phase) {
+            return Err(Error::conflict(OrderError::NotStarted));
+        }
+        Ok(status)
+    }
+}
+
+/// The caller's count if it gave one, or else the present one. The match must have reached it.
+fn ensure_reached<T: Copy + Ord>(given: Option<T>, present: T) -> Result<T> {
+    if given > Some(present) {
+        return Err(Error::conflict("the match has not had as many orders as this one names"));
+    }
+    Ok(given.unwrap_or(present))
 }

@@ -3,7 +3,11 @@
 //!
 //! Each pair of nodes shares one connection. A dead machine sends no reset, so the connection is
 //! pinged while a call is outstanding. A call can then wait out a failover without its peer looking
-//! dead. Every call is safe to repeat.
+//! dead.
+//!
+//! A caller that gives up on a silent node asks another, and the first copy of its call may still
+//! arrive, at any later time. So a call that changes something must either be harmless then, or name
+//! the state that it is meant for.
 //!
 //! A request is tagged with the newest format that the caller speaks, and is answered in that
 //! format. An older node refuses it in its own newest format, and is then called again in that one.

@@ -138,6 +138,7 @@ impl Outline {
             end_reason: None,
             final_hashes,
             paused_by: None,
+            pause_orders: 0,
         };
         let (leader, replicas, policy, result) = Default::default();
         MatchStatus { id, label, spec, leader, replicas, turns_lost: false, room, policy, result }

@@ -16,7 +16,8 @@ const AGREEMENT_TONES: Record<Agreement, Tone> = {
 
 /** The button that pauses a running match, or resumes a paused one. */
 export function PauseOrResume({ match: { id, room } }: { match: MatchStatus }) {
-  const order = (name: string) => () => post(`/v1/matches/${id}/${name}`);
+  const seen = { pause_orders: room.pause_orders };
+  const order = (name: string) => () => post(`/v1/matches/${id}/${name}`, seen);
   if (room.phase === "playing") return <Action run={order("pause")}>Pause match</Action>;
   return room.phase === "paused" ? <Action run={order("resume")}>Resume match</Action> : null;
 }

@@ -33,7 +33,7 @@ impl Leading<'_> {
         }
         let index = self.consensus.propose(&Command::Records(&records), self.cx);
         let index = index.expect("a leader that may propose");
-        if let Order::Remove(seat) | Order::Reissue { seat, .. } = *order {
+        if let Order::Remove(seat, _) | Order::Reissue { seat, .. } = *order {
             subscribers.unseat(seat);
             self.leader.revocations.push_back((index, slot, seat));
         }
@@ -59,8 +59,9 @@ impl Leading<'_> {
 fn refusal(error: OrderError) -> Refusal {
     match error {
         OrderError::Invalid(_) | OrderError::NoSuchSeat(_) => Refusal::Invalid(error.to_string()),
-        OrderError::NotStarted | OrderError::Over | OrderError::SeatGone(_) => {
-            Refusal::NoEffect(error.to_string())
-        }
+        OrderError::NotStarted
+        | OrderError::Over
+        | OrderError::SeatGone(_)
+        | OrderError::Overtaken => Refusal::NoEffect(error.to_string()),
     }
 }

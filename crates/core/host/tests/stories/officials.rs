@@ -11,7 +11,8 @@ const FEED: FeedId = FeedId(1000);
 const SEAT: Seat = Seat(0);
 
 fn reissue(room: MatchId) -> Call {
-    let order = Order::Reissue { seat: SEAT, generation: PassGeneration(1), player: None };
+    let order =
+        Order::Reissue { seat: SEAT, generation: PassGeneration(1), player: None, token: 1 };
     Call::Officiate(room, order)
 }
 

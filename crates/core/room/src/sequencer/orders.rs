@@ -5,7 +5,7 @@
 
 use super::Sequencer;
 use crate::officials::{ImposedPause, Order, OrderError};
-use crate::record::{LeagueNote, Note};
+use crate::record::LeagueNote;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::registration::{check_player_id, check_time};
 use ironfield_protocol::{PassGeneration, Seat, Time};
@@ -19,31 +19,32 @@ impl Sequencer {
         order: &Order,
         out: &mut Vec<u8>,
     ) -> Result<bool, OrderError> {
-        if !self.would_change_anything(order)? {
+        if !self.is_new(order)? {
             return Ok(false);
         }
         let note = match *order {
-            Order::Pause { limit_s } => {
+            Order::Pause { limit_s, .. } => {
                 self.lifecycle.save_paused_time(now, &mut self.record);
-                LeagueNote::Pause(Some(ImposedPause::Official { left_ms: limit_s * 1000 }))
+                let pause = ImposedPause::Official { left_ms: limit_s * 1000 };
+                self.record.league_note(LeagueNote::Pause(Some(pause)));
+                LeagueNote::PauseOrdered { limit_s: Some(limit_s) }
             }
-            Order::Resume => {
-                // Otherwise the match would at once pause again, for the seats that are still away.
-                let awaited = self.lifecycle.awaited(&self.spec, &self.record.state);
-                self.record.note(Note::League(LeagueNote::NoLongerAwaited(awaited)));
-                LeagueNote::Pause(Some(ImposedPause::Official { left_ms: 0 }))
+            Order::Resume { .. } => {
+                self.lift_pause();
+                // It counts even if there was no pause, or an earlier order could still begin one.
+                LeagueNote::PauseOrdered { limit_s: None }
             }
-            Order::Remove(seat) => {
+            Order::Remove(seat, _) => {
                 self.unseat(now, seat);
                 self.lifecycle.attendance_mut().leaving.insert(seat);
                 LeagueNote::Removed(seat)
             }
-            Order::Reissue { seat, generation, ref player } => {
+            Order::Reissue { seat, generation, ref player, token } => {
                 self.unseat(now, seat);
-                LeagueNote::Reissued { seat, generation, player: player.clone() }
+                LeagueNote::Reissued { seat, generation, player: player.clone(), token }
             }
         };
-        self.record.note(Note::League(note));
+        self.record.league_note(note);
         self.lifecycle.save_attendance(&mut self.record);
         self.lifecycle.review_at_next_tick();
         Ok(self.record.finish_without_turn(out))
@@ -55,36 +56,59 @@ impl Sequencer {
         generation < self.record.state.officials.pass_generation(seat)
     }
 
-    /// Checks an order. One that was carried out before is no error, even if the match has ended
-    /// since.
-    fn would_change_anything(&self, order: &Order) -> Result<bool, OrderError> {
+    /// Checks an order, and returns `false` if it is the last one over again. That is no error, even
+    /// if the match has ended since.
+    fn is_new(&self, order: &Order) -> Result<bool, OrderError> {
         let state = &self.record.state;
+        let officials = &state.officials;
         match order {
-            Order::Remove(seat) | Order::Reissue { seat, .. } if seat.0 >= self.spec.seats => {
+            Order::Remove(seat, _) | Order::Reissue { seat, .. } if seat.0 >= self.spec.seats => {
                 return Err(OrderError::NoSuchSeat(self.spec.seats));
             }
-            Order::Pause { limit_s } => check_time("limit_s", *limit_s, 1)?,
+            Order::Pause { limit_s, .. } => check_time("limit_s", *limit_s, 1)?,
             Order::Reissue { player: Some(id), .. } => check_player_id(id)?,
             _ => {}
         }
-        match *order {
-            Order::Remove(seat) if state.officials.removed.contains(seat) => Ok(false),
+        let is_last =
+            |after, limit_s| after < officials.pause_orders && limit_s == officials.last_limit_s;
+        let (is_repeat, is_meant_for_now) = match *order {
+            Order::Pause { limit_s, after } => {
+                (is_last(after, Some(limit_s)), after == officials.pause_orders)
+            }
+            Order::Resume { after } => (is_last(after, None), after == officials.pause_orders),
+            Order::Remove(seat, generation) => {
+                (officials.removed.contains(seat), generation == officials.pass_generation(seat))
+            }
             Order::Reissue { seat, .. }
                 if (state.attendance.leaving | state.left).contains(seat) =>
             {
-                Err(OrderError::SeatGone(seat))
+                return Err(OrderError::SeatGone(seat));
             }
-            Order::Reissue { seat, generation, .. }
-                if generation <= state.officials.pass_generation(seat) =>
-            {
-                Ok(false)
+            Order::Reissue { seat, generation, token, .. } => {
+                let current = officials.pass_generation(seat);
+                let is_same = token == officials.reissue_tokens[seat.index()];
+                (is_same && generation == current, generation.0.checked_sub(1) == Some(current.0))
             }
+        };
+        match order {
+            _ if is_repeat => Ok(false),
             _ if state.ending.is_some() => Err(OrderError::Over),
-            Order::Pause { .. } | Order::Resume if state.phase == Phase::Waiting => {
+            Order::Pause { .. } | Order::Resume { .. } if state.phase == Phase::Waiting => {
                 Err(OrderError::NotStarted)
             }
-            Order::Resume => Ok(state.phase == Phase::Paused || state.officials.pause.is_some()),
+            _ if !is_meant_for_now => Err(OrderError::Overtaken),
             _ => Ok(true),
+        }
+    }
+
+    /// Ends the pause that is under way or about to begin, if there is one.
+    fn lift_pause(&mut self) {
+        let state = &self.record.state;
+        if state.phase == Phase::Paused || state.officials.pause.is_some() {
+            // Otherwise the match would at once pause again, for the seats that are still away.
+            let awaited = self.lifecycle.awaited(&self.spec, state);
+            self.record.league_note(LeagueNote::NoLongerAwaited(awaited));
+            self.record.league_note(LeagueNote::Pause(Some(ImposedPause::Official { left_ms: 0 })));
         }
     }
 

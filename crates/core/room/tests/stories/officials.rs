@@ -6,11 +6,13 @@ use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{MatchSpec, PassGeneration, Seat};
 
-const PAUSE: Order = Order::Pause { limit_s: 600 };
+fn remove(seat: u8) -> Order {
+    Order::Remove(Seat(seat), PassGeneration(0))
+}
 
 fn reissue(seat: u8, generation: u32, player: &str) -> Order {
     let (seat, generation) = (Seat(seat), PassGeneration(generation));
-    Order::Reissue { seat, generation, player: Some(player.into()) }
+    Order::Reissue { seat, generation, player: Some(player.into()), token: generation.0.into() }
 }
 
 fn input(seq: u32) -> Action<'static> {
@@ -49,7 +51,7 @@ fn come_back(table: &mut Table, seat: u8) {
 #[test]
 fn a_new_leader_carries_out_a_saved_order_and_the_players_cannot_undo_it() {
     let mut table = duel(0);
-    table.order(PAUSE).unwrap();
+    table.pause().unwrap();
     assert!(table.room.has_pending_order());
     table.fail_over();
     table.seat_everyone();
@@ -61,7 +63,7 @@ fn a_new_leader_carries_out_a_saved_order_and_the_players_cannot_undo_it() {
     table.run(4000);
     assert_eq!((paused_by(&table), table.room.turns()), (Some(PauseCause::Official), 21));
 
-    table.order(Order::Resume).unwrap();
+    table.resume().unwrap();
     assert!(table.room.has_pending_order());
     table.run(1);
     assert_eq!(table.events()[1..], [(20, Event::Paused), (21, Event::Resumed)]);
@@ -75,7 +77,7 @@ fn a_new_leader_carries_out_a_saved_order_and_the_players_cannot_undo_it() {
 fn an_officials_pause_ends_at_its_limit_and_until_then_no_timer_ends_the_match() {
     let mut table = duel(0);
     table.finish_with(0, b"0 won");
-    table.order(PAUSE).unwrap();
+    table.pause().unwrap();
     [0, 1].into_iter().for_each(|seat| table.vanish(seat));
     table.run(3000);
     table.fail_over();
@@ -89,7 +91,7 @@ fn an_official_can_end_the_players_own_pause() {
     let mut table = duel(0);
     [0, 1].into_iter().for_each(|seat| table.act(seat, Action::WantPause(true)));
     table.run(5);
-    table.order(Order::Resume).unwrap();
+    table.resume().unwrap();
     table.run(50);
     assert_eq!(table.events()[1..], [(20, Event::Paused), (21, Event::Resumed)]);
 }
@@ -99,10 +101,10 @@ fn a_removed_seat_leaves_without_its_waiting_inputs_or_its_outcome() {
     let mut table = Table::playing(spec(3));
     table.act(2, input(1));
     table.finish_with(2, b"2 won");
-    table.order(Order::Remove(Seat(2))).unwrap();
+    table.order(remove(2)).unwrap();
     table.sequencer.act_by_standby(Seat(2), Action::Input { seq: 1, payload: b"move" });
     table.run(1);
-    table.order(Order::Remove(Seat(2))).unwrap();
+    table.order(remove(2)).unwrap();
     assert_eq!(
         (table.events().pop(), table.inputs()),
         (Some((1, Event::Left { seat: Seat(2) })), vec![])
@@ -121,7 +123,7 @@ fn a_match_starts_without_a_seat_that_was_removed_and_does_not_end_for_it() {
     let mut table =
         Table::registered(spec(3), Policy { end_on_no_show: true, ..Policy::default() });
     [0, 1].into_iter().for_each(|seat| table.join(seat));
-    table.order(Order::Remove(Seat(2))).unwrap();
+    table.order(remove(2)).unwrap();
     table.fail_over();
     [0, 1].into_iter().for_each(|seat| table.join(seat));
     table.run(5);
@@ -158,7 +160,7 @@ fn a_revocation_outlives_the_leader_and_a_late_copy_of_its_order_changes_nothing
     table.order(reissue(1, 2, "third")).unwrap();
     table.fail_over();
     table.join(1);
-    table.order(reissue(1, 1, "second")).unwrap();
+    assert_eq!(table.order(reissue(1, 1, "second")), Err(OrderError::Overtaken));
     table.order(reissue(1, 2, "third")).unwrap();
     let revoked = [0, 1, 2].map(|it| table.sequencer.is_revoked(Seat(1), PassGeneration(it)));
     assert_eq!(revoked, [true, true, false]);
@@ -168,13 +170,56 @@ fn a_revocation_outlives_the_leader_and_a_late_copy_of_its_order_changes_nothing
 }
 
 #[test]
+fn a_late_copy_of_an_order_to_pause_or_resume_undoes_no_later_order() {
+    let mut table = duel(0);
+    // The first resume changes nothing, and must shut out the pause before it all the same.
+    let (lost, idle) = (Order::Pause { limit_s: 5, after: 0 }, Order::Resume { after: 0 });
+    table.order(idle.clone()).unwrap();
+    assert_eq!(table.order(lost), Err(OrderError::Overtaken));
+    table.run(5);
+    assert_eq!(paused_by(&table), None);
+
+    let pause = Order::Pause { limit_s: 10, after: 1 };
+    table.order(pause.clone()).unwrap();
+    table.run(50);
+    table.fail_over();
+    assert_eq!(table.order(idle), Err(OrderError::Overtaken));
+    table.order(pause).unwrap();
+    assert!((50..=61).contains(&ticks_until(&mut table, false)), "a repeat begins no new pause");
+}
+
+#[test]
+fn a_late_order_to_remove_a_player_does_not_remove_its_substitute() {
+    let mut table = duel(0);
+    table.order(reissue(1, 1, "substitute")).unwrap();
+    assert_eq!(table.order(remove(1)), Err(OrderError::Overtaken));
+    assert!(!table.room.result().seats[1].removed);
+}
+
+#[test]
+fn of_two_reissues_at_once_only_one_succeeds_however_often_each_is_sent() {
+    let mut table = duel(0);
+    let (seat, generation) = (Seat(1), PassGeneration(1));
+    let [first, second] =
+        [7, 8].map(|token| Order::Reissue { seat, generation, player: None, token });
+    for _ in 0..2 {
+        assert_eq!(table.order(first.clone()), Ok(()));
+        assert_eq!(table.order(second.clone()), Err(OrderError::Overtaken));
+        table.fail_over();
+    }
+}
+
+#[test]
 fn an_order_that_makes_no_sense_is_refused_and_changes_nothing() {
     let mut table = Table::waiting(spec(2));
     let before = table.room.clone();
-    assert_eq!(table.order(PAUSE), Err(OrderError::NotStarted));
-    assert_eq!(table.order(Order::Remove(Seat(9))), Err(OrderError::NoSuchSeat(2)));
+    assert_eq!(table.pause(), Err(OrderError::NotStarted));
+    assert_eq!(table.order(remove(9)), Err(OrderError::NoSuchSeat(2)));
     assert!(matches!(table.order(reissue(0, 1, "")), Err(OrderError::Invalid(_))));
-    assert!(matches!(table.order(Order::Pause { limit_s: u32::MAX }), Err(OrderError::Invalid(_))));
+    assert!(matches!(
+        table.order(Order::Pause { limit_s: u32::MAX, after: 0 }),
+        Err(OrderError::Invalid(_))
+    ));
     assert_eq!(table.room, before);
     table.sequencer.request_end();
     table.run(1);
@@ -225,7 +270,7 @@ fn nobody_is_waited_for_once_an_official_resumes() {
     let mut table = duel(60);
     table.vanish(1);
     ticks_until(&mut table, true);
-    table.order(Order::Resume).unwrap();
+    table.resume().unwrap();
     assert_eq!(ticks_until(&mut table, false), 1);
     table.run(90);
     assert_eq!(table.when(|event| *event == Event::Paused).len(), 1);

@@ -107,12 +107,17 @@ fn a_seat_that_reports_its_hash_but_does_not_vouch_counts_against_every_claim() 
 }
 
 fn reissue(seat: u8, player: &str) -> Order {
-    Order::Reissue { seat: Seat(seat), generation: PassGeneration(1), player: Some(player.into()) }
+    Order::Reissue {
+        seat: Seat(seat),
+        generation: PassGeneration(1),
+        player: Some(player.into()),
+        token: 1,
+    }
 }
 
 #[test]
 fn a_revoked_pass_backs_no_snapshot() {
-    for order in [Order::Remove(Seat(0)), reissue(0, "substitute")] {
+    for order in [Order::Remove(Seat(0), PassGeneration(0)), reissue(0, "substitute")] {
         let mut table = voting(3);
         vouch(&mut table, &[0, 1], 666, FORGED);
         vouch(&mut table, &[2], TRUE, STATE);

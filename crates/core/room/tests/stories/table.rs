@@ -143,6 +143,15 @@ impl Table {
         })
     }
 
+    /// Pauses the match for 600 s, as an official who has just read its status.
+    pub fn pause(&mut self) -> Result<(), OrderError> {
+        self.order(Order::Pause { limit_s: 600, after: self.room.status().pause_orders })
+    }
+
+    pub fn resume(&mut self) -> Result<(), OrderError> {
+        self.order(Order::Resume { after: self.room.status().pause_orders })
+    }
+
     /// A new leader, from a checkpoint of the room. Nobody is attached to it yet.
     pub fn fail_over(&mut self) {
         let mut checkpoint = Vec::new();

@@ -7,7 +7,7 @@ use super::scopes::ScopedRoutes;
 use crate::admin::AdminCommand;
 use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
-use crate::matches::{End, Inspect};
+use crate::matches::Inspect;
 use crate::recorded::{Recorded, blocking, players_in};
 use crate::results::ReadResults;
 use crate::rpc::Rpc;
@@ -19,7 +19,6 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{delete, get, post};
 use axum::{Extension, Json as Reply};
-use ironfield_core_host::Order;
 use ironfield_protocol::api::*;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
@@ -127,26 +126,31 @@ async fn inspect(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<Match
 }
 
 async fn end(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {
-    node.call_cell(id.cell(), &End(id)).await.map(Reply)
+    node.end(id).await.map(Reply)
 }
 
 async fn pause(
     State(node): Shared,
     Id(id): Id<MatchId>,
-    Json(PauseRequest { limit_s }): Json<PauseRequest>,
+    Json(request): Json<PauseRequest>,
 ) -> Result<Reply<MatchStatus>> {
-    node.officiate(id, Order::Pause { limit_s }).await.map(Reply)
+    node.pause(id, request).await.map(Reply)
 }
 
-async fn end_pause(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {
-    node.officiate(id, Order::Resume).await.map(Reply)
+async fn end_pause(
+    State(node): Shared,
+    Id(id): Id<MatchId>,
+    Json(request): Json<EndPauseRequest>,
+) -> Result<Reply<MatchStatus>> {
+    node.end_pause(id, request).await.map(Reply)
 }
 
 async fn remove(
     State(node): Shared,
     SeatOfMatch(id, seat): SeatOfMatch,
+    Json(request): Json<RemoveRequest>,
 ) -> Result<Reply<MatchStatus>> {
-    node.officiate(id, Order::Remove(seat)).await.map(Reply)
+    node.remove_seat(id, seat, request).await.map(Reply)
 }
 
 async fn reissue(

@@ -225,7 +225,11 @@ fn a_removed_player_is_out_for_good_and_bad_orders_are_refused_in_words() {
         created.passes.iter().map(|pass| play(pass, Conduct::Honest, &play_on)).collect();
     api.status_once(id, |status| status.room.turns > 0);
 
-    let _: MatchStatus = order(&api, id, "seats/2/remove", json!({}));
+    // A request that names the state which its caller saw has no effect in a later one.
+    let _: MatchStatus = order(&api, id, "resume", json!({ "pause_orders": 0 }));
+    post("pause", json!({ "pause_orders": 0 })).assert_refused(409, Conflict, "came first");
+    post("pause", json!({ "pause_orders": 2 })).assert_refused(409, Conflict, "as many orders");
+    let _: MatchStatus = order(&api, id, "seats/2/remove", json!({ "pass_generation": 0 }));
     let sent_away = players.pop().unwrap().join().unwrap();
     assert_eq!(sent_away, Some(Failure::Closed(CloseReason::BadTicket)));
     assert_dead_at_every_edge(&created.passes[2]);

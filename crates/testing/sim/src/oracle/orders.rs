@@ -19,6 +19,8 @@ pub struct Orders {
     revoked_at: BTreeMap<(Seat, PassGeneration), Time>,
     /// How many turns the match has, for as long as a pause must hold.
     held_at: Option<TurnNumber>,
+    /// How many orders to pause or resume the last answer showed.
+    pub pause_orders: u32,
     pub is_decided: bool,
     /// The outcome that each seat's player of each generation gave.
     pub outcomes: BTreeMap<(Seat, PassGeneration), Vec<u8>>,
@@ -44,8 +46,8 @@ impl Orders {
     pub fn on_sent(&mut self, order: &Order) {
         match *order {
             Order::Pause { .. } => {}
-            Order::Resume => self.held_at = None,
-            Order::Remove(seat) | Order::Reissue { seat, .. } => {
+            Order::Resume { .. } => self.held_at = None,
+            Order::Remove(seat, _) | Order::Reissue { seat, .. } => {
                 self.sent.insert(seat, PassGeneration(self.generation(seat).0 + 1));
             }
         }
@@ -85,6 +87,7 @@ impl Oracle {
             }
             OfficialStep::Resume | OfficialStep::Decide => {}
         }
+        orders.pause_orders = status.room.pause_orders;
         let is_right = is_held == orders.held_at.is_some();
         self.expect("pause", is_right, || format!("after {step:?} it is paused by {paused_by:?}"));
         self.tally.add("orders obeyed", 1);
