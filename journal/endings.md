@@ -1,5 +1,8 @@
 # Ending a match: one table, and an outcome that is judged at its own turn
 
+Later fixes added two rules, and widened the test: see [the quitter who came back](bug-a-quitter-came-back-and-won.md) and
+[the loser who held a match open](bug-a-loser-held-a-match-open.md), which reverses a choice below.
+
 ## The problem
 
 An independent review attacked the rules of [a ranked season](season.md), and we reproduced five findings on real hosts:

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { adjudicate } from "../sdk/src/index.js";
+import { Reader } from "../sdk/src/postcard.js";
 import type { Replay } from "../sdk/src/replay.js";
+import { readRemarks, type Remarks } from "../sdk/src/result.js";
 
 /** The forfeits of an undecided duel that has these items, one to a turn. */
 function forfeits(...items: { kind: string; seat: number }[]): number[] {
@@ -20,4 +22,29 @@ test("a seat that quits forfeits, unless it comes back or is the last to go", ()
   assert.deepEqual(forfeits({ kind: "left", seat: 1 }), [1]);
   assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, { kind: "left", seat: 0 }), [1]);
   assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, { kind: "joined", seat: 1 }), []);
+});
+
+/** The forfeits of an undecided duel whose turn 1 has these items, and in which every hash is 0. */
+function forfeitsAtOnce(items: object[], remarks?: Remarks): number[] {
+  const all = [[{ kind: "started", present: [0, 1] }], items, [{ kind: "ended", hashes: [] }]];
+  const turns = all.map((items, number) => ({ number, items }));
+  const seat = { noShow: false, removed: false, outcome: null };
+  const replay = { turns, result: { seats: [seat, seat] }, remarks } as unknown as Replay;
+  const game = { begin: () => null, step: () => {}, hash: () => 0n };
+  return adjudicate(game, replay, () => null).forfeits;
+}
+
+test("a seat forfeits if its drop ends the match, or if it walked out", () => {
+  const [ending, dropped] = [{ kind: "ending" }, (seat: number) => ({ kind: "dropped", seat })];
+  assert.deepEqual(forfeitsAtOnce([dropped(1), ending]), [1]);
+  assert.deepEqual(forfeitsAtOnce([dropped(0), dropped(1), ending]), []);
+  assert.deepEqual(forfeitsAtOnce([{ kind: "left", seat: 1 }, ending]), []);
+  assert.deepEqual(forfeitsAtOnce([ending], readRemarks(new Reader(Uint8Array.of(0, 0b10)))), [1]);
+});
+
+test("a substitute answers only for the hashes of its own turns", () => {
+  const lie = { kind: "diverged", turn: 1, hashes: [{ seat: 1, hash: 9n }] };
+  const reissuedAt = (turns: number) => readRemarks(new Reader(Uint8Array.of(1, 1, turns, 0)));
+  assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(1)), [1]);
+  assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(2)), []);
 });

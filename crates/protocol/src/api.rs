@@ -1,10 +1,10 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
-use crate::MatchResult;
 use crate::format::Format;
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
+use crate::{MatchResult, Remarks};
 use crate::{MatchSpec, NodeInfo};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,9 @@ pub struct RoomStatus {
     /// How many orders to pause or resume the match has had.
     #[serde(default)]
     pub pause_orders: u32,
+    /// What a referee needs besides the result.
+    #[serde(default)]
+    pub remarks: Remarks,
 }
 
 /// Why a match is paused.

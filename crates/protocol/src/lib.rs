@@ -53,7 +53,7 @@ pub use node::EdgeAddress;
 #[cfg(feature = "internal")]
 pub use node::NodeInfo;
 pub use pass::Pass;
-pub use result::{Agreement, MatchResult, Outcome, SeatResult};
+pub use result::{Agreement, MatchResult, Outcome, Remarks, SeatResult};
 pub use spec::{MatchSpec, SpecError};
 pub use time::Time;
 

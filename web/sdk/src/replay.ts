@@ -3,7 +3,7 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { equalBytes, Malformed, Reader } from "./postcard.js";
-import { readResult, type MatchResult } from "./result.js";
+import { readRemarks, readResult, type MatchResult, type Remarks } from "./result.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 import { follows, genesis, hasEvent, parseTurn, type Turn } from "./turn.js";
 
@@ -19,6 +19,8 @@ export interface Replay {
   turns: Turn[];
   /** The players, times and outcomes, if the file was downloaded with `?version=2`. */
   result: MatchResult | null;
+  /** What a referee needs besides the result. A file has it only together with that. */
+  remarks?: Remarks;
 }
 
 const MAGIC = "IFREPLAY";
@@ -32,14 +34,14 @@ const CHECKSUM_BYTES = 32;
  * Browsers have no Zstandard, so download the file with `?codec=plain`.
  */
 export function readReplay(file: Uint8Array): Replay {
-  const { body, result } = open(file);
+  const { body, ...preamble } = open(file);
   const header = new Reader(body.bytes());
   const replay: Replay = header.finish({
     matchId: bytesToHex(header.fixed(16)),
     label: header.string(),
     spec: readSpec(header),
     turns: [],
-    result,
+    ...preamble,
   });
   let [link, ended] = [genesis(replay.spec), false];
   while (body.remaining > 0) {
@@ -53,7 +55,7 @@ export function readReplay(file: Uint8Array): Replay {
   return replay;
 }
 
-function open(file: Uint8Array): { body: Reader; result: MatchResult | null } {
+function open(file: Uint8Array): { body: Reader } & Pick<Replay, "result" | "remarks"> {
   if (String.fromCharCode(...file.subarray(0, MAGIC.length)) !== MAGIC) {
     throw new Malformed("this is not a replay file");
   }
@@ -71,5 +73,7 @@ function open(file: Uint8Array): { body: Reader; result: MatchResult | null } {
   }
   if (version === VERSION) return { body: from, result: null };
   const len = new DataView(Uint8Array.from(from.fixed(4)).buffer).getUint32(0, true);
-  return { result: readResult(new Reader(from.fixed(len))), body: from };
+  const preamble = new Reader(from.fixed(len));
+  const [result, remarks] = [readResult(preamble), readRemarks(preamble)];
+  return { result, ...(remarks && { remarks }), body: from };
 }

@@ -3,7 +3,7 @@
 import { equalBytes, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
-import { hasEvent, type SeatHash, type Turn } from "./turn.js";
+import { hasEvent, readSeats, type SeatHash, type Turn } from "./turn.js";
 
 /** An entry's index is its tag in a replay. */
 const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
@@ -38,6 +38,20 @@ export interface SeatResult {
   passGeneration: number;
   /** How many turns the match had when the seat gave its outcome. */
   turnsAtOutcome: number | null;
+}
+
+/** What a referee needs to know about a match, and can see in neither its turns nor its result. */
+export interface Remarks {
+  /**
+   * Each seat that was reissued, and how many turns the match had when it last was. The seat's hashes
+   * of those turns may be an earlier player's.
+   */
+  reissuedAt: { seat: number; turns: number }[];
+  /**
+   * The seats that were missing when the last seat to play on sent `Finish`, and that have themselves
+   * finished or left. If the game is undecided, they have quit it.
+   */
+  walkedOut: number[];
 }
 
 /** What really happened in a match, and which seats said so. A silent seat is in neither list. */
@@ -75,6 +89,13 @@ export function readResult(from: Reader): MatchResult {
   };
 }
 
+/** Reads what follows the result, if anything does. */
+export function readRemarks(from: Reader): Remarks | undefined {
+  if (from.remaining === 0) return undefined;
+  const reissuedAt = from.list(() => ({ seat: from.u8(), turns: from.u32() }));
+  return { reissuedAt, walkedOut: readSeats(from) };
+}
+
 /**
  * Plays `replay` from its seed, and compares what each seat said with what really happened.
  *
@@ -86,7 +107,7 @@ export function readResult(from: Reader): MatchResult {
  */
 export function adjudicate<World>(
   game: Pick<Game<World>, "begin" | "step" | "hash">,
-  { spec, turns, result }: Replay,
+  { spec, turns, result, remarks }: Replay,
   outcomeOf: (world: World) => Uint8Array | null,
 ): Ruling {
   if (!result) throw new Error("the replay has no result: download it with ?version=2");
@@ -103,6 +124,7 @@ export function adjudicate<World>(
     outcome ??= outcomeOf(world);
     if (outcome !== null) decidedAt = Math.min(decidedAt, turn.number);
     for (const { seat, hash } of reported.get(turn.number) ?? []) {
+      if (remarks?.reissuedAt.some((it) => it.seat === seat && turn.number < it.turns)) continue;
       spoke.add(seat);
       if (hash !== game.hash(world)) lied.add(seat);
     }
@@ -115,7 +137,7 @@ export function adjudicate<World>(
   }
   const seats = [...spoke].sort();
   const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
-  const quit = outcome === null ? quitters(turns) : [];
+  const quit = outcome === null ? [...quitters(turns), ...(remarks?.walkedOut ?? [])] : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );
@@ -128,6 +150,7 @@ export function adjudicate<World>(
  */
 function quitters(turns: Turn[]): number[] {
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
+  const droppedAt = new Map<number, number>();
   for (const { number, items } of turns) {
     for (const item of items) {
       if (item.kind === "started") [playing, goneAt] = [new Set(item.present), new Map()];
@@ -137,11 +160,15 @@ function quitters(turns: Turn[]): number[] {
         goneAt.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
+        if (item.kind === "dropped") droppedAt.set(item.seat, number);
       }
     }
   }
   const last = playing.size === 0 ? Math.max(...goneAt.values()) : ending;
-  return [...goneAt].filter(([, turn]) => turn < last).map(([seat]) => seat);
+  // A drop may itself end the match, if the seats that stay have finished.
+  const hasQuit = ([seat, turn]: [number, number]) =>
+    turn < last || (playing.size > 0 && droppedAt.get(seat) === turn);
+  return [...goneAt].filter(hasQuit).map(([seat]) => seat);
 }
 
 /** The hashes that the turns show for each turn: those of divergences, and the final ones. */

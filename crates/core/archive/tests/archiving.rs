@@ -22,6 +22,7 @@ fn status(id: u8) -> MatchStatus {
     let room = RoomStatus {
         paused_by: None,
         pause_orders: 0,
+        remarks: Default::default(),
         phase: Phase::Ended,
         turns: 10,
         seats: vec![],

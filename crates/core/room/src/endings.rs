@@ -17,11 +17,16 @@ pub(crate) struct Standing {
     pub is_forfeited: bool,
     /// Whether everyone has been away for `abandon_after_s`, outside a pause that waits for them.
     pub is_deserted: bool,
+    /// Whether an official has paused the match, and some seat has yet to finish or leave.
+    pub is_held: bool,
+    /// Whether the last seat to go out of play chose to leave.
+    pub was_last_exit_chosen: bool,
     pub playing: SeatSet,
     pub left: SeatSet,
     /// The seats that have been in play, and have given an outcome. They may have gone since.
     pub with_outcomes: SeatSet,
-    /// Those seats, and the ones that have been in play and have sent a plain `Finish`.
+    /// Those seats, and the ones that have been in play and have sent a plain `Finish`. A seat is
+    /// not done until the inputs that it sent before that are in a turn.
     pub done: SeatSet,
 }
 
@@ -32,6 +37,22 @@ pub enum EndWait {
     None,
     /// The match ends after `finish_timeout_s` of turns, so no pause counts towards it.
     FinishTimeout,
+    /// The same, but three times as long, since nobody backs the word of the seat that ends it.
+    LongFinishTimeout,
+}
+
+impl EndWait {
+    pub(crate) const ALL: [EndWait; 3] =
+        [EndWait::None, EndWait::FinishTimeout, EndWait::LongFinishTimeout];
+
+    /// How many times `finish_timeout_s` the wait is.
+    pub(crate) fn timeouts(self) -> u32 {
+        match self {
+            EndWait::None => 0,
+            EndWait::FinishTimeout => 1,
+            EndWait::LongFinishTimeout => 3,
+        }
+    }
 }
 
 /// One way in which a match ends.
@@ -47,7 +68,7 @@ pub struct EndRule {
 }
 
 /// Every way in which a match ends. If several are due, the first gives the reason.
-pub const END_RULES: [EndRule; 8] = [
+pub const END_RULES: [EndRule; 10] = [
     EndRule {
         when: "Your backend ends it",
         wait: EndWait::None,
@@ -67,10 +88,16 @@ pub const END_RULES: [EndRule; 8] = [
         applies: |it| it.left.covers(SeatSet::all(it.seats)),
     },
     EndRule {
+        when: "The last seat in play leaves, and not by an official's order",
+        wait: EndWait::None,
+        reason: EndReason::Finished,
+        applies: |it| !it.is_held && it.playing.is_empty() && it.was_last_exit_chosen,
+    },
+    EndRule {
         when: "Some seat is in play, and every such seat is done",
         wait: EndWait::None,
         reason: EndReason::Finished,
-        applies: |it| !it.playing.is_empty() && it.done.covers(it.playing),
+        applies: |it| !it.is_held && !it.playing.is_empty() && it.done.covers(it.playing),
     },
     EndRule {
         when: "It has two seats, and one has given an outcome",
@@ -91,6 +118,12 @@ pub const END_RULES: [EndRule; 8] = [
         wait: EndWait::FinishTimeout,
         reason: EndReason::Finished,
         applies: |it| !it.with_outcomes.is_empty() && it.playing.len() <= 1,
+    },
+    EndRule {
+        when: "Two seats are in play, and one of them has given an outcome",
+        wait: EndWait::LongFinishTimeout,
+        reason: EndReason::Finished,
+        applies: |it| it.playing.len() == 2 && !(it.with_outcomes & it.playing).is_empty(),
     },
     EndRule {
         when: "Every seat that has not left has been away for `abandon_after_s`",

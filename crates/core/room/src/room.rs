@@ -259,6 +259,7 @@ impl Room {
                 Some(ImposedPause::Disconnection(_)) => PauseCause::Disconnection,
             }),
             pause_orders: state.officials.pause_orders,
+            remarks: state.remarks(),
         }
     }
 }

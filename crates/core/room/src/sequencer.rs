@@ -6,6 +6,7 @@
 //! saved state, which is why some methods also take the `Room`.
 
 mod divergence;
+mod goodbyes;
 mod inputs;
 mod lifecycle;
 mod orders;
@@ -190,7 +191,9 @@ impl Sequencer {
             Action::Ready => self.lifecycle.attendance_mut().ready.insert(seat),
             Action::WantPause(true) => self.lifecycle.attendance_mut().want_pause.insert(seat),
             Action::WantPause(false) => self.lifecycle.attendance_mut().want_pause.remove(seat),
-            Action::Finish => self.lifecycle.attendance_mut().finished.insert(seat),
+            Action::Finish => {
+                self.lifecycle.finish(seat, self.inputs.last_waiting(seat), &mut self.record);
+            }
             Action::Leave => self.lifecycle.leave(seat),
         }
     }
@@ -205,7 +208,7 @@ impl Sequencer {
             && !state.results.outcomes.contains_key(&seat)
         {
             self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
-            self.lifecycle.review_at_next_tick();
+            self.lifecycle.hear_out(seat, self.inputs.last_waiting(seat));
         }
     }
 
@@ -253,7 +256,9 @@ impl Sequencer {
         }
         self.record.finish(&self.spec, out, |turn, state| {
             if took_inputs {
-                self.inputs.take(turn, state, |seat| self.detector.has_backlog(seat));
+                let playing = state.playing;
+                let must_wait = |seat| !playing.contains(seat) || self.detector.has_backlog(seat);
+                self.inputs.take(turn, state, must_wait);
             }
         });
         true

@@ -27,7 +27,7 @@ pub(crate) struct Attendance {
     pub ready: SeatSet,
     /// The seats that ask for a pause.
     pub want_pause: SeatSet,
-    /// The seats that say that the game is over.
+    /// The seats that say that the game is over, and have no earlier input still waiting for a turn.
     pub finished: SeatSet,
     /// The seats that have asked to leave, and have no input still waiting for a turn.
     pub leaving: SeatSet,
@@ -59,6 +59,8 @@ pub(crate) struct MatchState {
     pub played: SeatSet,
     pub dropped: SeatSet,
     pub left: SeatSet,
+    /// Whether the last seat to go out of play left, and was neither dropped nor removed.
+    pub was_last_exit_chosen: bool,
     pub lagging: SeatSet,
     pub pause_asked: SeatSet,
     /// The time spent waiting for the match to start.
@@ -93,6 +95,7 @@ impl MatchState {
             played: SeatSet::EMPTY,
             dropped: SeatSet::EMPTY,
             left: SeatSet::EMPTY,
+            was_last_exit_chosen: false,
             lagging: SeatSet::EMPTY,
             pause_asked: SeatSet::EMPTY,
             waited_ms: 0,
@@ -140,6 +143,7 @@ impl MatchState {
             LeagueNote::Outcome(seat, outcome) => {
                 results.outcomes.insert(seat, GivenOutcome { outcome, turns: self.turns });
             }
+            LeagueNote::FinishedWithout(seat, missing) => results.finish_without(seat, missing),
             LeagueNote::PauseOrdered { limit_s } => {
                 officials.pause_orders = officials.pause_orders.wrapping_add(1);
                 officials.last_limit_s = limit_s;
@@ -158,7 +162,7 @@ impl MatchState {
                 officials.reissue_tokens[seat.index()] = token;
                 snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
-                results.outcomes.remove(&seat);
+                results.reissue(seat, self.turns);
             }
         }
     }
@@ -187,6 +191,7 @@ impl MatchState {
             Event::Started { present } => {
                 (self.phase, self.playing) = (Phase::Playing, present);
                 self.dropped = self.dropped - present;
+                self.was_last_exit_chosen = false;
                 // Play in a recorded log counts only for the seats that left it, which cannot come.
                 self.played = present | (self.played & self.left);
             }
@@ -196,6 +201,9 @@ impl MatchState {
                 self.dropped.remove(seat);
             }
             Event::Left { seat } => {
+                if self.playing.contains(seat) {
+                    self.was_last_exit_chosen = !self.officials.removed.contains(seat);
+                }
                 self.playing.remove(seat);
                 if !self.left.contains(seat) {
                     self.left_at.push((seat, self.turns));
@@ -205,6 +213,7 @@ impl MatchState {
             Event::Dropped { seat } => {
                 self.playing.remove(seat);
                 self.dropped.insert(seat);
+                self.was_last_exit_chosen = false;
             }
             Event::Lagging { seats } => self.lagging = seats,
             Event::PauseAsked { seats } => self.pause_asked = seats,

@@ -16,7 +16,7 @@ pub mod stream;
 use crate::frame::{self, Malformed};
 use crate::limits::TURN_BYTES_MAX;
 use crate::turn::Turn;
-use crate::{Link, MatchId, MatchResult, MatchSpec, SpecError, TurnNumber};
+use crate::{Link, MatchId, MatchResult, MatchSpec, Remarks, SpecError, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
@@ -144,6 +144,7 @@ impl Chain {
 pub struct Replay {
     header: Header,
     result: Option<MatchResult>,
+    remarks: Remarks,
     framed: Vec<u8>,
     chain: Chain,
 }
@@ -151,7 +152,8 @@ pub struct Replay {
 impl Replay {
     /// A replay with no turns yet.
     pub fn new(header: Header) -> Replay {
-        Replay { chain: Chain::new(&header.spec), header, result: None, framed: Vec::new() }
+        let (result, remarks, framed) = Default::default();
+        Replay { chain: Chain::new(&header.spec), header, result, remarks, framed }
     }
 
     /// Adds the next turn. After an error nothing has changed.
@@ -187,7 +189,10 @@ impl Replay {
         let header: Header = frame::decode(header)?;
         header.spec.check()?;
         let mut replay = Replay::new(header);
-        replay.result = parse_result(encoded_result.as_deref())?;
+        if let Some(bytes) = encoded_result {
+            let (result, remarks) = parse_result(&bytes)?;
+            (replay.result, replay.remarks) = (Some(result), remarks);
+        }
         replay.push_framed(body)?;
         Ok(replay)
     }
@@ -200,7 +205,8 @@ impl Replay {
         if codec == Codec::Zstd {
             body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("the level is a valid one");
         }
-        let mut file = [Preamble::new(codec, self.result()).to_bytes(), body].concat();
+        let result = self.result().map(|result| (result, &self.remarks));
+        let mut file = [Preamble::new(codec, result).to_bytes(), body].concat();
         file.extend_from_slice(blake3::hash(&file).as_bytes());
         file
     }
@@ -218,6 +224,16 @@ impl Replay {
     /// Adds the match's result, as from its status, or takes it away.
     pub fn set_result(&mut self, result: Option<MatchResult>) {
         self.result = result;
+    }
+
+    /// What a referee needs besides the result. A file has it only together with that.
+    pub fn remarks(&self) -> &Remarks {
+        &self.remarks
+    }
+
+    /// Adds the remarks, as from the match's status.
+    pub fn set_remarks(&mut self, remarks: Remarks) {
+        self.remarks = remarks;
     }
 
     /// Every turn, from turn 0.
@@ -253,10 +269,10 @@ struct Preamble {
 }
 
 impl Preamble {
-    fn new(codec: Codec, result: Option<&MatchResult>) -> Preamble {
+    fn new(codec: Codec, result: Option<(&MatchResult, &Remarks)>) -> Preamble {
         let encode = |result| {
             let mut bytes = Vec::new();
-            frame::put_value(&mut bytes, result);
+            frame::put_value(&mut bytes, &result);
             bytes
         };
         Preamble { codec, encoded_result: result.map(encode) }
@@ -298,12 +314,12 @@ impl Preamble {
     }
 }
 
-/// Bytes that follow the result are ignored, so that a later version can add to it.
-fn parse_result(bytes: Option<&[u8]>) -> Result<Option<MatchResult>, ReplayError> {
-    bytes
-        .map(|mut bytes| frame::take_value(&mut bytes))
-        .transpose()
-        .map_err(|_| ReplayError::Result)
+/// The remarks may be absent. Bytes that follow them are ignored, so that a later version can add more.
+fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError> {
+    let result = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
+    let remarks =
+        if bytes.is_empty() { Ok(Remarks::default()) } else { frame::take_value(&mut bytes) };
+    Ok((result, remarks.map_err(|_| ReplayError::Result)?))
 }
 
 /// Checks a whole file's checksum, and returns its preamble and its packed body.

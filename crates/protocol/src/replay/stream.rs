@@ -1,10 +1,10 @@
 //! Reads and writes replay files of any size in a fixed amount of memory.
 
 use super::{Chain, Codec, Header, Preamble, ReplayError, ZSTD_LEVEL};
-use crate::MatchResult;
 use crate::frame::{self, Malformed};
 use crate::limits::TURN_BYTES_MAX;
 use crate::turn::Turn;
+use crate::{MatchResult, Remarks};
 use std::io::{self, Cursor, Read};
 
 const CHECKSUM_BYTES: u64 = blake3::OUT_LEN as u64;
@@ -45,7 +45,8 @@ pub fn unpack(file: impl Read + Send + 'static, len: u64) -> Result<Body, Stream
 
 /// The result in a file of `len` bytes, whose checksum the caller has checked.
 pub fn result(file: impl Read, len: u64) -> Result<Option<MatchResult>, StreamError> {
-    Ok(super::parse_result(split(file, len)?.0.encoded_result.as_deref())?)
+    let encoded = split(file, len)?.0.encoded_result;
+    Ok(encoded.as_deref().map(super::parse_result).transpose()?.map(|(result, _)| result))
 }
 
 /// A file of `len` bytes, whose checksum the caller has checked, with this result in it. The body
@@ -53,14 +54,17 @@ pub fn result(file: impl Read, len: u64) -> Result<Option<MatchResult>, StreamEr
 pub fn with_result<R: Read>(
     file: R,
     len: u64,
-    result: &MatchResult,
+    result: (&MatchResult, &Remarks),
 ) -> Result<impl Read + use<R>, StreamError> {
     let (preamble, packed) = split(file, len)?;
     Ok(file_of(Preamble::new(preamble.codec, Some(result)), packed))
 }
 
 /// The file that holds `body` unpacked.
-pub fn plain_file<R: Read>(body: R, result: Option<&MatchResult>) -> impl Read + use<R> {
+pub fn plain_file<R: Read>(
+    body: R,
+    result: Option<(&MatchResult, &Remarks)>,
+) -> impl Read + use<R> {
     file_of(Preamble::new(Codec::Plain, result), body)
 }
 
@@ -209,7 +213,9 @@ mod tests {
         let (mut replay, added) =
             (recorded(20), MatchResult { ended_unix_s: Some(9), ..MatchResult::default() });
         let first = replay.write(Codec::Zstd);
-        let second = all(with_result(&first[..], first.len() as u64, &added).unwrap());
+        let remarks = Remarks { reissued_at: vec![(crate::Seat(1), 300)], ..Remarks::default() };
+        let second = all(with_result(&first[..], first.len() as u64, (&added, &remarks)).unwrap());
+        replay.set_remarks(remarks);
         replay.set_result(Some(added.clone()));
         assert_eq!(second, replay.write(Codec::Zstd));
         assert!(check_sum(&second[..], second.len() as u64).is_ok());

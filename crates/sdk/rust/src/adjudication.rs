@@ -69,7 +69,11 @@ pub fn adjudicate<G: Game>(
             }
         }
     }
-    let quitters = if decided.is_none() { quitters(replay) } else { SeatSet::EMPTY };
+    let quitters = if decided.is_none() {
+        quitters(replay) | replay.remarks().walked_out
+    } else {
+        SeatSet::EMPTY
+    };
     let mut absent = SeatSet::EMPTY;
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
@@ -103,18 +107,24 @@ fn quitters(replay: &Replay) -> SeatSet {
                 }
                 Event::Left { seat } | Event::Dropped { seat } if playing.contains(seat) => {
                     playing.remove(seat);
-                    gone_at.insert(seat, turn.number());
+                    gone_at.insert(seat, (turn.number(), matches!(event, Event::Dropped { .. })));
                 }
                 Event::Ending { .. } => ending = turn.number(),
                 _ => {}
             }
         }
     }
-    let last = gone_at.values().copied().max().filter(|_| playing.is_empty()).unwrap_or(ending);
-    gone_at.into_iter().filter(|&(_, turn)| turn < last).map(|(seat, _)| seat).collect()
+    let last = gone_at.values().map(|&(turn, _)| turn).max();
+    // A drop may itself end the match, if the seats that stay have finished.
+    let has_quit = |(turn, was_dropped)| match playing.is_empty() {
+        true => Some(turn) < last,
+        false => turn < ending || was_dropped,
+    };
+    gone_at.into_iter().filter(|&(_, gone)| has_quit(gone)).map(|(seat, _)| seat).collect()
 }
 
-/// The hashes that a replay shows for each turn: those of its divergences, and the final ones.
+/// The hashes that a replay shows for each turn: those of its divergences, and the final ones. Those
+/// that may be a seat's earlier player's are left out.
 fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, StateHash)>> {
     let (mut reported, mut ending) = (BTreeMap::<_, Vec<_>>::new(), 0);
     for turn in replay.turns() {
@@ -130,6 +140,9 @@ fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, StateHash
                 _ => {}
             }
         }
+    }
+    for &(seat, turns) in &replay.remarks().reissued_at {
+        reported.range_mut(..turns).for_each(|(_, hashes)| hashes.retain(|it| it.0 != seat));
     }
     reported
 }

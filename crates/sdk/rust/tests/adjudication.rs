@@ -1,7 +1,9 @@
 use ironfield_client::{AdjudicationError, Game, Ruling, adjudicate};
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
-use ironfield_protocol::{MatchResult, MatchSpec, Outcome, Seat, SeatResult, SeatSet, StateHash};
+use ironfield_protocol::{
+    MatchResult, MatchSpec, Outcome, Remarks, Seat, SeatResult, SeatSet, StateHash,
+};
 
 /// A game that counts turns, and is decided by its fifth. Its outcome keeps changing after that.
 struct Clock(u8);
@@ -104,6 +106,17 @@ fn an_outcome_that_came_true_only_after_it_was_given_is_dishonest() {
     result.seats[1].turns_at_outcome = Some(4);
     replay.set_result(Some(result));
     assert_eq!(rule(&replay).unwrap().dishonest, SeatSet(0b10));
+}
+
+#[test]
+fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
+    let lie = Divergence { turn: 1, minority: SeatSet::EMPTY, hashes: hashes(&[9, 2]) };
+    let events = played(8, &[Event::SnapshotDue, Event::Diverged(lie)], &[8, 8]);
+    for (turns, dishonest) in [(1, 0b01), (2, 0)] {
+        let mut replay = replay(events.clone(), [Some(5), Some(5)]);
+        replay.set_remarks(Remarks { reissued_at: vec![(Seat(0), turns)], ..Remarks::default() });
+        assert_eq!(rule(&replay).unwrap().forfeits, SeatSet(dishonest));
+    }
 }
 
 #[test]

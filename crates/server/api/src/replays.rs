@@ -8,7 +8,7 @@ use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{Phase, ProblemCode};
 use ironfield_protocol::replay::{Codec, stream};
-use ironfield_protocol::{MatchId, MatchResult};
+use ironfield_protocol::{MatchId, MatchResult, Remarks};
 use ironfield_server_archive::{Blob, Lookup, Name};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -45,7 +45,10 @@ impl Node {
         }
         // The archive keeps the result in the match's status, beside a file of version 1.
         let result = match with_result {
-            true => Some(self.call_cell(cell, &Inspect(id)).await?.result.unwrap_or_default()),
+            true => {
+                let status = self.call_cell(cell, &Inspect(id)).await?;
+                Some((status.result.unwrap_or_default(), status.room.remarks))
+            }
             false => None,
         };
         let reader = tokio::task::spawn_blocking(move || rewrite(&blob, codec, result));
@@ -60,15 +63,13 @@ impl Node {
 fn rewrite(
     blob: &Blob,
     codec: Codec,
-    result: Option<MatchResult>,
+    result: Option<(MatchResult, Remarks)>,
 ) -> Result<Box<dyn Read + Send>, stream::StreamError> {
     let (file, len) = (blob.reader(), blob.size());
     stream::check_sum(blob.reader(), len)?;
-    Ok(match (codec, result) {
-        (Codec::Plain, result) => {
-            Box::new(stream::plain_file(stream::unpack(file, len)?, result.as_ref()))
-        }
-        (Codec::Zstd, Some(result)) => Box::new(stream::with_result(file, len, &result)?),
+    Ok(match (codec, result.as_ref().map(|(result, remarks)| (result, remarks))) {
+        (Codec::Plain, result) => Box::new(stream::plain_file(stream::unpack(file, len)?, result)),
+        (Codec::Zstd, Some(result)) => Box::new(stream::with_result(file, len, result)?),
         (Codec::Zstd, None) => Box::new(file),
     })
 }

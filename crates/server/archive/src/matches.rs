@@ -139,6 +139,7 @@ impl Outline {
             final_hashes,
             paused_by: None,
             pause_orders: 0,
+            remarks: Default::default(),
         };
         let (leader, replicas, policy, result) = Default::default();
         MatchStatus { id, label, spec, leader, replicas, turns_lost: false, room, policy, result }

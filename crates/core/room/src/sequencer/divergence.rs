@@ -133,6 +133,11 @@ impl DivergenceDetector {
         self.reporting.insert(seat);
     }
 
+    /// Forgets a seat's guesses about later turns, which another player will play.
+    pub fn forget_early(&mut self, seat: Seat) {
+        self.reporters[seat.index()].early.clear();
+    }
+
     pub fn prefetch(&self, seat: Seat, depth: Depth) {
         match (self.reporters.get(seat.index()), depth) {
             (Some(reporter), Depth::Child) => prefetch::value(reporter),

@@ -69,6 +69,11 @@ impl Inputs {
         self.waiting
     }
 
+    /// The number of the seat's last input that waits for a turn.
+    pub fn last_waiting(&self, seat: Seat) -> Option<InputSeq> {
+        self.queues[seat.index()].inputs.back().map(|&(seq, _)| seq)
+    }
+
     /// The first input number for a new connection, which is clear of every earlier one's inputs.
     pub fn first_seq(&self, seat: Seat, state: &MatchState) -> InputSeq {
         let used = self.queues[seat.index()].newest.max(state.first_seq[seat.index()]);

@@ -2,8 +2,10 @@
 //! ending it, which are in `endings`.
 //!
 //! Only the present leader knows how long a seat has been away. The next leader starts counting
-//! again, so a failover can delay a drop or an abandonment but never cause one.
+//! again, so a failover can delay a drop or an abandonment but never cause one. Nor can a stall of
+//! this leader's.
 
+use super::goodbyes::Goodbyes;
 use super::record_builder::RecordBuilder;
 use crate::SEATS;
 use crate::endings::{EndRule, EndWait, Standing};
@@ -12,7 +14,7 @@ use crate::record::{LeagueNote, Note};
 use crate::state::{Attendance, MatchState};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::{EndReason, Event};
-use ironfield_protocol::{MatchSpec, Seat, SeatSet, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, Time, TurnNumber};
 use std::time::Duration;
 
 /// How long a seat still counts as connected after its connection has gone. It is the length of a
@@ -37,6 +39,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// it.
 const IDLE_STEP: Duration = Duration::from_secs(1);
 
+/// A tick that is later than this shows that the leader has stalled.
+const STALL_MIN: Duration = Duration::from_secs(1);
+
 /// A seat starts to lag when its hash reports are this many seconds overdue.
 const LAG_ENTER_S: TurnNumber = 3;
 /// A seat stops lagging when its reports are no more than this many seconds overdue.
@@ -48,11 +53,9 @@ pub(super) struct Lifecycle {
     attendance: Attendance,
     /// The seats that have a connection to this leader.
     attached: SeatSet,
-    /// The seats that will leave once their last inputs are in a turn. Their request is not saved
-    /// before those inputs are, or a failover could keep the request and lose the inputs.
-    leaving_after_inputs: SeatSet,
+    goodbyes: Goodbyes,
     away_since: [Time; SEATS],
-    /// The end of the time in which a seat's absence may be due to the failover.
+    /// The end of the time in which a seat's absence may be due to a failover or a stall.
     settled_at: Time,
     /// The earliest time from which abandonment is counted.
     abandoned_from: Time,
@@ -61,9 +64,10 @@ pub(super) struct Lifecycle {
     /// The first turn for which a missing report counts as overdue.
     lag_from: TurnNumber,
     next_review: Time,
+    last_tick: Time,
     end_requested: bool,
-    /// The turn at which the match will end without the seats that play on.
-    finish_turn: Option<TurnNumber>,
+    /// For each kind of wait, the turn at which the match will end without the seats that play on.
+    finish_turns: [Option<TurnNumber>; EndWait::ALL.len()],
 }
 
 fn seconds(count: u32) -> Duration {
@@ -76,15 +80,16 @@ impl Lifecycle {
         Lifecycle {
             attendance: state.attendance,
             attached: SeatSet::EMPTY,
-            leaving_after_inputs: SeatSet::EMPTY,
+            goodbyes: Goodbyes::default(),
             away_since: [now; SEATS],
             settled_at: grace(RECONNECT_GRACE),
             abandoned_from: grace(RECOVERY_GRACE),
             since: now,
             lag_from: state.turns,
             next_review: now,
+            last_tick: now,
             end_requested: false,
-            finish_turn: None,
+            finish_turns: Default::default(),
         }
     }
 
@@ -100,7 +105,7 @@ impl Lifecycle {
 
     pub fn attach(&mut self, seat: Seat) {
         self.attached.insert(seat);
-        self.leaving_after_inputs.remove(seat);
+        self.goodbyes.forget(seat);
         self.attendance_mut().seen.insert(seat);
         self.attendance_mut().connected.insert(seat);
     }
@@ -111,7 +116,29 @@ impl Lifecycle {
     }
 
     pub fn leave(&mut self, seat: Seat) {
-        self.leaving_after_inputs.insert(seat);
+        self.goodbyes.leaving.insert(seat);
+        self.next_review = Time::ZERO;
+    }
+
+    /// Takes the `Finish` of a seat whose inputs up to `last_input` still wait for a turn.
+    pub fn finish(&mut self, seat: Seat, last_input: Option<InputSeq>, record: &mut RecordBuilder) {
+        if (self.attendance.finished | self.goodbyes.finishing).contains(seat) {
+            return;
+        }
+        self.goodbyes.finishing.insert(seat);
+        self.hear_out(seat, last_input);
+        // A seat that is left with nobody to play has not agreed to a draw.
+        let state = &record.state;
+        let present = state.playing - state.lagging;
+        let missing = state.lagging | state.dropped;
+        if present.contains(seat) && self.out(state).covers(present) && !missing.is_empty() {
+            record.league_note(LeagueNote::FinishedWithout(seat, missing));
+        }
+    }
+
+    /// Keeps a seat from being done until its inputs up to `last_input` are in a turn.
+    pub fn hear_out(&mut self, seat: Seat, last_input: Option<InputSeq>) {
+        self.goodbyes.hear_out(seat, last_input);
         self.next_review = Time::ZERO;
     }
 
@@ -121,7 +148,7 @@ impl Lifecycle {
 
     /// Forgets what a seat's player has asked for, because that player no longer has the seat.
     pub fn forget_requests(&mut self, seat: Seat, state: &MatchState) {
-        self.leaving_after_inputs.remove(seat);
+        self.goodbyes.forget(seat);
         self.attendance.want_pause.remove(seat);
         self.attendance.finished.remove(seat);
         if !state.playing.contains(seat) {
@@ -152,27 +179,43 @@ impl Lifecycle {
         sending: SeatSet,
         record: &mut RecordBuilder,
     ) -> bool {
+        self.discount_stall(now, spec);
         if record.state.phase == Phase::Playing && now < self.next_review {
             return true;
         }
-        self.attendance.leaving = self.attendance.leaving | (self.leaving_after_inputs - sending);
-        self.leaving_after_inputs = self.leaving_after_inputs & sending;
-        self.next_review =
-            if self.leaving_after_inputs.is_empty() { now + REVIEW_EVERY } else { now };
+        self.goodbyes.release(sending, &record.state, &mut self.attendance);
+        self.next_review = if self.goodbyes.is_empty() { now + REVIEW_EVERY } else { now };
         self.attendance.connected = self.attendance.connected - self.away_for(now, RECONNECT_GRACE);
         self.time_the_finish(now, spec, &record.state);
+        let may_join = !self.is_closing(&record.state);
         let has_turn = match record.state.phase {
             Phase::Waiting => self.start(now, spec, record),
             Phase::Paused => self.resume(now, spec, record),
             _ => true,
         };
         match record.state.phase {
-            Phase::Playing => self.play(now, spec, sending, record),
+            Phase::Playing => {
+                self.update_seats(now, spec, sending, may_join, record);
+                self.play(now, spec, record);
+            }
             Phase::Ending => self.conclude(now, spec, record),
             _ => {}
         }
         self.save_attendance(record);
         has_turn
+    }
+
+    /// Takes the time since the last tick out of every timer, if this leader has stalled. It could
+    /// welcome nobody then, so its players get the same grace as after a failover.
+    pub fn discount_stall(&mut self, now: Time, spec: &MatchSpec) {
+        let gap = now - std::mem::replace(&mut self.last_tick, now);
+        if gap > STALL_MIN + spec.period() {
+            for began in self.away_since.iter_mut().chain([&mut self.since]) {
+                *began = now.min(*began + gap);
+            }
+            self.abandoned_from = self.abandoned_from.max(now + RECOVERY_GRACE);
+            self.settled_at = now + RECONNECT_GRACE;
+        }
     }
 
     pub fn save_attendance(&self, record: &mut RecordBuilder) {
@@ -184,15 +227,43 @@ impl Lifecycle {
     /// Starts the count of turns to the finish when a rule calls for it, and stops it when none does.
     fn time_the_finish(&mut self, now: Time, spec: &MatchSpec, state: &MatchState) {
         let standing = self.standing(now, spec, state);
-        let is_counting = standing.rules().any(|rule| rule.wait == EndWait::FinishTimeout);
-        let turns = state.policy.finish_timeout_s * TurnNumber::from(spec.turn_hz);
-        let finish_turn = self.finish_turn.unwrap_or(state.turns.saturating_add(turns));
-        self.finish_turn = is_counting.then_some(finish_turn);
+        let timeout = state.policy.finish_timeout_s * TurnNumber::from(spec.turn_hz);
+        for wait in EndWait::ALL {
+            let is_counting = standing.rules().any(|rule| rule.wait == wait);
+            let finish_turn = &mut self.finish_turns[wait as usize];
+            let from_now = state.turns.saturating_add(wait.timeouts() * timeout);
+            *finish_turn = is_counting.then_some(finish_turn.unwrap_or(from_now));
+        }
     }
 
     /// The seats that have been in play, and have said that the game is over.
     fn done(&self, state: &MatchState) -> SeatSet {
-        (self.attendance.finished & state.played) | state.seats_with_outcomes()
+        (self.attendance.finished & state.played)
+            | (state.seats_with_outcomes() - self.goodbyes.unheard)
+    }
+
+    /// The seats that are done or have left, or will be so once their inputs are in a turn.
+    fn out(&self, state: &MatchState) -> SeatSet {
+        let going = SeatSet(u8::MAX) - self.staying(state);
+        self.done(state) | (self.goodbyes.unheard & state.played) | going
+    }
+
+    /// Whether nobody would play on after a pause, which need then hold up their last inputs no
+    /// longer. An official may be waiting for a seat that is not in play.
+    fn is_everyone_out(&self, spec: &MatchSpec, state: &MatchState) -> bool {
+        let is_anyone_awaited = state.officials.has_paused() || state.playing.is_empty();
+        let seats = if is_anyone_awaited { SeatSet::all(spec.seats) } else { state.playing };
+        self.out(state).covers(seats)
+    }
+
+    /// Whether the seats in play end the match in this turn. They chose that without the others, so
+    /// a seat that comes back at the same moment is too late.
+    fn is_closing(&self, state: &MatchState) -> bool {
+        let left = self.attendance.leaving - state.officials.removed;
+        state.phase == Phase::Playing
+            && !state.officials.has_paused()
+            && !state.playing.is_empty()
+            && (self.done(state) | left).covers(state.playing)
     }
 
     /// The seats that the match should pause for: those that are away or far behind, are not done,
@@ -202,7 +273,7 @@ impl Lifecycle {
         if allowance_s == 0 {
             return SeatSet::EMPTY;
         }
-        let missing = (self.lagging(spec, state) & self.staying(state)) - self.done(state);
+        let missing = self.lagging(spec, state) - self.out(state);
         missing.iter().filter(|&seat| state.officials.may_wait_for(seat, allowance_s)).collect()
     }
 
@@ -222,7 +293,7 @@ impl Lifecycle {
 
     /// The seats that have neither left nor asked to.
     fn staying(&self, state: &MatchState) -> SeatSet {
-        SeatSet(u8::MAX) - self.leaving_after_inputs - self.attendance.leaving - state.left
+        SeatSet(u8::MAX) - self.goodbyes.leaving - self.attendance.leaving - state.left
     }
 
     /// The seats that have a say in a pause, and whose hashes are worth waiting for.
@@ -262,7 +333,7 @@ impl Lifecycle {
     fn resume(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) -> bool {
         self.save_idle_time(now, IDLE_STEP, record);
         let (state, unsaved) = (&record.state, now - self.since);
-        let ends = self.end_reason(now, spec, state).is_some();
+        let ends = self.end_reason(now, spec, state).is_some() || self.is_everyone_out(spec, state);
         let is_over = match state.officials.pause {
             Some(ImposedPause::Official { left_ms }) => unsaved.as_millis() >= left_ms.into(),
             Some(ImposedPause::Disconnection(seats)) => self.awaited(spec, state) != seats,
@@ -281,7 +352,10 @@ impl Lifecycle {
             self.abandoned_from = self.abandoned_from.max(now);
         }
         let awaited = if ends { SeatSet::EMPTY } else { self.awaited(spec, &record.state) };
-        wait_for(awaited, record);
+        // An official's pause stands until its time is over, in case a seat takes its goodbye back.
+        if is_over || !record.state.officials.has_paused() {
+            wait_for(awaited, record);
+        }
         if awaited.is_empty() {
             self.attendance.want_pause = SeatSet::EMPTY;
             record.event(Event::Resumed);
@@ -289,8 +363,7 @@ impl Lifecycle {
         awaited.is_empty()
     }
 
-    fn play(&mut self, now: Time, spec: &MatchSpec, sending: SeatSet, record: &mut RecordBuilder) {
-        self.update_seats(now, spec, sending, record);
+    fn play(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) {
         let lagging = self.lagging(spec, &record.state);
         if lagging != record.state.lagging {
             record.event(Event::Lagging { seats: lagging });
@@ -303,12 +376,16 @@ impl Lifecycle {
         if pause_left(spec, &record.state).is_zero() {
             self.attendance.want_pause = SeatSet::EMPTY;
         }
-        if !record.state.officials.has_paused() {
+        // A pause that nobody could play on from would keep every timer from ending the match.
+        let is_everyone_out = self.is_everyone_out(spec, &record.state);
+        if !record.state.officials.has_paused() || (is_everyone_out && self.goodbyes.is_empty()) {
             wait_for(self.awaited(spec, &record.state), record);
         }
         let active = self.active(&record.state);
         let asking = active & self.attendance.want_pause;
-        if record.state.officials.pause.is_some() || (asking == active && asking.len() >= 2) {
+        let is_called_for =
+            record.state.officials.pause.is_some() || (asking == active && asking.len() >= 2);
+        if is_called_for && !is_everyone_out {
             self.since = now;
             record.event(Event::Paused);
         } else if asking != record.state.pause_asked {
@@ -321,6 +398,7 @@ impl Lifecycle {
         now: Time,
         spec: &MatchSpec,
         sending: SeatSet,
+        may_join: bool,
         record: &mut RecordBuilder,
     ) {
         let MatchState { playing, left, .. } = record.state;
@@ -328,7 +406,9 @@ impl Lifecycle {
         // A seat's inputs must come after its `Joined`, and before its `Dropped` or `Left`.
         let coming = ((self.attached & self.attendance.ready) - leaving) | sending;
         let gone = self.away_for(now, seconds(spec.drop_after_s)) - sending - leaving;
-        (coming - playing - left).iter().for_each(|seat| record.event(Event::Joined { seat }));
+        if may_join {
+            (coming - playing - left).iter().for_each(|seat| record.event(Event::Joined { seat }));
+        }
         (gone & playing).iter().for_each(|seat| record.event(Event::Dropped { seat }));
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
     }
@@ -357,6 +437,8 @@ impl Lifecycle {
             is_deserted: state.officials.pause.is_none()
                 && now >= self.abandoned_from + limit
                 && self.away_for(now, limit).covers(SeatSet::all(spec.seats) - state.left),
+            is_held: state.officials.has_paused() && !self.is_everyone_out(spec, state),
+            was_last_exit_chosen: state.was_last_exit_chosen,
             playing: state.playing,
             left: state.left,
             with_outcomes: state.seats_with_outcomes(),
@@ -366,9 +448,11 @@ impl Lifecycle {
 
     fn end_reason(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Option<EndReason> {
         // A pause may begin with the very turn that completes the count.
-        let has_timed_out = state.officials.pause.is_none()
-            && self.finish_turn.is_some_and(|finish_turn| state.turns >= finish_turn);
-        let is_due = |rule: &&EndRule| rule.wait == EndWait::None || has_timed_out;
+        let has_timed_out = |wait| {
+            let finish_turn = self.finish_turns[wait as usize];
+            state.officials.pause.is_none() && finish_turn.is_some_and(|turn| state.turns >= turn)
+        };
+        let is_due = |rule: &&EndRule| rule.wait == EndWait::None || has_timed_out(rule.wait);
         self.standing(now, spec, state).rules().find(is_due).map(|rule| rule.reason)
     }
 

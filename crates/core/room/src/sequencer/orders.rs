@@ -24,6 +24,7 @@ impl Sequencer {
         }
         let note = match *order {
             Order::Pause { limit_s, .. } => {
+                self.lifecycle.discount_stall(now, &self.spec);
                 self.lifecycle.save_paused_time(now, &mut self.record);
                 let pause = ImposedPause::Official { left_ms: limit_s * 1000 };
                 self.record.league_note(LeagueNote::Pause(Some(pause)));
@@ -116,6 +117,7 @@ impl Sequencer {
     fn unseat(&mut self, now: Time, seat: Seat) {
         self.detach(now, seat);
         self.inputs.restart(seat, &self.record.state);
+        self.detector.forget_early(seat);
         self.lifecycle.forget_requests(seat, &self.record.state);
     }
 }

@@ -4,7 +4,7 @@
 use crate::table::{Table, spec};
 use ironfield_client::{Game, adjudicate};
 use ironfield_core_room::{END_RULES, EndWait};
-use ironfield_protocol::api::Phase;
+use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::replay::{Header, Replay};
@@ -17,6 +17,7 @@ fn the_documents_print_the_table() {
         let wait = match rule.wait {
             EndWait::None => "At once",
             EndWait::FinishTimeout => "After `finish_timeout_s` of turns",
+            EndWait::LongFinishTimeout => "After three times as many",
         };
         let reason = format!("{:?}", rule.reason).to_lowercase();
         format!("| {} | {wait} | `{reason}` |\n", rule.when)
@@ -33,12 +34,22 @@ fn each_rule_ends_a_match_when_and_why_the_table_says() {
         (2, 2, |table| table.sequencer.request_end()),
         (2, 1, |_| {}),
         (2, 2, |table| (0..2).for_each(|seat| table.act(seat, Action::Leave))),
+        (2, 2, |table| {
+            table.vanish(1);
+            table.run(table.room.spec().drop_after_s * 10 + 5);
+            table.act(0, Action::Leave);
+        }),
         (2, 2, |table| (0..2).for_each(|seat| table.act(seat, Action::Finish))),
         (2, 2, |table| table.say_outcome(0, b"0 won")),
         (4, 4, |table| (0..2).for_each(|seat| table.say_outcome(seat, b"0 won"))),
         (3, 3, |table| {
             table.say_outcome(0, b"0 won");
             (0..2).for_each(|seat| table.act(seat, Action::Leave));
+        }),
+        (3, 3, |table| {
+            table.act(2, Action::Leave);
+            table.run(1);
+            table.say_outcome(0, b"0 won");
         }),
         (2, 2, |table| {
             (0..2).for_each(|seat| table.vanish(seat));
@@ -51,8 +62,10 @@ fn each_rule_ends_a_match_when_and_why_the_table_says() {
         (0..present).for_each(|seat| table.join(seat));
         table.run(9);
         make_it_apply(&mut table);
-        if rule.wait == EndWait::FinishTimeout {
-            table.run(policy.finish_timeout_s * 10 - 1);
+        match rule.wait {
+            EndWait::None => {}
+            EndWait::FinishTimeout => table.run(policy.finish_timeout_s * 10 - 1),
+            EndWait::LongFinishTimeout => table.run(policy.finish_timeout_s * 30 - 1),
         }
         assert_eq!(table.room.status().end_reason, None, "{}", rule.when);
         table.run(12);
@@ -62,7 +75,6 @@ fn each_rule_ends_a_match_when_and_why_the_table_says() {
 
 const CHEAT: u8 = 0;
 const RIVAL: u8 = 1;
-const MOVES_MAX: u32 = 4;
 
 /// A game that the first seat to get `GOAL` points wins. The rival scores faster than the cheat, so
 /// the cheat can win only if the rival loses turns.
@@ -129,13 +141,32 @@ enum Moment {
     RivalIsAway,
     /// The rival is one input from winning.
     AboutToLose,
+    /// The cheat has cut its connection, and the rival has just replied to that.
+    AfterItHasGone,
+    /// The match has started without the cheat, and the rival has just replied to that.
+    AfterTheStart,
+    /// An official has paused the match for the rival, who was dropped, and is back after this many
+    /// ticks.
+    InOfficialsPause(usize),
+    /// The host has stalled until after the start timeout, and the rival could not get in.
+    AfterAStall,
+}
+
+impl Moment {
+    /// The later moments are themselves the result of a move, or of a fault.
+    fn moves_max(self) -> u32 {
+        use Moment::*;
+        if matches!(self, BeforeItIsReady | InPlay | RivalIsAway | AboutToLose) { 4 } else { 3 }
+    }
 }
 
 /// What the rival does when the cheat has gone from an undecided game.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Reply {
     PlayOn,
     Send(Action<'static>),
+    /// It sends `Finish` as soon as the cheat lags, and plays on if the cheat comes back.
+    FinishEarly,
 }
 
 /// How a seat comes out of a match, worst first.
@@ -156,13 +187,14 @@ struct Trial {
     /// Each seat's next input number, while it is connected.
     next_seq: [Option<InputSeq>; 2],
     is_cheat_ready: bool,
-    /// Whether the game has been told that the cheat has left or is dropped.
+    /// Whether the game has been told that the cheat has left, is dropped or never came.
     is_cheat_gone: bool,
+    is_cheat_lagging: bool,
     reply: Reply,
 }
 
 impl Trial {
-    fn new(others: &'static [Action], reply: Reply) -> Trial {
+    fn new(others: &'static [Action], reply: Reply, moment: Moment) -> Trial {
         let spec = MatchSpec {
             turn_hz: 1,
             hash_every_turns: 1,
@@ -171,12 +203,23 @@ impl Trial {
             abandon_after_s: 8,
             ..spec(2 + others.len() as u8)
         };
-        let policy = Policy { end_on_no_show: true, disconnect_pause_s: 20, finish_timeout_s: 4 };
+        let end_on_no_show = moment != Moment::AfterTheStart;
+        let policy = Policy { end_on_no_show, disconnect_pause_s: 20, finish_timeout_s: 4 };
         let mut table = Table::registered(spec, policy);
-        (1..table.room.spec().seats).for_each(|seat| table.join(seat));
+        let first = if moment == Moment::AfterAStall { RIVAL + 1 } else { RIVAL };
+        (first..table.room.spec().seats).for_each(|seat| table.join(seat));
         table.sequencer.attach(table.now, Seat(CHEAT));
         let (race, next_seq) = (Race::default(), [Some(1); 2]);
-        Trial { table, others, race, next_seq, is_cheat_ready: false, is_cheat_gone: false, reply }
+        Trial {
+            table,
+            others,
+            race,
+            next_seq,
+            is_cheat_ready: false,
+            is_cheat_gone: false,
+            is_cheat_lagging: false,
+            reply,
+        }
     }
 
     fn flip_connection(&mut self, seat: u8) {
@@ -200,12 +243,16 @@ impl Trial {
         let Some(bytes) = self.table.turns.get(played) else { return };
         let turn = Turn::parse(bytes).unwrap();
         self.race.step(&turn);
-        self.is_cheat_gone |= turn.events().any(|event| {
-            matches!(
-                event,
-                Event::Left { seat: Seat(CHEAT) } | Event::Dropped { seat: Seat(CHEAT) }
-            )
-        });
+        for event in turn.events() {
+            match event {
+                Event::Started { present } => self.is_cheat_gone = !present.contains(Seat(CHEAT)),
+                Event::Left { seat: Seat(CHEAT) } | Event::Dropped { seat: Seat(CHEAT) } => {
+                    self.is_cheat_gone = true
+                }
+                Event::Lagging { seats } => self.is_cheat_lagging = seats.contains(Seat(CHEAT)),
+                _ => {}
+            }
+        }
         (2..).zip(self.others).for_each(|(seat, &action)| self.table.act(seat, action));
         for seat in [CHEAT, RIVAL] {
             let Some(seq) = self.next_seq[usize::from(seat)] else { continue };
@@ -215,6 +262,9 @@ impl Trial {
                 (RIVAL, Some(winner), _) => self.table.finish_with(seat, &[winner]),
                 (RIVAL, _, Reply::Send(action)) if self.is_cheat_gone => {
                     self.table.act(seat, action)
+                }
+                (RIVAL, _, Reply::FinishEarly) if self.is_cheat_lagging => {
+                    self.table.act(seat, Action::Finish)
                 }
                 _ => self.table.act(seat, Action::Input { seq, payload: b"" }),
             }
@@ -239,31 +289,66 @@ impl Trial {
         }
     }
 
-    fn play(&mut self, moment: Moment, moves: &[Move]) {
-        if moment != Moment::BeforeItIsReady {
+    fn tick_until(&mut self, is_there: impl Fn(&Trial) -> bool) {
+        while !is_there(self) {
+            self.tick();
+        }
+    }
+
+    fn go_to(&mut self, moment: Moment) {
+        use Moment::*;
+        if !matches!(moment, BeforeItIsReady | AfterTheStart | AfterAStall) {
             self.make(Move::Ready);
-            while self.race.points[1] < if moment == Moment::InPlay { 3 } else { GOAL - 6 } {
+            let points = if matches!(moment, RivalIsAway | AboutToLose) { GOAL - 6 } else { 3 };
+            self.tick_until(|it| it.race.points[1] >= points);
+        }
+        match moment {
+            BeforeItIsReady | InPlay | AboutToLose => {}
+            RivalIsAway => {
+                self.flip_connection(RIVAL);
+                (0..3).for_each(|_| self.tick());
+                assert_eq!(self.table.room.phase(), Phase::Paused);
+            }
+            AfterItHasGone => {
+                self.flip_connection(CHEAT);
+                let is_early = self.reply == Reply::FinishEarly;
+                self.tick_until(|it| if is_early { it.is_cheat_lagging } else { it.is_cheat_gone });
+            }
+            AfterTheStart => self.tick_until(|it| it.is_cheat_gone),
+            InOfficialsPause(_) => {
+                // The cheat idles meanwhile, or it would win honestly in the turns that the rival misses.
+                self.is_cheat_ready = false;
+                self.flip_connection(RIVAL);
+                self.tick_until(|it| it.table.room.status().seats[1].presence == Presence::Dropped);
+                self.is_cheat_ready = true;
+                self.table.pause().unwrap();
                 self.tick();
             }
+            AfterAStall => self.table.stall(10),
         }
-        if moment == Moment::RivalIsAway {
-            self.flip_connection(RIVAL);
-            (0..3).for_each(|_| self.tick());
-            assert_eq!(self.table.room.phase(), Phase::Paused);
-        }
+    }
+
+    /// Plays the match, and returns whether any pause of an official's held.
+    fn play(&mut self, moment: Moment, moves: &[Move]) -> bool {
+        self.go_to(moment);
+        let turns = self.table.room.turns();
         for tick in 0..90 {
             moves.get(tick).into_iter().for_each(|&chosen| self.make(chosen));
-            if moment == Moment::RivalIsAway && tick == 17 {
-                self.flip_connection(RIVAL);
-            }
-            // A winner whose match goes on and on leaves it.
-            if tick == 60 && !self.others.is_empty() {
-                self.table.act(RIVAL, Action::Leave);
+            match (moment, tick) {
+                (Moment::RivalIsAway, 17) => self.flip_connection(RIVAL),
+                (Moment::InOfficialsPause(back), _) if tick == back => self.flip_connection(RIVAL),
+                (Moment::InOfficialsPause(_), 12) if self.table.room.turns() > turns => {
+                    return false;
+                }
+                (Moment::InOfficialsPause(_), 12) => self.table.resume().unwrap(),
+                (Moment::AfterAStall, 2) => self.table.join(RIVAL),
+                _ => {}
             }
             if !self.table.room.is_ended() {
                 self.tick();
             }
         }
+        true
     }
 
     /// What a referee who follows `docs/season.md` makes of the match, or `None` if it is not over.
@@ -276,6 +361,7 @@ impl Trial {
             let mut replay = Replay::new(Header { spec, ..Header::default() });
             self.table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
             replay.set_result(Some(result));
+            replay.set_remarks(self.table.room.status().remarks);
             let ruling = adjudicate(&replay, |race: &Race| Some(vec![race.winner?])).unwrap();
             (ruling.outcome, ruling.forfeits)
         };
@@ -288,21 +374,24 @@ impl Trial {
     }
 }
 
-/// Tries every sequence of `MOVES_MAX` moves, which through `Wait` includes the shorter ones.
+/// Tries every sequence of the moment's number of moves, which through `Wait` includes the shorter
+/// ones.
 fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
+    let story = |moves: &[Move]| format!("{moves:?} {moment:?}, with {others:?} and {reply:?}");
     let fates = |moves: &[Move]| {
-        let mut trial = Trial::new(others, reply);
-        trial.play(moment, moves);
-        trial.fates()
+        let mut trial = Trial::new(others, reply, moment);
+        assert!(trial.play(moment, moves), "an official's pause is broken by {}", story(moves));
+        trial.fates().unwrap_or_else(|| panic!("held open by {}", story(moves)))
     };
-    assert_eq!(fates(&[Move::Ready]), Some([Fate::Loss, Fate::Win]), "honest play, {moment:?}");
-    for index in 0..MOVES.len().pow(MOVES_MAX) {
+    if !matches!(moment, Moment::AfterItHasGone | Moment::AfterTheStart) {
+        assert_eq!(fates(&[Move::Ready]), [Fate::Loss, Fate::Win], "honest play, {moment:?}");
+    }
+    for index in 0..MOVES.len().pow(moment.moves_max()) {
         let digit = |place| index / MOVES.len().pow(place) % MOVES.len();
-        let moves: Vec<Move> = (0..MOVES_MAX).map(|place| MOVES[digit(place)]).collect();
-        let story = || format!("{moves:?} {moment:?}, with {others:?} and {reply:?}");
-        let [cheat, rival] = fates(&moves).unwrap_or_else(|| panic!("held open by {}", story()));
-        assert!(cheat <= Fate::Loss, "the cheat gets {cheat:?} by {}", story());
-        assert!(rival >= Fate::Undecided, "its rival gets {rival:?} by {}", story());
+        let moves: Vec<Move> = (0..moment.moves_max()).map(|place| MOVES[digit(place)]).collect();
+        let [cheat, rival] = fates(&moves);
+        assert!(cheat <= Fate::Loss, "the cheat gets {cheat:?} by {}", story(&moves));
+        assert!(rival >= Fate::Undecided, "its rival gets {rival:?} by {}", story(&moves));
     }
 }
 
@@ -311,15 +400,23 @@ fn a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly() {
     use Action::{Finish, Leave};
     use Moment::*;
     let tables: [&[Action]; 4] = [&[], &[Finish], &[Leave, Leave], &[Finish, Leave]];
+    let replies = [Reply::PlayOn, Reply::Send(Finish), Reply::Send(Leave), Reply::FinishEarly];
+    let moments = [
+        BeforeItIsReady,
+        InPlay,
+        RivalIsAway,
+        AboutToLose,
+        AfterItHasGone,
+        AfterTheStart,
+        InOfficialsPause(0),
+        InOfficialsPause(10),
+        AfterAStall,
+    ];
     std::thread::scope(|threads| {
-        for others in tables {
-            threads.spawn(move || {
-                for reply in [Reply::PlayOn, Reply::Send(Finish), Reply::Send(Leave)] {
-                    for moment in [BeforeItIsReady, InPlay, RivalIsAway, AboutToLose] {
-                        try_every_sequence(others, reply, moment);
-                    }
-                }
-            });
+        for (others, reply) in tables.into_iter().flat_map(|it| replies.map(|reply| (it, reply))) {
+            for moment in moments {
+                threads.spawn(move || try_every_sequence(others, reply, moment));
+            }
         }
     });
 }

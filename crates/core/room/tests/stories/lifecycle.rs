@@ -111,6 +111,63 @@ fn a_failover_does_not_keep_a_goodbye_and_lose_the_inputs_before_it() {
 }
 
 #[test]
+fn neither_a_finish_nor_an_outcome_overtakes_the_inputs_before_it() {
+    let plain: fn(&mut Table) = |table| table.act(1, Action::Finish);
+    let with_outcome: fn(&mut Table) = |table| table.finish_with(1, b"0 won");
+    for finish in [plain, with_outcome] {
+        let mut table = prompt(MatchSpec { seat_bytes_per_s: 2048, ..spec(2) });
+        table.act(0, Action::Finish);
+        (1..=8).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        // The inputs that follow it do not hold it back.
+        for seq in 9..40 {
+            finish(&mut table);
+            table.act(1, Action::Input { seq, payload: &[0; 400] });
+            table.run(1);
+        }
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+        assert!(table.inputs().len() >= 8, "{:?}", table.inputs());
+    }
+}
+
+#[test]
+fn a_paused_match_ends_once_every_seat_has_left_and_their_inputs_are_in() {
+    let by_an_official: fn(&mut Table) = |table| table.pause().unwrap();
+    let by_agreement: fn(&mut Table) =
+        |table| (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
+    for (pause, inputs) in [(by_an_official, 0), (by_an_official, 8), (by_agreement, 8)] {
+        let mut table = prompt(MatchSpec { seat_bytes_per_s: 2048, ..spec(2) });
+        pause(&mut table);
+        table.run(5);
+        (1..=inputs).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        (0..2).for_each(|seat| table.act(seat, Action::Leave));
+        table.run(30);
+        assert!(table.room.is_ended());
+        assert_eq!(table.inputs().len(), inputs as usize);
+        assert_eq!(table.when(|event| matches!(event, Event::Left { .. })).len(), 2);
+    }
+}
+
+#[test]
+fn a_stall_of_the_leader_counts_against_no_seat() {
+    let mut waiting = Table::waiting(MatchSpec { start_timeout_s: 10, ..spec(2) });
+    waiting.join(0);
+    waiting.run(10);
+    waiting.stall(15);
+    waiting.run(80);
+    waiting.join(1);
+    waiting.run(1);
+    assert_eq!(waiting.events(), [(0, Event::Started { present: seats(&[0, 1]) })]);
+
+    let mut playing = prompt(MatchSpec { drop_after_s: 1, abandon_after_s: 1, ..spec(2) });
+    (0..2).for_each(|seat| playing.vanish(seat));
+    playing.stall(15);
+    playing.run(20);
+    playing.seat_everyone();
+    playing.run(10);
+    assert_eq!(story(&playing), []);
+}
+
+#[test]
 fn a_pause_and_its_end_take_everyone() {
     let mut table = prompt(spec(3));
     (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));

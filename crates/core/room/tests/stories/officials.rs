@@ -87,6 +87,62 @@ fn an_officials_pause_ends_at_its_limit_and_until_then_no_timer_ends_the_match()
 }
 
 #[test]
+fn a_seat_that_takes_back_its_finish_has_not_ended_an_officials_pause() {
+    let mut table = duel(0);
+    table.pause().unwrap();
+    table.run(1);
+    (1..=60).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+    [0, 1].into_iter().for_each(|seat| table.act(seat, Action::Finish));
+    table.run(1);
+    table.join(1);
+    table.run(10);
+    assert_eq!(paused_by(&table), Some(PauseCause::Official));
+}
+
+#[test]
+fn a_match_ends_if_its_players_finish_in_an_officials_pause_and_walk_away() {
+    let mut table = duel(0);
+    table.pause().unwrap();
+    table.act(0, Action::Finish);
+    table.vanish(0);
+    table.run(400);
+    table.order(remove(1)).unwrap();
+    table.run(1300);
+    assert!(table.room.is_ended());
+}
+
+#[test]
+fn removing_the_only_seat_in_play_leaves_its_dropped_opponent_time_to_come_back() {
+    let mut table = duel(0);
+    table.vanish(0);
+    table.run(400);
+    table.order(remove(1)).unwrap();
+    table.run(100);
+    come_back(&mut table, 0);
+    table.run(1);
+    assert_eq!(table.when(|event| *event == Event::Joined { seat: Seat(0) }).len(), 1);
+}
+
+#[test]
+fn a_stall_of_the_leader_uses_up_none_of_the_time_for_which_a_seat_is_awaited() {
+    let mut table = duel(20);
+    table.vanish(1);
+    ticks_until(&mut table, true);
+    table.stall(60);
+    assert!((195..=205).contains(&ticks_until(&mut table, false)));
+}
+
+#[test]
+fn what_a_revoked_pass_reported_about_later_turns_is_not_held_against_its_substitute() {
+    let mut table = duel(0);
+    table.report(1, 50, crate::table::TRUE + 1);
+    table.order(reissue(1, 1, "substitute")).unwrap();
+    table.join(1);
+    table.run(100);
+    assert_eq!(table.flagged(), [0; 0]);
+}
+
+#[test]
 fn an_official_can_end_the_players_own_pause() {
     let mut table = duel(0);
     [0, 1].into_iter().for_each(|seat| table.act(seat, Action::WantPause(true)));

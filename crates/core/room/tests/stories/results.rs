@@ -130,13 +130,13 @@ fn one_loser_holds_open_neither_a_duel_that_the_winner_left_nor_a_match_that_the
 }
 
 #[test]
-fn the_word_of_one_seat_of_four_ends_the_match_only_once_its_last_opponent_is_alone() {
+fn the_word_of_one_seat_of_four_ends_the_match_only_against_a_single_opponent() {
     let mut table = Table::playing(spec(4));
-    [2, 3].into_iter().for_each(|seat| table.act(seat, Action::Leave));
     table.finish_with(0, b"0 won");
+    [0, 3].into_iter().for_each(|seat| table.act(seat, Action::Leave));
     table.run(3000);
     assert_eq!(table.room.phase(), Phase::Playing);
-    table.act(0, Action::Leave);
+    table.act(2, Action::Leave);
     table.run(130);
     assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
 }

@@ -9,6 +9,7 @@ use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub const COMPACT_EVERY_TICKS: u32 = 300;
 
@@ -177,6 +178,11 @@ impl Table {
             }
             self.perform_effects();
         }
+    }
+
+    /// Lets time go by with no tick, as on a leader that can save nothing.
+    pub fn stall(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
     }
 
     fn save(&mut self, record: &[u8]) {
