@@ -19,6 +19,7 @@ mod report_log;
 mod results;
 mod room;
 mod sequencer;
+mod size;
 mod snapshot;
 mod snapshot_vote;
 mod state;

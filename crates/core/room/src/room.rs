@@ -155,7 +155,7 @@ impl Room {
         frame::take_value::<TurnNumber>(&mut items)?;
         while !items.is_empty() {
             match frame::take_value(&mut items)? {
-                Item::Input(input) => self.state.input(input.seat, input.seq),
+                Item::Input(input) => self.state.input(&input),
                 Item::Event(Event::Diverged(flag)) if self.divergences.len() < DIVERGENCES_KEPT => {
                     self.divergences.push(flag);
                 }

@@ -226,6 +226,19 @@ impl Sequencer {
         self.lifecycle.request_end();
     }
 
+    /// Acts on a match whose turns take `bytes`, which is over the limit of `bytes_max`. It is ended
+    /// by the time that it has half as much again.
+    pub fn limit_size(&mut self, bytes: u64, bytes_max: u64) {
+        let overgrowth = self.record.state.overgrowth(bytes, bytes_max);
+        if let Some(seat) = overgrowth.culprit {
+            self.inputs.restart(seat, &self.record.state);
+            self.lifecycle.attendance_mut().leaving.insert(seat);
+        }
+        if overgrowth.must_end {
+            self.request_end();
+        }
+    }
+
     /// Closes a tick: appends one record to `out`, or returns `false` if there is nothing to save.
     /// Call it once a period, in every phase. `unix_s` is the wall clock, which dates the match's
     /// start and end and decides nothing.

@@ -2,14 +2,14 @@
 //!
 //! The state follows from the saved records alone, so it is the same on every replica.
 
-use crate::SEATS;
 use crate::officials::Officials;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
 use crate::snapshot_vote::SnapshotVotes;
+use crate::{SEATS, size};
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::registration::Policy;
-use ironfield_protocol::turn::{EndReason, Event};
+use ironfield_protocol::turn::{EndReason, Event, Input};
 use ironfield_protocol::{
     InputSeq, Link, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, TurnNumber,
 };
@@ -50,6 +50,8 @@ pub(crate) struct MatchState {
     pub link: Link,
     /// For each seat, the number of its newest input that is in a turn.
     pub last_seq: [Option<InputSeq>; SEATS],
+    /// For each seat, how many bytes of the turns since `Started` are its inputs.
+    pub input_bytes: [u32; SEATS],
     /// For each seat, the newest turn that it has reported a hash for.
     pub reported: [Option<TurnNumber>; SEATS],
     pub attendance: Attendance,
@@ -89,6 +91,7 @@ impl MatchState {
             turns: 0,
             link: Link::genesis(spec),
             last_seq: [None; SEATS],
+            input_bytes: [0; SEATS],
             reported: [None; SEATS],
             attendance: Attendance::default(),
             playing: SeatSet::EMPTY,
@@ -179,9 +182,12 @@ impl MatchState {
     }
 
     /// Applies an input of the turn that is being added.
-    pub fn input(&mut self, seat: Seat, seq: InputSeq) {
-        if let Some(last) = self.last_seq.get_mut(seat.index()) {
-            *last = Some(seq);
+    pub fn input(&mut self, input: &Input) {
+        let seat = input.seat.index();
+        if let Some(last) = self.last_seq.get_mut(seat) {
+            *last = Some(input.seq);
+            self.input_bytes[seat] =
+                self.input_bytes[seat].saturating_add(size::encoded_len(input));
         }
     }
 
@@ -191,6 +197,7 @@ impl MatchState {
             Event::Started { present } => {
                 (self.phase, self.playing) = (Phase::Playing, present);
                 self.dropped = self.dropped - present;
+                self.input_bytes = [0; SEATS];
                 self.was_last_exit_chosen = false;
                 // Play in a recorded log counts only for the seats that left it, which cannot come.
                 self.played = present | (self.played & self.left);

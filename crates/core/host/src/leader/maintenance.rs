@@ -96,8 +96,9 @@ impl Leading<'_> {
                 // snapshot.
                 self.perform_room_effects(slot);
             } else {
-                if hosted.history.bytes() > self.cx.config.match_bytes_max {
-                    self.tell_sequencer(hosted.id, |sequencer, _| sequencer.request_end());
+                let (bytes, bytes_max) = (hosted.history.bytes(), self.cx.config.match_bytes_max);
+                if bytes > bytes_max {
+                    self.tell_sequencer(hosted.id, |it, _| it.limit_size(bytes, bytes_max));
                 }
                 let hz = hosted.room.spec().turn_hz;
                 (live, turns_per_s, rates) =

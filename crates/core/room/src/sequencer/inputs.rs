@@ -175,8 +175,9 @@ impl Queue {
             if cost > self.credit || taken + len > WINDOW_BYTES {
                 break;
             }
-            turn.input(Input { seat, seq, payload: &self.payloads[taken..taken + len] });
-            state.input(seat, seq);
+            let input = Input { seat, seq, payload: &self.payloads[taken..taken + len] };
+            state.input(&input);
+            turn.input(input);
             self.inputs.pop_front();
             self.credit -= cost;
             taken += len;

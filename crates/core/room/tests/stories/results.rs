@@ -141,6 +141,38 @@ fn the_word_of_one_seat_of_four_ends_the_match_only_against_a_single_opponent() 
     assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
 }
 
+/// Plays a duel whose seats send this much in each turn, until it has been ended for its size.
+fn outgrow(payloads: [usize; 2]) -> Table {
+    const BYTES_MAX: u64 = 100_000;
+    let mut table = Table::playing(spec(2));
+    let mut bytes = 0;
+    for seq in 1.. {
+        for (seat, len) in (0..).zip(payloads) {
+            table.act(seat, Action::Input { seq, payload: &vec![0; len] });
+        }
+        table.run(1);
+        bytes += table.turns.last().unwrap().len() as u64;
+        if bytes > BYTES_MAX {
+            table.sequencer.limit_size(bytes, BYTES_MAX);
+        }
+        if table.room.is_ended() {
+            break;
+        }
+    }
+    assert!(bytes < BYTES_MAX * 3 / 2 + 4000, "{bytes}");
+    table
+}
+
+#[test]
+fn a_seat_that_fills_a_match_is_out_and_padding_short_of_that_brings_the_end_no_nearer() {
+    let has_left = |table: &Table| table.when(|event| matches!(event, Event::Left { .. }));
+    let (honest, padded, filled) = (outgrow([100, 100]), outgrow([100, 190]), outgrow([100, 1000]));
+    assert!(has_left(&honest).is_empty() && has_left(&padded).is_empty());
+    assert!(padded.room.turns() >= honest.room.turns());
+    let left = filled.when(|event| *event == Event::Left { seat: Seat(1) });
+    assert!(left.len() == 1 && left[0] + 100 < filled.room.turns(), "{left:?}");
+}
+
 #[test]
 fn nothing_that_a_no_show_sends_spares_it_the_forfeit() {
     let leaves: fn(&mut Table) = |table| table.act(1, Action::Leave);

@@ -1,0 +1,36 @@
+//! Keeps a match small enough to archive, without letting one seat end it by filling it.
+//!
+//! The seat that has sent most counts only for as much as the runner-up, so its padding brings the
+//! end no nearer. That allowance is half of the limit. A seat that goes beyond it is out.
+
+use crate::state::MatchState;
+use ironfield_protocol::Seat;
+use ironfield_protocol::turn::Input;
+
+/// What must be done about a match's size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Overgrowth {
+    /// The seat that has filled the match by itself.
+    pub culprit: Option<Seat>,
+    pub must_end: bool,
+}
+
+impl MatchState {
+    /// Judges a match whose turns take `bytes`, which is over the limit of `bytes_max`.
+    pub fn overgrowth(&self, bytes: u64, bytes_max: u64) -> Overgrowth {
+        let mut senders: Vec<_> = self.input_bytes.into_iter().zip((0..).map(Seat)).collect();
+        senders.sort_unstable_by(|a, b| b.cmp(a));
+        let (lead, allowance) = (u64::from(senders[0].0 - senders[1].0), bytes_max / 2);
+        Overgrowth {
+            culprit: (lead > allowance).then_some(senders[0].1),
+            must_end: bytes > bytes_max + lead.min(allowance),
+        }
+    }
+}
+
+/// How many bytes an input takes in a turn: a tag, the seat, two varints and the payload.
+pub(crate) fn encoded_len(input: &Input) -> u32 {
+    let varint_len = |value: u32| value.max(1).ilog2() / 7 + 1;
+    let len = input.payload.len() as u32;
+    2 + varint_len(input.seq) + varint_len(len) + len
+}
