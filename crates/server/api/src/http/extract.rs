@@ -10,6 +10,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt};
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::{MatchId, Seat};
 use ironfield_server_archive::{Blob, streaming};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
 use std::path::Path;
@@ -86,6 +87,12 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
         query.map(|query| Query(query.0)).map_err(|error| Error::bad_request(error.body_text()))
     }
 }
+
+/// The query or the body of a route that takes none. A setting that was put there by mistake is
+/// refused, and not ignored.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nothing {}
 
 /// The `{id}` of a route.
 pub struct Id<T>(pub T);

@@ -1,7 +1,7 @@
 //! The routes under `/v1`. `docs/openapi.json` describes them, and a test holds the two together.
 
 use super::Shared;
-use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query, SeatOfMatch};
+use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch};
 use super::key_shares::Resource;
 use super::scopes::ScopedRoutes;
 use crate::admin::AdminCommand;
@@ -92,6 +92,7 @@ fn created(body: Created) -> impl IntoResponse {
 
 async fn create(
     State(node): Shared,
+    _: Query<Nothing>,
     IdempotencyKey(key): IdempotencyKey,
     body: JsonText,
 ) -> Result<impl IntoResponse> {
@@ -125,12 +126,18 @@ async fn inspect(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<Match
     node.call_cell(node.cell_to_read(id), &Inspect(id)).await.map(Reply)
 }
 
-async fn end(State(node): Shared, Id(id): Id<MatchId>) -> Result<Reply<MatchStatus>> {
+async fn end(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Id(id): Id<MatchId>,
+    _: Json<Nothing>,
+) -> Result<Reply<MatchStatus>> {
     node.end(id).await.map(Reply)
 }
 
 async fn pause(
     State(node): Shared,
+    _: Query<Nothing>,
     Id(id): Id<MatchId>,
     Json(request): Json<PauseRequest>,
 ) -> Result<Reply<MatchStatus>> {
@@ -139,6 +146,7 @@ async fn pause(
 
 async fn end_pause(
     State(node): Shared,
+    _: Query<Nothing>,
     Id(id): Id<MatchId>,
     Json(request): Json<EndPauseRequest>,
 ) -> Result<Reply<MatchStatus>> {
@@ -147,6 +155,7 @@ async fn end_pause(
 
 async fn remove(
     State(node): Shared,
+    _: Query<Nothing>,
     SeatOfMatch(id, seat): SeatOfMatch,
     Json(request): Json<RemoveRequest>,
 ) -> Result<Reply<MatchStatus>> {
@@ -155,6 +164,7 @@ async fn remove(
 
 async fn reissue(
     State(node): Shared,
+    _: Query<Nothing>,
     SeatOfMatch(id, seat): SeatOfMatch,
     Json(request): Json<ReissueRequest>,
 ) -> Result<Reply<Reissued>> {
@@ -163,6 +173,7 @@ async fn reissue(
 
 async fn passes(
     State(node): Shared,
+    _: Query<Nothing>,
     Id(id): Id<MatchId>,
     Json(request): Json<PassRequest>,
 ) -> Result<Reply<Passes>> {

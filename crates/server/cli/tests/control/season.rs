@@ -239,6 +239,9 @@ fn a_removed_player_is_out_for_good_and_bad_orders_are_refused_in_words() {
     post("seats/3/remove", json!({})).assert_refused(400, BadRequest, "3 seats");
     post("seats/x/remove", json!({})).assert_refused(400, BadRequest, "x");
     post("seats/0/reissue", json!({ "player": "" })).assert_refused(400, BadRequest, "player's id");
+    for misplaced in ["pause?limit_s=2", "seats/0/reissue?player=max", "passes?seat=0"] {
+        post(misplaced, json!({})).assert_refused(400, BadRequest, "unknown field");
+    }
     post("pause", json!({ "limit_s": 0 })).assert_refused(400, BadRequest, "`limit_s`");
     api.post("/v1/matches", json!({ "players": ["ann"] }))
         .assert_refused(400, BadRequest, "2 seats");
