@@ -101,15 +101,17 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
     return { id, "peer-address": free.pop()!, api: free.pop()!, websocket: free.pop()! };
   });
   const peers = places.map((it) => `--peer=${it.id}@${it["peer-address"]}@${it.api}`);
+  const markers = mkdtempSync("/dev/shm/ironfield-markers-");
+  const env = { ...process.env, RUNTIME_DIRECTORY: markers };
   const hosts = places.map((place) => {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
-    const process = spawn(binary, ["host", ...args, ...peers], { stdio: "ignore" });
+    const process = spawn(binary, ["host", ...args, ...peers], { stdio: "ignore", env });
     return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process, keyOf };
   });
   t.after(async () => {
     await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));
-    rmSync(folder, { recursive: true });
+    for (const each of [folder, markers]) rmSync(each, { recursive: true });
   });
   for (const host of hosts) await host.api.bytes("/readyz");
   return hosts;

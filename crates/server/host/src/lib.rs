@@ -23,7 +23,6 @@ mod timer;
 
 pub use archive::{ArchiveJob, Question, Receipt};
 pub use handle::Handle;
-pub use marker::path as marker_path;
 
 use ironfield_core_host::{Host, Marker, Restored};
 use ironfield_server_membership::Membership;

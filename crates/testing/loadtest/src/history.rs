@@ -34,7 +34,7 @@ pub type InputId = (u8, InputSeq, String);
 #[derive(Serialize)]
 #[serde(tag = "e", rename_all = "snake_case")]
 pub enum Line<'a> {
-    Begin { clock: &'a str, err: f64, files: u32 },
+    Begin { clock: &'a str, err: f64, files: u32, origin_ns: u64 },
     Done,
     Fault { t: f64, until: f64, machines: usize, majority: bool, rooms: Vec<String>, kind: &'a str },
     Outage { t: f64, until: f64, room: &'a str },
@@ -142,7 +142,8 @@ impl History {
             }
         });
         let history = History { batches, origin_ns: clock.origin_ns };
-        history.write(&Line::Begin { clock: &clock.name, err: clock.err_ms, files });
+        let Clock { name, err_ms: err, origin_ns } = clock;
+        history.write(&Line::Begin { clock: name, err: *err, files, origin_ns: *origin_ns });
         Ok((history.clone(), WriterThread(history, thread)))
     }
 

@@ -3,11 +3,12 @@
 
 use crate::{Running, in_repository, start};
 use ironfield_client::{Client, Options, Request};
+use ironfield_loadtest::cluster::StallWatch;
 use ironfield_loadtest::workload::Transport;
 use ironfield_protocol::api::{Created, Pass, PassRequest, PauseCause};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{MatchSpec, NodeId, Seat};
+use ironfield_protocol::{EdgeAddress, MatchSpec, NodeId, Seat};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
@@ -271,6 +272,21 @@ fn csharp_and_c_play_each_other_through_a_killed_host_over_tls() {
 
 #[test]
 fn c_and_csharp_get_turns_through_their_standbys_unless_those_are_turned_off() {
+    // A standby carries only the turns that are saved between the freeze and the takeover. So a
+    // freeze shows nothing if the machine or its disk stood still just then.
+    for _ in 0..5 {
+        let (carried_turns, stalled) = freeze_the_players_edge();
+        if carried_turns {
+            return;
+        }
+        assert!(stalled, "an edge sent its standby no turn");
+    }
+    panic!("the machine stalled at every freeze");
+}
+
+/// Returns whether both standbys were sent turns, and whether the machine stalled before they took
+/// over.
+fn freeze_the_players_edge() -> (bool, bool) {
     let running = start(Transport::Tls);
     compile_c(&running);
     compile_csharp(&running);
@@ -294,19 +310,23 @@ fn c_and_csharp_get_turns_through_their_standbys_unless_those_are_turned_off() {
         player.await_said("turn", 180);
         assert!(player.said("standby").is_empty());
     }
+    let watch = StallWatch::begin(running.dir.path()).unwrap();
     running.cluster.signal(frozen.node, libc::SIGSTOP);
-    for (player, edge) in with.iter_mut().zip(standby_edges) {
-        player.await_said("connected", 2);
-        let has_sent_turns = |line: &str| {
-            line.starts_with("ironfield_edge_standby_turns_total") && !line.ends_with(" 0")
-        };
-        let deadline = Instant::now() + WAIT_TIMEOUT;
-        let api = running.api.only(edge.node.0 as usize - 1);
-        while !api.metrics().unwrap().lines().any(has_sent_turns) {
-            assert!(Instant::now() < deadline, "{:?} sent its standby no turn", edge.node);
-            std::thread::sleep(Duration::from_millis(50));
+    with.iter_mut().for_each(|player| player.await_said("connected", 2));
+    let stalled = !watch.end().is_empty();
+    let has_sent_turns = |edge: &EdgeAddress| {
+        let metrics = running.api.only(edge.node.0 as usize - 1).metrics().unwrap();
+        let mut lines = metrics.lines();
+        lines.any(|it| it.starts_with("ironfield_edge_standby_turns_total") && !it.ends_with(" 0"))
+    };
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !standby_edges.iter().all(has_sent_turns) {
+        if Instant::now() > deadline {
+            return (false, stalled);
         }
+        std::thread::sleep(Duration::from_millis(50));
     }
+    (true, stalled)
 }
 
 /// The C# enums are written by hand, so a value that is added to the C ones could be forgotten.

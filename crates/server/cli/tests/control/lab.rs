@@ -1,7 +1,7 @@
 //! Servers with whatever settings a test needs. Unlike the league's, each has its own archive.
 
 use crate::openapi::Api;
-use ironfield_loadtest::cluster::{ChildGuard, Ports};
+use ironfield_loadtest::cluster::{ChildGuard, Markers, Ports};
 use ironfield_protocol::api::{Cluster, NodeState};
 use ironfield_server_net::{Keys, faults};
 use std::collections::BTreeMap;
@@ -55,6 +55,7 @@ pub struct Lab {
     pub keys: Keys,
     pub ports: Ports,
     pub environment: Vec<(&'static str, String)>,
+    pub markers: Markers,
     tls: bool,
     dir: tempfile::TempDir,
 }
@@ -68,6 +69,7 @@ impl Lab {
             keys,
             ports: Ports::default(),
             environment: vec![],
+            markers: Markers::default(),
             tls,
             dir,
         }
@@ -111,6 +113,7 @@ impl Lab {
     pub fn spawn(&self, mut command: Command, name: &str) -> ChildGuard {
         let log = self.path(&format!("{name}.log"));
         let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
+        self.markers.keep_for(&mut command);
         command.current_dir(self.dir.path()).envs(self.environment.clone());
         command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
         ChildGuard::spawn(command).unwrap()

@@ -92,12 +92,8 @@ fn a_match_goes_on_when_two_of_its_three_hosts_are_accepted_as_lost() {
 /// current.
 fn cut_power(lab: &mut Lab) {
     (1..=3).for_each(|host| lab.kill(host));
-    for host in 1..=2 {
-        let marker =
-            ironfield_server_host::marker_path(&lab.path(&format!("data-{host}")), NodeId(host));
-        fs::remove_file(marker.unwrap()).unwrap();
-        lab.start(host);
-    }
+    lab.markers.lose().unwrap();
+    (1..=2).for_each(|host| lab.start(host));
 }
 
 #[test]

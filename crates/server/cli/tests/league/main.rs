@@ -1,11 +1,13 @@
 //! `ironfield league`, as a user runs it.
 
-use ironfield_loadtest::cluster::{Cluster, Launch};
-use serde_json::Value;
+mod verdict;
+
+use ironfield_loadtest::cluster::{Cluster, Launch, StallWatch};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, SystemTime};
 use tempfile::tempdir;
+use verdict::{assert_held, report};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_ironfield");
 
@@ -19,25 +21,29 @@ fn league(arguments: &str, out: &Path) -> Command {
     command
 }
 
+/// Returns a command's exit code, and all that it printed.
+fn outcome(output: std::io::Result<Output>) -> (i32, String) {
+    let Output { status, stdout, stderr } = output.unwrap();
+    (status.code().unwrap_or(-1), String::from_utf8_lossy(&[stderr, stdout].concat()).into_owned())
+}
+
 /// Returns all that it printed.
 #[track_caller]
 fn expect_exit(code: i32, output: std::io::Result<Output>) -> String {
-    let Output { status, stdout, stderr } = output.unwrap();
-    let text = String::from_utf8_lossy(&[stderr, stdout].concat()).into_owned();
-    assert_eq!(status.code(), Some(code), "{text}");
-    text
+    let (found, printed) = outcome(output);
+    assert_eq!(found, code, "{printed}");
+    printed
 }
 
-fn report(out: &Path) -> Value {
-    serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap()
-}
-
+/// Runs a league whose results go to `out`, and judges it as [`assert_held`] does. Returns all that
+/// it printed.
 #[track_caller]
-fn check_history(out: &Path, required: &str) {
-    let files = std::fs::read_dir(out.join("history")).unwrap().map(|it| it.unwrap().path());
-    let mut checker = Command::new("python3");
-    checker.arg(root().join("audit/check-history")).args(["--require", required]).args(files);
-    expect_exit(0, checker.output());
+fn play(mut league: Command, out: &Path, required: &str, missed: &[&str]) -> String {
+    let watch = StallWatch::begin(out).unwrap();
+    let (code, printed) = outcome(league.output());
+    assert!(matches!(code, 0 | 1), "{printed}");
+    assert_held((code, printed.clone()), out, &watch.end(), required, missed);
+    printed
 }
 
 #[test]
@@ -45,8 +51,7 @@ fn the_smoke_workload_holds_with_a_kill_and_with_a_pause() {
     let smoke = |kind: &str| {
         let out = tempdir().unwrap();
         let arguments = format!("workloads/smoke.toml --set fault.0.kind={kind}");
-        expect_exit(0, league(&arguments, out.path()).output());
-        check_history(out.path(), "P2,P3,P4,P5,P6,P8,P9,P10,P18");
+        play(league(&arguments, out.path()), out.path(), "P2,P3,P4,P5,P6,P8,P9,P10,P18", &[]);
         let report = report(out.path());
         assert_eq!(report["populations"]["ladder"]["matches"], 20);
         assert_eq!(report["chains"]["clients_compared"], report["players"]);
@@ -68,18 +73,17 @@ fn spectators_replays_cheats_and_failing_services_work_together() {
     let etcd_folder = Path::new(etcd.lines().last().unwrap()).parent().unwrap().display();
     let mut league = league("crates/server/cli/tests/league/everything.toml", out.path());
     league.env("PATH", format!("{etcd_folder}:{}", std::env::var("PATH").unwrap()));
-    expect_exit(0, league.output());
-    check_history(out.path(), "P8,P11,P12,P14,P15,P16,P17,P18");
+    play(league, out.path(), "P8,P11,P12,P14,P15,P16,P17,P18", &[]);
 }
 
 #[test]
 fn a_missed_bound_is_exit_1_and_a_wrong_key_is_exit_2() {
     let out = tempdir().unwrap();
     // The fault comes too late to happen, which leaves its figure null.
-    let text =
-        expect_exit(1, league("workloads/smoke.toml --set duration_s=1", out.path()).output());
+    let short = league("workloads/smoke.toml --set duration_s=1", out.path());
+    let text = play(short, out.path(), "", &["failover_gap_max_ms"]);
+    assert_eq!(report(out.path())["ok"], false);
     assert!(text.contains("MISSED") && report(out.path())["failover_gap_max_ms"].is_null());
-    assert_eq!(report(out.path())["violations"], 0);
     let text = expect_exit(2, league("workloads/smoke.toml --set colour=red", out.path()).output());
     assert!(text.contains("colour"));
 }
@@ -92,7 +96,7 @@ fn faults_at_one_moment_are_judged_together() {
         "workloads/smoke.toml --set duration_s=4 --set expect={{}} --set cluster.hosts=3 \
          --set fault=[{fault},{fault}]"
     );
-    expect_exit(0, league(&arguments, out.path()).output());
+    play(league(&arguments, out.path()), out.path(), "", &[]);
     let report = report(out.path());
     assert_eq!([0, 1].map(|index| &report["faults"][index]["majority"]), [false, false]);
     assert!(report["bot_lag_max_ms"].as_f64() > Some(0.0));
@@ -116,6 +120,7 @@ fn shards_meet_through_the_api_and_go_on_when_one_dies() {
         shard.arg("--hosts").arg(path("hosts")).arg("--keys").arg(path("cluster/keys"));
         shard.stderr(Stdio::piped()).spawn().unwrap()
     };
+    let watch = StallWatch::begin(dir.path()).unwrap();
     let [a, b, c, mut doomed] = [0, 1, 2, 3].map(shard);
     let death = SystemTime::UNIX_EPOCH + Duration::from_secs(start + 1);
     std::thread::sleep(death.duration_since(SystemTime::now()).unwrap_or_default());
@@ -125,16 +130,16 @@ fn shards_meet_through_the_api_and_go_on_when_one_dies() {
         expect_exit(0, shard.wait_with_output());
     }
 
+    let stalls = watch.end();
+
     let merged = path("merged");
     let text = expect_exit(1, league("merge", &merged).arg(path("shards")).output());
     assert!(text.contains("shard 3 left no tally"));
     let faults = format!("[[fault]]\nkind = 'kill'\nmachines = [3]\nat_unix_s = {}", start + 1);
     std::fs::write(path("faults"), faults).unwrap();
-    expect_exit(
-        0,
-        league("merge", &merged).arg(path("shards")).arg("--faults").arg(path("faults")).output(),
-    );
-    check_history(&merged, "P2,P3,P4,P9,P14,P18");
+    let mut merge = league("merge", &merged);
+    merge.arg(path("shards")).arg("--faults").arg(path("faults"));
+    assert_held(outcome(merge.output()), &merged, &stalls, "P2,P3,P4,P9,P14,P18", &[]);
     let report = report(&merged);
     // Every match was replaced, those that the dead shard had created too.
     assert_eq!(report["chains"]["matches"], 40);

@@ -5,14 +5,18 @@ mod child;
 mod cores;
 pub mod disk;
 mod launch;
+mod markers;
 mod node;
 mod ports;
+mod stalls;
 
 pub use child::ChildGuard;
 pub use cores::Cores;
 pub use launch::Launch;
+pub use markers::Markers;
 pub use node::{Node, Role};
 pub use ports::Ports;
+pub use stalls::StallWatch;
 
 use crate::api::{self, Access, Api};
 use crate::lock;
@@ -33,6 +37,7 @@ pub struct Cluster {
     nodes: Vec<Node>,
     launch: Launch,
     access: Access,
+    markers: Markers,
     _ports: Ports,
     /// The folder of the fault sockets. It is not under `launch.dir`, because a socket's path may
     /// have only about 100 bytes.
@@ -56,6 +61,7 @@ impl Cluster {
             processes: nodes.iter().map(|_| Mutex::default()).collect(),
             nodes,
             launch,
+            markers: Markers::default(),
             _ports: ports,
             _fault_sockets: sockets,
         };
@@ -122,6 +128,7 @@ impl Cluster {
     pub fn restart_with(&self, id: NodeId, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.kill(id);
         let mut command = self.node(id).command(&self.launch, &self.nodes)?;
+        self.markers.keep_for(&mut command);
         adjust(&mut command);
         let program = command.get_program().display().to_string();
         let process =
