@@ -181,6 +181,7 @@ impl Cell {
                         let source = Source { ip: [127, 0, 0, 1].into(), is_verified: true };
                         let victim = self.edge.accept(
                             self.now,
+                            self.now,
                             ConnId(self.conns.len()),
                             source,
                             SocketKind::Dedicated,

@@ -5,12 +5,18 @@ use crate::conn::{Conn, ConnState, Lingerer};
 use crate::scheduler::{Class, Work};
 use crate::{ConnId, Edge, Job, SocketKind, Source, Task};
 use ironfield_protocol::Time;
+use std::time::Duration;
 
 /// A client is not read while this many bytes of notices are waiting to be written to it.
 const NOTICES_BYTES_MAX: usize = 4096;
 
+/// A caller that has waited this long to be accepted is turned away without a handshake. Its client
+/// gives up after 4 s, so a longer queue would spend every handshake on one that is about to.
+const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(2);
+
 impl Edge {
-    /// Takes in a connection that has been waiting since `arrived`.
+    /// Takes in a connection that has been waiting since `arrived`. That must be its own time of
+    /// arrival, since its time to show a ticket is counted from then.
     ///
     /// If there is no place for it, it returns a connection that the edge has forgotten, which may
     /// be this one. The driver sends it [`refusal`](crate::refusal) if it can, and closes it at
@@ -18,13 +24,15 @@ impl Edge {
     #[must_use]
     pub fn accept(
         &mut self,
+        now: Time,
         arrived: Time,
         conn: ConnId,
         source: Source,
         socket: SocketKind,
     ) -> Option<ConnId> {
         self.conns.insert(conn, Conn::new(arrived, socket));
-        let victim = if !self.gate.enter(arrived, conn, source) {
+        let is_stale = now - arrived > BACKLOG_WAIT_MAX;
+        let victim = if is_stale || !self.gate.enter(arrived, conn, source) {
             conn
         } else if self.conns.sockets() > self.settings.sockets_max {
             let has_socket = |&id: &ConnId| self.conns.get(id).is_some_and(|it| it.has_socket);
@@ -38,7 +46,7 @@ impl Edge {
             return None;
         };
         self.counts.evicted += 1;
-        self.closed(arrived, victim);
+        self.closed(now, victim);
         Some(victim)
     }
 

@@ -116,28 +116,38 @@ impl Clients {
         bytes + self.udp().map_or(0, Datagrams::take_wire_bytes)
     }
 
-    /// Accepts one batch of the connections that wait at a listener.
-    pub fn accept(&mut self, listener: &mut Listener, config: &Config, edge: &mut Edge) {
-        let Some(called_at) = listener.called_at else { return };
+    /// Accepts one batch of the connections that wait at a listener. Returns whether more can be
+    /// accepted at once.
+    pub fn accept(
+        &mut self,
+        now: Time,
+        listener: &mut Listener,
+        config: &Config,
+        edge: &mut Edge,
+    ) -> bool {
+        if listener.called_at.is_none() {
+            return false;
+        }
         for _ in 0..ACCEPT_BATCH {
-            let (tcp, address) = match listener.socket.accept() {
+            let (tcp, address, arrived) = match listener.accept(now) {
                 Ok(accepted) => accepted,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    return listener.called_at = None;
-                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 // The process is out of descriptors or memory. The caller waits in the backlog.
                 Err(_) => {
-                    return metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
+                    metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
+                    return false;
                 }
             };
             match listener.stream(tcp, config).and_then(|stream| self.register(stream)) {
                 Ok(slot) => {
-                    self.add(called_at, slot, Source { ip: address.ip(), is_verified: true }, edge);
+                    let source = Source { ip: address.ip(), is_verified: true };
+                    self.add(now, arrived, slot, source, edge);
                 }
                 Err(error) => tracing::debug!(%error, "could not take a client"),
             }
         }
+        true
     }
 
     /// Registers a new socket with the poller, under the id that it is about to be given.
@@ -149,7 +159,14 @@ impl Clients {
     }
 
     /// Hands a new connection to the edge, and closes whichever the edge has no place for.
-    fn add(&mut self, arrived: Time, slot: Slot, source: Source, edge: &mut Edge) -> ConnId {
+    fn add(
+        &mut self,
+        now: Time,
+        arrived: Time,
+        slot: Slot,
+        source: Source,
+        edge: &mut Edge,
+    ) -> ConnId {
         let socket = match &slot {
             Slot::Open(Client {
                 stream: ClientStream { transport: Transport::Stream(_), .. },
@@ -158,7 +175,7 @@ impl Clients {
             _ => ironfield_core_edge::SocketKind::Shared,
         };
         let id = ConnId(self.slots.insert(slot));
-        if let Some(victim) = edge.accept(arrived, id, source, socket) {
+        if let Some(victim) = edge.accept(now, arrived, id, source, socket) {
             if let Slot::Open(client @ Client { is_closing: false, .. }) = &mut self.slots[victim.0]
             {
                 client.stream.write(&ironfield_core_edge::refusal(), true, &mut self.scratch).ok();
@@ -187,7 +204,7 @@ impl Clients {
         let has_unread = udp.is_some_and(|udp| udp.receive(now, prefetch_owner));
         while let Some(caller) = self.udp().and_then(|udp| udp.server.next_caller()) {
             let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
-            let id = self.add(now, Slot::Calling(caller), source, edge);
+            let id = self.add(now, now, Slot::Calling(caller), source, edge);
             edge.readable(now, id);
         }
         while let Some(udp) = &mut self.scratch.udp
@@ -201,6 +218,7 @@ impl Clients {
                 udp.adopt(handle, ConnId(self.slots.vacant_key()));
                 let source = Source { ip: udp.server.address(handle).ip(), is_verified: true };
                 self.add(
+                    now,
                     now,
                     Client::slot(ClientStream::new(Transport::Datagram(handle), false)),
                     source,

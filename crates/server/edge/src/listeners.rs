@@ -5,7 +5,7 @@ use crate::Config;
 use crate::client_stream::ClientStream;
 use crate::transport::Transport;
 use ironfield_protocol::Time;
-use ironfield_server_net::{Stream, Traffic};
+use ironfield_server_net::{Stream, Traffic, time_in_backlog};
 use mio::net::{TcpListener, TcpStream};
 use socket2::SockRef;
 use std::io;
@@ -34,11 +34,21 @@ enum ListenerKind {
 pub struct Listener {
     pub socket: TcpListener,
     kind: ListenerKind,
-    /// Since when callers have been waiting, if any may be.
+    /// The earliest time since which the next caller can have been waiting, if there may be one.
     pub called_at: Option<Time>,
 }
 
 impl Listener {
+    /// Takes the next caller from the backlog. Returns its socket, its address and when it called.
+    pub fn accept(&mut self, now: Time) -> io::Result<(TcpStream, SocketAddr, Time)> {
+        let (tcp, address) = self.socket.accept().inspect_err(|error| {
+            self.called_at.take_if(|_| error.kind() == io::ErrorKind::WouldBlock);
+        })?;
+        let arrived = now - time_in_backlog(&tcp);
+        self.called_at = Some(arrived);
+        Ok((tcp, address, arrived))
+    }
+
     pub fn stream(&self, tcp: TcpStream, config: &Config) -> io::Result<ClientStream> {
         let stream = match (self.kind, config.plaintext) {
             (ListenerKind::Tcp, _) | (ListenerKind::WebSocket, true) => Stream::plain(tcp),
@@ -94,4 +104,32 @@ fn bind_shared(address: &mut SocketAddr, threads: usize) -> io::Result<Vec<std::
     let socket = ironfield_server_net::listen(*address, false)?;
     *address = socket.local_addr()?;
     (0..threads).map(|_| SockRef::from(&socket).try_clone().map(Into::into)).collect()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use ironfield_server_net::clock;
+    use std::time::Duration;
+
+    #[test]
+    fn each_caller_in_a_backlog_has_its_own_time_of_arrival() {
+        let mut addresses =
+            Addresses { tcp: Some(([127, 0, 0, 1], 0).into()), ..Addresses::default() };
+        let mut listener = bind(&mut addresses, 1).unwrap().remove(0).remove(0);
+        let call = || (clock::now(), std::net::TcpStream::connect(addresses.tcp.unwrap()).unwrap());
+        let first = call();
+        listener.called_at = Some(first.0);
+        std::thread::sleep(Duration::from_millis(300));
+        let second = call();
+        // The kernel counts in ticks of up to 10 ms, and the clock is read before it is asked.
+        let mut next = || {
+            let before = clock::now();
+            let arrived = listener.accept(before).unwrap().2;
+            arrived - Duration::from_millis(20)
+                ..arrived + (clock::now() - before) + Duration::from_millis(20)
+        };
+        assert!(next().start < second.0 - Duration::from_millis(200));
+        assert!(next().end > second.0);
+    }
 }

@@ -13,6 +13,7 @@ use rustls::{ClientConfig, ServerConfig};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The length of a listener's queue. Every client of a dead host may connect at once. The kernel
 /// lowers this to `somaxconn`.
@@ -29,6 +30,19 @@ pub fn listen(address: SocketAddr, reuse_port: bool) -> io::Result<std::net::Tcp
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())
+}
+
+/// How long a connection that has just been accepted waited in its listener's backlog. It is zero
+/// where the system does not say.
+pub fn time_in_backlog(tcp: &TcpStream) -> Duration {
+    /// Where `tcp_info` has the milliseconds since data was last sent, or since the connection was
+    /// made if none has been.
+    const LAST_DATA_SENT: usize = 44;
+    let mut info = [0; LAST_DATA_SENT + 4];
+    #[cfg(target_os = "linux")]
+    crate::socket_option::get(tcp, libc::IPPROTO_TCP, libc::TCP_INFO, &mut info).ok();
+    let [.., a, b, c, d] = info;
+    Duration::from_millis(u32::from_ne_bytes([a, b, c, d]).into())
 }
 
 /// One TCP connection, with its TLS session if it has one.

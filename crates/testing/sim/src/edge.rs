@@ -1,5 +1,6 @@
 //! Drives one real [`Edge`], as its thread would, and charges it processor time for each task.
 
+mod backlog;
 mod udp;
 
 use crate::event_queue::ms;
@@ -7,13 +8,13 @@ use crate::host::frames;
 use crate::machine::{Process, ProcessEvent, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
+use backlog::Backlog;
 use ironfield_core_edge::{ConnId, Edge, Job, Settings, SocketKind, Source, Task, UpstreamEffect};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, EdgeAddress, Time};
 use ironfield_transport_udp::Caller;
 use slab::Slab;
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
 use std::time::Duration;
 use udp::{Udp, UdpClient};
 
@@ -53,6 +54,7 @@ pub struct EdgeDriver {
     /// reuse.
     clients: Slab<Client>,
     conns: BTreeMap<Socket, ConnId>,
+    backlog: Backlog,
     blocked: Vec<Socket>,
     udp: Udp,
     /// The packets that have arrived since the last iteration of the loop began.
@@ -65,7 +67,6 @@ pub struct EdgeDriver {
     busy_until: Time,
     is_tick_due: bool,
     is_wake_planned: bool,
-    flood_calls: u64,
     buffer: Vec<u8>,
 }
 
@@ -80,6 +81,7 @@ impl EdgeDriver {
             upstreams: vec![None; world.scenario.hosts],
             clients: Slab::new(),
             conns: BTreeMap::new(),
+            backlog: Backlog::default(),
             blocked: Vec::new(),
             udp: Udp::new(process.machine),
             arrived: Vec::new(),
@@ -88,7 +90,6 @@ impl EdgeDriver {
             busy_until: Time::ZERO,
             is_tick_due: false,
             is_wake_planned: false,
-            flood_calls: 0,
             buffer: Vec::new(),
         }
     }
@@ -138,7 +139,7 @@ impl EdgeDriver {
             self.write_upstreams(self.began, world);
             self.busy_until = world.events.now + (self.now - self.began);
             self.set_alarm(world);
-            if !self.core.has_backlog() && self.udp.arrived.is_empty() {
+            if !self.core.has_backlog() && self.backlog.is_empty() && self.udp.arrived.is_empty() {
                 self.udp.caught_up_at = self.now;
                 return;
             }
@@ -164,7 +165,7 @@ impl EdgeDriver {
                 _ => {}
             }
         }
-        self.let_flood_in(world);
+        self.report_callers(world);
         self.receive_datagrams(world);
         if std::mem::take(&mut self.is_tick_due) {
             for socket in self.blocked.extract_if(.., |socket| world.net.unread(*socket) == 0) {
@@ -199,11 +200,7 @@ impl EdgeDriver {
 
     fn on_client(&mut self, socket: Socket, bot: usize, packet: Packet, world: &mut World) {
         if let Packet::Opened = packet {
-            let client = Client::Stream { socket, unread: Vec::new(), has_shaken_hands: false };
-            self.conns.insert(socket, ConnId(self.clients.vacant_key()));
-            let source =
-                Source { ip: Ipv4Addr::from_bits(bot as u32 + 1).into(), is_verified: true };
-            self.accept(client, source, SocketKind::Dedicated, world);
+            self.backlog.call(self.now, socket, bot);
         } else if let Some(&conn) = self.conns.get(&socket) {
             if matches!(packet, Packet::Closed) && self.core.hung_up(self.now, conn) {
                 return self.close(conn, world);
@@ -212,31 +209,21 @@ impl EdgeDriver {
                 unread.push(packet);
             }
             self.core.readable(self.now, conn);
-        }
-    }
-
-    /// Accepts the flood's connections that have arrived since the last iteration.
-    fn let_flood_in(&mut self, world: &mut World) {
-        let Some(flood) = &world.scenario.load.flood else { return };
-        let elapsed = (world.events.now - Time::ZERO).min(flood.during.end);
-        let lasted = elapsed.saturating_sub(flood.during.start);
-        while self.flood_calls < (lasted * flood.handshakes_per_s).as_secs() {
-            self.flood_calls += 1;
-            let source = Source { ip: Ipv4Addr::BROADCAST.into(), is_verified: true };
-            let conn = self.accept(Client::Flood, source, SocketKind::Dedicated, world);
-            self.core.readable(self.now, conn);
+        } else {
+            self.backlog.keep(socket, packet);
         }
     }
 
     fn accept(
         &mut self,
+        arrived: Time,
         client: Client,
         source: Source,
         kind: SocketKind,
         world: &mut World,
     ) -> ConnId {
         let conn = ConnId(self.clients.insert(client));
-        if let Some(victim) = self.core.accept(self.now, conn, source, kind) {
+        if let Some(victim) = self.core.accept(self.now, arrived, conn, source, kind) {
             self.close(victim, world);
         }
         conn
@@ -269,6 +256,7 @@ impl EdgeDriver {
                     self.send_bulk(world);
                     self.send_prompt(world);
                 }
+                Task::Job(Job::Accept) => self.accept_batch(world),
                 Task::Job(job) => unreachable!("this driver never asks for {job:?}"),
             }
         }

@@ -23,11 +23,12 @@ impl Costs {
     };
 }
 
-/// One address begins handshakes at every edge, and never shows a ticket.
+/// Some addresses begin handshakes at every edge, and never show a ticket.
 #[derive(Clone, Debug)]
 pub struct Flood {
     pub during: Range<Duration>,
     pub handshakes_per_s: u32,
+    pub addresses: u32,
 }
 
 /// By default, work takes no time.

@@ -179,7 +179,9 @@ impl Rig {
     pub fn call_from(&mut self, source: Source) -> usize {
         let client = self.clients.len();
         self.clients.push(Client::default());
-        if let Some(victim) = self.edge.accept(self.now, ConnId(client), source, self.carrier) {
+        if let Some(victim) =
+            self.edge.accept(self.now, self.now, ConnId(client), source, self.carrier)
+        {
             self.clients[victim.0].received.extend(refusal());
             self.clients[victim.0].is_closed = true;
         }

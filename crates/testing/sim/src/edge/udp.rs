@@ -86,7 +86,8 @@ impl EdgeDriver {
         }
         while let Some(caller) = self.udp.server.next_caller() {
             let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
-            let conn = self.accept(Client::Calling(caller), source, SocketKind::Shared, world);
+            let conn =
+                self.accept(self.now, Client::Calling(caller), source, SocketKind::Shared, world);
             self.core.readable(now, conn);
         }
         while let Some(event) = self.udp.server.next_event() {
@@ -97,7 +98,7 @@ impl EdgeDriver {
                     UdpClient { handle, unsent: Vec::new(), is_closing: false, is_blocked: false };
                 self.udp.owners.insert(handle, ConnId(self.clients.vacant_key()));
                 let source = Source { ip, is_verified: true };
-                self.accept(Client::Udp(client), source, SocketKind::Shared, world);
+                self.accept(self.now, Client::Udp(client), source, SocketKind::Shared, world);
             }
             let Some(&conn) = self.udp.owners.get(&handle) else { continue };
             if self.udp.server.closed(handle).is_some() && self.core.hung_up(now, conn) {
