@@ -155,7 +155,7 @@ pub struct Stats {
     pub player_turns: u64,
     /// Writes of turns to players that began after their deadline, because the thread was behind.
     pub turns_overdue: u64,
-    /// Connections without a ticket that were closed to make space for others.
+    /// Connections without a ticket that were closed to make space for others, or as too late.
     pub evicted: u64,
     /// Times that a connection was left unread because it had sent too much.
     pub reads_throttled: u64,

@@ -8,7 +8,7 @@ use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
 use crate::pass_shares::{Held, NodeShares, PassShares};
 use crate::transport::Transport;
-use ironfield_core_edge::{ConnId, Edge, Source, Upcoming};
+use ironfield_core_edge::{ConnId, Edge, Job, Source, Upcoming};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
 use ironfield_transport_udp::{Caller, Event as DatagramEvent};
@@ -116,27 +116,20 @@ impl Clients {
         bytes + self.udp().map_or(0, Datagrams::take_wire_bytes)
     }
 
-    /// Accepts one batch of the connections that wait at a listener. Returns whether more can be
-    /// accepted at once.
-    pub fn accept(
-        &mut self,
-        now: Time,
-        listener: &mut Listener,
-        config: &Config,
-        edge: &mut Edge,
-    ) -> bool {
+    /// Accepts one batch of the connections that wait at a listener, and asks for another task
+    /// if more may be waiting.
+    pub fn accept(&mut self, now: Time, listener: &mut Listener, config: &Config, edge: &mut Edge) {
         if listener.called_at.is_none() {
-            return false;
+            return;
         }
         for _ in 0..ACCEPT_BATCH {
             let (tcp, address, arrived) = match listener.accept(now) {
                 Ok(accepted) => accepted,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 // The process is out of descriptors or memory. The caller waits in the backlog.
                 Err(_) => {
-                    metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
-                    return false;
+                    return metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
                 }
             };
             match listener.stream(tcp, config).and_then(|stream| self.register(stream)) {
@@ -147,7 +140,7 @@ impl Clients {
                 Err(error) => tracing::debug!(%error, "could not take a client"),
             }
         }
-        true
+        edge.request(Job::Accept, listener.called_at.unwrap_or(now));
     }
 
     /// Registers a new socket with the poller, under the id that it is about to be given.

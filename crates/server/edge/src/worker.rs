@@ -107,9 +107,8 @@ impl Worker {
     /// Returns when the thread is told to stop.
     pub fn run(mut self) {
         let mut events = Events::with_capacity(EVENTS_MAX);
-        let mut has_callers = false;
         loop {
-            let is_idle = self.clients.is_empty() && !has_callers && !self.edge.has_backlog();
+            let is_idle = self.clients.is_empty() && !self.edge.has_backlog();
             if let Some(udp) = self.clients.udp() {
                 udp.watch(self.poll.registry(), Token(UDP_TOKEN), is_idle);
             }
@@ -122,10 +121,9 @@ impl Worker {
             }
             let turns_before = self.edge.stats().turns_received;
             let has_unread = self.report_what_is_ready(began, &events);
-            has_callers = self.perform_tasks(began);
+            self.perform_tasks(began);
             self.shared.note_slice(clock::now() - began);
-            let has_work = has_unread || has_callers || self.edge.has_backlog();
-            if !has_work && self.upstreams.deadline() > began {
+            if !has_unread && !self.edge.has_backlog() && self.upstreams.deadline() > began {
                 self.sleep(began, self.edge.stats().turns_received > turns_before);
                 self.caught_up_at = clock::now();
             }
@@ -178,10 +176,9 @@ impl Worker {
         has_unread
     }
 
-    /// Performs the tasks of one time slice, which began at `began`. Returns whether callers were
-    /// left in a listener's backlog.
-    fn perform_tasks(&mut self, began: Time) -> bool {
-        let (mut writes, mut has_callers) = (0, false);
+    /// Performs the tasks of one time slice, which began at `began`.
+    fn perform_tasks(&mut self, began: Time) {
+        let mut writes = 0;
         loop {
             self.edge.prefetch_upcoming(|task, depth| self.clients.prefetch(task, depth));
             let now = clock::now();
@@ -200,8 +197,7 @@ impl Worker {
                 Some(Task::Job(Job::FlushUpstreams)) => self.write_upstreams(began),
                 Some(Task::Job(Job::Accept)) => {
                     for listener in &mut self.listeners {
-                        has_callers |=
-                            self.clients.accept(now, listener, &self.config, &mut self.edge);
+                        self.clients.accept(now, listener, &self.config, &mut self.edge);
                     }
                 }
                 Some(Task::Job(Job::Transmit)) => {
@@ -216,7 +212,6 @@ impl Worker {
         // The edge is given `began`, which is when the upstream connections were last read. With a
         // later time, a stall of this thread would look like the silence of every host.
         self.write_upstreams(began);
-        has_callers
     }
 
     /// Sends each client's first packet, and asks for a task to send the rest.

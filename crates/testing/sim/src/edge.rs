@@ -139,7 +139,7 @@ impl EdgeDriver {
             self.write_upstreams(self.began, world);
             self.busy_until = world.events.now + (self.now - self.began);
             self.set_alarm(world);
-            if !self.core.has_backlog() && self.backlog.is_empty() && self.udp.arrived.is_empty() {
+            if !self.core.has_backlog() && self.udp.arrived.is_empty() {
                 self.udp.caught_up_at = self.now;
                 return;
             }

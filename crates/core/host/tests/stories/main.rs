@@ -9,6 +9,7 @@ mod disbanding;
 mod feeds;
 mod founding;
 mod identity;
+mod lagging;
 mod officials;
 mod placement;
 mod relays;

@@ -75,3 +75,14 @@ fn a_copy_from_the_end_of_an_earlier_run_does_not_pass_as_current() {
     game.advance();
     game.finish();
 }
+
+#[test]
+fn a_local_cluster_takes_its_restart_markers_with_it() {
+    let cell = Cell::start(3, &[]);
+    let pid = cell.cluster.pid(cell.hosts()[0]).unwrap();
+    let open = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
+    let mut open = open.filter_map(|it| std::fs::read_link(it.ok()?.path()).ok());
+    let marker = open.find(|path| path.extension().is_some_and(|it| it == "marker")).unwrap();
+    drop(cell);
+    assert!(!marker.exists());
+}

@@ -26,10 +26,6 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.callers.is_empty()
-    }
-
     pub fn call(&mut self, now: Time, socket: Socket, bot: usize) {
         self.callers.push_back((now, Caller::Bot(socket, bot)));
         self.sent.insert(socket, Vec::new());
@@ -56,7 +52,11 @@ impl EdgeDriver {
                 backlog.callers.push_back((self.now, Caller::Flood(ip)));
             }
         }
-        if let Some(&(since, _)) = backlog.callers.front() {
+        self.ask_to_accept();
+    }
+
+    fn ask_to_accept(&mut self) {
+        if let Some(&(since, _)) = self.backlog.callers.front() {
             self.core.request(Job::Accept, since);
         }
     }
@@ -88,5 +88,6 @@ impl EdgeDriver {
                 None => return,
             }
         }
+        self.ask_to_accept();
     }
 }
