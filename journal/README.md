@@ -150,3 +150,17 @@ The crates had other names too.
 | `datagram`, `tls` and `trust` | `transport/udp`, `transport/tls` |
 | `client`, `client-c` | `sdk/rust`, `sdk/c` |
 | `league`, `game` | `testing/loadtest`, `testing/demo-game` |
+
+## Bugs
+
+Each bug has one file, which says how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+The ids are those of the independent reviews. The [known issues](../README.md) list the bugs that are still open.
+
+| What went wrong | State | Id |
+|---|---|---|
+| [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
+| [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
+| [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
+| [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
+| [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
+| [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |

@@ -218,18 +218,20 @@ fn more_callers_than_are_admitted_at_once_all_get_an_answer() {
     viewers.into_iter().for_each(|mut viewer| assert_eq!(viewer.get(), Got::Welcome));
 }
 
-/// With this tick, a thread that slept between batches would accept 320 callers a second.
+/// With this tick, a thread that slept between batches would fall behind the callers.
 #[test]
 fn a_distant_player_gets_in_though_callers_have_been_coming_for_six_seconds() {
     let site =
         site(|config| (config.threads, config.tuning.tick) = (1, Duration::from_millis(200)));
     let _keeps_the_thread_ticking = site.player(site.tcp(), 1, OLD_TURNS);
+    let port = site.edge.addresses().websocket.unwrap();
     for _ in 0..60 {
-        (0..40).for_each(|_| drop(site.tcp()));
+        (0..100).for_each(|_| drop(TcpStream::connect(port).unwrap()));
         std::thread::sleep(Duration::from_millis(100));
     }
-    let distant = site.tcp();
-    std::thread::sleep(Duration::from_millis(2500));
+    // The upgrade has been answered, and the `Hello` takes a round trip.
+    let distant = Peer::connect(port, None, true);
+    std::thread::sleep(Duration::from_millis(600));
     site.player(distant, 0, OLD_TURNS);
 }
 
