@@ -7,12 +7,13 @@ use crate::event_queue::{Event, ms};
 use crate::machine::machine_of;
 use crate::net::{Owner, Packet, Socket};
 use crate::oracle::ClientChecker;
+use crate::quitters::Move;
 use crate::sim::World;
 use crate::snapshot_attacks::{Repacker, TARDY_BY};
 use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session, claim};
 use ironfield_demo_game::{Script, World as Game};
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::client::{ClientMessage, CloseReason, SnapshotClaim};
+use ironfield_protocol::client::{Action, ClientMessage, CloseReason, SnapshotClaim};
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
 use udp::UdpSockets;
@@ -48,6 +49,8 @@ pub enum Behaviour {
     Garbling,
     /// The bot gives up its seat.
     Leaving,
+    /// The bot is honest, but for the moves in its match's script.
+    Cued,
 }
 
 pub struct Bot {
@@ -74,6 +77,8 @@ pub struct Bot {
     /// When a tardy bot will vouch, and for what.
     late_vouch: Option<(Time, SnapshotClaim, Vec<u8>)>,
     repacker: Repacker,
+    /// Whether its game is closed.
+    has_vanished: bool,
 }
 
 fn join(pass: &Pass, world: &mut World) -> Session {
@@ -117,9 +122,43 @@ impl Bot {
                 + plan.misbehaves_from.as_secs() as u32 * u32::from(plan.spec.turn_hz) / 2,
             late_vouch: None,
             repacker: Repacker::default(),
+            has_vanished: false,
             pass,
             generation,
         }
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        self.pass.seat
+    }
+
+    /// Makes a move of its match's script, or returns `false` if it cannot yet.
+    pub fn make(&mut self, chosen: Move, world: &mut World) -> bool {
+        let now = world.events.now;
+        match chosen {
+            Move::Vanish => {
+                self.sockets.drain(..).for_each(|(_, it)| world.net.close(it, &mut world.events));
+                self.udp.abandon(world);
+                self.has_vanished = true;
+            }
+            Move::Return => {
+                self.has_vanished = false;
+                self.restart(world);
+            }
+            _ if self.game.is_none() => return false,
+            Move::Finish => self.finish(world),
+            Move::Leave => self.session.leave(now),
+            Move::Guess => {
+                let (next, mut bytes) = (world.oracle.models[self.checker.room].turns(), vec![]);
+                for turn in next + 1..next + 9 {
+                    let guess = Action::Report { turn, hash: world.events.rng.u64(..).into() };
+                    frame::put(&mut bytes, &ClientMessage::Act(guess));
+                }
+                self.session.send_raw(now, &bytes);
+            }
+        }
+        self.frame(world);
+        true
     }
 
     pub fn is_away_from_first_edge(&self) -> bool {
@@ -159,6 +198,9 @@ impl Bot {
 
     /// Runs one frame of the game's loop.
     fn frame(&mut self, world: &mut World) {
+        if self.has_vanished {
+            return;
+        }
         let now = world.events.now;
         self.session.tick(now);
         self.report_to_checker(world);
@@ -287,7 +329,9 @@ impl Bot {
             frame::put(&mut ping, &ClientMessage::Ping { token: 0 });
             self.session.send_raw(now, &ping);
         }
-        self.finish_if_decided(world);
+        if world.oracle.models[self.checker.room].orders.is_decided {
+            self.finish(world);
+        }
         if now < self.next_misbehaviour || self.session.is_over() {
             return;
         }
@@ -303,11 +347,10 @@ impl Bot {
         }
     }
 
-    /// Gives an outcome once the game is decided. A cheat gives a false one, and a silent seat
-    /// none.
-    fn finish_if_decided(&mut self, world: &mut World) {
+    /// Gives an outcome. A cheat gives a false one, and a silent seat none.
+    fn finish(&mut self, world: &mut World) {
         let orders = &mut world.oracle.models[self.checker.room].orders;
-        let Some(seat) = self.pass.seat.filter(|_| orders.is_decided) else { return };
+        let Some(seat) = self.pass.seat else { return };
         let outcome = match self.behaviour {
             Behaviour::Silent => return,
             Behaviour::Diverging | Behaviour::Equivocating => vec![seat.0; 1024],

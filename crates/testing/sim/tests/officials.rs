@@ -23,3 +23,12 @@ fn orders_and_outcomes_amid_faults_keep_every_promise() {
         assert!(total.get(what) > 0, "no seed reached \"{what}\":\n{total}");
     }
 }
+
+#[test]
+fn no_quitter_or_thief_gets_round_an_order_or_an_ending() {
+    for seed in 0..SEEDS / 2 {
+        if let Err(violation) = run(&Scenario::with_quitters(seed)) {
+            panic!("seed {seed}: {violation}\n{} --officials --quitters", repeat_command(seed));
+        }
+    }
+}

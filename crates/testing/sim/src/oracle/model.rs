@@ -133,7 +133,7 @@ impl MatchModel {
         require("P9", early <= TIMER_SLACK, || format!("turn {n} closed {early:?} early"))?;
         self.next_slot = self.next_slot.max(on_the_clock) + self.spec.period();
 
-        self.orders.check_turn(n)?;
+        self.orders.check_turn(turn)?;
         self.check_inputs(turn)?;
         self.add(turn, closed);
         Ok(n)

@@ -1,11 +1,12 @@
 //! Checks the promises about officials and results: a revoked pass is dead, an official's pause
-//! holds, and a result says what the seats said.
+//! holds, a result says what the seats said, and nobody comes back once the last player has left.
 
 use super::{Oracle, Verdict, require};
 use crate::official::OfficialStep;
 use ironfield_core_host::Order;
 use ironfield_protocol::api::{MatchStatus, PauseCause};
-use ironfield_protocol::{MatchResult, PassGeneration, Seat, Time, TurnNumber};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{MatchResult, PassGeneration, Seat, SeatSet, Time, TurnNumber};
 use std::collections::BTreeMap;
 
 /// What one match's official has ordered and been told, and what its players have said.
@@ -22,6 +23,11 @@ pub struct Orders {
     /// How many orders to pause or resume the last answer showed.
     pub pause_orders: u32,
     pub is_decided: bool,
+    /// The seats that are in play, and those that have been, according to the turns.
+    pub playing: SeatSet,
+    pub played: SeatSet,
+    /// The seats whose players have sent `Leave` on cue.
+    leaving: SeatSet,
     /// The outcome that each seat's player of each generation gave.
     pub outcomes: BTreeMap<(Seat, PassGeneration), Vec<u8>>,
 }
@@ -53,9 +59,38 @@ impl Orders {
         }
     }
 
-    pub(super) fn check_turn(&self, number: TurnNumber) -> Verdict {
+    pub fn is_held(&self) -> bool {
+        self.held_at.is_some()
+    }
+
+    /// A pause need hold no longer once every seat has left.
+    pub fn on_leave(&mut self, seat: Seat, seats: u8) {
+        self.leaving.insert(seat);
+        self.held_at.take_if(|_| self.leaving.covers(SeatSet::all(seats)));
+    }
+
+    pub(super) fn check_turn(&mut self, turn: Turn) -> Verdict {
+        let number = turn.number();
         let holds = self.held_at.is_none_or(|turns| number < turns);
-        require("pause", holds, || format!("turn {number} closed in an official's pause"))
+        require("pause", holds, || format!("turn {number} closed in an official's pause"))?;
+        let mut must_end = false;
+        for event in turn.events() {
+            match event {
+                Event::Started { present } => self.playing = present,
+                Event::Joined { seat } => self.playing.insert(seat),
+                Event::Dropped { seat } => self.playing.remove(seat),
+                Event::Left { seat } if self.playing.contains(seat) => {
+                    self.playing.remove(seat);
+                    must_end = self.playing.is_empty() && self.leaving.contains(seat);
+                }
+                Event::Ending { .. } => must_end = false,
+                _ => {}
+            }
+            self.played = self.played | self.playing;
+        }
+        require("ending", !must_end, || {
+            format!("the last player left in turn {number}, which is no end")
+        })
     }
 
     fn check_result(&self, result: &MatchResult, asked_at: Time) -> Verdict {
@@ -85,7 +120,7 @@ impl Oracle {
                 orders.revoked_at.insert((seat, orders.generation(seat)), self.now);
                 orders.answered.insert(seat, orders.sent[&seat]);
             }
-            OfficialStep::Resume | OfficialStep::Decide => {}
+            OfficialStep::Resume | OfficialStep::Decide | OfficialStep::Cue(..) => {}
         }
         orders.pause_orders = status.room.pause_orders;
         let is_right = is_held == orders.held_at.is_some();
