@@ -4,9 +4,10 @@
 //! lasts for only a few seconds, and makes way for newer ones.
 
 use super::key_shares::Slot;
+use super::streams::Streams;
 use crate::Node;
 use axum::Router;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use ironfield_server_net::{Faults, Traffic};
@@ -52,7 +53,7 @@ impl Caller {
         self.is_kept() || take_slot().is_some_and(|slot| self.slot.set(slot).is_ok())
     }
 
-    fn is_kept(&self) -> bool {
+    pub(super) fn is_kept(&self) -> bool {
         self.slot.get().is_some() || self.is_peer.load(Relaxed)
     }
 
@@ -136,7 +137,7 @@ async fn serve_http(
     router: Router,
     caller: Arc<Caller>,
 ) -> io::Result<()> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+    let mut builder = auto::Builder::new(Streams::of(caller.clone()));
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -12,31 +12,13 @@ use axum::middleware::Next;
 use axum::response::Response;
 use ironfield_protocol::api::ProblemCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
-
-/// The least time between two answers to `/readyz`.
-const PROBE_GAP: Duration = Duration::from_millis(5);
+use std::time::Instant;
 
 /// What keeps callers from using up the API.
+#[derive(Default)]
 pub struct Limits {
     pub(super) shares: KeyShares,
-    probes: Semaphore,
     pub(super) readiness: Readiness,
-}
-
-impl Default for Limits {
-    fn default() -> Limits {
-        let (shares, readiness) = Default::default();
-        Limits { shares, probes: Semaphore::new(1), readiness }
-    }
-}
-
-impl Limits {
-    pub(super) async fn pace_probe(&self) {
-        let _turn = self.probes.acquire().await;
-        tokio::time::sleep(PROBE_GAP).await;
-    }
 }
 
 /// Has `identify` look up the request's bearer token, and fails with a 401 if it finds nothing.

@@ -10,6 +10,7 @@ mod key_shares;
 mod public;
 mod readiness;
 mod scopes;
+mod streams;
 
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
@@ -135,10 +136,9 @@ fn rpcs() -> Vec<Route> {
     ]
 }
 
-/// Answers `/readyz`. It needs no key and costs the replica thread a little, so its rate is
-/// limited.
+/// Answers `/readyz`. It needs no key and costs the replica thread a little, so its answer is
+/// cached.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
-    node.limits.pace_probe().await;
     let look = async { health::GetReport.handle(&node).await.ok().map(|it| it.status.state) };
     match node.limits.readiness.get(look).await {
         Some(NodeState::Ready) => (StatusCode::OK, "ready\n"),

@@ -7,6 +7,7 @@ mod archive;
 mod archive_faults;
 mod cells;
 mod fixture;
+mod floods;
 mod forgeries;
 mod health;
 mod identity;
