@@ -160,6 +160,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 |---|---|---|
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
+| [A late copy of an operator's command could drain a node that had restarted](bug-a-late-drain-hit-the-next-process.md) | fixed | A2 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |

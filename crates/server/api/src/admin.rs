@@ -10,6 +10,7 @@ use crate::{Error, Node, Result, edge_list};
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
+use ironfield_server_membership::RunId;
 use ironfield_server_membership::gossip::Introduction;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
@@ -33,23 +34,24 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 pub enum AdminCommand {
     Init,
     Add { api: String },
-    Drain(NodeId),
+    Drain(NodeId, RunId),
     GiveUp { host: NodeId, given_up: bool },
     AcceptLoss(NodeId),
     AcceptDamage(GroupId),
-    Remove(NodeId),
+    Remove(NodeId, RunId),
     RetireCell(CellId),
 }
 
 impl Rpc for AdminCommand {
     const NAME: &str = "order";
+    const IS_REPEATABLE: bool = false;
     type Response = Cluster;
 
     async fn handle(self, node: &Node) -> Result<Cluster> {
         match self {
             AdminCommand::Init => init(node).await?,
             AdminCommand::Add { api } => add(node, api.trim_end_matches('/')).await?,
-            AdminCommand::Drain(id) => node.call(&node.own_member(id)?, &Drain).await?,
+            AdminCommand::Drain(id, run) => node.call(&node.own_member(id)?, &Drain(run)).await?,
             AdminCommand::GiveUp { host, given_up } => {
                 ensure_host(node, host)?;
                 node.command_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
@@ -64,7 +66,7 @@ impl Rpc for AdminCommand {
                 node.command_hosts(Call::AcceptDamage(group), None).await?;
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
-            AdminCommand::Remove(id) => remove(node, id).await?,
+            AdminCommand::Remove(id, run) => remove(node, id, run).await?,
             AdminCommand::RetireCell(cell) => retire(node, cell).await?,
         }
         CheckHealth.handle(node).await
@@ -124,7 +126,7 @@ async fn add(node: &Node, url: &str) -> Result<()> {
     }
 }
 
-async fn remove(node: &Node, id: NodeId) -> Result<()> {
+async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     node.own_member(id)?;
     ensure_stopped(node, id).await?;
     let cluster = CheckHealth.handle(node).await?;
@@ -134,6 +136,7 @@ async fn remove(node: &Node, id: NodeId) -> Result<()> {
             "{held} group(s) still count on host {id}; give it up, and let them be replaced first"
         )));
     }
+    node.ensure_same_run(id, run).await?;
     node.membership.update(|view| view.remove(id));
     Ok(())
 }
@@ -253,13 +256,14 @@ impl Node {
 
 /// Has the node that is called drain itself, unless a group needs it for its majority.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Drain;
+pub struct Drain(RunId);
 
 impl Rpc for Drain {
     const NAME: &str = "drain";
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {
+        node.ensure_same_run(node.info.id, self.0).await?;
         let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
         let edge = node.edge.stats();
         if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {

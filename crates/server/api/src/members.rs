@@ -9,7 +9,7 @@ use futures_util::{FutureExt, StreamExt};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{CellId, Identity, MatchId, NodeId, NodeInfo};
 use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
-use ironfield_server_membership::{Load, Member, Status};
+use ironfield_server_membership::{Load, Member, RunId, Status};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -164,6 +164,30 @@ impl Rpc for ListMembers {
 
     async fn handle(self, node: &Node) -> Result<Vec<Member>> {
         Ok(node.membership.members(node.status()))
+    }
+}
+
+/// Asks a host which process has this id in its cell. A command that names the answer cannot be
+/// carried out on a later process, however long it is held up.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RunOf(pub NodeId);
+
+impl Rpc for RunOf {
+    const NAME: &str = "run";
+    type Response = RunId;
+
+    async fn handle(self, node: &Node) -> Result<RunId> {
+        node.own_member(self.0)?;
+        Ok(node.membership.view().entry(self.0).map(|entry| entry.run).unwrap_or_default())
+    }
+}
+
+impl Node {
+    pub(crate) async fn ensure_same_run(&self, id: NodeId, run: RunId) -> Result<()> {
+        if RunOf(id).handle(self).await? == run {
+            return Ok(());
+        }
+        Err(Error::conflict(format_args!("nothing changed: node {id} has restarted meanwhile")))
     }
 }
 

@@ -13,6 +13,7 @@
 //! format. An older node refuses it in its own newest format, and is then called again in that one.
 
 use crate::envelope::Target;
+use crate::members::ListMembers;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -49,6 +50,9 @@ pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const NAME: &str;
     /// The format that added this call. Calling an older node fails with `unavailable`.
     const SINCE: Format = Format::FIRST;
+    /// Whether [`Node::call_cell`] may repeat it at another host, if one does not answer. If not, a
+    /// call that was answered, even with a refusal, has no second copy that could arrive later.
+    const IS_REPEATABLE: bool = true;
     type Response: Serialize + DeserializeOwned + Send;
 
     /// Runs on the node that is called.
@@ -176,6 +180,10 @@ impl Node {
     pub(crate) async fn call_cell<R: Rpc>(&self, cell: CellId, request: &R) -> Result<R::Response> {
         if self.is_host_of(cell) {
             return request.clone().handle(self).await;
+        }
+        if !R::IS_REPEATABLE {
+            let probe = |to| async move { self.call_at(&to, &ListMembers).await.map(|_| to) };
+            return self.call_at(&self.at_any_host_of(cell, probe).await?, request).await;
         }
         self.at_any_host_of(cell, |to| async move { self.call_at(&to, request).await }).await
     }

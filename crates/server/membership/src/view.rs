@@ -71,7 +71,8 @@ impl View {
         &self.me
     }
 
-    pub(crate) fn entry(&self, id: NodeId) -> Option<&Entry> {
+    /// What is known here of one node of this cell.
+    pub fn entry(&self, id: NodeId) -> Option<&Entry> {
         if id == self.me.info.id { Some(&self.me) } else { Some(&self.peers.get(&id)?.entry) }
     }
 

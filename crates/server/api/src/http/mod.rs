@@ -125,6 +125,7 @@ fn rpcs() -> Vec<Route> {
         route::<matches::List>(),
         route::<Gossip>(),
         route::<members::ListMembers>(),
+        route::<members::RunOf>(),
         route::<officials::Officiate>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),

@@ -8,6 +8,7 @@ use crate::admin::AdminCommand;
 use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
+use crate::members::RunOf;
 use crate::recorded::{Recorded, blocking, players_in};
 use crate::results::ReadResults;
 use crate::rpc::Rpc;
@@ -22,6 +23,7 @@ use axum::{Extension, Json as Reply};
 use ironfield_protocol::api::*;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
+use ironfield_server_membership::RunId;
 use ironfield_server_net::keys::{KeyName, Scope};
 use serde::Deserialize;
 use std::sync::Arc;
@@ -32,6 +34,13 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
     let on_node = |command: fn(NodeId) -> AdminCommand| {
         async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
             node.call_cell(cell.or_own(&node), &command(id)).await.map(Reply)
+        }
+    };
+    let on_process = |command: fn(NodeId, RunId) -> AdminCommand| {
+        async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
+            let cell = cell.or_own(&node);
+            let run = node.call_cell(cell, &RunOf(id)).await?;
+            node.call_cell(cell, &command(id, run)).await.map(Reply)
         }
     };
     let give_up = |host| AdminCommand::GiveUp { host, given_up: true };
@@ -57,8 +66,8 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
         .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
-        .add(Operator, "/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
-        .add(Operator, "/v1/nodes/{id}/drain", post(on_node(AdminCommand::Drain)))
+        .add(Operator, "/v1/nodes/{id}", delete(on_process(AdminCommand::Remove)))
+        .add(Operator, "/v1/nodes/{id}/drain", post(on_process(AdminCommand::Drain)))
         .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_node(AdminCommand::AcceptLoss)))
         .add(Operator, "/v1/nodes/{id}/give-up", post(on_node(give_up)))
         .add(Operator, "/v1/nodes/{id}/give-up", delete(on_node(take_back)))

@@ -13,6 +13,7 @@ mod health;
 mod identity;
 mod lab;
 mod large_replays;
+mod late_commands;
 mod matchmaker;
 mod openapi;
 mod operator;
